@@ -1,0 +1,1 @@
+//! The cluster file, and the certificates that say who is who.

@@ -1,0 +1,1 @@
+//! The record of what clients saw, and its checker.

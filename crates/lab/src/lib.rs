@@ -1,0 +1,1 @@
+//! A local cluster, the load for it, and its drills.

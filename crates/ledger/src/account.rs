@@ -1,0 +1,115 @@
+//! An account, and the terms on which it is opened.
+
+use std::fmt;
+use std::num::{NonZeroU16, NonZeroU64};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Balance, DeclineReason, Invalid, OverdraftLimit};
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct AccountId(NonZeroU64);
+
+impl AccountId {
+    pub fn get(self) -> u64 {
+        self.0.get()
+    }
+}
+
+impl TryFrom<u64> for AccountId {
+    type Error = Invalid;
+
+    fn try_from(number: u64) -> Result<Self, Invalid> {
+        NonZeroU64::new(number).map(Self).ok_or(Invalid::Account)
+    }
+}
+
+impl fmt::Display for AccountId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// A member bank.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct MemberId(NonZeroU16);
+
+impl MemberId {
+    pub fn get(self) -> u16 {
+        self.0.get()
+    }
+}
+
+impl TryFrom<u64> for MemberId {
+    type Error = Invalid;
+
+    fn try_from(number: u64) -> Result<Self, Invalid> {
+        u16::try_from(number).ok().and_then(NonZeroU16::new).map(Self).ok_or(Invalid::Member)
+    }
+}
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// An account as its member sees it. Its `id` and `member` never change.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Account {
+    pub id: AccountId,
+    pub member: MemberId,
+    pub balance: Balance,
+    pub limit: OverdraftLimit,
+    pub status: AccountStatus,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountStatus {
+    Open,
+    Blocked,
+    Closed,
+}
+
+impl AccountStatus {
+    /// Why no money may move in or out, if so.
+    pub(crate) fn refusal(self) -> Option<DeclineReason> {
+        match self {
+            Self::Open => None,
+            Self::Blocked => Some(DeclineReason::AccountBlocked),
+            Self::Closed => Some(DeclineReason::AccountClosed),
+        }
+    }
+}
+
+/// The terms of a new account. Its balance is within its limit.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[non_exhaustive]
+pub struct Opening {
+    pub account: AccountId,
+    pub member: MemberId,
+    pub balance: Balance,
+    pub limit: OverdraftLimit,
+}
+
+impl Opening {
+    pub fn new(
+        account: AccountId,
+        member: MemberId,
+        balance: Balance,
+        limit: OverdraftLimit,
+    ) -> Result<Self, Invalid> {
+        let allowed = balance.spendable(limit) >= 0;
+        allowed.then_some(Self { account, member, balance, limit }).ok_or(Invalid::OpeningPastLimit)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum OpeningResult {
+    Opened,
+    /// It was opened earlier on the same terms. Its balance may have moved since.
+    AlreadyOpen,
+    /// It was opened earlier on other terms, and is unchanged.
+    Conflict,
+}

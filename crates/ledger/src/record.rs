@@ -1,0 +1,93 @@
+//! What a partition writes down for ever: openings, postings and decisions.
+//!
+//! The archive is one stream of bytes for each partition. It follows from the log alone, so it is the
+//! same on every replica, and a position in it means the same everywhere. A record is framed as
+//! `length (1 byte), body, CRC-32 (4 bytes)`. The checksum also covers the record's position, so a
+//! good record in the wrong place is found too.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Balance, Decision, MemberId, Opening, TransferId};
+
+/// An offset in bytes from the start of a partition's archive.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct ArchivePosition(pub u64);
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Record {
+    Opened(Opening),
+    Posted(Posting),
+    /// Written by the ID's home, once for each ID.
+    Decided(Decision),
+}
+
+/// One leg of a settled transfer.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Posting {
+    pub transfer: TransferId,
+    pub account: AccountId,
+    pub member: MemberId,
+    /// Negative for a debit.
+    pub change: i64,
+    pub balance: Balance,
+    /// The account's previous posting, or its opening.
+    pub previous: ArchivePosition,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("the archive's record at byte {} is cut short or damaged", .0.0)]
+pub struct DamagedRecord(pub ArchivePosition);
+
+const CHECKSUM_LEN: usize = 4;
+
+impl Record {
+    /// No framed record is longer.
+    pub const LEN_MAX: usize = 96;
+
+    /// Reads the record with which `bytes` begin, and returns it with its framed length.
+    pub fn decode(bytes: &[u8], at: ArchivePosition) -> Result<(Self, usize), DamagedRecord> {
+        let decode = || {
+            let (framed, rest) = bytes.split_at_checked(1 + usize::from(*bytes.first()?))?;
+            (*rest.first_chunk()? == checksum(framed, at)).then_some(())?;
+            Some((postcard::from_bytes(&framed[1..]).ok()?, framed.len() + CHECKSUM_LEN))
+        };
+        decode().ok_or(DamagedRecord(at))
+    }
+}
+
+fn checksum(framed: &[u8], at: ArchivePosition) -> [u8; CHECKSUM_LEN] {
+    (crc32fast::hash(framed) ^ at.0 as u32 ^ (at.0 >> 32) as u32).to_le_bytes()
+}
+
+/// Whole records that follow one another in an archive.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ArchiveBatch {
+    pub start: ArchivePosition,
+    pub bytes: Vec<u8>,
+    /// Where the decisions among them are, for the index.
+    pub decisions: Vec<(TransferId, ArchivePosition)>,
+}
+
+impl ArchiveBatch {
+    pub fn at(start: ArchivePosition) -> Self {
+        Self { start, ..Self::default() }
+    }
+
+    pub fn end(&self) -> ArchivePosition {
+        ArchivePosition(self.start.0 + self.bytes.len() as u64)
+    }
+
+    pub fn push(&mut self, record: &Record) -> ArchivePosition {
+        let at = self.end();
+        let mut frame = [0; Record::LEN_MAX - CHECKSUM_LEN];
+        let body_len = postcard::to_slice(record, &mut frame[1..]).expect("every record fits").len();
+        frame[0] = body_len as u8;
+        let framed = &frame[..=body_len];
+        self.bytes.extend_from_slice(framed);
+        self.bytes.extend_from_slice(&checksum(framed, at));
+        if let Record::Decided(decision) = record {
+            self.decisions.push((decision.transfer.id, at));
+        }
+        at
+    }
+}

@@ -1,0 +1,3 @@
+//! One node's decisions: replicas, partitions and the gateway, with no I/O.
+
+pub mod disk;

@@ -1,0 +1,57 @@
+//! What replication asks of a disk. The byte strings are opaque to the disk.
+
+pub use raft::eraftpb::Entry;
+
+use crate::GroupId;
+
+/// Written atomically and synced. One is in flight at a time.
+#[derive(Clone, Debug, Default)]
+pub struct LogWrite {
+    /// Replaces the node's own state, which belongs to no group.
+    pub node_state: Option<Vec<u8>>,
+    /// Applied in order. A group may appear more than once.
+    pub groups: Vec<GroupWrite>,
+}
+
+/// The fields take effect in the order in which they stand.
+#[derive(Clone, Debug)]
+pub struct GroupWrite {
+    pub group: GroupId,
+    /// Drops every entry.
+    pub clear: bool,
+    /// Consecutive. They replace every stored entry from the first one's index on.
+    pub entries: Vec<Entry>,
+    /// Drops the entries below this index.
+    pub compact_below: Option<u64>,
+    /// Replaces the group's state.
+    pub state: Vec<u8>,
+}
+
+/// Asks for the entries from `from` and below `to`: at least one, and then no more than `bytes_max`.
+/// The answer is empty if `from` is no longer stored.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct LogRead {
+    pub group: GroupId,
+    pub from: u64,
+    pub to: u64,
+    pub bytes_max: usize,
+}
+
+/// What a start finds in the log.
+#[derive(Clone, Debug, Default)]
+pub struct StoredLog {
+    /// Whether this disk was formatted when the cluster was created. An empty disk never creates one.
+    pub founding: bool,
+    pub node_state: Option<Vec<u8>>,
+    /// Only the groups for which something was written.
+    pub groups: Vec<StoredGroup>,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoredGroup {
+    pub group: GroupId,
+    pub state: Vec<u8>,
+    /// Every stored entry from the index of the group's checkpoint on, that one included, or all of
+    /// them if there is no checkpoint.
+    pub entries: Vec<Entry>,
+}

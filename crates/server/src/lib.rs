@@ -1,0 +1,1 @@
+//! The threads and sockets around a node.

@@ -1,0 +1,93 @@
+//! What a caller may ask of a node, and what comes back.
+//!
+//! The front, the client, the gateway and the history all speak these types. Their wire forms live
+//! in `api`, so that either can change without the other.
+
+mod status;
+
+use ledger::{Account, AccountId, MemberId, Opening, OpeningResult, Outcome, Transfer};
+use serde::{Deserialize, Serialize};
+
+pub use status::{CatchUp, Mode, NodeStatus, PartitionStatus, Status};
+
+/// The most accounts that one call may open.
+pub const OPENINGS_MAX: usize = 10_000;
+
+/// Who is calling, as proved by a certificate.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Caller {
+    Member(MemberId),
+    Operator,
+}
+
+impl Caller {
+    /// Whether the caller may debit and read the accounts of `owner`.
+    pub fn acts_for(self, owner: MemberId) -> bool {
+        self == Self::Operator || self == Self::Member(owner)
+    }
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Call {
+    Transfer(Transfer),
+    Balance(AccountId),
+    /// For operators. Safe to repeat.
+    OpenAccounts(Vec<Opening>),
+    Status,
+}
+
+/// Every call gets exactly one reply, within a bounded time.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Reply {
+    /// The transfer's final outcome. `replayed` says that an earlier call had brought it about.
+    Decided {
+        outcome: Outcome,
+        replayed: bool,
+    },
+    /// The transfer's ID was used with other content. Nothing moved for this call.
+    Conflict,
+    /// The account, as of some instant during the call.
+    Account(Account),
+    /// The account that was read does not exist.
+    UnknownAccount,
+    /// One result for each opening, in order.
+    Opened(Vec<OpeningResult>),
+    Status(Box<Status>),
+    /// Not the caller's account, or not a call for members. A transfer's ID is not used up.
+    Forbidden,
+    /// Not final: the call was refused, or its outcome is not known here. Send it again, at either site.
+    Retry(RetryReason),
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RetryReason {
+    /// A bounded queue is full.
+    Overloaded,
+    /// The sites have lost contact, and the witness has granted service to the other one.
+    OtherSiteServes,
+    /// This node cannot reach enough of the cluster, or has only just started.
+    NoQuorum,
+    /// The call was started and has not finished in time. It may yet take effect.
+    OutcomeUnknown,
+    /// The witness holds no accounts.
+    Witness,
+}
+
+impl RetryReason {
+    pub fn message(self) -> &'static str {
+        match self {
+            Self::Overloaded => "this node has too much work in hand; send the same request again shortly",
+            Self::OtherSiteServes => {
+                "the sites have lost contact and the witness has chosen the other one; send the same request there"
+            }
+            Self::NoQuorum => {
+                "this node cannot reach enough of the cluster; send the same request again, at either site"
+            }
+            Self::OutcomeUnknown => {
+                "the outcome is not known here yet; send the same request again, at either site"
+            }
+            Self::Witness => "the witness holds no accounts; send the request to a node of either site",
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The cluster as one node sees it. Serialised as JSON, this is `meridian status --json`.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Status {
+    /// The node whose view this is.
+    pub seen_by: String,
+    pub mode: Mode,
+    /// The site that holds the witness's grant: "a" or "b".
+    pub grant: Option<String>,
+    /// Grows with each grant.
+    pub grant_epoch: u64,
+    /// What stands between the cluster and normal service, in plain words.
+    pub waiting_for: Vec<String>,
+    pub nodes: Vec<NodeStatus>,
+    pub partitions: Vec<PartitionStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// Every partition commits in both sites.
+    Normal,
+    /// One site serves alone, under the grant.
+    Degraded,
+    /// One site serves under the grant, and the other is catching up.
+    Recovering,
+    /// Some partition cannot be served from here.
+    Unavailable,
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct NodeStatus {
+    pub name: String,
+    /// "a", "b" or "witness".
+    pub site: String,
+    pub up: bool,
+    /// Whether it is up, may vote again since its last start, and is level in all its partitions.
+    pub ready: bool,
+    /// Summed over its partitions.
+    pub entries_behind: u64,
+    pub catch_up: Option<CatchUp>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct CatchUp {
+    pub percent: u8,
+    pub seconds_left: Option<u64>,
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct PartitionStatus {
+    pub id: u16,
+    pub leader: Option<String>,
+    /// Grows with each election.
+    pub term: u64,
+    pub voters: Vec<String>,
+}

@@ -1,0 +1,1 @@
+//! A node's disk: the log, checkpoints and the archive.
