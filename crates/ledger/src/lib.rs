@@ -1,15 +1,46 @@
 //! Money, accounts, and one partition's part in a transfer.
+//!
+//! A transfer involves up to three partitions, and takes two rounds of their logs:
+//!
+//! ```text
+//!            +--> the ID's home:    claim the ID      --+
+//!  gateway --+                                          +--> credit partition: commit
+//!            +--> debit partition:  reserve the funds --+        \--> an ending to each side
+//! ```
+//!
+//! [`Partition::apply`] is the whole state machine: the same commands in the same order give the
+//! same state, events and archive on every replica. Nothing here knows of Raft, sites, callers,
+//! clocks or I/O. Start reading at `partition`, then `home`, `debits` and `join` for the three roles.
 
 mod account;
+mod account_table;
+mod channel;
+mod command;
+mod debits;
+mod home;
+mod image;
+mod join;
 mod money;
 mod partition;
 mod placement;
+mod read;
 mod record;
 mod transfer;
 
 pub use account::{Account, AccountId, AccountStatus, MemberId, Opening, OpeningResult};
+pub use channel::{Channel, Delivery};
+pub use command::{Command, Event, Origin, Prior, Request, Ruling};
+pub use debits::EndedDebit;
+pub use home::IdState;
+pub use image::Image;
+pub use join::MissingHalf;
 pub use money::{Amount, Balance, OverdraftLimit};
-pub use partition::{Image, Partition};
+pub use partition::Partition;
 pub use placement::{PartitionId, Placement};
+pub use read::Reads;
 pub use record::{ArchiveBatch, ArchivePosition, DamagedRecord, Posting, Record};
 pub use transfer::{Decision, DeclineReason, Invalid, Outcome, Transfer, TransferId};
+
+/// Clients choose the keys, so the hash is seeded at random. The order of iteration follows from the
+/// insertions and removals alone, so replicas agree on it all the same.
+type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;

@@ -1,39 +1,288 @@
-#![allow(unused_variables)]
-use crate::{ArchivePosition, PartitionId, Placement};
-use std::io;
+//! One partition as a state machine. It plays all three roles in a transfer: the home of some IDs, and
+//! the debit or credit side for its accounts.
+//!
+//! Invariant: over all partitions, balances plus issuers equal the debits that have been committed and
+//! are still only reserved. When nothing is in flight, that is zero.
 
-/// One partition's replicated state.
+use std::collections::VecDeque;
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+
+use crate::account_table::{AccountTable, Row};
+use crate::command::Message;
+use crate::debits::Debits;
+use crate::home::Home;
+use crate::join::{DebitVote, HomeVote, Join, Meeting};
+use crate::{
+    Account, AccountId, AccountStatus, ArchiveBatch, ArchivePosition, Balance, Channel, Command, Decision,
+    DeclineReason, Event, IdState, MissingHalf, Opening, OpeningResult, Outcome, PartitionId, Placement,
+    Posting, Prior, Record, Request, Ruling, Transfer, TransferId,
+};
+
 #[derive(Debug)]
-pub struct Partition {}
-/// A partition frozen at one instant.
-#[derive(Clone, Debug)]
-pub struct Image {}
+pub struct Partition {
+    pub(crate) accounts: AccountTable,
+    pub(crate) state: State,
+    /// Records that have not been taken for the archive yet.
+    pub(crate) records: ArchiveBatch,
+}
 
-impl Partition {
-    pub fn new(id: PartitionId, placement: Placement) -> Self {
-        todo!()
+/// All but the accounts. It is small: its size follows the work in flight.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub(crate) struct State {
+    pub home: Home,
+    pub debits: Debits,
+    join: Join,
+    post: Post,
+    /// The other side of every opening balance.
+    issuer: i128,
+}
+
+/// Sends messages to other partitions, and to this one without leaving the entry.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+struct Post {
+    id: PartitionId,
+    placement: Placement,
+    channels: Vec<Channel>,
+    #[serde(skip)]
+    inbox: VecDeque<Message>,
+}
+
+impl Post {
+    fn send(&mut self, message: Message) {
+        let to = match message {
+            Message::HomeVote(request, _) | Message::DebitVote(request, _) => {
+                self.placement.of_account(request.transfer.credit)
+            }
+            Message::EndClaim(id, _) => self.placement.of_id(id),
+            Message::EndDebit { transfer, .. } => self.placement.of_account(transfer.debit),
+        };
+        if to == self.id {
+            self.inbox.push_back(message);
+        } else {
+            self.channels[to.index()].post(message);
+        }
     }
-    pub fn id(&self) -> PartitionId {
-        todo!()
-    }
-    /// Where the next record goes.
-    pub fn archive_end(&self) -> ArchivePosition {
-        todo!()
-    }
-    pub fn image(&self) -> Image {
-        todo!()
-    }
-    /// Reads exactly what `Image::write_to` wrote.
-    pub fn read_from(reader: &mut impl io::Read) -> io::Result<Self> {
-        todo!()
+
+    fn debit_votes(&mut self) -> impl FnMut(Request, DebitVote) {
+        |request, vote| self.send(Message::DebitVote(request, vote))
     }
 }
-impl Image {
-    pub fn archive_end(&self) -> ArchivePosition {
-        todo!()
+
+impl Partition {
+    /// How many decisions a home remembers at least, and so how old a word from the archive may be.
+    pub const RECALL: usize = 1 << 15;
+
+    pub fn new(id: PartitionId, placement: Placement) -> Self {
+        Self::with_recall(id, placement, Self::RECALL)
     }
-    /// Writes in pieces of some tens of KB, and frees each as it goes.
-    pub fn write_to(self, writer: &mut impl io::Write) -> io::Result<()> {
-        todo!()
+
+    /// All replicas of a partition must be given the same `recall`.
+    pub fn with_recall(id: PartitionId, placement: Placement, recall: usize) -> Self {
+        let channels = placement.all().map(|_| Channel::default()).collect();
+        let post = Post { id, placement, channels, inbox: VecDeque::new() };
+        let state = State {
+            home: Home::new(recall),
+            debits: Debits::default(),
+            join: Join::default(),
+            post,
+            issuer: 0,
+        };
+        Self { accounts: AccountTable::from_pages(Vec::new()), state, records: ArchiveBatch::default() }
+    }
+
+    pub fn apply(&mut self, command: Command, events: &mut Vec<Event>) {
+        match command {
+            Command::Claim(request, prior) => self.claim(request, prior, events),
+            Command::Reserve(request) => self.reserve(request),
+            Command::Deliver(delivery) => {
+                let Post { channels, inbox, .. } = &mut self.state.post;
+                inbox.extend(channels[delivery.from().index()].accept(delivery));
+            }
+            Command::Open(origin, openings) => {
+                events.push(Event::Opened(
+                    origin,
+                    openings.into_iter().map(|terms| self.open(terms)).collect(),
+                ));
+            }
+        }
+        while let Some(message) = self.state.post.inbox.pop_front() {
+            self.receive(message, events);
+        }
+    }
+
+    fn claim(&mut self, request: Request, prior: Prior, events: &mut Vec<Event>) {
+        let Some(vote) = self.state.home.claim(request, prior) else { return };
+        self.state.post.send(Message::HomeVote(request, vote));
+        if let IdState::Ruled(ruling) = self.id_state(request.transfer.id) {
+            events.push(Event::Ruled { ruling, tell: Some(request.origin) });
+        }
+    }
+
+    fn reserve(&mut self, request: Request) {
+        let State { debits, post, .. } = &mut self.state;
+        if let Some(account) = self.accounts.get(request.transfer.debit) {
+            debits.arrive(request);
+            debits.review(account, post.debit_votes());
+        } else {
+            post.send(Message::DebitVote(request, DebitVote::Declined(DeclineReason::UnknownAccount)));
+        }
+    }
+
+    fn receive(&mut self, message: Message, events: &mut Vec<Event>) {
+        let (transfer, meeting) = match message {
+            Message::HomeVote(request, vote) => (request.transfer, self.state.join.home_vote(request, vote)),
+            Message::DebitVote(request, vote) => {
+                (request.transfer, self.state.join.debit_vote(request, vote))
+            }
+            Message::EndClaim(id, outcome) => return self.end_claim(id, outcome, events),
+            Message::EndDebit { transfer, settled } => return self.end_debit(transfer, settled, events),
+        };
+        match meeting {
+            Meeting::Met(request, home, debit) => self.conclude(request, home, debit, events),
+            Meeting::Waits => events.push(Event::Lone(transfer)),
+            Meeting::Unchanged => {}
+        }
+    }
+
+    /// Uses up both votes, and sends an ending to each side that holds something.
+    fn conclude(&mut self, request: Request, home: HomeVote, debit: DebitVote, events: &mut Vec<Event>) {
+        let Request { transfer, origin } = request;
+        let outcome = match (home, debit) {
+            (HomeVote::Granted, DebitVote::Reserved) => Some(self.credit(transfer)),
+            (HomeVote::Granted, DebitVote::Declined(reason)) => Some(Outcome::Declined(reason)),
+            (HomeVote::Denied, _) => None,
+        };
+        if let Some(outcome) = outcome {
+            let ruling = Ruling { decision: Decision { transfer, outcome }, origin: Some(origin) };
+            events.push(Event::Ruled { ruling, tell: Some(origin) });
+            self.state.post.send(Message::EndClaim(transfer.id, outcome));
+        }
+        if debit == DebitVote::Reserved {
+            self.state.post.send(Message::EndDebit { transfer, settled: outcome == Some(Outcome::Settled) });
+        }
+    }
+
+    /// The commit point. It never waits, so no cycle of transfers can form.
+    fn credit(&mut self, transfer: Transfer) -> Outcome {
+        let Some(account) = self.accounts.get_mut(transfer.credit) else {
+            return Outcome::Declined(DeclineReason::UnknownAccount);
+        };
+        if let Some(reason) = account.status.refusal() {
+            return Outcome::Declined(reason);
+        }
+        let Some(balance) = account.balance.credit(transfer.amount) else {
+            return Outcome::Declined(DeclineReason::Overflow);
+        };
+        book(account, transfer.id, balance, &mut self.records);
+        self.state.debits.note_credit(account.id, transfer.amount);
+        self.state.debits.review(account, self.state.post.debit_votes());
+        Outcome::Settled
+    }
+
+    fn end_claim(&mut self, id: TransferId, outcome: Outcome, events: &mut Vec<Event>) {
+        let ruling = self.state.home.decide(id, outcome, self.records.end());
+        self.records.push(&Record::Decided(ruling.decision));
+        events.push(Event::Ruled { ruling, tell: None });
+    }
+
+    fn end_debit(&mut self, transfer: Transfer, settled: bool, events: &mut Vec<Event>) {
+        events.push(Event::DebitEnded(self.state.debits.end(transfer, settled)));
+        let account = self.accounts.get_mut(transfer.debit).expect("it held a reservation");
+        if settled {
+            let balance = account.balance.debit(transfer.amount, account.limit).expect("it was reserved");
+            book(account, transfer.id, balance, &mut self.records);
+        }
+        self.state.debits.review(account, self.state.post.debit_votes());
+    }
+
+    fn open(&mut self, opening: Opening) -> OpeningResult {
+        let Opening { account: id, member, balance, limit } = opening;
+        let money = [balance.0.to_le_bytes(), limit.get().to_le_bytes()];
+        let terms = (self.state.post.placement.hash(money.as_flattened()) as u32).to_le_bytes();
+        match self.accounts.get(id) {
+            Some(known) if (known.member, known.terms) == (member, terms) => OpeningResult::AlreadyOpen,
+            Some(_) => OpeningResult::Conflict,
+            None => {
+                let last_record = self.records.push(&Record::Opened(opening));
+                self.accounts.push(Row {
+                    id,
+                    member,
+                    balance,
+                    limit,
+                    status: AccountStatus::Open,
+                    last_record,
+                    terms,
+                });
+                self.state.issuer -= i128::from(balance.0);
+                OpeningResult::Opened
+            }
+        }
+    }
+}
+
+/// The only place where a balance changes.
+fn book(account: &mut Row, transfer: TransferId, balance: Balance, records: &mut ArchiveBatch) {
+    let Row { id, member, last_record: previous, .. } = *account;
+    let posting =
+        Posting { transfer, account: id, member, change: balance.0 - account.balance.0, balance, previous };
+    account.last_record = records.push(&Record::Posted(posting));
+    account.balance = balance;
+}
+
+/// What the node around a partition needs to see of it.
+impl Partition {
+    pub fn id(&self) -> PartitionId {
+        self.state.post.id
+    }
+
+    /// The account as it stands here. Its balance is not a read: see [`crate::Reads`].
+    pub fn account(&self, id: AccountId) -> Option<Account> {
+        self.accounts.get(id).map(Row::account)
+    }
+
+    pub fn account_count(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// The sum of all balances here, the issuer's included. It visits every account.
+    pub fn net_position(&self) -> i128 {
+        let rows = self.accounts.pages().iter().flat_map(|page| page.iter());
+        self.state.issuer + rows.map(|row| i128::from(row.balance.0)).sum::<i128>()
+    }
+
+    pub fn id_state(&self, id: TransferId) -> IdState {
+        self.state.home.state(id)
+    }
+
+    pub fn channel(&self, other: PartitionId) -> &Channel {
+        &self.state.post.channels[other.index()]
+    }
+
+    pub fn lone_votes(&self) -> impl Iterator<Item = Transfer> {
+        self.state.join.lone()
+    }
+
+    pub fn missing_half(&self, transfer: Transfer) -> Option<MissingHalf> {
+        self.state.join.missing_half(transfer)
+    }
+
+    /// Open claims, held debits, lone votes and messages not yet acknowledged.
+    pub fn work_in_flight(&self) -> usize {
+        let State { home, debits, join, post, .. } = &self.state;
+        let unacknowledged: u64 = post.channels.iter().map(|it| it.posted() - it.acknowledged()).sum();
+        home.open_claims() + debits.held() + join.lone().len() + unacknowledged as usize
+    }
+
+    /// Where the next record goes.
+    pub fn archive_end(&self) -> ArchivePosition {
+        self.records.end()
+    }
+
+    /// The records written since the last call, if any.
+    pub fn take_records(&mut self) -> Option<ArchiveBatch> {
+        let next = ArchiveBatch::at(self.records.end());
+        (!self.records.bytes.is_empty()).then(|| mem::replace(&mut self.records, next))
     }
 }

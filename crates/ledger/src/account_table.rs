@@ -1,0 +1,113 @@
+//! A partition's millions of accounts, in memory.
+//!
+//! Neither a checkpoint nor growth may stop the partition. So rows live in shared pages that are
+//! copied on the first write after a checkpoint began, and the index is in many small shards that
+//! grow one at a time. Rows stay in the order of opening, which is the same on every replica.
+
+use std::fmt;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+
+use crate::{Account, AccountId, AccountStatus, ArchivePosition, Balance, MemberId, OverdraftLimit};
+
+const PAGE_ROWS: usize = 1024;
+const SHARDS: usize = 256;
+
+pub(crate) type Page = Arc<Vec<Row>>;
+
+/// Flat rather than holding an `Account`, which saves 240 MB of padding at 30 million.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(crate) struct Row {
+    pub id: AccountId,
+    pub member: MemberId,
+    /// With every credit, and without the debits that are only reserved.
+    pub balance: Balance,
+    pub limit: OverdraftLimit,
+    pub status: AccountStatus,
+    pub last_record: ArchivePosition,
+    /// A hash of the opening terms, which tells a repeated opening from a different one.
+    pub terms: [u8; 4],
+}
+
+impl Row {
+    pub fn account(&self) -> Account {
+        let Self { id, member, balance, limit, status, .. } = *self;
+        Account { id, member, balance, limit, status }
+    }
+}
+
+pub(crate) struct AccountTable {
+    pages: Vec<Page>,
+    /// Row numbers, found by account.
+    shards: Vec<HashTable<u32>>,
+    hasher: RandomState,
+}
+
+impl AccountTable {
+    pub fn from_pages(pages: Vec<Page>) -> Self {
+        let capacity = pages.len() * PAGE_ROWS / SHARDS;
+        let shards = (0..SHARDS).map(|_| HashTable::with_capacity(capacity)).collect();
+        let mut table = Self { pages, shards, hasher: RandomState::default() };
+        (0..table.len()).for_each(|number| table.index(number));
+        table
+    }
+
+    pub fn pages(&self) -> &[Page] {
+        &self.pages
+    }
+
+    pub fn len(&self) -> usize {
+        self.pages.last().map_or(0, |last| (self.pages.len() - 1) * PAGE_ROWS + last.len())
+    }
+
+    pub fn get(&self, id: AccountId) -> Option<&Row> {
+        self.find(id).map(|number| row(&self.pages, number))
+    }
+
+    pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Row> {
+        let number = self.find(id)?;
+        Some(&mut Arc::make_mut(&mut self.pages[number / PAGE_ROWS])[number % PAGE_ROWS])
+    }
+
+    /// The account must be new.
+    pub fn push(&mut self, row: Row) {
+        let number = self.len();
+        if number.is_multiple_of(PAGE_ROWS) {
+            self.pages.push(Page::default());
+        }
+        Arc::make_mut(&mut self.pages[number / PAGE_ROWS]).push(row);
+        self.index(number);
+    }
+
+    fn find(&self, id: AccountId) -> Option<usize> {
+        let hash = self.hasher.hash_one(id);
+        let found = self.shards[shard(hash)].find(hash, |&number| row(&self.pages, number as usize).id == id);
+        found.map(|&number| number as usize)
+    }
+
+    fn index(&mut self, number: usize) {
+        let hash_of = |&number: &u32| self.hasher.hash_one(row(&self.pages, number as usize).id);
+        let number = u32::try_from(number).expect("a partition holds under four billion accounts");
+        let hash = hash_of(&number);
+        self.shards[shard(hash)].insert_unique(hash, number, hash_of);
+    }
+}
+
+fn row(pages: &[Page], number: usize) -> &Row {
+    &pages[number / PAGE_ROWS][number % PAGE_ROWS]
+}
+
+/// A shard uses the lowest and the highest bits of the hash, so choose it by the middle ones.
+fn shard(hash: u64) -> usize {
+    (hash >> 32) as usize % SHARDS
+}
+
+impl fmt::Debug for AccountTable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} accounts", self.len())
+    }
+}

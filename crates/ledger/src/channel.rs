@@ -1,0 +1,85 @@
+//! One partition's end of its conversation with another, from log to log.
+//!
+//! The outbox is replicated state, so a message exists only once its cause has committed, and it
+//! outlives any leader. Messages are numbered; the receiver logs them and applies each once, in order.
+//! Invariant: a message leaves the outbox only after the receiver has applied it.
+//! Carrying deliveries between leaders, and again when they are lost, is the node's job.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::PartitionId;
+use crate::command::Message;
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Channel {
+    outbox: VecDeque<Message>,
+    acknowledged: u64,
+    received: u64,
+}
+
+/// A run of one channel's messages, and the acknowledgement for the opposite direction.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Delivery {
+    from: PartitionId,
+    first: u64,
+    messages: Vec<Message>,
+    received: u64,
+}
+
+impl Channel {
+    /// How many messages have ever been put in the outbox.
+    pub fn posted(&self) -> u64 {
+        self.acknowledged + self.outbox.len() as u64
+    }
+
+    /// How many of them the other partition is known to have applied.
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    /// How many of the other partition's messages have been applied here.
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    /// The messages with these numbers, which are still in the outbox of the partition `from`.
+    pub fn delivery(&self, from: PartitionId, numbers: std::ops::Range<u64>) -> Delivery {
+        let offset = |number: u64| (number - self.acknowledged) as usize;
+        let messages = self.outbox.range(offset(numbers.start)..offset(numbers.end)).copied().collect();
+        Delivery { from, first: numbers.start, messages, received: self.received }
+    }
+
+    pub(crate) fn post(&mut self, message: Message) {
+        self.outbox.push_back(message);
+    }
+
+    /// Returns the messages that are next in order.
+    pub(crate) fn accept(&mut self, mut delivery: Delivery) -> Vec<Message> {
+        if let Some(done) = delivery.received.checked_sub(self.acknowledged) {
+            self.outbox.drain(..done as usize);
+            self.acknowledged = delivery.received;
+        }
+        self.received += delivery.keep_from(self.received);
+        delivery.messages
+    }
+}
+
+impl Delivery {
+    pub fn from(&self) -> PartitionId {
+        self.from
+    }
+
+    pub fn message_count(&self) -> u64 {
+        self.messages.len() as u64
+    }
+
+    /// Drops the messages before number `next`, or all if there would be a gap. Returns how many remain.
+    pub fn keep_from(&mut self, next: u64) -> u64 {
+        let repeats = next.checked_sub(self.first).unwrap_or(u64::MAX).min(self.message_count());
+        self.messages.drain(..repeats as usize);
+        self.first = next;
+        self.message_count()
+    }
+}

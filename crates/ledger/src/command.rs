@@ -1,0 +1,69 @@
+//! What goes into a partition's log, what partitions tell each other, and what comes out.
+
+use serde::{Deserialize, Serialize};
+
+use crate::join::{DebitVote, HomeVote};
+use crate::{
+    ArchivePosition, Decision, Delivery, EndedDebit, Opening, OpeningResult, Outcome, Transfer, TransferId,
+};
+
+/// Names the call that started some work, so that the answer finds its way back. The ledger only
+/// carries it: two requests with the same transfer are the same request.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct Origin(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// A transfer whose caller is known to have the right to make it.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Request {
+    pub transfer: Transfer,
+    pub origin: Origin,
+}
+
+/// Any command may be lost, delayed or repeated on its way into the log.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Command {
+    /// For the ID's home.
+    Claim(Request, Prior),
+    /// For the debit account's partition.
+    Reserve(Request),
+    Deliver(Delivery),
+    Open(Origin, Vec<Opening>),
+}
+
+/// What the home's archive said of an ID. It is looked up before the claim is logged, since applying
+/// must never wait for a disk.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Prior {
+    Decided,
+    AbsentBelow(ArchivePosition),
+}
+
+/// Travels over a channel, and so is applied exactly once.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum Message {
+    HomeVote(Request, HomeVote),
+    DebitVote(Request, DebitVote),
+    EndClaim(TransferId, Outcome),
+    EndDebit { transfer: Transfer, settled: bool },
+}
+
+/// A decision, and the call that brought it about. For any other call it is a replay.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Ruling {
+    pub decision: Decision,
+    /// The archive does not keep this.
+    pub origin: Option<Origin>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Event {
+    /// This partition has made or learnt of a ruling, and the call `tell` is waiting for it.
+    Ruled {
+        ruling: Ruling,
+        tell: Option<Origin>,
+    },
+    /// A vote waits for its partner. If that lasts, send the `missing_half`.
+    Lone(Transfer),
+    DebitEnded(EndedDebit),
+    Opened(Origin, Vec<OpeningResult>),
+}

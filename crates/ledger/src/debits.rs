@@ -1,0 +1,150 @@
+//! The debit side: reserving funds without locking the account (P3), and declining only what truly
+//! does not fit (P6).
+//!
+//! A reservation is a sum set aside, so any number of them can be open on a hot account. A debit that
+//! fits only if some of them are released can be neither reserved nor declined yet, and is parked.
+//! Invariant: an account's balance and limit cover all its reservations.
+
+use serde::{Deserialize, Serialize};
+
+use crate::account_table::Row;
+use crate::join::DebitVote;
+use crate::{AccountId, Amount, DeclineReason, Map, Request, Transfer};
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Debits {
+    holds: Map<Transfer, Hold>,
+    /// Only for the accounts that have a reservation.
+    lines: Map<AccountId, Line>,
+    /// Reservations are numbered in the order in which they were made.
+    next_number: u64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+enum Hold {
+    Parked,
+    Reserved { number: u64 },
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+struct Line {
+    reserved: i128,
+    reservations: u32,
+    /// The sum of the credits since the line formed.
+    credited: i128,
+    /// Oldest first.
+    parked: Vec<Parked>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+struct Parked {
+    request: Request,
+    credited_on_arrival: i128,
+    found: Found,
+}
+
+/// The reservations that were open on one account at some instant, and have yet to end.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(crate) struct Found {
+    numbers_below: u64,
+    left: u32,
+}
+
+/// A reservation that has been posted or released.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct EndedDebit {
+    pub(crate) account: AccountId,
+    pub(crate) posted: Option<Amount>,
+    number: u64,
+}
+
+impl Found {
+    /// Returns whether the reservation, on the same account, was one of these.
+    pub fn cross_off(&mut self, ended: &EndedDebit) -> bool {
+        let among = ended.number < self.numbers_below;
+        self.left -= u32::from(among);
+        among
+    }
+
+    pub fn all_ended(&self) -> bool {
+        self.left == 0
+    }
+}
+
+impl Debits {
+    pub fn held(&self) -> usize {
+        self.holds.len()
+    }
+
+    pub fn found(&self, account: AccountId) -> Found {
+        let left = self.lines.get(&account).map_or(0, |line| line.reservations);
+        Found { numbers_below: self.next_number, left }
+    }
+
+    /// Puts a debit at the back of its account's line, unless it is parked or reserved already.
+    pub fn arrive(&mut self, request: Request) {
+        let indexmap::map::Entry::Vacant(hold) = self.holds.entry(request.transfer) else { return };
+        hold.insert(Hold::Parked);
+        let line = self.lines.entry(request.transfer.debit).or_default();
+        let found = Found { numbers_below: self.next_number, left: line.reservations };
+        line.parked.push(Parked { request, credited_on_arrival: line.credited, found });
+    }
+
+    pub fn note_credit(&mut self, account: AccountId, amount: Amount) {
+        if let Some(line) = self.lines.get_mut(&account) {
+            line.credited += amount.wide();
+        }
+    }
+
+    pub fn end(&mut self, transfer: Transfer, settled: bool) -> EndedDebit {
+        let Some(Hold::Reserved { number }) = self.holds.swap_remove(&transfer) else {
+            panic!("only a reservation is ended: {transfer:?}");
+        };
+        let ended =
+            EndedDebit { account: transfer.debit, posted: settled.then_some(transfer.amount), number };
+        let line = &mut self.lines[&transfer.debit];
+        line.reserved -= transfer.amount.wide();
+        line.reservations -= 1;
+        for parked in &mut line.parked {
+            parked.found.cross_off(&ended);
+        }
+        ended
+    }
+
+    /// Votes on the parked debits that can leave the line. Call it after each change to the account.
+    pub fn review(&mut self, account: &Row, mut vote: impl FnMut(Request, DebitVote)) {
+        let Some(line) = self.lines.get_mut(&account.id) else { return };
+        let spendable = account.balance.spendable(account.limit);
+        let mut barred = false;
+        line.parked.retain(|&Parked { request, credited_on_arrival, found }| {
+            let amount = request.transfer.amount.wide();
+            // Waiting for later credits too would keep a debit parked for as long as they flow.
+            let ceiling = spendable - (line.credited - credited_on_arrival);
+            let verdict = if let Some(reason) = account.status.refusal() {
+                DebitVote::Declined(reason)
+            } else if amount <= spendable - line.reserved && !barred {
+                DebitVote::Reserved
+            } else if amount > ceiling {
+                DebitVote::Declined(DeclineReason::InsufficientFunds)
+            } else {
+                // Once only newcomers stand in its way, it lets no more pass, or it could starve.
+                barred |= found.all_ended();
+                return true;
+            };
+            if verdict == DebitVote::Reserved {
+                self.holds[&request.transfer] = Hold::Reserved { number: self.next_number };
+                self.next_number += 1;
+                line.reserved += amount;
+                line.reservations += 1;
+            } else {
+                self.holds.swap_remove(&request.transfer);
+            }
+            vote(request, verdict);
+            false
+        });
+        if line.reservations == 0 {
+            assert!(line.parked.is_empty(), "a debit waits only for reservations");
+            self.lines.swap_remove(&account.id);
+        }
+    }
+}
