@@ -16,7 +16,7 @@ const VERSION: u8 = 1;
 
 #[derive(Clone, Debug)]
 pub struct Image {
-    head: Head,
+    head: Box<Head>,
     pages: Vec<Page>,
 }
 
@@ -45,10 +45,8 @@ impl Partition {
     pub fn image(&self) -> Image {
         assert!(self.records.bytes.is_empty(), "an image would leave records out of the archive");
         let pages = self.accounts.pages().to_vec();
-        Image {
-            head: Head { state: self.state.clone(), archive_end: self.archive_end(), pages: pages.len() },
-            pages,
-        }
+        let head = Head { state: self.state.clone(), archive_end: self.archive_end(), pages: pages.len() };
+        Image { head: Box::new(head), pages }
     }
 
     /// Reads exactly what [`Image::write_to`] wrote.

@@ -1,3 +1,35 @@
-//! One node's decisions: replicas, partitions and the gateway, with no I/O.
+//! One node's decisions: its replicas, the partitions it leads, and its gateway.
+//!
+//! There is no I/O here, no clock and no randomness. [`Input`]s go into [`Node::step`], and
+//! [`Node::poll`] yields [`Effect`]s. `server` runs this under threads and sockets, and `sim` under a
+//! fake network, clock and disk.
+//!
+//! A transfer's way: `gateway` screens it and sends its two halves; each `leader` puts its half in the
+//! log; every `replica` applies it; the leader's `courier` carries the vote to the credit partition,
+//! whose ruling goes back to the gateway. `chaser` sends a lost half again.
 
+mod chaser;
+mod courier;
 pub mod disk;
+mod entry;
+mod gateway;
+mod leader;
+mod mail;
+mod message;
+mod node;
+mod replica;
+mod status;
+mod tuning;
+
+pub use message::Message;
+pub use node::{CallId, Config, Effect, Input, Node};
+pub use replication::Time;
+pub use tuning::Tuning;
+
+/// Its order of iteration does not depend on the hash's random seed, so a simulation replays exactly.
+type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
+
+/// Each partition is one replicated log.
+fn group(partition: ledger::PartitionId) -> replication::GroupId {
+    replication::GroupId(partition.0)
+}

@@ -1,0 +1,101 @@
+//! Carries a leader's channels to the other partitions' leaders, and filters what comes back.
+//!
+//! All of this is a leader's memory, and may be wrong: the channels themselves drop repeats and gaps.
+//! It starts again from the last acknowledgement when the other leader changes or stays silent.
+
+use ledger::{Delivery, Partition, PartitionId};
+
+use crate::mail::Mail;
+use crate::message::Work;
+use crate::{Time, Tuning};
+
+const DELIVERY_MESSAGES_MAX: u64 = 512;
+const UNACKNOWLEDGED_MAX: u64 = 16 * DELIVERY_MESSAGES_MAX;
+
+#[derive(Debug)]
+pub(crate) struct Courier {
+    lanes: Vec<Lane>,
+}
+
+#[derive(Debug)]
+struct Lane {
+    other: PartitionId,
+    sent: u64,
+    /// The acknowledgement as of the last sweep, and when it last moved or had nothing to wait for.
+    acknowledged: (u64, Time),
+    /// How many of the other's messages are in the log or the backlog.
+    taken: u64,
+    /// How many of them it has been told were applied. `None` if it may not have heard.
+    told: Option<u64>,
+}
+
+impl Courier {
+    pub fn new(ledger: &Partition, partitions: usize, now: Time) -> Self {
+        let lane = |other| {
+            let channel = ledger.channel(other);
+            let acknowledged = channel.acknowledged();
+            Lane {
+                other,
+                sent: acknowledged,
+                acknowledged: (acknowledged, now),
+                taken: channel.received(),
+                told: None,
+            }
+        };
+        Self { lanes: (0..partitions as u16).map(PartitionId).map(lane).collect() }
+    }
+
+    /// Sends the messages that have been posted since the last call.
+    pub fn send(&mut self, ledger: &Partition, mail: &mut Mail) {
+        for lane in &mut self.lanes {
+            let channel = ledger.channel(lane.other);
+            let end = channel.posted().min(channel.acknowledged() + UNACKNOWLEDGED_MAX);
+            lane.sent = lane.sent.max(channel.acknowledged());
+            while lane.sent < end && mail.leader(lane.other).is_some() {
+                lane.deliver(end.min(lane.sent + DELIVERY_MESSAGES_MAX), ledger, mail);
+            }
+        }
+    }
+
+    /// Keeps what is new in a delivery.
+    pub fn take(&mut self, delivery: &mut Delivery) {
+        let lane = &mut self.lanes[delivery.from().index()];
+        let offered = delivery.message_count();
+        let new = delivery.keep_from(lane.taken);
+        lane.taken += new;
+        if new < offered {
+            lane.told = None;
+        }
+    }
+
+    pub fn start_again(&mut self, other: PartitionId, now: Time) {
+        let lane = &mut self.lanes[other.index()];
+        (lane.sent, lane.acknowledged.1, lane.told) = (0, now, None);
+    }
+
+    /// Sends again what has long gone unacknowledged, and the acknowledgements that found no ride.
+    pub fn sweep(&mut self, ledger: &Partition, tuning: &Tuning, mail: &mut Mail) {
+        for lane in &mut self.lanes {
+            let acknowledged = ledger.channel(lane.other).acknowledged();
+            if acknowledged != lane.acknowledged.0 || lane.sent <= acknowledged {
+                lane.acknowledged = (acknowledged, mail.now);
+            } else if mail.now >= lane.acknowledged.1 + tuning.resend_after {
+                (lane.sent, lane.acknowledged.1) = (acknowledged, mail.now);
+            }
+        }
+        self.send(ledger, mail);
+        for lane in self.lanes.iter_mut().filter(|lane| lane.other != ledger.id()) {
+            if lane.told != Some(ledger.channel(lane.other).received()) && mail.leader(lane.other).is_some() {
+                lane.deliver(lane.sent, ledger, mail);
+            }
+        }
+    }
+}
+
+impl Lane {
+    fn deliver(&mut self, end: u64, ledger: &Partition, mail: &mut Mail) {
+        let channel = ledger.channel(self.other);
+        mail.work(self.other, Work::Deliver(channel.delivery(ledger.id(), self.sent..end)));
+        (self.sent, self.told) = (end, Some(channel.received()));
+    }
+}

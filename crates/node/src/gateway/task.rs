@@ -1,0 +1,171 @@
+//! The steps of each kind of call.
+//!
+//! A transfer is screened before anything is logged. First, does the caller own the debit account? An
+//! owner never changes, so the ledger need not know callers, and a transfer answered `forbidden` has left
+//! nothing behind that could settle later. Second, has the ID been decided? If so, a retry writes nothing.
+
+use ledger::{
+    AccountId, MemberId, Opening, OpeningResult, Origin, PartitionId, Placement, Prior, Request, Transfer,
+    TransferId,
+};
+use service::{Call, Caller, Reply};
+
+use crate::mail::Mail;
+use crate::message::{Answer, Question, Work};
+
+/// So many openings take about the memory and the work of one transfer.
+const OPENINGS_A_WEIGHT: usize = 8;
+
+pub(super) enum Task {
+    Transfer {
+        transfer: Transfer,
+        home: PartitionId,
+        debit: PartitionId,
+        credit: PartitionId,
+        permitted: bool,
+    },
+    Balance {
+        account: AccountId,
+        partition: PartitionId,
+    },
+    /// The openings whose results are still to come, and all the results so far.
+    Open {
+        shares: Vec<Share>,
+        results: Vec<OpeningResult>,
+    },
+}
+
+/// One partition's openings, and their places in the call.
+pub(super) struct Share {
+    partition: PartitionId,
+    openings: Vec<Opening>,
+    places: Vec<usize>,
+}
+
+pub(super) enum Step {
+    Wait,
+    /// The caller may hear this ID's ruling. Start the task again.
+    Permitted(TransferId),
+    Reply(Reply),
+}
+
+impl Task {
+    /// Fails with the reply, if the call needs no work.
+    pub fn new(call: Call, caller: Caller, placement: &Placement) -> Result<Self, Reply> {
+        match call {
+            Call::Transfer(transfer) => Ok(Self::Transfer {
+                transfer,
+                home: placement.of_id(transfer.id),
+                debit: placement.of_account(transfer.debit),
+                credit: placement.of_account(transfer.credit),
+                permitted: false,
+            }),
+            Call::Balance(account) => Ok(Self::Balance { account, partition: placement.of_account(account) }),
+            Call::OpenAccounts(_) if caller != Caller::Operator => Err(Reply::Forbidden),
+            Call::OpenAccounts(openings) if openings.is_empty() => Err(Reply::Opened(Vec::new())),
+            Call::OpenAccounts(openings) => {
+                let empty = |partition| Share { partition, openings: Vec::new(), places: Vec::new() };
+                let mut shares: Vec<_> = placement.all().map(empty).collect();
+                for (place, &opening) in openings.iter().enumerate() {
+                    let share = &mut shares[placement.of_account(opening.account).index()];
+                    share.openings.push(opening);
+                    share.places.push(place);
+                }
+                shares.retain(|share| !share.openings.is_empty());
+                Ok(Self::Open { shares, results: vec![OpeningResult::Conflict; openings.len()] })
+            }
+            Call::Status => unreachable!("the node answers this itself"),
+        }
+    }
+
+    /// What the task counts for against the gateway's bound.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Open { results, .. } => 1 + results.len() / OPENINGS_A_WEIGHT,
+            _ => 1,
+        }
+    }
+
+    /// Openings come by the thousand, and are slow because the log is busy, not because they were lost.
+    pub fn is_cheap_to_repeat(&self) -> bool {
+        self.weight() == 1
+    }
+
+    pub fn transfer(&self) -> Option<Transfer> {
+        match *self {
+            Self::Transfer { transfer, .. } => Some(transfer),
+            _ => None,
+        }
+    }
+
+    pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
+        match self {
+            Self::Transfer { home, debit, credit, .. } => test(*home) || test(*debit) || test(*credit),
+            Self::Balance { partition, .. } => test(*partition),
+            Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
+        }
+    }
+
+    pub fn start(&self, origin: Origin, mail: &mut Mail) {
+        match *self {
+            Self::Transfer { transfer, debit, permitted: false, .. } => {
+                mail.ask(debit, origin, Question::Owner(transfer.debit));
+            }
+            Self::Transfer { transfer, home, .. } => mail.ask(home, origin, Question::Decision(transfer.id)),
+            Self::Balance { account, partition } => mail.work(partition, Work::Read(origin, account)),
+            Self::Open { ref shares, .. } => {
+                shares
+                    .iter()
+                    .for_each(|share| mail.work(share.partition, Work::Open(origin, share.openings.clone())));
+            }
+        }
+    }
+
+    pub fn hear(&mut self, answer: Answer, origin: Origin, caller: Caller, mail: &mut Mail) -> Step {
+        match (self, answer) {
+            (Self::Transfer { transfer, debit, permitted: permitted @ false, .. }, answer) => {
+                let owner = match answer {
+                    // Only a read can tell an unknown account from one that this replica has yet to hear of.
+                    Answer::Owner(None) if caller != Caller::Operator => {
+                        mail.work(*debit, Work::Read(origin, transfer.debit));
+                        return Step::Wait;
+                    }
+                    Answer::Owner(owner) => owner,
+                    Answer::Account(account) => account.map(|account| account.member),
+                    _ => return Step::Wait,
+                };
+                *permitted = may_debit(caller, owner);
+                if *permitted { Step::Permitted(transfer.id) } else { Step::Reply(Reply::Forbidden) }
+            }
+            (&mut Self::Transfer { transfer, home, debit, .. }, Answer::Undecided(searched)) => {
+                let request = Request { transfer, origin };
+                let claim = |position| Work::Claim(request, Prior::AbsentBelow(position));
+                mail.work(home, searched.map_or(Work::ClaimAgain(request), claim));
+                mail.work(debit, Work::Reserve(request));
+                Step::Wait
+            }
+            (Self::Balance { .. }, Answer::Account(account)) => Step::Reply(match account {
+                Some(account) if caller.acts_for(account.member) => Reply::Account(account),
+                Some(_) => Reply::Forbidden,
+                None => Reply::UnknownAccount,
+            }),
+            (Self::Open { shares, results }, Answer::Opened(partition, opened)) => {
+                for share in shares.extract_if(.., |share| share.partition == partition) {
+                    share.places.iter().zip(&opened).for_each(|(&place, &result)| results[place] = result);
+                }
+                if shares.is_empty() {
+                    Step::Reply(Reply::Opened(std::mem::take(results)))
+                } else {
+                    Step::Wait
+                }
+            }
+            // A late answer to an earlier step.
+            _ => Step::Wait,
+        }
+    }
+}
+
+/// An operator may debit even an account that does not exist, and is then declined.
+fn may_debit(caller: Caller, owner: Option<MemberId>) -> bool {
+    owner.map_or(caller == Caller::Operator, |owner| caller.acts_for(owner))
+}

@@ -1,0 +1,153 @@
+//! What a replica does for as long as it leads, in one term: it takes work into the log, serves reads,
+//! and speaks for the partition. None of this is replicated; the next leader rebuilds it from the ledger.
+//!
+//! Work that does not fit is dropped, since whoever sent it sends it again.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use indexmap::IndexSet;
+use ledger::{AccountId, Command, Event, Origin, Partition, PartitionId, Reads, Transfer};
+use replication::Replicator;
+
+use crate::chaser::Chaser;
+use crate::courier::Courier;
+use crate::entry::Backlog;
+use crate::mail::Mail;
+use crate::message::Answer;
+use crate::{Config, Time, group};
+
+/// New work is dropped beyond the first bound, and even work that finishes a transfer beyond the second.
+const BACKLOG_BYTES_FOR_NEW_WORK: usize = 2 << 20;
+const BACKLOG_BYTES_MAX: usize = 8 << 20;
+const READS_MAX: usize = 1 << 16;
+const RESERVES_REMEMBERED: usize = 1 << 13;
+
+#[derive(Debug)]
+pub(crate) struct Leader {
+    pub term: u64,
+    backlog: Backlog,
+    next_entry_at: Time,
+    courier: Courier,
+    chaser: Chaser,
+    /// Reads that wait for proof that this replica still leads, each with its round's number.
+    unconfirmed: VecDeque<(u64, Origin, AccountId)>,
+    reads: Reads<Origin>,
+    /// The newer and the older half of the debits lately logged.
+    reserves: [IndexSet<Transfer, foldhash::fast::RandomState>; 2],
+}
+
+impl Leader {
+    pub fn new(term: u64, ledger: &Partition, config: &Config, now: Time) -> Self {
+        Self {
+            term,
+            backlog: Backlog::default(),
+            next_entry_at: now,
+            courier: Courier::new(ledger, config.placement.all().count(), now),
+            chaser: Chaser::new(ledger, now),
+            unconfirmed: VecDeque::new(),
+            reads: Reads::default(),
+            reserves: Default::default(),
+        }
+    }
+
+    pub fn takes_new_work(&self, ledger: &Partition, config: &Config) -> bool {
+        self.backlog.bytes() < BACKLOG_BYTES_FOR_NEW_WORK
+            && ledger.work_in_flight() < config.tuning.work_in_flight_max
+    }
+
+    /// Whether this debit has not been logged lately. A gateway's repeat would be harmless, but if it
+    /// came after the ending it would hold funds, and delay reads, until it was chased.
+    pub fn is_new_reserve(&mut self, transfer: Transfer) -> bool {
+        let [newer, older] = &mut self.reserves;
+        if newer.len() >= RESERVES_REMEMBERED {
+            mem::swap(newer, older);
+            newer.clear();
+        }
+        !older.contains(&transfer) && newer.insert(transfer)
+    }
+
+    pub fn log(&mut self, mut command: Command) {
+        if self.backlog.bytes() < BACKLOG_BYTES_MAX {
+            if let Command::Deliver(delivery) = &mut command {
+                self.courier.take(delivery);
+            }
+            self.backlog.push(&command);
+        }
+    }
+
+    /// When the next entry is due, if it waits for nothing but time.
+    pub fn entry_due(&self, partition: PartitionId, replicator: &Replicator) -> Option<Time> {
+        (self.backlog.bytes() > 0 && replicator.takes_proposals(group(partition)))
+            .then_some(self.next_entry_at)
+    }
+
+    pub fn propose(
+        &mut self,
+        partition: PartitionId,
+        replicator: &mut Replicator,
+        config: &Config,
+        now: Time,
+    ) {
+        if self.entry_due(partition, replicator).is_none_or(|due| due > now) {
+            return;
+        }
+        self.next_entry_at = now + config.tuning.entry_gap;
+        while replicator.takes_proposals(group(partition))
+            && let Some(entry) = self.backlog.pop()
+        {
+            replicator.propose(group(partition), entry);
+        }
+    }
+
+    pub fn read(
+        &mut self,
+        origin: Origin,
+        account: AccountId,
+        partition: PartitionId,
+        replicator: &mut Replicator,
+    ) {
+        if self.unconfirmed.len() + self.reads.waiting() < READS_MAX
+            && let Some(round) = replicator.confirm_read(group(partition))
+        {
+            self.unconfirmed.push_back((round, origin, account));
+        }
+    }
+
+    pub fn reads_confirmed(&mut self, through: u64, ledger: &Partition, mail: &mut Mail) {
+        while let Some((_, origin, account)) = self.unconfirmed.pop_front_if(|(round, ..)| *round <= through)
+        {
+            self.reads.begin(ledger, account, origin, |origin, account| {
+                mail.answer(origin, Answer::Account(account))
+            });
+        }
+    }
+
+    /// Every replica sees the events; only the leader acts on them.
+    pub fn act_on(&mut self, event: Event, partition: PartitionId, mail: &mut Mail) {
+        match event {
+            Event::Ruled { ruling, tell: Some(origin) } => mail.answer(origin, Answer::Ruled(ruling)),
+            Event::Ruled { tell: None, .. } => {}
+            Event::Lone(transfer) => self.chaser.watch(transfer, mail.now),
+            Event::DebitEnded(ended) => {
+                self.reads.follow(&ended, |origin, account| mail.answer(origin, Answer::Account(account)));
+            }
+            Event::Opened(origin, results) => mail.answer(origin, Answer::Opened(partition, results)),
+        }
+    }
+
+    pub fn applied(&mut self, ledger: &Partition, mail: &mut Mail) {
+        self.courier.send(ledger, mail);
+    }
+
+    pub fn routes_changed(&mut self, changed: &[PartitionId], ledger: &Partition, mail: &mut Mail) {
+        changed.iter().for_each(|&other| self.courier.start_again(other, mail.now));
+        self.courier.send(ledger, mail);
+        self.chaser = Chaser::new(ledger, mail.now);
+    }
+
+    pub fn sweep(&mut self, ledger: &Partition, config: &Config, mail: &mut Mail) {
+        self.courier.sweep(ledger, &config.tuning, mail);
+        self.chaser.sweep(ledger, &config.placement, &config.tuning, mail);
+    }
+}

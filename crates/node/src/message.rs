@@ -1,0 +1,64 @@
+//! What nodes tell each other. Any message may be lost, delayed, repeated or reordered.
+
+use ledger::{
+    Account, AccountId, ArchivePosition, Delivery, MemberId, Opening, OpeningResult, Origin, PartitionId,
+    Prior, Request, Ruling, TransferId,
+};
+use replication::{NodeId, Packet};
+use serde::{Deserialize, Serialize};
+use service::CatchUp;
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Message {
+    Replication(Packet),
+    /// For any replica of the partition.
+    Ask(PartitionId, Origin, Question),
+    /// For the partition's leader.
+    Work(PartitionId, Work),
+    /// For the gateway that the origin names.
+    Answer(Origin, Answer),
+    /// How far the sender has come in copying checkpoints, for `status`.
+    Copying(CatchUp),
+}
+
+/// A question whose positive answer never changes, so that a stale replica may give it.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub enum Question {
+    Owner(AccountId),
+    Decision(TransferId),
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Work {
+    Claim(Request, Prior),
+    Reserve(Request),
+    /// The leader looks the ID up itself. Unlike new work, this is taken however busy the partition is.
+    ClaimAgain(Request),
+    /// Likewise, and it is never dropped as a repeat.
+    ReserveAgain(Request),
+    Deliver(Delivery),
+    Open(Origin, Vec<Opening>),
+    Read(Origin, AccountId),
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Answer {
+    /// `None` proves nothing: the replica may be behind.
+    Owner(Option<MemberId>),
+    /// The replica found no decision. Its archive says so up to this position, if it could be read.
+    Undecided(Option<ArchivePosition>),
+    Ruled(Ruling),
+    /// As of some instant since the read was sent.
+    Account(Option<Account>),
+    Opened(PartitionId, Vec<OpeningResult>),
+}
+
+/// An origin is the gateway's node in the top byte, and a count of its calls below that. The count
+/// starts at random, so that an answer meant for an earlier boot matches no call.
+pub(crate) fn origin(gateway: NodeId, count: u64) -> Origin {
+    Origin(u64::from(gateway.0) << 56 | count & u64::MAX >> 8)
+}
+
+pub(crate) fn gateway_of(origin: Origin) -> NodeId {
+    NodeId((origin.0 >> 56) as u8)
+}

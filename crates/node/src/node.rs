@@ -1,0 +1,322 @@
+//! The wiring: passes each input to the part that it is for, and runs a turn of all the parts.
+//!
+//! The witness is a node too, with no replicas and no use for its gateway.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use ledger::{Partition, PartitionId, Placement};
+use replication::{Location, NodeId, Replicator, Topology};
+use service::{Call, Caller, Reply, RetryReason, Status};
+
+use crate::disk::{Checkpoint, Done, Job, Stored};
+use crate::gateway::Gateway;
+use crate::mail::Mail;
+use crate::replica::Replica;
+use crate::status::{self, Copies};
+use crate::{Message, Time, Tuning, group};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub me: NodeId,
+    pub topology: Topology,
+    /// The witness makes no use of the key.
+    pub placement: Placement,
+    pub tuning: Tuning,
+}
+
+impl Config {
+    /// The partitions of which this node has a replica.
+    pub fn partitions_held(&self) -> impl Iterator<Item = PartitionId> {
+        self.placement.all().filter(|&partition| self.topology.replicas(group(partition)).contains(&self.me))
+    }
+
+    /// A partition's replicas: this node, then those of its site, then the rest.
+    pub fn replicas_by_distance(&self, partition: PartitionId) -> Vec<NodeId> {
+        let mut replicas = self.topology.replicas(group(partition));
+        let here = self.topology.location(self.me);
+        // The last part spreads a site's gateways over its replicas.
+        let distance = |node: NodeId| (self.topology.location(node) != here, node.0.wrapping_sub(self.me.0));
+        replicas.sort_by_key(|&node| distance(node));
+        replicas
+    }
+}
+
+/// Chosen by whoever makes the call, to match its reply.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct CallId(pub u64);
+
+#[derive(Debug)]
+pub enum Input {
+    Call(CallId, Caller, Call),
+    Message(NodeId, Message),
+    Disk(Done),
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Reply(CallId, Reply),
+    Send(NodeId, Message),
+    Disk(Job),
+    /// A ledger that has been replaced. Freeing it takes long enough to be done elsewhere.
+    Discard(Box<Partition>),
+}
+
+pub struct Node {
+    config: Config,
+    replicator: Replicator,
+    replicas: BTreeMap<PartitionId, Replica>,
+    gateway: Gateway,
+    copies: Copies,
+    mail: Mail,
+    replication_effects: Vec<replication::Effect>,
+    next_sweep: Time,
+    /// Whether the last turn left work that needs no further input.
+    unfinished: bool,
+    checkpointing: bool,
+    /// The urgency at which this node takes a checkpoint. Nodes differ, so that they do not write in step.
+    checkpoint_at: u64,
+}
+
+impl Node {
+    /// `boot` is a random number that this node has never used.
+    pub fn start(config: Config, boot: u64, stored: Stored, now: Time) -> Self {
+        let empty =
+            |id| (id, Replica::new(Partition::with_recall(id, config.placement, config.tuning.recall)));
+        let mut replicas: BTreeMap<_, _> = config.partitions_held().map(empty).collect();
+        let mut checkpoints = Vec::new();
+        for Checkpoint { applied, ledger } in stored.checkpoints {
+            checkpoints.push((group(ledger.id()), applied));
+            replicas.insert(ledger.id(), Replica::new(ledger));
+        }
+        let (topology, tuning) = (config.topology.clone(), config.tuning.replication.clone());
+        Self {
+            replicator: Replicator::start(config.me, topology, tuning, boot, stored.log, checkpoints, now),
+            replicas,
+            gateway: Gateway::new(boot),
+            copies: Copies::default(),
+            mail: Mail::new(config.me, config.placement.all().count(), now),
+            replication_effects: Vec::new(),
+            next_sweep: now,
+            unfinished: true,
+            checkpointing: false,
+            checkpoint_at: 70 + boot % 31,
+            config,
+        }
+    }
+
+    /// Call [`Self::poll`] after any number of these.
+    pub fn step(&mut self, now: Time, input: Input) {
+        self.mail.now = now;
+        match input {
+            Input::Call(id, caller, call) => self.call(id, caller, call),
+            Input::Message(from, message) => self.receive(from, message),
+            Input::Disk(done) => self.disk_done(done),
+        }
+    }
+
+    /// Runs one turn, and yields all that it and the steps before it have caused.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        self.mail.now = now;
+        self.unfinished = false;
+        self.replicate();
+        self.apply();
+        self.follow_routes();
+        if now >= self.next_sweep {
+            self.sweep();
+        }
+        // Local mail goes first, so that work for a partition led here catches this turn's entry.
+        self.deliver_local();
+        for replica in self.replicas.values_mut() {
+            replica.follow_role(&mut self.replicator, &self.config, &mut self.mail);
+            if let Some(leader) = &mut replica.leader {
+                leader.propose(replica.ledger.id(), &mut self.replicator, &self.config, now);
+            }
+        }
+        self.replicate();
+        self.deliver_local();
+        if !self.mail.lookups.is_empty() {
+            let lookups = mem::take(&mut self.mail.lookups);
+            self.mail.disk(Job::LookUp(lookups));
+        }
+        effects.append(&mut self.mail.effects);
+    }
+
+    /// When [`Self::poll`] is next due if no input comes.
+    pub fn wake_at(&self) -> Time {
+        if self.unfinished {
+            return self.mail.now;
+        }
+        let entries =
+            self.replicas.iter().filter_map(|(&id, it)| it.leader.as_ref()?.entry_due(id, &self.replicator));
+        entries.fold(self.next_sweep.min(self.replicator.wake_at()), Time::min)
+    }
+
+    pub fn status(&self) -> Status {
+        status::status(
+            self.replicator.overview(),
+            &self.copies,
+            &self.config.topology,
+            self.config.me,
+            self.mail.now,
+        )
+    }
+
+    pub fn ledger(&self, partition: PartitionId) -> Option<&Partition> {
+        self.replicas.get(&partition).map(|replica| &replica.ledger)
+    }
+
+    pub fn replicator(&self) -> &Replicator {
+        &self.replicator
+    }
+
+    fn call(&mut self, id: CallId, caller: Caller, call: Call) {
+        let reply = match call {
+            Call::Status => Reply::Status(Box::new(self.status())),
+            _ if self.config.topology.location(self.config.me) == Location::Witness => {
+                Reply::Retry(RetryReason::Witness)
+            }
+            call => return self.gateway.call(id, caller, call, &self.config, &mut self.mail),
+        };
+        self.mail.effects.push(Effect::Reply(id, reply));
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message) {
+        let Self { replicator, replicas, config, mail, .. } = self;
+        match message {
+            Message::Replication(packet) => replicator.receive(mail.now, from, packet),
+            Message::Ask(partition, origin, question) => {
+                if let Some(replica) = replicas.get_mut(&partition) {
+                    replica.ask(origin, question, mail);
+                }
+            }
+            Message::Work(partition, work) => {
+                if let Some(replica) = replicas.get_mut(&partition) {
+                    replica.follow_role(replicator, config, mail);
+                    replica.work(work, replicator, config, mail);
+                }
+            }
+            Message::Answer(origin, answer) => self.gateway.answer(origin, answer, mail),
+            Message::Copying(progress) => self.copies.heard(from, progress, mail.now),
+        }
+    }
+
+    fn disk_done(&mut self, done: Done) {
+        let Self { replicator, replicas, mail, .. } = self;
+        match done {
+            Done::LogWritten => replicator.log_written(mail.now),
+            Done::LogRead(read, entries) => replicator.log_read(read, entries),
+            Done::Archived(partition, end) => held(replicas, partition).archived(end),
+            Done::LookedUp(findings) => {
+                for (lookup, finding) in findings {
+                    held(replicas, lookup.partition).looked_up(lookup.token, finding, mail);
+                }
+            }
+            Done::Checkpointed { partition, index } => {
+                self.checkpointing = false;
+                replicator.checkpointed(group(partition), index);
+            }
+            Done::Fetching { partition, bytes_done, bytes_total } => {
+                self.copies.progress(partition, bytes_done, bytes_total)
+            }
+            Done::Fetched(checkpoint) => {
+                let Checkpoint { applied, mut ledger } = *checkpoint;
+                self.copies.end(ledger.id());
+                if replicator.checkpoint_fetched(mail.now, group(ledger.id()), applied) {
+                    ledger = held(replicas, ledger.id()).install(ledger);
+                }
+                mail.effects.push(Effect::Discard(Box::new(ledger)));
+            }
+            Done::FetchFailed(partition) => {
+                self.copies.end(partition);
+                replicator.fetch_failed(mail.now, group(partition));
+            }
+        }
+    }
+
+    fn replicate(&mut self) {
+        let Self { replicator, replicas, config, mail, .. } = self;
+        replicator.poll(mail.now, &mut self.replication_effects);
+        for effect in self.replication_effects.drain(..) {
+            match effect {
+                replication::Effect::Send(to, packet) => mail.send(to, Message::Replication(packet)),
+                replication::Effect::WriteLog(write) => mail.disk(Job::WriteLog(write)),
+                replication::Effect::ReadLog(read) => mail.disk(Job::ReadLog(read)),
+                replication::Effect::FetchCheckpoint { group, from } => {
+                    self.copies.begin(PartitionId(group.0), mail.now);
+                    mail.disk(Job::Fetch { partition: PartitionId(group.0), from });
+                }
+                replication::Effect::ReadsConfirmed { group, through } => {
+                    let replica = held(replicas, PartitionId(group.0));
+                    replica.follow_role(replicator, config, mail);
+                    if let Some(leader) = &mut replica.leader {
+                        leader.reads_confirmed(through, &replica.ledger, mail);
+                    }
+                }
+            }
+        }
+    }
+
+    fn apply(&mut self) {
+        let Self { replicator, gateway, config, mail, .. } = self;
+        for replica in self.replicas.values_mut() {
+            replica.follow_role(replicator, config, mail);
+            self.unfinished |= replica.apply(replicator, mail, |ruling, mail| gateway.ruled(ruling, mail));
+        }
+    }
+
+    fn follow_routes(&mut self) {
+        let mut changed = Vec::new();
+        for partition in self.config.placement.all() {
+            let route = self.replicator.route(group(partition));
+            if mem::replace(&mut self.mail.routes[partition.index()], route) != route {
+                changed.push(partition);
+            }
+        }
+        if changed.is_empty() {
+            return;
+        }
+        self.find_nearest();
+        for replica in self.replicas.values_mut() {
+            if let Some(leader) = &mut replica.leader {
+                leader.routes_changed(&changed, &replica.ledger, &mut self.mail);
+            }
+        }
+        self.gateway.routes_changed(&changed, &mut self.mail);
+    }
+
+    fn find_nearest(&mut self) {
+        for partition in self.config.placement.all() {
+            let mut replicas = self.config.replicas_by_distance(partition).into_iter();
+            self.mail.nearest[partition.index()] =
+                replicas.find(|&node| self.replicator.is_level(node, group(partition)));
+        }
+    }
+
+    fn sweep(&mut self) {
+        self.next_sweep = self.mail.now + self.config.tuning.sweep;
+        self.find_nearest();
+        self.gateway.sweep(&self.config, &mut self.mail);
+        self.copies.announce(&self.config.topology, &mut self.mail);
+        self.replicas.values_mut().for_each(|replica| replica.sweep(&self.config, &mut self.mail));
+        let most_urgent =
+            self.replicas.values_mut().max_by_key(|replica| replica.checkpoint_urgency(&self.config));
+        if let Some(replica) = most_urgent
+            && replica.checkpoint_urgency(&self.config) >= self.checkpoint_at
+            && !self.checkpointing
+        {
+            self.checkpointing = true;
+            replica.checkpoint(&self.replicator, &mut self.mail);
+        }
+    }
+
+    fn deliver_local(&mut self) {
+        while let Some(message) = self.mail.local.pop_front() {
+            self.receive(self.config.me, message);
+        }
+    }
+}
+
+fn held(replicas: &mut BTreeMap<PartitionId, Replica>, partition: PartitionId) -> &mut Replica {
+    replicas.get_mut(&partition).expect("the disk and the replicator speak only of partitions held here")
+}

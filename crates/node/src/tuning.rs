@@ -1,0 +1,43 @@
+//! Intervals and bounds. They decide speed and memory, and never an answer.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub replication: replication::Tuning,
+    /// The least time between two entries of a partition. Work that arrives sooner shares the next one.
+    pub entry_gap: Duration,
+    /// How often whatever was put off is done: acknowledgements, the archive, resends.
+    pub sweep: Duration,
+    /// How long a vote may be lone before its other half is sent again.
+    pub chase_after: Duration,
+    /// How long anything else may go unanswered before it is sent again.
+    pub resend_after: Duration,
+    /// When a call that has no answer gets `retry`. Clients give up at two seconds.
+    pub call_deadline: Duration,
+    /// The most calls that a gateway holds.
+    pub calls_max: usize,
+    /// A partition with this much in flight takes no new transfers. It always finishes old ones.
+    pub work_in_flight_max: usize,
+    /// The most log that a small partition applies between two checkpoints.
+    pub checkpoint_after_bytes: u64,
+    /// See [`ledger::Partition::RECALL`]. It must be the same on all nodes.
+    pub recall: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            replication: replication::Tuning::default(),
+            entry_gap: Duration::from_micros(500),
+            sweep: Duration::from_millis(10),
+            chase_after: Duration::from_millis(20),
+            resend_after: Duration::from_millis(100),
+            call_deadline: Duration::from_millis(1500),
+            calls_max: 16_384,
+            work_in_flight_max: 200_000,
+            checkpoint_after_bytes: 64 << 20,
+            recall: ledger::Partition::RECALL,
+        }
+    }
+}
