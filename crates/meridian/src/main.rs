@@ -1,1 +1,62 @@
-fn main() {}
+//! The `meridian` command. Each subcommand has a file under `commands/`, and returns a [`Report`].
+
+mod arguments;
+mod commands;
+mod report;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::report::Report;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A clearing ledger for two sites and a witness.
+#[derive(Parser)]
+#[command(name = "meridian", version, after_help = AFTER_HELP)]
+struct CommandLine {
+    /// Print exactly one JSON value on stdout, even for an error
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+const AFTER_HELP: &str = "\
+Example:
+  meridian lab up --dir lab --sample 1000
+  meridian transfer --cluster lab/lab.json --debit 1 --credit 2 --amount 500
+
+Exit status: 0 done, 1 it ran and the answer is no, 2 it could not run.";
+
+fn main() -> ExitCode {
+    match CommandLine::try_parse() {
+        Ok(CommandLine { json, command }) => {
+            let report = command.run();
+            report.unwrap_or_else(|error| Report::failure("could_not_run", format!("{error:#}"))).print(json)
+        }
+        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+            Report::failure("usage", error.to_string().trim_start_matches("error: ").trim_end()).print(true)
+        }
+        Err(error) => error.exit(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn every_command_has_an_example_in_its_help() {
+        let mut commands = vec![super::CommandLine::command()];
+        commands[0].clone().debug_assert();
+        while let Some(mut command) = commands.pop() {
+            commands.extend(command.get_subcommands().cloned());
+            let help = command.render_long_help().to_string();
+            assert!(help.contains("Example"), "`{}` has no example", command.get_name());
+        }
+    }
+}

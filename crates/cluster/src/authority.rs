@@ -1,0 +1,68 @@
+//! Signs a cluster's certificates.
+//!
+//! Invariant: only a node's certificate is good for serving. So no member can pose as a node, even one
+//! that controls the network.
+
+use std::fs;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use time::{Duration, OffsetDateTime};
+use uuid::Uuid;
+
+use crate::error::OfFile;
+use crate::{Cluster, Error, Identity};
+
+const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
+const CERTIFICATE_LIFETIME: Duration = Duration::days(5 * 365);
+/// A certificate is good at once, even on a machine whose clock is behind.
+const BACKDATING: Duration = Duration::days(1);
+
+pub(crate) struct Authority(Issuer<'static, KeyPair>);
+
+/// A certificate and its private key, as PEM text.
+pub(crate) struct Issued {
+    pub cert: String,
+    pub key: String,
+}
+
+impl Authority {
+    pub fn generate(cluster: Uuid) -> Result<(Self, Issued), Error> {
+        let mut terms = terms(format!("Meridian cluster {cluster}"), Vec::new(), AUTHORITY_LIFETIME)?;
+        terms.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        terms.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key = KeyPair::generate()?;
+        let issued = Issued { cert: terms.self_signed(&key)?.pem(), key: key.serialize_pem() };
+        Ok((Self(Issuer::new(terms, key)), issued))
+    }
+
+    pub fn load(Cluster { ca, ca_key, .. }: &Cluster) -> Result<Self, Error> {
+        const ACTION: &str = "issue certificates without";
+        let key = KeyPair::from_pem(&fs::read_to_string(ca_key).of_file(ACTION, ca_key)?);
+        let cert = fs::read_to_string(ca).of_file(ACTION, ca)?;
+        Issuer::from_ca_cert_pem(&cert, key.of_file(ACTION, ca_key)?).of_file(ACTION, ca).map(Self)
+    }
+
+    pub fn issue(&self, identity: &Identity, hosts: Vec<String>) -> Result<Issued, Error> {
+        let mut terms = terms(identity.to_string(), hosts, CERTIFICATE_LIFETIME)?;
+        terms.is_ca = IsCa::ExplicitNoCa;
+        terms.use_authority_key_identifier_extension = true;
+        terms.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        terms.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if matches!(identity, Identity::Node(_)) {
+            terms.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let key = KeyPair::generate()?;
+        Ok(Issued { cert: terms.signed_by(&key, &self.0)?.pem(), key: key.serialize_pem() })
+    }
+}
+
+fn terms(name: String, hosts: Vec<String>, lifetime: Duration) -> Result<CertificateParams, Error> {
+    let mut terms = CertificateParams::new(hosts)?;
+    terms.distinguished_name.push(DnType::CommonName, name);
+    terms.not_before = OffsetDateTime::now_utc() - BACKDATING;
+    terms.not_after = OffsetDateTime::now_utc() + lifetime;
+    Ok(terms)
+}

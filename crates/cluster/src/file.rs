@@ -1,0 +1,124 @@
+//! Reads and writes the cluster file.
+//!
+//! In the file a path may be relative to the file, so that its folder can be copied anywhere. In memory
+//! every path is absolute, so that nobody has to remember to resolve one.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::num::NonZeroU16;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{self, Path, PathBuf};
+
+use ledger::{MemberId, Placement};
+use serde::{Deserialize, Serialize};
+use service::Caller;
+use tempfile::NamedTempFile;
+use uuid::Uuid;
+
+use crate::error::OfFile;
+use crate::node::check_layout;
+use crate::{Error, Node, Site};
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Cluster {
+    /// Where this was loaded from, and is saved to.
+    #[serde(skip)]
+    pub file: PathBuf,
+    /// Tells this cluster's data folders from any other's.
+    pub id: Uuid,
+    pub partitions: NonZeroU16,
+    /// The certificate that signed all the others.
+    pub ca: PathBuf,
+    /// Needed only to issue certificates.
+    pub ca_key: PathBuf,
+    /// Needed only by the nodes of the two sites.
+    pub placement_key: PathBuf,
+    pub operator: Credentials,
+    /// Their order is part of the cluster's identity: a node is known to the others by its place.
+    pub nodes: Vec<Node>,
+    /// Needed only to act as a member. Nodes trust the certificate, and never read this list.
+    #[serde(default)]
+    pub members: BTreeMap<MemberId, Credentials>,
+}
+
+/// The PEM files of a certificate and its private key.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Credentials {
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+impl Cluster {
+    pub fn load(file: &Path) -> Result<Self, Error> {
+        const ACTION: &str = "read the cluster file";
+        let text = fs::read(file).of_file(ACTION, file)?;
+        let mut cluster: Self = serde_json::from_slice(&text).of_file(ACTION, file)?;
+        check_layout(&cluster.nodes).of_file(ACTION, file)?;
+        cluster.file = path::absolute(file).of_file(ACTION, file)?;
+        let folder = cluster.folder().to_owned();
+        cluster.paths().for_each(|path| *path = folder.join(&path));
+        Ok(cluster)
+    }
+
+    /// Replaces the file in one step, so that a reader or a crash finds either the old or the new.
+    pub fn save(&self) -> Result<(), Error> {
+        let mut portable = self.clone();
+        for path in portable.paths() {
+            if let Ok(relative) = path.strip_prefix(self.folder()) {
+                *path = relative.to_owned();
+            }
+        }
+        let replace = || -> std::io::Result<()> {
+            let mut draft = NamedTempFile::new_in(self.folder())?;
+            draft.write_all((serde_json::to_string_pretty(&portable)? + "\n").as_bytes())?;
+            draft.as_file().set_permissions(Permissions::from_mode(0o644))?;
+            draft.as_file().sync_all()?;
+            draft.persist(&self.file)?;
+            File::open(self.folder())?.sync_all()
+        };
+        replace().of_file("write the cluster file", &self.file)
+    }
+
+    /// The folder of the cluster file.
+    pub fn folder(&self) -> &Path {
+        self.file.parent().unwrap_or(&self.file)
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node, Error> {
+        self.nodes.iter().find(|node| node.name == name).ok_or_else(|| Error::UnknownNode {
+            name: name.to_owned(),
+            known: self.nodes.iter().map(|node| node.name.as_str()).collect::<Vec<_>>().join(", "),
+        })
+    }
+
+    /// Every node but the witness.
+    pub fn data_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.site != Site::Witness)
+    }
+
+    pub fn credentials(&self, caller: Caller) -> Result<&Credentials, Error> {
+        match caller {
+            Caller::Operator => Ok(&self.operator),
+            Caller::Member(member) => self.members.get(&member).ok_or(Error::UnknownMember(member)),
+        }
+    }
+
+    /// Reads the secret that places accounts and IDs in partitions.
+    pub fn placement(&self) -> Result<Placement, Error> {
+        const ACTION: &str = "read the placement key";
+        let text = fs::read_to_string(&self.placement_key).of_file(ACTION, &self.placement_key)?;
+        let digits = Some(text.trim()).filter(|digits| digits.len() == 32);
+        let key = digits.and_then(|digits| u128::from_str_radix(digits, 16).ok());
+        let key = key.ok_or("it is not 32 hexadecimal digits").of_file(ACTION, &self.placement_key)?;
+        Ok(Placement { key: key.to_be_bytes(), partitions: self.partitions })
+    }
+
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let callers = self.members.values_mut().chain([&mut self.operator]);
+        [&mut self.ca, &mut self.ca_key, &mut self.placement_key]
+            .into_iter()
+            .chain(callers.flat_map(|caller| [&mut caller.cert, &mut caller.key]))
+            .chain(self.nodes.iter_mut().flat_map(|node| [&mut node.cert, &mut node.key, &mut node.data]))
+    }
+}

@@ -1,0 +1,59 @@
+//! What a command has to say when it ends.
+//!
+//! Commands return a report and never print to stdout themselves. That is how `--json` can promise
+//! exactly one JSON value there, whatever happens. Progress goes to stderr.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use serde::Serialize;
+use serde_json::json;
+
+pub struct Report {
+    json: String,
+    text: String,
+    exit: Exit,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Exit {
+    Done = 0,
+    No = 1,
+    CouldNotRun = 2,
+}
+
+impl Report {
+    /// The same result twice: for scripts, and for people.
+    pub fn new(json: &impl Serialize, text: impl Into<String>) -> Self {
+        let json = serde_json::to_string(json).expect("a report is plain data");
+        Self { json, text: text.into(), exit: Exit::Done }
+    }
+
+    /// Unless `yes`, the command ran and its answer is no: a transfer declined, a promise broken.
+    pub fn answer(self, yes: bool) -> Self {
+        Self { exit: if yes { Exit::Done } else { Exit::No }, ..self }
+    }
+
+    /// The command came to no answer, and the report says why.
+    pub fn could_not_run(self) -> Self {
+        Self { exit: Exit::CouldNotRun, ..self }
+    }
+
+    pub fn failure(reason: &str, message: impl Into<String>) -> Self {
+        let message = message.into();
+        Self::new(&json!({ "reason": reason, "message": message }), message).could_not_run()
+    }
+
+    pub fn print(self, json: bool) -> ExitCode {
+        // A closed pipe must not change the exit status, let alone panic.
+        if self.exit == Exit::CouldNotRun {
+            let _ = writeln!(io::stderr(), "error: {}", self.text);
+        }
+        if json {
+            let _ = writeln!(io::stdout(), "{}", self.json);
+        } else if self.exit != Exit::CouldNotRun && !self.text.is_empty() {
+            let _ = writeln!(io::stdout(), "{}", self.text.trim_end());
+        }
+        ExitCode::from(self.exit as u8)
+    }
+}
