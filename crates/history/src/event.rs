@@ -9,6 +9,7 @@ use std::time::Duration;
 use ledger::{Account, AccountId, Opening, Outcome, Transfer};
 use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply, RetryReason};
+use uuid::Uuid;
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Event {
@@ -61,6 +62,29 @@ pub struct Attempt {
 pub enum Request {
     Transfer(Transfer),
     Balance(AccountId),
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Transfer(Transfer { id, debit, credit, amount, .. }) => {
+                write!(
+                    formatter,
+                    "transfer {} ({} from {debit} to {credit})",
+                    Uuid::from_u128(id.0),
+                    amount.get()
+                )
+            }
+            Self::Balance(account) => write!(formatter, "a read of account {account}"),
+        }
+    }
+}
+
+pub(crate) fn name(caller: Caller) -> impl fmt::Display {
+    fmt::from_fn(move |formatter| match caller {
+        Caller::Member(member) => write!(formatter, "member {member}"),
+        Caller::Operator => write!(formatter, "the operator"),
+    })
 }
 
 impl From<Request> for Call {

@@ -69,6 +69,8 @@ pub enum ReadError {
     CutShort(u64),
     #[error("the history is damaged in the block at byte {0}; fetch another copy")]
     Damaged(u64),
+    #[error("line {0} is not an event: {1}")]
+    Line(u64, String),
     #[error(transparent)]
     Io(#[from] io::Error),
 }

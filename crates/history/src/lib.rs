@@ -17,9 +17,11 @@
 mod check;
 mod event;
 mod file;
+mod lines;
 mod verdict;
 
 pub use check::Checker;
 pub use event::{Answer, Attempt, Event, Fault, Request, Site, Time};
 pub use file::{ReadError, Reader, Writer};
+pub use lines::{read_lines, write_line};
 pub use verdict::{Coverage, Promise, Verdict, Violations};

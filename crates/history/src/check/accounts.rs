@@ -1,0 +1,157 @@
+//! Everything that happened to one account: its limit and the total (P3), and its declines (P6).
+
+use ledger::{AccountId, Opening, Transfer};
+
+use super::Openings;
+use super::reads::{self, Read};
+use super::timeline::{Leg, Timeline};
+use crate::{Promise, Request, Time, Verdict};
+
+/// A decline whose reason is a claim about the balance of `account`.
+#[derive(Clone, Copy, Debug)]
+struct Decline {
+    account: AccountId,
+    transfer: Transfer,
+    sent: Time,
+    answered: Time,
+}
+
+/// What the first pass hands to the second.
+#[derive(Debug, Default)]
+pub(super) struct Books {
+    legs: Vec<Leg>,
+    declines: Vec<Decline>,
+    pub reads: Vec<Read>,
+}
+
+impl Books {
+    /// Enters a transfer that settled; or, if it was never acknowledged, one that may have.
+    pub fn enter(&mut self, transfer: Transfer, sent: Time, acknowledged: Time) {
+        let amount = transfer.amount.get().cast_signed();
+        for (account, change) in [(transfer.debit, -amount), (transfer.credit, amount)] {
+            self.legs.push(Leg { account, change, sent, acknowledged });
+        }
+    }
+
+    pub fn enter_shortage(&mut self, transfer: Transfer, sent: Time, answered: Time) {
+        self.declines.push(Decline { account: transfer.debit, transfer, sent, answered });
+    }
+
+    pub fn enter_overflow(&mut self, transfer: Transfer, sent: Time, answered: Time) {
+        self.declines.push(Decline { account: transfer.credit, transfer, sent, answered });
+    }
+
+    pub fn judge(mut self, openings: &Openings, verdict: &mut Verdict) {
+        self.legs.sort_unstable_by_key(|leg| (leg.account, leg.sent));
+        self.declines.sort_unstable_by_key(|decline| (decline.account, decline.sent));
+        self.reads.sort_unstable_by_key(|read| (read.account, read.sent));
+        let (mut legs, mut declines, mut reads) = (&*self.legs, &*self.declines, &*self.reads);
+        let mut timeline = Timeline::default();
+        let mut drift = 0;
+        while let Some(id) = next_account(legs, declines, reads) {
+            let legs = take_while(&mut legs, |leg| leg.account == id);
+            let declines = take_while(&mut declines, |decline| decline.account == id);
+            let reads = take_while(&mut reads, |read| read.account == id);
+            let opening = openings.get(&id);
+            reads.iter().for_each(|read| read.judge_terms(opening, verdict));
+            let Some(opening) = opening else { continue };
+            timeline.load(legs);
+            let account = Account { opening, legs, timeline: &timeline };
+            account.judge_limit(verdict);
+            declines.iter().for_each(|decline| account.judge_decline(decline, verdict));
+            reads::judge_balances(&account, reads, verdict);
+            drift += account.reconcile(reads, verdict);
+        }
+        if drift != 0 && verdict.checked.accounts_reconciled == verdict.checked.accounts_moved {
+            verdict.report(
+                Promise::P3,
+                format_args!("the last reads differ from the opening total by {drift:+}"),
+            );
+        }
+    }
+}
+
+fn next_account(legs: &[Leg], declines: &[Decline], reads: &[Read]) -> Option<AccountId> {
+    let leg = legs.first().map(|leg| leg.account);
+    let decline = declines.first().map(|decline| decline.account);
+    let read = reads.first().map(|read| read.account);
+    [leg, decline, read].into_iter().flatten().min()
+}
+
+fn take_while<'a, T>(items: &mut &'a [T], belongs: impl Fn(&T) -> bool) -> &'a [T] {
+    let (taken, rest) = items.split_at(items.iter().take_while(|item| belongs(item)).count());
+    *items = rest;
+    taken
+}
+
+pub(super) struct Account<'a> {
+    pub opening: &'a Opening,
+    /// In the order of their sending.
+    pub legs: &'a [Leg],
+    pub timeline: &'a Timeline,
+}
+
+impl Account<'_> {
+    /// What the account could spend at the start.
+    fn funds(&self) -> i128 {
+        self.opening.balance.spendable(self.opening.limit)
+    }
+
+    /// At each acknowledgement, even the kindest order must leave the balance in range.
+    fn judge_limit(&self, verdict: &mut Verdict) {
+        let account = self.opening.account;
+        for &Leg { acknowledged, .. } in self.legs.iter().filter(|leg| leg.acknowledged != Time::NEVER) {
+            let (_, possible) = self.timeline.possible_by(acknowledged);
+            let (_, certain) = self.timeline.certain_before(Time(acknowledged.0 + 1));
+            let short = certain.debits - possible.credits - self.funds();
+            if short > 0 {
+                let explanation =
+                    format_args!("by {acknowledged}, account {account} was at least {short} past its limit");
+                return verdict.report(Promise::P3, explanation);
+            }
+            if self.overflows(certain.credits - possible.debits) {
+                return verdict.report(
+                    Promise::P3,
+                    format_args!("by {acknowledged}, account {account} had overflowed"),
+                );
+            }
+        }
+    }
+
+    fn overflows(&self, change: i128) -> bool {
+        i128::from(self.opening.balance.0) + change > i64::MAX.into()
+    }
+
+    fn judge_decline(&self, decline: &Decline, verdict: &mut Verdict) {
+        let Decline { account, transfer, sent, answered } = *decline;
+        let (request, amount) = (Request::Transfer(transfer), i128::from(transfer.amount.get()));
+        let (_, possible) = self.timeline.possible_by(answered);
+        if account == transfer.debit {
+            let (_, certain) = self.timeline.certain_before(sent);
+            let funds = self.funds() + certain.credits - possible.debits;
+            if amount <= funds {
+                let explanation = format_args!(
+                    "{request}, first sent at {sent}, was declined for funds at {answered}, \
+                     though at least {funds} could be spent throughout"
+                );
+                verdict.report(Promise::P6, explanation);
+            }
+        // No debit counts: one that is acknowledged may still be reserved, and so take up room.
+        } else if !self.overflows(possible.credits + amount) {
+            let explanation =
+                format_args!("{request} was declined for overflow at {answered}, though it fits");
+            verdict.report(Promise::Answers, explanation);
+        }
+    }
+
+    /// How far the account has moved in all, if a read began after every leg was acknowledged.
+    fn reconcile(&self, reads: &[Read], verdict: &mut Verdict) -> i128 {
+        let last = reads.iter().rev().find_map(|read| Some((read.sent, read.balance()?)));
+        let closing = last.filter(|&(sent, _)| self.timeline.certain_before(sent).0 == self.legs.len());
+        if !self.legs.is_empty() {
+            verdict.checked.accounts_moved += 1;
+            verdict.checked.accounts_reconciled += u64::from(closing.is_some());
+        }
+        closing.map_or(0, |(_, balance)| i128::from(balance.0) - i128::from(self.opening.balance.0))
+    }
+}

@@ -1,0 +1,131 @@
+//! Histories written as stories, one event a line.
+//! ```text
+//! account 1 of 7 has 100 limit 20
+//! 10-15 7@a t1 1>2 60 => settled     sent at 10 by member 7 to site A, and answered at 15
+//! 20-25 op@b read 1 => 40            the operator reads account 1
+//! 30 cut
+//! ```
+
+use ledger::{Account, AccountStatus, Balance, DeclineReason, Opening, Outcome, Transfer, TransferId};
+use meridian_history::{Answer, Attempt, Checker, Event, Fault, Promise, Request, Site, Time, Verdict};
+use service::{Caller, RetryReason};
+
+/// Every story starts from these.
+const ACCOUNTS: &str = "
+    account 1 of 7 has 100 limit 20
+    account 2 of 8 has 0 limit 0
+    account 3 of 7 has 1000000 limit 0
+";
+
+#[track_caller]
+pub fn passes(story: &str) -> Verdict {
+    breaks(&[], story)
+}
+
+/// The story breaks exactly these promises, in whichever order its events are recorded.
+#[track_caller]
+pub fn breaks(promises: &[Promise], story: &str) -> Verdict {
+    let events = events(story);
+    let verdicts = [judge(events.iter().rev()), judge(&events)];
+    for verdict in &verdicts {
+        assert!(verdict.broken.keys().eq(promises), "expected {promises:?} of{story}\n{verdict}");
+    }
+    let [_, verdict] = verdicts;
+    verdict
+}
+
+pub fn judge<'a>(events: impl IntoIterator<Item = &'a Event>) -> Verdict {
+    let mut checker = Checker::default();
+    events.into_iter().for_each(|event| checker.record(event));
+    checker.verdict()
+}
+
+pub fn events(story: &str) -> Vec<Event> {
+    let mut events = Vec::new();
+    for line in ACCOUNTS.lines().chain(story.lines()).map(str::trim) {
+        let words: Vec<_> = line.split_whitespace().collect();
+        let event = match words[..] {
+            [] | ["#", ..] => continue,
+            ["account", account, "of", member, "has", balance, "limit", limit] => Event::Opening(
+                Opening::new(
+                    number(account),
+                    number(member),
+                    Balance(balance.parse().unwrap()),
+                    number(limit),
+                )
+                .unwrap(),
+            ),
+            [at, "cut"] => Event::Fault(Time(number(at)), Fault::LinkCut),
+            [at, "heal"] => Event::Fault(Time(number(at)), Fault::LinkHealed),
+            [times, who, "read", account, "=>", ref told @ ..] => {
+                attempt(times, who, Request::Balance(number(account)), read_answer(account, told, &events))
+            }
+            [times, who, id, accounts, amount, "=>", ref told @ ..] => {
+                let (debit, credit) = accounts.split_once('>').unwrap();
+                let transfer = Transfer::new(
+                    TransferId(number(&id[1..])),
+                    number(debit),
+                    number(credit),
+                    number(amount),
+                );
+                attempt(times, who, Request::Transfer(transfer.unwrap()), answer(told))
+            }
+            _ => panic!("not an event: {line}"),
+        };
+        events.push(event);
+    }
+    events
+}
+
+fn attempt(times: &str, who: &str, request: Request, answer: Option<Answer>) -> Event {
+    let (sent, answered) = times.split_once('-').unwrap();
+    let (caller, site) = who.split_once('@').unwrap();
+    Event::Attempt(Attempt {
+        caller: if caller == "op" { Caller::Operator } else { Caller::Member(number(caller)) },
+        site: if site == "a" { Site::A } else { Site::B },
+        request,
+        sent: Time(number(sent)),
+        answer: answer.map(|answer| (Time(number(answered)), answer)),
+    })
+}
+
+fn answer(told: &[&str]) -> Option<Answer> {
+    let decided = |outcome| Answer::Decided { outcome, replayed: told.contains(&"again") };
+    Some(match told[0] {
+        "silence" => return None,
+        "retry" => Answer::Retry(RetryReason::Overloaded),
+        "conflict" => Answer::Conflict,
+        "forbidden" => Answer::Forbidden,
+        "not-found" => Answer::UnknownAccount,
+        "settled" => decided(Outcome::Settled),
+        "no-funds" => decided(Outcome::Declined(DeclineReason::InsufficientFunds)),
+        "no-account" => decided(Outcome::Declined(DeclineReason::UnknownAccount)),
+        "blocked" => decided(Outcome::Declined(DeclineReason::AccountBlocked)),
+        "overflow" => decided(Outcome::Declined(DeclineReason::Overflow)),
+        other => panic!("not an answer: {other}"),
+    })
+}
+
+/// A balance comes with the account's own terms, unless it is followed by `as` and another account.
+fn read_answer(account: &str, told: &[&str], events: &[Event]) -> Option<Answer> {
+    let Ok(balance) = told[0].parse().map(Balance) else { return answer(told) };
+    let id = number(told.get(2).unwrap_or(&account));
+    let terms = events.iter().find_map(|event| match event {
+        Event::Opening(opening) if opening.account == id => Some((opening.member, opening.limit)),
+        _ => None,
+    });
+    let (member, limit) = terms.unwrap_or((number("7"), number("0")));
+    Some(Answer::Account(Account { id, member, balance, limit, status: AccountStatus::Open }))
+}
+
+fn number<T: TryFrom<u64>>(word: &str) -> T {
+    word.parse::<u64>()
+        .ok()
+        .and_then(|number| number.try_into().ok())
+        .unwrap_or_else(|| panic!("bad number {word}"))
+}
+
+/// More credits to account 2 in flight, from 1 to 1000, than the checker will search through.
+pub fn crowd() -> String {
+    (100..140).map(|id| format!("1-1000 7@a t{id} 3>2 10 => settled\n")).collect()
+}
