@@ -1,45 +1,73 @@
 //! A node's disk: the log, checkpoints and the archive.
-#![allow(unused_variables)]
+//!
+//! [`Store`] does the jobs of [`node::disk`] on files, with its own threads. Only the log's sync and
+//! the lookup of an ID are on a client's path, and everything else is arranged so as not to delay them.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `folder`, `shelves` | the data folder, and what a start makes of it |
+//! | `log` | every group's entries and state |
+//! | `checkpoint` | each partition's newest image |
+//! | `archive` | each partition's records for ever, and the index of its IDs |
+//! | `shipping` | copying from a peer, to catch up or to repair |
+//! | `workers`, `upkeep` | the threads |
+
+mod archive;
+mod checkpoint;
+mod control;
+mod error;
+mod files;
+mod folder;
+mod frame;
+mod log;
+mod shelves;
+mod shipping;
+mod upkeep;
+mod workers;
 
 use std::io::{self, Read, Write};
 use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
 
 use ledger::PartitionId;
 use node::disk::{Done, Job, Stored};
-use replication::NodeId;
 
-/// Whose data a folder holds.
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Identity {
-    pub cluster: String,
-    pub node: String,
-}
-
-/// Says what is wrong and what to do about it.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {}
-
-/// A blocking, authenticated connection whose reads and writes time out.
-pub trait Stream: Read + Write + Send {}
-impl<T: Read + Write + Send> Stream for T {}
-
-/// The way to other nodes' stores.
-pub trait Peers: Send + Sync + 'static {
-    /// The far end is passed to that node's [`Store::serve`].
-    fn connect(&self, node: NodeId) -> io::Result<Box<dyn Stream>>;
-    /// The partition's other replicas, nearest first.
-    fn sources(&self, partition: PartitionId) -> Vec<NodeId>;
-}
+use control::Control;
+pub use error::Error;
+use files::Reaper;
+use folder::Folder;
+pub use folder::Identity;
+use log::Log;
+use shelves::{Shelves, WITNESS_LOG_FILE_LEN};
+pub use shipping::{Peers, Stream};
+use workers::Queues;
 
 /// Makes the data folder of one of a new cluster's founders. The folder must be missing or empty.
 pub fn format(dir: &Path, identity: &Identity) -> Result<(), Error> {
-    todo!()
+    let folder = Folder::claim(dir, identity)?;
+    if !folder.is_new {
+        return Err(Error::Occupied(folder.dir));
+    }
+    let (failed, failure) = std::sync::mpsc::channel();
+    let control = Control::new(folder.dir.clone(), drop, move |error| drop(failed.send(error)));
+    let found = || Log::open(&folder.log(), WITNESS_LOG_FILE_LEN, control, Reaper::start()?)?.mark_founding();
+    found().map_err(|cause| Error::disk(dir, cause))?;
+    failure.try_recv().map_or(Ok(()), Err)
 }
 
-/// Share it through an `Arc`. Dropping it stops its threads and frees the folder.
-pub struct Store {}
+/// Share it through an `Arc`. Dropping it abandons unfinished jobs as a crash would, waits for its
+/// threads, and frees the folder.
+pub struct Store {
+    shelves: Arc<Shelves>,
+    /// Taken only on drop.
+    queues: Option<Queues>,
+    threads: Vec<JoinHandle<()>>,
+}
 
 impl Store {
+    /// A folder that is missing or empty becomes that of a node which is not a founder.
+    ///
     /// Both callbacks run on the store's threads and must not block. `on_fatal` is called at most once,
     /// and no job is finished after it.
     pub fn open(
@@ -50,16 +78,31 @@ impl Store {
         on_done: impl Fn(Done) + Send + Sync + 'static,
         on_fatal: impl Fn(Error) + Send + Sync + 'static,
     ) -> Result<(Self, Stored), Error> {
-        todo!()
+        let disk = |cause| Error::disk(dir, cause);
+        let folder = Folder::claim(dir, identity)?;
+        let control = Control::new(folder.dir.clone(), on_done, on_fatal);
+        let (shelves, stored) = Shelves::open(folder, partitions, Box::new(peers), control).map_err(disk)?;
+        let mut store = Self { shelves: Arc::new(shelves), queues: None, threads: Vec::new() };
+        store.queues = Some(Queues::start(&store.shelves, &mut store.threads).map_err(disk)?);
+        Ok((store, stored))
     }
 
     /// Never blocks, and never touches the disk.
     pub fn submit(&self, job: Job) {
-        todo!()
+        self.queues.as_ref().expect("they are there until the drop").submit(job);
     }
 
     /// Answers a peer that called [`Peers::connect`], on the caller's thread. It can take minutes.
     pub fn serve(&self, stream: impl Read + Write) -> io::Result<()> {
-        todo!()
+        shipping::serve(&self.shelves, stream)
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.shelves.control.halt();
+        self.queues = None;
+        // Their panics were caught and reported.
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

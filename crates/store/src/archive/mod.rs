@@ -1,0 +1,228 @@
+//! One partition's archive: its records in `segments`, and the index of its IDs in `ids`.
+//!
+//! The log and the checkpoint can make any unsynced part again, so appending never syncs.
+//! Invariant: the segments are durable as far as the stored checkpoint and the stored index reach. A
+//! start trusts that much, and keeps as much more as it can verify, which is how a fetch resumes.
+
+mod ids;
+mod lsm;
+mod segments;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use ledger::{ArchiveBatch, ArchivePosition, PartitionId, Record, TransferId};
+use node::disk::Finding;
+use parking_lot::Mutex;
+
+use crate::error::{damage, is_damage};
+use crate::files::STEP_LEN;
+use crate::folder::Folder;
+use ids::Ids;
+pub use ids::Place;
+pub use lsm::Budget;
+use segments::Segments;
+
+/// An index that is further behind than this says `Unreadable`, since its "absent" would be of no use.
+const INDEX_LAG_MAX: u64 = 1 << 20;
+/// More damage than this is found again once some has been repaired.
+const DAMAGE_NOTED_MAX: usize = 64;
+
+pub struct Archive {
+    pub partition: PartitionId,
+    segments: Segments,
+    ids: Ids,
+    /// The node's batches and a fetch may append at the same time.
+    appending: Mutex<()>,
+    end: AtomicU64,
+    synced: AtomicU64,
+    /// Where records begin that are in need of repair.
+    damage: Mutex<BTreeSet<ArchivePosition>>,
+}
+
+impl Archive {
+    /// Fails as damaged if the segments do not reach `checkpointed`.
+    pub fn open(
+        folder: &Folder,
+        partition: PartitionId,
+        checkpointed: ArchivePosition,
+        budget: Budget,
+    ) -> io::Result<Self> {
+        let segments = Segments::open(folder.archive(partition))?;
+        let ids = Ids::open(folder.index(partition), budget)?;
+        let len = segments.unbroken_len()?;
+        if len < checkpointed.max(ids.through()).0 {
+            let stranded = segments.files_beyond(len)?;
+            if !stranded.is_empty() {
+                let place = folder.set_aside(&stranded)?;
+                tracing::warn!(place = %place.display(), "set aside the segments that follow a missing one");
+            }
+            ids.clear()?;
+        }
+        if len < checkpointed.0 {
+            return Err(damage(format!("the archive of partition {} breaks off at byte {len}", partition.0)));
+        }
+        let trusted = checkpointed.max(ids.through());
+        let (appending, damage) = Default::default();
+        let archive =
+            Self { partition, segments, ids, appending, end: len.into(), synced: trusted.0.into(), damage };
+        archive.cut_torn_tail(trusted)?;
+        archive.index_from_segments()?;
+        Ok(archive)
+    }
+
+    fn cut_torn_tail(&self, mut sound: ArchivePosition) -> io::Result<()> {
+        while let batch = self.read_sound(sound)?
+            && !batch.bytes.is_empty()
+        {
+            sound = batch.end();
+        }
+        self.end.store(sound.0, Ordering::SeqCst);
+        self.segments.truncate(sound.0)
+    }
+
+    pub fn end(&self) -> ArchivePosition {
+        ArchivePosition(self.end.load(Ordering::SeqCst))
+    }
+
+    /// Skips the bytes that are here already.
+    pub fn append(&self, batch: &ArchiveBatch) -> io::Result<()> {
+        let _appending = self.appending.lock();
+        let end = self.end();
+        assert!(batch.start <= end, "a batch leaves a gap in the archive");
+        if batch.end() > end {
+            self.segments.write(end.0, &batch.bytes[(end.0 - batch.start.0) as usize..])?;
+            self.ids.add(batch);
+            self.end.store(batch.end().0, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    pub fn sync(&self, through: ArchivePosition) -> io::Result<()> {
+        let synced = self.synced.load(Ordering::SeqCst);
+        if synced < through.0 {
+            self.segments.sync(synced..through.0)?;
+            self.synced.fetch_max(through.0, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Reads no segment: if the ID is there, `recall` does that.
+    pub fn find(&self, id: TransferId) -> Place {
+        let end = self.end();
+        match self.ids.find(id) {
+            Place::NotBelow(through) if through.0 + INDEX_LAG_MAX < end.0 => Place::Unknown,
+            place => place,
+        }
+    }
+
+    pub fn recall(&self, id: TransferId, at: ArchivePosition) -> Finding {
+        // The index learns of a batch just before `end` moves.
+        let end = self.end().max(self.ids.through()).0.clamp(at.0, at.0 + Record::LEN_MAX as u64);
+        let bytes = self.segments.read(at.0..end).unwrap_or_default();
+        match Record::decode(&bytes, at) {
+            Ok((Record::Decided(decision), _)) if decision.transfer.id == id => {
+                return Finding::Decided(decision);
+            }
+            Ok(_) => self.ids.condemn(&damage("an ID leads to another's record")),
+            Err(_) => self.note_damage(at),
+        }
+        Finding::Unreadable
+    }
+
+    /// Reads up to one step of whole, verified records. It is empty at the end of the archive, and at
+    /// a damaged record, which it notes for repair.
+    pub fn read(&self, from: ArchivePosition) -> io::Result<ArchiveBatch> {
+        let end = self.end();
+        let batch = self.read_sound(from)?;
+        if batch.bytes.is_empty() && from < end {
+            self.note_damage(from);
+        }
+        Ok(batch)
+    }
+
+    fn read_sound(&self, from: ArchivePosition) -> io::Result<ArchiveBatch> {
+        let end = self.end().0.clamp(from.0, from.0.saturating_add(STEP_LEN as u64));
+        match self.segments.read(from.0..end) {
+            Err(error) if is_damage(&error) => Ok(ArchiveBatch::at(from)),
+            bytes => Ok(sound_records(from, bytes?)),
+        }
+    }
+
+    pub fn is_index_level(&self) -> bool {
+        self.end() <= self.ids.through() && !self.ids.is_full()
+    }
+
+    /// Does one step of the index's upkeep, and returns whether there may be more to do at once. Only
+    /// one thread may call it.
+    pub fn tend_index(&self) -> io::Result<bool> {
+        if self.ids.is_condemned() {
+            self.ids.clear()?;
+        }
+        self.index_from_segments()?;
+        // Merging comes first, so that tables never pile up.
+        let tended = self.ids.merge().and_then(|merged| {
+            let flush = !merged && self.ids.is_flush_due();
+            if flush {
+                self.ids.flush(|through| self.sync(through))?;
+            }
+            Ok(merged || flush)
+        });
+        match tended {
+            Err(error) if is_damage(&error) => self.ids.condemn(&error),
+            other => return other,
+        }
+        Ok(false)
+    }
+
+    fn index_from_segments(&self) -> io::Result<()> {
+        while !self.ids.is_flush_due()
+            && let batch = self.read(self.ids.through())?
+            && !batch.bytes.is_empty()
+        {
+            self.ids.add(&batch);
+        }
+        Ok(())
+    }
+
+    fn note_damage(&self, at: ArchivePosition) {
+        let mut damage = self.damage.lock();
+        if damage.len() < DAMAGE_NOTED_MAX && damage.insert(at) {
+            tracing::warn!(
+                partition = self.partition.0,
+                byte = at.0,
+                "the archive is damaged; asking a peer"
+            );
+        }
+    }
+
+    pub fn noted_damage(&self) -> Vec<ArchivePosition> {
+        self.damage.lock().iter().copied().collect()
+    }
+
+    /// Writes a peer's records over ours. Those that were sound are the same, so readers are not upset.
+    pub fn repair(&self, batch: &ArchiveBatch) -> io::Result<()> {
+        let range = batch.start..batch.end().min(self.end());
+        self.segments.write(range.start.0, &batch.bytes[..(range.end.0 - range.start.0) as usize])?;
+        self.segments.sync(range.start.0..range.end.0)?;
+        self.damage.lock().retain(|at| !range.contains(at));
+        // The damage may go on.
+        self.read(range.end).map(drop)
+    }
+}
+
+/// Keeps the whole records at the start of these bytes whose checksums hold.
+pub fn sound_records(start: ArchivePosition, mut bytes: Vec<u8>) -> ArchiveBatch {
+    let (mut len, mut decisions) = (0, Vec::new());
+    while let at = ArchivePosition(start.0 + len as u64)
+        && let Ok((record, record_len)) = Record::decode(&bytes[len..], at)
+    {
+        if let Record::Decided(decision) = record {
+            decisions.push((decision.transfer.id, at));
+        }
+        len += record_len;
+    }
+    bytes.truncate(len);
+    ArchiveBatch { start, bytes, decisions }
+}

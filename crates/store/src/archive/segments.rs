@@ -1,0 +1,107 @@
+//! One long stream of bytes, kept as files of a fixed length.
+//!
+//! Segment `n` is bytes `n * SEGMENT_LEN` onwards, with no header and no padding, so a record may lie
+//! across two, and replicas' files can be compared with `cmp`. The records carry the checksums.
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
+use parking_lot::Mutex;
+
+use crate::files::{create_dir, push_out, sync_dir};
+
+const SEGMENT_LEN: u64 = 32 << 20;
+
+pub struct Segments {
+    dir: PathBuf,
+    /// The segment that was written last, kept open.
+    written: Mutex<Option<(u64, File)>>,
+}
+
+impl Segments {
+    pub fn open(dir: PathBuf) -> io::Result<Self> {
+        create_dir(&dir)?;
+        Ok(Self { dir, written: None.into() })
+    }
+
+    /// How far the stream runs without a gap.
+    pub fn unbroken_len(&self) -> io::Result<u64> {
+        let mut len = 0;
+        loop {
+            let segment_len = match fs_err::metadata(self.path(len / SEGMENT_LEN)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+                metadata => metadata?.len().min(SEGMENT_LEN),
+            };
+            len += segment_len;
+            if segment_len < SEGMENT_LEN {
+                return Ok(len);
+            }
+        }
+    }
+
+    /// The files that hold nothing below this position.
+    pub fn files_beyond(&self, position: u64) -> io::Result<Vec<PathBuf>> {
+        let first = self.path(position.div_ceil(SEGMENT_LEN));
+        let entries = fs_err::read_dir(&self.dir)?.collect::<io::Result<Vec<_>>>()?;
+        let is_beyond = |path: &PathBuf| path.extension() == first.extension() && *path >= first;
+        Ok(entries.iter().map(|entry| entry.path()).filter(is_beyond).collect())
+    }
+
+    pub fn truncate(&self, len: u64) -> io::Result<()> {
+        self.files_beyond(len)?.into_iter().try_for_each(fs_err::remove_file)?;
+        if !len.is_multiple_of(SEGMENT_LEN) {
+            self.open_to_write(len / SEGMENT_LEN)?.set_len(len % SEGMENT_LEN)?;
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        for (segment, offset, part) in parts(range) {
+            File::open(self.path(segment))?.read_exact_at(&mut bytes[part], offset)?;
+        }
+        Ok(bytes)
+    }
+
+    pub fn write(&self, start: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut written = self.written.lock();
+        for (segment, offset, part) in parts(start..start + bytes.len() as u64) {
+            let (_, file) = match &mut *written {
+                Some(open) if open.0 == segment => open,
+                other => other.insert((segment, self.open_to_write(segment)?)),
+            };
+            let end = offset + part.len() as u64;
+            file.write_all_at(&bytes[part], offset)?;
+            push_out(file, offset..end)?;
+        }
+        Ok(())
+    }
+
+    pub fn sync(&self, range: Range<u64>) -> io::Result<()> {
+        for (segment, ..) in parts(range) {
+            File::open(self.path(segment))?.sync_data()?;
+        }
+        sync_dir(&self.dir)
+    }
+
+    fn open_to_write(&self, segment: u64) -> io::Result<File> {
+        File::options().write(true).create(true).open(self.path(segment))
+    }
+
+    fn path(&self, segment: u64) -> PathBuf {
+        self.dir.join(format!("{segment:012}.segment"))
+    }
+}
+
+/// Cuts a range at the segments' edges: the segment, the offset in it, and the part of the range.
+fn parts(range: Range<u64>) -> impl Iterator<Item = (u64, u64, Range<usize>)> {
+    (range.start / SEGMENT_LEN..range.end.div_ceil(SEGMENT_LEN)).filter_map(move |segment| {
+        let start = range.start.max(segment * SEGMENT_LEN);
+        let end = range.end.min((segment + 1) * SEGMENT_LEN);
+        let part = (start - range.start) as usize..(end - range.start) as usize;
+        (start < end).then_some((segment, start % SEGMENT_LEN, part))
+    })
+}

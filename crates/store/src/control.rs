@@ -1,0 +1,107 @@
+//! What all of a store's threads share: the way to report, and the way to stop.
+//!
+//! Invariant: once the store has halted, for a failure or because it was dropped, it reports nothing.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use node::disk::Done;
+use parking_lot::{Condvar, Mutex};
+
+use crate::Error;
+
+pub struct Control {
+    dir: PathBuf,
+    on_done: Box<dyn Fn(Done) + Send + Sync>,
+    on_fatal: Box<dyn Fn(Error) + Send + Sync>,
+    halted: AtomicBool,
+    sleepers: (Mutex<()>, Condvar),
+}
+
+impl Control {
+    pub fn new(
+        dir: PathBuf,
+        on_done: impl Fn(Done) + Send + Sync + 'static,
+        on_fatal: impl Fn(Error) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let (on_done, on_fatal) = (Box::new(on_done), Box::new(on_fatal));
+        Arc::new(Self { dir, on_done, on_fatal, halted: false.into(), sleepers: Default::default() })
+    }
+
+    pub fn done(&self, done: Done) {
+        if self.check().is_ok() {
+            (self.on_done)(done);
+        }
+    }
+
+    pub fn fail(&self, cause: io::Error) {
+        if self.halt() {
+            (self.on_fatal)(Error::disk(&self.dir, cause));
+        }
+    }
+
+    /// Returns whether the store was still running.
+    pub fn halt(&self) -> bool {
+        let _awake = self.sleepers.0.lock();
+        self.sleepers.1.notify_all();
+        !self.halted.swap(true, Ordering::SeqCst)
+    }
+
+    /// Fails once the store has halted.
+    pub fn check(&self) -> io::Result<()> {
+        if self.halted.load(Ordering::SeqCst) {
+            Err(io::Error::other("the store has stopped"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Sleeps, and fails as soon as the store halts, so that long work ends at its next pause.
+    pub fn pause(&self, time: Duration) -> io::Result<()> {
+        let mut asleep = self.sleepers.0.lock();
+        self.check()?;
+        self.sleepers.1.wait_for(&mut asleep, time);
+        self.check()
+    }
+
+    /// Starts a thread whose error or panic stops the node.
+    pub fn spawn(
+        self: &Arc<Self>,
+        name: &'static str,
+        work: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<JoinHandle<()>> {
+        let control = self.clone();
+        thread::Builder::new().name(name.into()).spawn(move || {
+            let panicked = |_| Err(io::Error::other(format!("the thread {name} panicked")));
+            if let Err(cause) = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(panicked) {
+                control.fail(cause);
+            }
+        })
+    }
+}
+
+/// Holds background work to a rate. Time lost is not made up, since that would be a burst.
+pub struct Pacer<'a> {
+    control: &'a Control,
+    bytes_per_second: u64,
+    step_began: Instant,
+}
+
+impl<'a> Pacer<'a> {
+    pub fn new(control: &'a Control, bytes_per_second: u64) -> Self {
+        Self { control, bytes_per_second, step_began: Instant::now() }
+    }
+
+    /// Waits out the rest of the time that these bytes should have taken.
+    pub fn spend(&mut self, bytes: usize) -> io::Result<()> {
+        let allowed = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
+        self.control.pause(allowed.saturating_sub(self.step_began.elapsed()))?;
+        self.step_began = Instant::now();
+        Ok(())
+    }
+}

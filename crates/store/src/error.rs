@@ -1,0 +1,50 @@
+//! Why a store cannot open or cannot go on, and how damage is told from a failing disk.
+//!
+//! Damage is bytes that are wrong or gone; a peer has a good copy. Any other error means that this
+//! disk cannot be relied on, and stops the node.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use crate::Identity;
+
+/// Says what is wrong and what to do about it.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("another process is using the data folder {0}; stop it, or give this node its own folder")]
+    InUse(PathBuf),
+    #[error("{0} holds files that are not Meridian's; give this node its own data folder, or an empty one")]
+    Foreign(PathBuf),
+    #[error("{0} already holds a node's data; a new cluster needs an empty folder")]
+    Occupied(PathBuf),
+    #[error("the data folder {dir} belongs to {found}, but this is {expected}; use this node's own folder")]
+    WrongOwner { dir: PathBuf, found: Identity, expected: Identity },
+    #[error(
+        "the data folder {dir} has format {found}, which this release cannot read; run the one that wrote it"
+    )]
+    Format { dir: PathBuf, found: String },
+    #[error("the disk under {dir} is full; free some space and start the node again ({cause})")]
+    Full { dir: PathBuf, cause: io::Error },
+    #[error(
+        "cannot use the data folder {dir}; check its disk and permissions, and start the node again ({cause})"
+    )]
+    Disk { dir: PathBuf, cause: io::Error },
+}
+
+impl Error {
+    pub(crate) fn disk(dir: &Path, cause: io::Error) -> Self {
+        let dir = dir.to_owned();
+        match cause.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full { dir, cause },
+            _ => Self::Disk { dir, cause },
+        }
+    }
+}
+
+pub(crate) fn damage(what: impl ToString) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, what.to_string())
+}
+
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
+}

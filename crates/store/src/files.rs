@@ -1,0 +1,80 @@
+//! Ways of handling files that keep them durable and spare the log.
+//!
+//! The log's sync queues behind whatever else the disk is doing. So large files reach the disk in
+//! small steps and leave it in small steps.
+
+use std::io;
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::mpsc::{self, SyncSender};
+use std::time::Duration;
+
+use fs_err::File;
+use rustix::fs::{Advice, fadvise};
+
+/// How much background work reads, writes or sends at a time.
+pub const STEP_LEN: usize = 256 << 10;
+
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+/// Makes a folder and those above it, and makes their names durable.
+pub fn create_dir(dir: &Path) -> io::Result<()> {
+    let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
+    create_dir(parent)?;
+    fs_err::create_dir_all(dir)?;
+    sync_dir(parent)
+}
+
+/// Starts writing out the whole steps that a write to this range has completed, so that a later sync
+/// has little left to do. Linux begins to write the dirty pages that it is advised to drop.
+pub fn push_out(file: &File, written: Range<u64>) -> io::Result<()> {
+    let [start, end] = [written.start, written.end].map(|offset| offset - offset % STEP_LEN as u64);
+    if let Some(len) = NonZeroU64::new(end - start) {
+        match std::env::var("PUSH").as_deref() {
+            Ok("none") => {}
+            Ok("sync") => file.sync_data()?,
+            _ => fadvise(file, start, Some(len), Advice::DontNeed)?,
+        }
+    }
+    Ok(())
+}
+
+/// Frees the space of dead files a little at a time.
+#[derive(Clone)]
+pub struct Reaper(SyncSender<File>);
+
+impl Reaper {
+    const WAITING_MAX: usize = 64;
+    const STEP_LEN: u64 = 2 << 20;
+    const STEP_GAP: Duration = Duration::from_millis(20);
+
+    /// Its thread touches only files that have no name, so nobody need wait for it to end.
+    pub fn start() -> io::Result<Self> {
+        let (sender, files) = mpsc::sync_channel(Self::WAITING_MAX);
+        // After an error, or with a full queue, closing the file frees it all at once.
+        let work = move || files.into_iter().for_each(|file| drop(Self::shrink(&file)));
+        std::thread::Builder::new().name("store-reap".into()).spawn(work)?;
+        Ok(Self(sender))
+    }
+
+    /// Takes the last handle of a file. If its name was removed, that must be durable already, or a
+    /// power loss could bring back the name with half of the file.
+    pub fn close(&self, file: File) {
+        drop(self.0.try_send(file));
+    }
+
+    fn shrink(file: &File) -> io::Result<()> {
+        let metadata = file.metadata()?;
+        if metadata.nlink() == 0 {
+            for step in (0..metadata.len() / Self::STEP_LEN).rev() {
+                file.set_len(step * Self::STEP_LEN)?;
+                std::thread::sleep(Self::STEP_GAP);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! The data folder: whose it is, who is using it, and where things are in it.
+//!
+//! ```text
+//! identity                 the format, the cluster and the node, as text
+//! log/                     every group's log
+//! checkpoints/PARTITION    the newest checkpoint
+//! archive/PARTITION/       the segments
+//! index/PARTITION/         the ID index, which may be deleted
+//! damaged/N/               what a start could not trust, kept for the operator
+//! ```
+
+use std::fmt;
+use std::fs::TryLockError;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use fs_err::File;
+use ledger::PartitionId;
+
+use crate::Error;
+use crate::files::{create_dir, sync_dir};
+
+const FORMAT: &str = "1";
+const IDENTITY: &str = "identity";
+const IDENTITY_DRAFT: &str = "identity.draft";
+
+/// Whose data a folder holds.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Identity {
+    pub cluster: String,
+    pub node: String,
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "node {} of cluster {}", self.node, self.cluster)
+    }
+}
+
+/// No other process can claim the folder while this lives.
+pub struct Folder {
+    pub dir: PathBuf,
+    /// Whether it was missing or empty.
+    pub is_new: bool,
+    _lock: std::fs::File,
+}
+
+impl Folder {
+    pub fn claim(dir: &Path, identity: &Identity) -> Result<Self, Error> {
+        let disk = |cause| Error::disk(dir, cause);
+        let dir = std::path::absolute(dir).map_err(disk)?;
+        create_dir(&dir).map_err(disk)?;
+        let lock = File::open(&dir).map_err(disk)?.into_file();
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::InUse(dir.clone()),
+            TryLockError::Error(cause) => disk(cause),
+        })?;
+        let is_new = is_empty(&dir).map_err(disk)?;
+        if is_new {
+            write_identity(&dir, identity).map_err(disk)?;
+        }
+        check_identity(&dir, identity)?;
+        Ok(Self { dir, is_new, _lock: lock })
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.dir.join("log")
+    }
+
+    pub fn checkpoints(&self) -> PathBuf {
+        self.dir.join("checkpoints")
+    }
+
+    pub fn archive(&self, partition: PartitionId) -> PathBuf {
+        self.dir.join(format!("archive/{}", partition.0))
+    }
+
+    pub fn index(&self, partition: PartitionId) -> PathBuf {
+        self.dir.join(format!("index/{}", partition.0))
+    }
+
+    /// Moves files out of use, in the order given, and returns where they are now. They are not
+    /// deleted, since they may be the last copy of something.
+    pub fn set_aside(&self, paths: &[PathBuf]) -> io::Result<PathBuf> {
+        let mut places = (1..).map(|number| self.dir.join(format!("damaged/{number}")));
+        let place = places.find(|place| !place.exists()).expect("the numbers never end");
+        for from in paths.iter().filter(|path| path.exists()) {
+            let to = place.join(from.strip_prefix(&self.dir).expect("the paths are ours"));
+            let parents = [&to, from].map(|path| path.parent().expect("they are inside the folder"));
+            create_dir(parents[0])?;
+            fs_err::rename(from, &to)?;
+            parents.into_iter().try_for_each(sync_dir)?;
+        }
+        Ok(place)
+    }
+}
+
+/// The root of a new file system counts as empty, and so does a first start that was cut short.
+fn is_empty(dir: &Path) -> io::Result<bool> {
+    let entries = fs_err::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
+    Ok(entries.iter().all(|entry| entry.file_name() == "lost+found" || entry.file_name() == IDENTITY_DRAFT))
+}
+
+fn write_identity(dir: &Path, Identity { cluster, node }: &Identity) -> io::Result<()> {
+    let mut draft = File::create(dir.join(IDENTITY_DRAFT))?;
+    write!(draft, "meridian-format {FORMAT}\ncluster {cluster}\nnode {node}\n")?;
+    draft.sync_all()?;
+    fs_err::rename(draft.path(), dir.join(IDENTITY))?;
+    sync_dir(dir)
+}
+
+fn check_identity(dir: &Path, expected: &Identity) -> Result<(), Error> {
+    let text = match fs_err::read(dir.join(IDENTITY)) {
+        Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => String::new(),
+        Err(cause) => return Err(Error::disk(dir, cause)),
+    };
+    let field = |name| {
+        let value = text.lines().find_map(|line| line.strip_prefix(name));
+        value.map(str::to_owned).ok_or_else(|| Error::Foreign(dir.to_owned()))
+    };
+    let format = field("meridian-format ")?;
+    if format != FORMAT {
+        return Err(Error::Format { dir: dir.to_owned(), found: format });
+    }
+    let found = Identity { cluster: field("cluster ")?, node: field("node ")? };
+    if found != *expected {
+        return Err(Error::WrongOwner { dir: dir.to_owned(), found, expected: expected.clone() });
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! The files under raft-engine, changed in three ways from its own.
+//!
+//! A failed sync halts the store, where the engine would panic. Dead files go to the reaper. And a
+//! file is synced when it is opened, since a killed process may have left its last write in the page
+//! cache, and replication takes whatever a start finds to be durable.
+
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
+use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
+use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::control::Control;
+use crate::files::{Reaper, sync_dir};
+
+pub struct LogFiles {
+    pub control: Arc<Control>,
+    pub reaper: Reaper,
+}
+
+impl LogFiles {
+    fn open_file(&self, path: &Path, create: bool) -> io::Result<LogFile> {
+        let file = File::options().read(true).write(true).create(create).open(path)?;
+        Ok(LogFile { file, control: self.control.clone() })
+    }
+}
+
+/// Nothing is deleted or reused after a halt: the engine was not told if a sync failed, and may think
+/// that it has a second copy.
+impl FileSystem for LogFiles {
+    type Handle = LogFile;
+    type Reader = Cursor;
+    type Writer = Cursor;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        self.open_file(path.as_ref(), true)
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, _: Permission) -> io::Result<LogFile> {
+        let opened = self.open_file(path.as_ref(), false)?;
+        opened.file.sync_data()?;
+        Ok(opened)
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.control.check()?;
+        let path = path.as_ref();
+        let dead = self.open_file(path, false)?;
+        fs_err::remove_file(path)?;
+        path.parent().map(sync_dir).transpose()?;
+        self.reaper.close(dead.file);
+        Ok(())
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        self.control.check()?;
+        fs_err::rename(from, to)
+    }
+
+    fn new_reader(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
+        Ok(Cursor { log, offset: 0 })
+    }
+
+    fn new_writer(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
+        self.new_reader(log)
+    }
+}
+
+pub struct LogFile {
+    file: File,
+    control: Arc<Control>,
+}
+
+impl Handle for LogFile {
+    fn truncate(&self, len: usize) -> io::Result<()> {
+        self.file.set_len(len as u64)
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        Ok(self.file.metadata()?.len() as usize)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().unwrap_or_else(|cause| self.control.fail(cause));
+        Ok(())
+    }
+}
+
+pub struct Cursor {
+    log: Arc<LogFile>,
+    offset: u64,
+}
+
+impl Read for Cursor {
+    /// The engine takes a short read for the end of the file, which on Linux it is.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.log.file.read_at(buffer, self.offset).inspect(|&len| self.offset += len as u64)
+    }
+}
+
+impl Write for Cursor {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.log.file.write_at(bytes, self.offset).inspect(|&len| self.offset += len as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Seek for Cursor {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.offset = match to {
+            SeekFrom::Start(offset) => offset,
+            SeekFrom::Current(step) => self.offset.saturating_add_signed(step),
+            SeekFrom::End(step) => (self.log.file_size()? as u64).saturating_add_signed(step),
+        };
+        Ok(self.offset)
+    }
+}
+
+impl WriteExt for Cursor {
+    fn truncate(&mut self, len: usize) -> io::Result<()> {
+        self.offset = len as u64;
+        self.log.truncate(len)
+    }
+
+    fn allocate(&mut self, offset: usize, len: usize) -> io::Result<()> {
+        Ok(fallocate(&self.log.file, FallocateFlags::empty(), offset as u64, len as u64)?)
+    }
+}

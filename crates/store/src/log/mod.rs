@@ -1,0 +1,155 @@
+//! Every group's log and state, in one raft-engine, so that one sync covers them all.
+//!
+//! Two rules come from the engine. A purge must not run beside a read, so one thread does both. And it
+//! caches the last block read for each thread, whichever engine that came from, so a thread reads from
+//! only one `Log` in its life.
+
+mod files;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use replication::GroupId;
+use replication::disk::{Entry, LogRead, LogWrite, StoredGroup, StoredLog};
+
+use crate::control::Control;
+use crate::error::{damage, is_damage};
+use crate::files::{Reaper, create_dir, sync_dir};
+use files::LogFiles;
+
+/// Below this many files nothing is purged. Purged files are reused, which makes their syncs cheaper.
+const FILES_KEPT: u64 = 16;
+/// The engine copies forward the entries of a group that has held up nine purges in a row. Counting
+/// purges in files, not in time, spares a busy group that is only waiting for its next checkpoint.
+const FILES_BETWEEN_PURGES: u64 = 2;
+
+/// The node's own keys are those of a group that cannot exist.
+const NODE: u64 = u16::MAX as u64 + 1;
+const STATE: &[u8] = b"state";
+/// It is kept in the log so that it is lost with the log.
+const FOUNDING: &[u8] = b"founding";
+
+struct Entries;
+
+impl MessageExt for Entries {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+pub struct Log {
+    engine: Engine<LogFiles>,
+    pub bytes_between_purges: u64,
+}
+
+impl Log {
+    /// Cuts off a torn tail. Damage anywhere else is an error.
+    pub fn open(dir: &Path, file_len: u64, control: Arc<Control>, reaper: Reaper) -> io::Result<Self> {
+        create_dir(dir)?;
+        let config = Config {
+            dir: dir.to_str().ok_or_else(|| io::Error::other("its path is not UTF-8"))?.to_owned(),
+            batch_compression_threshold: ReadableSize(0),
+            recovery_read_block_size: ReadableSize::kb(256),
+            target_file_size: ReadableSize(file_len),
+            purge_threshold: ReadableSize(file_len * FILES_KEPT),
+            ..Config::default()
+        };
+        let files = Arc::new(LogFiles { control, reaper });
+        let engine = Engine::open_with_file_system(config, files).map_err(to_io)?;
+        sync_dir(dir)?;
+        Ok(Self { engine, bytes_between_purges: file_len * FILES_BETWEEN_PURGES })
+    }
+
+    pub fn mark_founding(&self) -> io::Result<()> {
+        let mut batch = LogBatch::default();
+        batch.put(NODE, FOUNDING.to_vec(), Vec::new()).map_err(to_io)?;
+        self.engine.write(&mut batch, true).map(drop).map_err(to_io)
+    }
+
+    /// Writes and syncs, and returns how many bytes that took. The batch is only a buffer to reuse.
+    pub fn write(&self, write: LogWrite, batch: &mut LogBatch) -> io::Result<u64> {
+        if let Some(state) = write.node_state {
+            batch.put(NODE, STATE.to_vec(), state).map_err(to_io)?;
+        }
+        for write in write.groups {
+            let group = write.group.0.into();
+            if write.clear {
+                batch.add_command(group, Command::Clean);
+            }
+            batch.add_entries::<Entries>(group, &write.entries).map_err(to_io)?;
+            if let Some(index) = write.compact_below {
+                batch.add_command(group, Command::Compact { index });
+            }
+            batch.put(group, STATE.to_vec(), write.state).map_err(to_io)?;
+        }
+        Ok(self.engine.write(batch, true).map_err(to_io)? as u64)
+    }
+
+    /// A damaged entry counts as no longer stored, so that the peer is sent a checkpoint instead.
+    pub fn read(&self, LogRead { group, from, to, bytes_max }: LogRead) -> io::Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        let read = self.read_into(&mut entries, group, from..to, Some(bytes_max));
+        pass_over_damage(read).map(|()| entries)
+    }
+
+    pub fn purge(&self) -> io::Result<()> {
+        pass_over_damage(self.engine.purge_expired_files().map(drop).map_err(to_io))
+    }
+
+    pub fn load(&self, checkpoint_index: impl Fn(GroupId) -> Option<u64>) -> io::Result<StoredLog> {
+        let mut groups = Vec::new();
+        for number in self.engine.raft_groups() {
+            let (Ok(group), Some(state)) = (number.try_into().map(GroupId), self.engine.get(number, STATE))
+            else {
+                continue;
+            };
+            let mut entries = Vec::new();
+            let from = checkpoint_index(group).max(self.engine.first_index(number)).unwrap_or(0);
+            self.read_into(&mut entries, group, from..u64::MAX, None)?;
+            groups.push(StoredGroup { group, state, entries });
+        }
+        groups.sort_by_key(|stored| stored.group);
+        let founding = self.engine.get(NODE, FOUNDING).is_some();
+        Ok(StoredLog { founding, node_state: self.engine.get(NODE, STATE), groups })
+    }
+
+    fn read_into(
+        &self,
+        entries: &mut Vec<Entry>,
+        group: GroupId,
+        wanted: std::ops::Range<u64>,
+        bytes_max: Option<usize>,
+    ) -> io::Result<()> {
+        let group = group.0.into();
+        let end = self.engine.last_index(group).map_or(0, |last| wanted.end.min(last + 1));
+        if wanted.start >= end {
+            return Ok(());
+        }
+        match self.engine.fetch_entries_to::<Entries>(group, wanted.start, end, bytes_max, entries) {
+            Ok(_) | Err(raft_engine::Error::EntryCompacted | raft_engine::Error::EntryNotFound) => Ok(()),
+            Err(error) => Err(to_io(error)),
+        }
+    }
+}
+
+/// Entries that the node has long since applied are of no use to it, and compaction will drop them.
+fn pass_over_damage(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if is_damage(&error) => tracing::warn!(%error, "an old entry of the log is damaged"),
+        other => other?,
+    }
+    Ok(())
+}
+
+fn to_io(error: raft_engine::Error) -> io::Error {
+    use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
+    match error {
+        Io(error) => error,
+        Corruption(_) | Codec(_) | Protobuf(_) => damage(format!("the log: {error}")),
+        _ => io::Error::other(error),
+    }
+}

@@ -1,0 +1,146 @@
+//! Everything that a store holds, and how a start finds it.
+//!
+//! The log, the checkpoints and the archives must agree. If one is damaged or missing, the node cannot
+//! know what it has promised, so it starts as from an empty disk, which replication makes safe.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, ScopedJoinHandle};
+
+use ledger::{ArchivePosition, PartitionId};
+use node::disk::{Checkpoint, Stored};
+use replication::GroupId;
+use replication::disk::StoredLog;
+
+use crate::Peers;
+use crate::archive::{Archive, Budget};
+use crate::checkpoint::Checkpoints;
+use crate::control::Control;
+use crate::error::{damage, is_damage};
+use crate::files::Reaper;
+use crate::folder::Folder;
+use crate::log::Log;
+
+const LOG_FILE_LEN: u64 = 64 << 20;
+/// The witness logs no payloads, and its folder should stay small.
+pub const WITNESS_LOG_FILE_LEN: u64 = 256 << 10;
+
+/// What is kept of one partition, beside its log.
+pub struct Shelf {
+    pub archive: Archive,
+    pub checkpoints: Checkpoints,
+}
+
+pub struct Shelves {
+    pub control: Arc<Control>,
+    pub peers: Box<dyn Peers>,
+    pub log: Log,
+    by_partition: BTreeMap<PartitionId, Shelf>,
+    /// Last, so that the folder is freed only after its files are closed.
+    _folder: Folder,
+}
+
+impl Shelves {
+    pub fn open(
+        folder: Folder,
+        partitions: &[PartitionId],
+        peers: Box<dyn Peers>,
+        control: Arc<Control>,
+    ) -> io::Result<(Self, Stored)> {
+        let (reaper, budget) = (Reaper::start()?, Budget::default());
+        let start = Start { folder: &folder, partitions, control: &control, reaper, budget };
+        let (log, by_partition, stored) = match start.load() {
+            Err(error) if is_damage(&error) => {
+                // The log goes first: checkpoints without a log are what a fetch leaves on an empty disk.
+                let place = folder.set_aside(&[folder.log(), folder.checkpoints()])?;
+                tracing::error!(
+                    "the data folder is damaged ({error}). This node starts as from an empty disk, and will \
+                     catch up from its peers. Its old files are in {}; delete them once it has caught up",
+                    place.display()
+                );
+                start.load()?
+            }
+            loaded => loaded?,
+        };
+        control.check()?;
+        Ok((Self { control, peers, log, by_partition, _folder: folder }, stored))
+    }
+
+    pub fn get(&self, partition: PartitionId) -> Option<&Shelf> {
+        self.by_partition.get(&partition)
+    }
+
+    pub fn archives(&self) -> impl Iterator<Item = &Archive> {
+        self.by_partition.values().map(|shelf| &shelf.archive)
+    }
+}
+
+impl std::ops::Index<PartitionId> for Shelves {
+    type Output = Shelf;
+
+    fn index(&self, partition: PartitionId) -> &Shelf {
+        self.get(partition).expect("a job names only partitions that the node holds")
+    }
+}
+
+struct Start<'a> {
+    folder: &'a Folder,
+    partitions: &'a [PartitionId],
+    control: &'a Arc<Control>,
+    reaper: Reaper,
+    budget: Budget,
+}
+
+impl Start<'_> {
+    /// Reads the log and every partition side by side.
+    fn load(&self) -> io::Result<(Log, BTreeMap<PartitionId, Shelf>, Stored)> {
+        let open = |&partition| {
+            Ok((partition, Checkpoints::open(&self.folder.checkpoints(), partition, self.reaper.clone())?))
+        };
+        let checkpoints = self.partitions.iter().map(open).collect::<io::Result<BTreeMap<_, _>>>()?;
+        let indexes = checkpoints.iter().map(|(partition, checkpoints)| {
+            (GroupId(partition.0), checkpoints.newest().map(|newest| newest.header.applied.index))
+        });
+        let indexes = indexes.collect();
+        thread::scope(|scope| {
+            let log = scope.spawn(|| self.load_log(&indexes));
+            let load =
+                |(partition, checkpoints)| scope.spawn(move || self.load_shelf(partition, checkpoints));
+            let shelves: Vec<_> = checkpoints.into_iter().map(load).collect();
+            let shelves: Vec<_> = shelves.into_iter().map(join).collect();
+            let (log, stored_log) = join(log)?;
+            let (mut by_partition, mut checkpoints) = (BTreeMap::new(), Vec::new());
+            for loaded in shelves {
+                let (shelf, checkpoint) = loaded?;
+                by_partition.insert(shelf.archive.partition, shelf);
+                checkpoints.extend(checkpoint);
+            }
+            Ok((log, by_partition, Stored { log: stored_log, checkpoints }))
+        })
+    }
+
+    fn load_log(&self, checkpoint_indexes: &BTreeMap<GroupId, Option<u64>>) -> io::Result<(Log, StoredLog)> {
+        let file_len = if self.partitions.is_empty() { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
+        let log = Log::open(&self.folder.log(), file_len, self.control.clone(), self.reaper.clone())?;
+        let stored = log.load(|group| checkpoint_indexes.get(&group).copied().flatten())?;
+        Ok((log, stored))
+    }
+
+    fn load_shelf(
+        &self,
+        partition: PartitionId,
+        checkpoints: Checkpoints,
+    ) -> io::Result<(Shelf, Option<Checkpoint>)> {
+        let newest = checkpoints.newest();
+        let checkpointed = newest.as_ref().map_or(ArchivePosition(0), |newest| newest.header.archive_end);
+        let archive = Archive::open(self.folder, partition, checkpointed, self.budget.clone())?;
+        let checkpoint = newest.map(|newest| newest.load(partition)).transpose()?;
+        Ok((Shelf { archive, checkpoints }, checkpoint))
+    }
+}
+
+/// The log's engine answers some damage with a panic.
+fn join<T>(thread: ScopedJoinHandle<io::Result<T>>) -> io::Result<T> {
+    thread.join().unwrap_or_else(|_| Err(damage("a file cannot be parsed")))
+}

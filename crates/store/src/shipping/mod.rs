@@ -1,0 +1,66 @@
+//! How one store copies from another: `serve` at the source, and `fetch` and `repair` at the other end.
+//!
+//! A connection carries requests one after another, each followed by its answer, all as `frame`
+//! streams. Both ends verify whatever they pass on, so damage never spreads. The source sets the pace.
+
+mod fetch;
+mod repair;
+mod serve;
+
+use std::io::{self, Read, Write};
+
+use ledger::{ArchiveBatch, ArchivePosition, PartitionId};
+use replication::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::archive::sound_records;
+use crate::checkpoint::Header;
+use crate::frame;
+pub use fetch::fetch;
+pub use repair::repair;
+pub use serve::serve;
+
+/// A node fetches one partition at a time, so this is also the most that it takes in.
+const BYTES_PER_SECOND: u64 = 64_000_000;
+
+/// A blocking, authenticated connection whose reads and writes time out.
+pub trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
+
+/// The way to other nodes' stores.
+pub trait Peers: Send + Sync + 'static {
+    /// The far end is passed to that node's [`Store::serve`](crate::Store::serve).
+    fn connect(&self, node: NodeId) -> io::Result<Box<dyn Stream>>;
+    /// The partition's other replicas, nearest first.
+    fn sources(&self, partition: PartitionId) -> Vec<NodeId>;
+}
+
+#[derive(Deserialize, Serialize)]
+enum Request {
+    /// Answered with an `Option<Offer>`.
+    Offer(PartitionId),
+    /// Answered with an `Option<Offer>`, and then with that checkpoint's image.
+    Checkpoint(PartitionId),
+    /// Answered with steps of whole records until `to` is reached or passed, or with an empty step
+    /// where the source can go no further.
+    Archive { partition: PartitionId, from: ArchivePosition, to: ArchivePosition },
+    /// Ends the connection.
+    Close,
+}
+
+/// Describes the source's newest checkpoint.
+#[derive(Deserialize, Serialize)]
+struct Offer {
+    header: Header,
+    len: u64,
+}
+
+/// Reads one step of the answer to `Request::Archive`.
+fn receive_records(stream: &mut impl Read, start: ArchivePosition) -> io::Result<ArchiveBatch> {
+    let bytes = frame::read_bytes(stream)?;
+    let (len, batch) = (bytes.len(), sound_records(start, bytes));
+    if len == 0 || batch.bytes.len() != len {
+        return Err(io::Error::other(format!("the peer has no sound archive at byte {}", batch.end().0)));
+    }
+    Ok(batch)
+}

@@ -1,0 +1,37 @@
+//! Replaces damaged records of an archive with a peer's.
+
+use std::io;
+
+use ledger::{ArchiveBatch, ArchivePosition, PartitionId};
+use replication::NodeId;
+
+use super::{Peers, Request, receive_records};
+use crate::archive::Archive;
+use crate::frame;
+
+/// Repairs one place, and returns whether there was one that some peer could supply.
+pub fn repair(archive: &Archive, peers: &dyn Peers) -> io::Result<bool> {
+    let partition = archive.partition;
+    for at in archive.noted_damage() {
+        for source in peers.sources(partition) {
+            if let Ok(batch) = ask(peers, source, partition, at) {
+                archive.repair(&batch)?;
+                tracing::info!(partition = partition.0, byte = at.0, from = source.0, "repaired the archive");
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+fn ask(
+    peers: &dyn Peers,
+    source: NodeId,
+    partition: PartitionId,
+    from: ArchivePosition,
+) -> io::Result<ArchiveBatch> {
+    let mut stream = peers.connect(source)?;
+    frame::write_value(&mut stream, &Request::Archive { partition, from, to: ArchivePosition(from.0 + 1) })?;
+    let batch = receive_records(&mut stream, from)?;
+    frame::write_value(&mut stream, &Request::Close).map(|()| batch)
+}

@@ -1,0 +1,69 @@
+//! Answers a peer that is fetching or repairing.
+
+use std::io::{self, Read, Write};
+
+use ledger::ArchivePosition;
+
+use super::{BYTES_PER_SECOND, Offer, Request};
+use crate::archive::Archive;
+use crate::checkpoint::CheckpointFile;
+use crate::control::Pacer;
+use crate::files::STEP_LEN;
+use crate::frame::{self, FrameWriter};
+use crate::shelves::Shelves;
+
+pub fn serve(shelves: &Shelves, mut stream: impl Read + Write) -> io::Result<()> {
+    let mut pacer = Pacer::new(&shelves.control, BYTES_PER_SECOND);
+    let shelf = |partition| shelves.get(partition).ok_or_else(|| io::Error::other("no such partition here"));
+    loop {
+        match frame::read_value(&mut stream)? {
+            Request::Offer(partition) => {
+                send_offer(&mut stream, shelf(partition)?.checkpoints.newest().as_deref())?;
+            }
+            Request::Checkpoint(partition) => {
+                let newest = shelf(partition)?.checkpoints.newest();
+                send_offer(&mut stream, newest.as_deref())?;
+                if let Some(newest) = newest {
+                    send_image(&mut stream, &newest, &mut pacer)?;
+                }
+            }
+            Request::Archive { partition, from, to } => {
+                send_records(&mut stream, &shelf(partition)?.archive, from..to, &mut pacer)?;
+            }
+            Request::Close => return Ok(()),
+        }
+    }
+}
+
+fn send_offer(stream: &mut impl Write, newest: Option<&CheckpointFile>) -> io::Result<()> {
+    let offer = |file: &CheckpointFile| file.len().map(|len| Offer { header: file.header.clone(), len });
+    frame::write_value(stream, &newest.map(offer).transpose()?)
+}
+
+fn send_image(stream: &mut impl Write, checkpoint: &CheckpointFile, pacer: &mut Pacer) -> io::Result<()> {
+    let (mut image, mut sent) = (checkpoint.image()?, FrameWriter::new(stream)?);
+    let mut step = vec![0; STEP_LEN];
+    while let len @ 1.. = image.read(&mut step)? {
+        sent.write_all(&step[..len])?;
+        pacer.spend(len)?;
+    }
+    sent.finish().map(drop)
+}
+
+fn send_records(
+    stream: &mut impl Write,
+    archive: &Archive,
+    mut wanted: std::ops::Range<ArchivePosition>,
+    pacer: &mut Pacer,
+) -> io::Result<()> {
+    while !wanted.is_empty() {
+        let batch = archive.read(wanted.start)?;
+        frame::write_bytes(stream, &batch.bytes)?;
+        if batch.bytes.is_empty() {
+            break;
+        }
+        pacer.spend(batch.bytes.len())?;
+        wanted.start = batch.end();
+    }
+    Ok(())
+}

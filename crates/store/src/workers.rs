@@ -1,0 +1,216 @@
+//! The threads that do the node's jobs. Each kind of job has its own, so none waits for a slower kind.
+//!
+//! The queues have no limit of their own, since `submit` may not block: the node bounds what it has
+//! outstanding. A thread ends when its queue is closed or the store halts.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use ledger::{ArchiveBatch, ArchivePosition, Image, PartitionId};
+use node::disk::{Done, Finding, Job, Lookup};
+use raft_engine::LogBatch;
+use replication::disk::{LogRead, LogWrite};
+use replication::{Applied, NodeId};
+
+use crate::archive::Place;
+use crate::checkpoint::{Author, Header};
+use crate::control::Pacer;
+use crate::shelves::Shelves;
+use crate::{shipping, upkeep};
+
+/// The appender sleeps this long after each round, so that batches gather without waking it.
+const APPEND_GAP: Duration = Duration::from_millis(10);
+const ARCHIVED_REPORT_LEN: u64 = 1 << 20;
+const CHECKPOINT_BYTES_PER_SECOND: u64 = 48_000_000;
+
+enum ReaderJob {
+    Read(LogRead),
+    Purge,
+}
+
+enum AppenderJob {
+    Append(PartitionId, ArchiveBatch),
+    /// It passes through the appender, so that it starts only after the batches before it are written.
+    Checkpoint(CheckpointJob),
+}
+
+type CheckpointJob = (PartitionId, Applied, Box<Image>);
+
+pub struct Queues {
+    log_writes: Sender<LogWrite>,
+    log_reads: Sender<ReaderJob>,
+    appends: Sender<AppenderJob>,
+    lookups: Sender<Vec<Lookup>>,
+    fetches: Sender<(PartitionId, NodeId)>,
+}
+
+impl Queues {
+    pub fn start(shelves: &Arc<Shelves>, threads: &mut Vec<JoinHandle<()>>) -> io::Result<Self> {
+        let mut crew = Crew { shelves, threads };
+        crew.spawn("store-index", upkeep::tend_indexes)?;
+        crew.spawn("store-scrub", upkeep::scrub_and_repair)?;
+        let log_reads = crew.queue("store-log-read", read_log)?;
+        let purges = log_reads.clone();
+        let checkpoints = crew.queue("store-checkpoint", write_checkpoints)?;
+        let recalls = crew.queue("store-recall", recall)?;
+        Ok(Self {
+            log_writes: crew.queue("store-log", move |shelves, jobs| write_log(shelves, jobs, &purges))?,
+            log_reads,
+            appends: crew.queue("store-append", move |shelves, jobs| append(shelves, jobs, &checkpoints))?,
+            lookups: crew.queue("store-lookup", move |shelves, jobs| look_up(shelves, jobs, &recalls))?,
+            fetches: crew.queue("store-fetch", fetch)?,
+        })
+    }
+
+    pub fn submit(&self, job: Job) {
+        match job {
+            Job::WriteLog(write) => pass(&self.log_writes, write),
+            Job::ReadLog(read) => pass(&self.log_reads, ReaderJob::Read(read)),
+            Job::Archive(partition, batch) => pass(&self.appends, AppenderJob::Append(partition, batch)),
+            Job::LookUp(lookups) => pass(&self.lookups, lookups),
+            Job::Checkpoint { partition, applied, image } => {
+                pass(&self.appends, AppenderJob::Checkpoint((partition, applied, image.into())));
+            }
+            Job::Fetch { partition, from } => pass(&self.fetches, (partition, from)),
+        }
+    }
+}
+
+/// A queue is closed only if the store has halted, and then no job is finished anyway.
+fn pass<T>(queue: &Sender<T>, job: T) {
+    drop(queue.send(job));
+}
+
+struct Crew<'a> {
+    shelves: &'a Arc<Shelves>,
+    threads: &'a mut Vec<JoinHandle<()>>,
+}
+
+impl Crew<'_> {
+    fn spawn(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&Shelves) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let shelves = self.shelves.clone();
+        self.threads.push(self.shelves.control.spawn(name, move || work(&shelves))?);
+        Ok(())
+    }
+
+    fn queue<T: Send + 'static>(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&Shelves, Receiver<T>) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Sender<T>> {
+        let (sender, jobs) = mpsc::channel();
+        self.spawn(name, move |shelves| work(shelves, jobs)).map(|()| sender)
+    }
+}
+
+fn write_log(shelves: &Shelves, writes: Receiver<LogWrite>, reader: &Sender<ReaderJob>) -> io::Result<()> {
+    let mut batch = LogBatch::default();
+    // A node that keeps restarting must get to purge too.
+    let mut bytes_since_purge = shelves.log.bytes_between_purges;
+    for write in writes {
+        shelves.control.check()?;
+        bytes_since_purge += shelves.log.write(write, &mut batch)?;
+        shelves.control.done(Done::LogWritten);
+        if bytes_since_purge >= shelves.log.bytes_between_purges {
+            bytes_since_purge = 0;
+            pass(reader, ReaderJob::Purge);
+        }
+    }
+    Ok(())
+}
+
+fn read_log(shelves: &Shelves, jobs: Receiver<ReaderJob>) -> io::Result<()> {
+    for job in jobs {
+        shelves.control.check()?;
+        match job {
+            ReaderJob::Read(read) => shelves.control.done(Done::LogRead(read, shelves.log.read(read)?)),
+            ReaderJob::Purge => shelves.log.purge()?,
+        }
+    }
+    Ok(())
+}
+
+fn append(
+    shelves: &Shelves,
+    jobs: Receiver<AppenderJob>,
+    checkpoints: &Sender<CheckpointJob>,
+) -> io::Result<()> {
+    while let Ok(first) = jobs.recv() {
+        for job in std::iter::once(first).chain(jobs.try_iter()) {
+            match job {
+                AppenderJob::Append(partition, batch) => {
+                    shelves[partition].archive.append(&batch)?;
+                    if batch.start.0 / ARCHIVED_REPORT_LEN < batch.end().0 / ARCHIVED_REPORT_LEN {
+                        shelves.control.done(Done::Archived(partition, batch.end()));
+                    }
+                }
+                AppenderJob::Checkpoint(job) => pass(checkpoints, job),
+            }
+        }
+        shelves.control.pause(APPEND_GAP)?;
+    }
+    Ok(())
+}
+
+fn write_checkpoints(shelves: &Shelves, jobs: Receiver<CheckpointJob>) -> io::Result<()> {
+    for (partition, applied, image) in jobs {
+        let (shelf, index) = (&shelves[partition], applied.index);
+        let header = Header { applied, archive_end: image.archive_end() };
+        assert!(header.archive_end <= shelf.archive.end(), "a checkpoint is ahead of its archive");
+        let pacer = Pacer::new(&shelves.control, CHECKPOINT_BYTES_PER_SECOND);
+        let mut draft = shelf.checkpoints.draft(Author::ThisNode, header, pacer)?;
+        image.write_to(&mut draft.image)?;
+        shelf.checkpoints.install(draft.finish()?, &shelf.archive)?;
+        shelves.control.done(Done::Checkpointed { partition, index });
+    }
+    Ok(())
+}
+
+type Recalls = Vec<(Lookup, ArchivePosition)>;
+
+/// New IDs are answered here. Old ones go on to `recall`, so that no new transfer waits while a retry's
+/// record is read from a cold segment.
+fn look_up(shelves: &Shelves, jobs: Receiver<Vec<Lookup>>, recalls: &Sender<Recalls>) -> io::Result<()> {
+    for lookups in jobs {
+        let (mut answered, mut found) = (Vec::with_capacity(lookups.len()), Vec::new());
+        for lookup in lookups {
+            match shelves[lookup.partition].archive.find(lookup.id) {
+                Place::At(position) => found.push((lookup, position)),
+                Place::NotBelow(position) => answered.push((lookup, Finding::AbsentBelow(position))),
+                Place::Unknown => answered.push((lookup, Finding::Unreadable)),
+            }
+        }
+        if !answered.is_empty() {
+            shelves.control.done(Done::LookedUp(answered));
+        }
+        if !found.is_empty() {
+            pass(recalls, found);
+        }
+    }
+    Ok(())
+}
+
+fn recall(shelves: &Shelves, jobs: Receiver<Recalls>) -> io::Result<()> {
+    for found in jobs {
+        let recall =
+            |(lookup, at): (Lookup, _)| (lookup, shelves[lookup.partition].archive.recall(lookup.id, at));
+        shelves.control.done(Done::LookedUp(found.into_iter().map(recall).collect()));
+    }
+    Ok(())
+}
+
+/// One at a time, which bounds both the rate and the memory.
+fn fetch(shelves: &Shelves, jobs: Receiver<(PartitionId, NodeId)>) -> io::Result<()> {
+    for (partition, from) in jobs {
+        shelves.control.check()?;
+        shipping::fetch(shelves, partition, from)?;
+    }
+    Ok(())
+}
