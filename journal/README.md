@@ -1,0 +1,18 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and what we got wrong.
+An entry tells what was known when it was written; a later one may overrule it.
+
+Entries 02 to 09 rest on five throwaway experiments. Their code and full tables are under `spikes/` in commit
+`d19d5af` (`git worktree add ../spikes d19d5af`). Unless an entry says otherwise, it was measured on one 32-core
+virtual machine with one virtual disk, over loopback. `p99` is the latency that 1% of requests exceed.
+
+- [01 The job and the target](01-job-and-target.md): what is promised, and how PostgreSQL and TigerBeetle fare at it.
+- [02 Quorums and the witness](02-quorums-and-witness.md): four voters, a gate, and one grant for the whole cluster.
+- [03 Old and empty disks](03-old-and-empty-disks.md): every start is suspect.
+- [04 Reads](04-reads.md): ReadIndex, and no leases.
+- [05 Two rounds](05-two-rounds.md): three do not fit in 20 ms, and what the join needs to be right.
+- [06 Threads and batching](06-threads-and-batching.md): one sync thread, pipelined appends, entries cut by time.
+- [07 The archive and the log](07-archive-and-log.md): append once, index little, and keep out of the log's way.
+- [08 The front and the relay](08-front-and-relay.md): a gRPC stream, and how to delay and measure honestly.
+- [09 raft-rs](09-raft-rs.md): why that library, and its traps.
