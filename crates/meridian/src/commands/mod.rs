@@ -1,18 +1,21 @@
 //! One file for each command, with its `Args` and its `run`.
 
 mod certs;
+mod check;
 
 use crate::report::Report;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Certs(certs::Args),
+    Check(check::Args),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<Report> {
         match self {
             Self::Certs(args) => certs::run(args),
+            Self::Check(args) => check::run(args),
         }
     }
 }
