@@ -1,1 +1,39 @@
 //! The Rust client.
+//!
+//! [`Client`] is what a bank uses: it sends a call until it has a final answer, at whichever node and
+//! site can give one. [`Endpoint`] is the layer below, for those who must see every attempt.
+//!
+//! ```no_run
+//! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
+//! # use meridian_client as client;
+//! use client::{Client, Options, TransferAnswer};
+//! use ledger::{Transfer, TransferId};
+//! use service::Caller;
+//!
+//! let cluster = cluster::Cluster::load("cluster.json".as_ref())?;
+//! let client = Client::new(&cluster, Caller::Member(7.try_into()?), Options::default())?;
+//! // Store the ID before sending. After a crash or an error, send the same transfer again.
+//! let id = TransferId(rand::random());
+//! let transfer = Transfer::new(id, 12.try_into()?, 34.try_into()?, 500.try_into()?)?;
+//! match client.transfer(transfer).await? {
+//!     TransferAnswer::Settled { .. } => println!("paid"),
+//!     refused => println!("not paid: {refused:?}"),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod accounts_file;
+mod answer;
+mod client;
+mod import;
+mod link;
+mod status;
+mod stream;
+
+pub use accounts_file::{AccountsFile, BadFile};
+pub use answer::{BalanceAnswer, NoAnswer, TransferAnswer};
+pub use client::{Client, Options};
+pub use import::{ImportError, Tally, import};
+pub use status::status;
+pub use stream::{Broken, Calls, Endpoint, NotSent, Replies};

@@ -1,0 +1,104 @@
+//! Hands calls to the node, and gets their replies back.
+//!
+//! Invariant: every call gets exactly one reply, and a connection never has more than `IN_FLIGHT_MAX` of
+//! work between the two. A call counts until its reply is collected, so a client that stops reading
+//! uses up only its own allowance. That is also what bounds the channels here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use service::{Call, Caller, Reply, RetryReason};
+use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+pub(crate) const IN_FLIGHT_MAX: usize = 16_384;
+/// The node answers far sooner by itself, unless it is stuck.
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The node behind the front.
+pub trait Backend: Send + Sync + 'static {
+    /// Starts the calls, in any order. This runs on a network thread, and must not block.
+    fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>);
+}
+
+/// The way back for one call's reply. It never blocks, and works on any thread. Dropping it answers
+/// `retry`.
+#[derive(Debug)]
+pub struct Responder {
+    tag: u64,
+    way_back: Option<(UnboundedSender<Answer>, OwnedSemaphorePermit)>,
+}
+
+impl Responder {
+    pub fn send(mut self, reply: Reply) {
+        self.answer(reply);
+    }
+
+    fn answer(&mut self, reply: Reply) {
+        if let Some((answers, allowance)) = self.way_back.take() {
+            // A client that has gone will ask again.
+            let _ = answers.send(Answer { tag: self.tag, reply, _allowance: Some(allowance) });
+        }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        self.answer(Reply::Retry(RetryReason::OutcomeUnknown));
+    }
+}
+
+pub(crate) struct Answer {
+    pub tag: u64,
+    pub reply: Reply,
+    _allowance: Option<OwnedSemaphorePermit>,
+}
+
+/// One connection's access to the backend.
+#[derive(Clone)]
+pub(crate) struct Session {
+    caller: Caller,
+    backend: Arc<dyn Backend>,
+    allowance: Arc<Semaphore>,
+}
+
+impl Session {
+    pub fn new(caller: Caller, backend: Arc<dyn Backend>) -> Self {
+        Self { caller, backend, allowance: Arc::new(Semaphore::new(IN_FLIGHT_MAX)) }
+    }
+
+    /// Starts tagged calls, whose replies will arrive through `answers`.
+    pub fn submit(&self, calls: impl Iterator<Item = (u64, Call)>, answers: &UnboundedSender<Answer>) {
+        let mut admitted = Vec::new();
+        for (tag, call) in calls {
+            match self.admit(&call) {
+                Ok(allowance) => {
+                    admitted.push((call, Responder { tag, way_back: Some((answers.clone(), allowance)) }));
+                }
+                Err(reply) => drop(answers.send(Answer { tag, reply, _allowance: None })),
+            }
+        }
+        if !admitted.is_empty() {
+            self.backend.submit(self.caller, admitted);
+        }
+    }
+
+    pub async fn call(&self, call: Call) -> Reply {
+        let (sender, mut answers) = mpsc::unbounded_channel();
+        self.submit([(0, call)].into_iter(), &sender);
+        let answer = tokio::time::timeout(REPLY_TIMEOUT, answers.recv()).await.ok().flatten();
+        answer.map_or(Reply::Retry(RetryReason::OutcomeUnknown), |answer| answer.reply)
+    }
+
+    fn admit(&self, call: &Call) -> Result<OwnedSemaphorePermit, Reply> {
+        // A large call, or one with a large reply, counts as many small ones.
+        let weight = match call {
+            Call::Transfer(_) | Call::Balance(_) => 1,
+            Call::Status => 64,
+            Call::OpenAccounts(_) if self.caller == Caller::Operator => 256,
+            Call::OpenAccounts(_) => return Err(Reply::Forbidden),
+        };
+        let allowance = self.allowance.clone().try_acquire_many_owned(weight);
+        allowance.map_err(|_| Reply::Retry(RetryReason::Overloaded))
+    }
+}

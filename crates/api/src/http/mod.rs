@@ -1,0 +1,110 @@
+//! The HTTP routes. `proto/openapi.json` describes them.
+//!
+//! Invariant: every error is JSON with a `reason` and a `message`. No handler uses an extractor that
+//! would refuse a request in words of its own.
+
+mod batch;
+mod request;
+mod response;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, Request};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use ledger::Invalid;
+use serde_json::{Value, json};
+use service::{Call, Mode, Reply, Status};
+
+use self::request::Order;
+pub use self::response::{AccountJson, TransferResult};
+use self::response::{BatchResults, refusal};
+use crate::backend::Session;
+use crate::problem::Class;
+use crate::{Problem, text};
+
+const OPENAPI: &str = include_str!("../../../../proto/openapi.json");
+
+const TRANSFER_BYTES_MAX: usize = 16 * 1024;
+const BATCH_BYTES_MAX: usize = 512 * 1024;
+const OPENINGS_BYTES_MAX: usize = 2 * 1024 * 1024;
+
+type Caller = Extension<Session>;
+
+/// Each request must carry its connection's [`Session`].
+pub(crate) fn router() -> Router {
+    let no_path = Problem::new(Class::NotFound, "not_found", "there is no such path; see /openapi.json");
+    let no_method = "this path does not take that method; see /openapi.json";
+    let no_method = Problem::new(Class::WrongMethod, "method_not_allowed", no_method);
+    // A 404 here would tell a bank that its transfer had never happened.
+    let no_lookup = "this version has no lookup; send the same transfer again to learn its outcome";
+    let no_lookup = Problem::new(Class::NotImplemented, "not_implemented", no_lookup);
+    Router::new()
+        .route("/v1/transfers", post(transfer))
+        .route("/v1/transfers/batch", post(transfers))
+        .route("/v1/transfers/{id}", get(no_lookup))
+        .route("/v1/accounts", post(open_accounts))
+        .route("/v1/accounts/{account}", get(account))
+        .route("/v1/status", get(|session| async { status(session).await.map(Json) }))
+        .route("/livez", get(Json(json!({ "live": true }))))
+        .route("/readyz", get(ready))
+        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI)))
+        .method_not_allowed_fallback(no_method)
+        .fallback(no_path)
+        .with_state(())
+}
+
+async fn transfer(session: Caller, request: Request) -> TransferResult {
+    let Order { id, transfer } = match request::body(request, TRANSFER_BYTES_MAX).await {
+        Ok(body) => request::order(&body),
+        Err(problem) => Order::unreadable(problem),
+    };
+    match transfer {
+        Ok(transfer) => TransferResult::new(id, session.call(Call::Transfer(transfer)).await),
+        Err(problem) => TransferResult::refused(id, problem),
+    }
+}
+
+async fn transfers(session: Caller, request: Request) -> Result<Json<BatchResults>, TransferResult> {
+    let orders = request::body(request, BATCH_BYTES_MAX).await.and_then(|body| request::orders(&body));
+    let orders = orders.map_err(|problem| TransferResult::refused(None, problem))?;
+    Ok(Json(BatchResults { results: batch::run(&session, orders).await }))
+}
+
+async fn account(
+    session: Caller,
+    path: Result<Path<String>, PathRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    let account = text::account(&path.map_err(|_| Invalid::Account)?)?;
+    match session.call(Call::Balance(account)).await {
+        Reply::Account(account) => Ok(Json(AccountJson::from(account))),
+        other => Err(refusal(other)),
+    }
+}
+
+async fn open_accounts(session: Caller, request: Request) -> Result<Json<Value>, Problem> {
+    let call = request::openings(&request::body(request, OPENINGS_BYTES_MAX).await?)?;
+    match session.call(call).await {
+        Reply::Opened(results) => Ok(Json(response::opened(results))),
+        other => Err(refusal(other)),
+    }
+}
+
+async fn status(session: Caller) -> Result<Box<Status>, Problem> {
+    match session.call(Call::Status).await {
+        Reply::Status(status) => Ok(status),
+        other => Err(refusal(other)),
+    }
+}
+
+/// Whether a load balancer should send transfers here.
+async fn ready(session: Caller) -> Result<Json<Value>, Problem> {
+    let status = status(session).await?;
+    let level = status.nodes.iter().any(|node| node.name == status.seen_by && node.ready);
+    if level && status.mode != Mode::Unavailable {
+        return Ok(Json(json!({ "ready": true })));
+    }
+    let why = [vec![format!("{} is not ready", status.seen_by)], status.waiting_for].concat();
+    Err(Problem::new(Class::Retry, "not_ready", why.join("; ")))
+}

@@ -1,0 +1,138 @@
+//! The JSON that comes back. The command line prints the same.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use ledger::{Account, AccountStatus, DeclineReason, OpeningResult, Outcome};
+use serde::Serialize;
+use serde_json::{Value, json};
+use service::{Reply, RetryReason};
+
+use crate::Problem;
+use crate::problem::Class;
+
+/// How one transfer ended, or why it has not.
+#[derive(Clone, Debug, Serialize)]
+pub struct TransferResult {
+    #[serde(skip)]
+    status: StatusCode,
+    pub id: Option<String>,
+    pub outcome: &'static str,
+    pub reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+    pub replayed: bool,
+}
+
+impl TransferResult {
+    pub fn new(id: Option<String>, reply: Reply) -> Self {
+        let Reply::Decided { outcome, replayed } = reply else { return Self::refused(id, refusal(reply)) };
+        let (outcome, reason) = match outcome {
+            Outcome::Settled => ("settled", None),
+            Outcome::Declined(reason) => ("declined", Some(decline_reason(reason))),
+        };
+        Self { status: StatusCode::OK, id, outcome, reason, message: None, replayed }
+    }
+
+    pub(super) fn refused(id: Option<String>, Problem { class, reason, message }: Problem) -> Self {
+        let outcome = match class {
+            Class::Invalid => "invalid",
+            Class::Forbidden => "forbidden",
+            Class::Conflict => "conflict",
+            // Only a bug gives a transfer the others, and `retry` is never wrong.
+            Class::Retry | Class::NotFound | Class::WrongMethod | Class::NotImplemented => "retry",
+        };
+        Self {
+            status: class.into(),
+            id,
+            outcome,
+            reason: Some(reason),
+            message: Some(message),
+            replayed: false,
+        }
+    }
+}
+
+fn decline_reason(reason: DeclineReason) -> &'static str {
+    match reason {
+        DeclineReason::InsufficientFunds => "insufficient_funds",
+        DeclineReason::UnknownAccount => "unknown_account",
+        DeclineReason::AccountBlocked => "account_blocked",
+        DeclineReason::AccountClosed => "account_closed",
+        DeclineReason::Overflow => "overflow",
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct BatchResults {
+    pub results: Vec<TransferResult>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct AccountJson {
+    account: String,
+    member: u16,
+    balance: String,
+    overdraft_limit: String,
+    status: AccountStatus,
+}
+
+impl From<Account> for AccountJson {
+    fn from(account: Account) -> Self {
+        Self {
+            account: account.id.to_string(),
+            member: account.member.get(),
+            balance: account.balance.0.to_string(),
+            overdraft_limit: account.limit.get().to_string(),
+            status: account.status,
+        }
+    }
+}
+
+pub(super) fn opened(results: Vec<OpeningResult>) -> Value {
+    let name = |result| match result {
+        OpeningResult::Opened => "opened",
+        OpeningResult::AlreadyOpen => "already_open",
+        OpeningResult::Conflict => "conflict",
+    };
+    json!({ "results": results.into_iter().map(name).collect::<Vec<_>>() })
+}
+
+/// The problem with a reply that is not the one that the call hoped for.
+pub(super) fn refusal(reply: Reply) -> Problem {
+    match reply {
+        Reply::Conflict => Problem::conflict(),
+        Reply::Forbidden => Problem::forbidden(),
+        Reply::UnknownAccount => Problem::unknown_account(),
+        Reply::Retry(reason) => reason.into(),
+        Reply::Decided { .. } | Reply::Account(_) | Reply::Opened(_) | Reply::Status(_) => {
+            RetryReason::OutcomeUnknown.into()
+        }
+    }
+}
+
+impl From<Class> for StatusCode {
+    fn from(class: Class) -> Self {
+        match class {
+            Class::Invalid => Self::BAD_REQUEST,
+            Class::Forbidden => Self::FORBIDDEN,
+            Class::NotFound => Self::NOT_FOUND,
+            Class::WrongMethod => Self::METHOD_NOT_ALLOWED,
+            Class::Conflict => Self::CONFLICT,
+            Class::NotImplemented => Self::NOT_IMPLEMENTED,
+            Class::Retry => Self::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (StatusCode::from(self.class), Json(self)).into_response()
+    }
+}
+
+impl IntoResponse for TransferResult {
+    fn into_response(self) -> Response {
+        (self.status, Json(self)).into_response()
+    }
+}

@@ -1,0 +1,122 @@
+//! Accepts connections, learns who is calling, and serves HTTP on each.
+//!
+//! Strangers and callers are counted apart, and each caller by itself. So neither half-open handshakes
+//! nor one member's leak can crowd out the connections of another.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::Request;
+use axum::http::header::CONTENT_TYPE;
+use cluster::Identity;
+use futures_util::{FutureExt, TryFutureExt};
+use hyper::body::Incoming;
+use hyper::server::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use rustls::ServerConfig;
+use service::Caller;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tower::ServiceExt;
+use tracing::{debug, warn};
+
+use crate::backend::Session;
+use crate::{Backend, CONNECTION_WINDOW, grpc, http};
+
+const HANDSHAKES_MAX: usize = 1_024;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const CONNECTIONS_MAX: usize = 16_384;
+const CALLER_CONNECTIONS_MAX: usize = 1_024;
+const REQUESTS_PER_CONNECTION_MAX: u32 = 128;
+/// After this long, an idle HTTP/1.1 connection is closed, and an idle HTTP/2 one must answer a ping.
+const IDLE: Duration = Duration::from_secs(120);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Serves until it is dropped, which closes every connection. `tls` is the cluster's `api_server_tls`.
+pub async fn serve(listener: TcpListener, tls: Arc<ServerConfig>, backend: Arc<dyn Backend>) -> Infallible {
+    let router = http::router();
+    let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
+    let mut places = BTreeMap::new();
+    loop {
+        let has_room = handshakes.len() < HANDSHAKES_MAX && connections.len() < CONNECTIONS_MAX;
+        tokio::select! {
+            socket = accept(&listener), if has_room => {
+                handshakes.spawn(handshake(socket, tls.clone().into()));
+            }
+            Some(finished) = handshakes.join_next() => {
+                let Ok(Some((caller, stream))) = finished else { continue };
+                let own = places.entry(caller).or_insert_with(|| Arc::new(Semaphore::new(CALLER_CONNECTIONS_MAX)));
+                match own.clone().try_acquire_owned() {
+                    Ok(place) => {
+                        let session = Session::new(caller, backend.clone());
+                        connections.spawn(converse(stream, session, router.clone()).map(|()| drop(place)));
+                    }
+                    Err(_) => warn!(?caller, "closed a connection: the caller has {CALLER_CONNECTIONS_MAX}"),
+                }
+            }
+            Some(_) = connections.join_next() => {}
+        }
+    }
+}
+
+/// Outlasts a shortage of file descriptors.
+async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) => warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(ACCEPT_PAUSE).await;
+    }
+}
+
+async fn handshake(socket: TcpStream, acceptor: TlsAcceptor) -> Option<(Caller, TlsStream<TcpStream>)> {
+    let address = socket.peer_addr().ok()?;
+    socket.set_nodelay(true).ok()?;
+    let finished = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await;
+    let stream = finished.map_err(io::Error::from).flatten();
+    let stream = stream.inspect_err(|error| debug!(%address, %error, "a handshake failed")).ok()?;
+    let caller = Identity::of(stream.get_ref().1.peer_certificates()?.first()?)?.caller()?;
+    Some((caller, stream))
+}
+
+async fn converse(stream: TlsStream<TcpStream>, session: Session, router: axum::Router) {
+    let speaks_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+    let grpc = grpc::service(session.clone());
+    let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
+        if is_grpc(&request) {
+            grpc.clone().oneshot(request).map_ok(|response| response.map(Body::new)).left_future()
+        } else {
+            request.extensions_mut().insert(session.clone());
+            router.clone().oneshot(request).right_future()
+        }
+    });
+    let stream = TokioIo::new(stream);
+    let ended = if speaks_http2 {
+        let mut http = http2::Builder::new(TokioExecutor::new());
+        http.timer(TokioTimer::new())
+            .keep_alive_interval(IDLE)
+            .initial_connection_window_size(CONNECTION_WINDOW);
+        http.max_concurrent_streams(REQUESTS_PER_CONNECTION_MAX).serve_connection(stream, service).await
+    } else {
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE).serve_connection(stream, service).await
+    };
+    if let Err(error) = ended {
+        debug!(%error, "a connection broke");
+    }
+}
+
+/// Anything else gets its answer, or its error, in JSON.
+fn is_grpc(request: &Request<Incoming>) -> bool {
+    let content_type = request.headers().get(CONTENT_TYPE);
+    content_type.is_some_and(|name| name.as_bytes().starts_with(b"application/grpc"))
+        && request.uri().path().starts_with("/meridian.")
+}

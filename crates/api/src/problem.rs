@@ -1,0 +1,87 @@
+//! Why a request came to nothing, in the same words on both protocols.
+//!
+//! Programs act on `reason`, so a reason is never renamed.
+
+use ledger::Invalid;
+use serde::Serialize;
+use service::RetryReason;
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    #[serde(skip)]
+    pub(crate) class: Class,
+    pub reason: &'static str,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Class {
+    Invalid,
+    Forbidden,
+    NotFound,
+    WrongMethod,
+    Conflict,
+    NotImplemented,
+    Retry,
+}
+
+impl Problem {
+    pub(crate) fn new(class: Class, reason: &'static str, message: impl Into<String>) -> Self {
+        Self { class, reason, message: message.into() }
+    }
+
+    pub(crate) fn invalid(reason: &'static str, message: impl Into<String>) -> Self {
+        Self::new(Class::Invalid, reason, message)
+    }
+
+    pub(crate) fn too_many(what: &str, most: usize) -> Self {
+        Self::invalid("batch_too_large", format!("a batch holds at most {most} {what}"))
+    }
+
+    pub fn conflict() -> Self {
+        let message = "this ID was used for a transfer with other content; nothing moved for this request";
+        Self::new(Class::Conflict, "id_already_used", message)
+    }
+
+    pub fn forbidden() -> Self {
+        let message = "a member may debit and read its own accounts, and nothing else";
+        Self::new(Class::Forbidden, "forbidden", message)
+    }
+
+    pub fn unknown_account() -> Self {
+        Self::new(Class::NotFound, "unknown_account", "there is no such account")
+    }
+
+    /// Says which part of the request is meant.
+    pub fn within(self, part: impl std::fmt::Display) -> Self {
+        Self { message: format!("{part}: {}", self.message), ..self }
+    }
+}
+
+impl From<Invalid> for Problem {
+    fn from(invalid: Invalid) -> Self {
+        let reason = match invalid {
+            Invalid::Account => "invalid_account",
+            Invalid::Amount => "invalid_amount",
+            Invalid::Limit => "invalid_overdraft_limit",
+            Invalid::Member => "invalid_member",
+            Invalid::OpeningPastLimit => "opening_past_limit",
+            Invalid::SameAccount => "same_account",
+        };
+        Self::invalid(reason, invalid.to_string())
+    }
+}
+
+impl From<RetryReason> for Problem {
+    fn from(retry: RetryReason) -> Self {
+        let reason = match retry {
+            RetryReason::Overloaded => "overloaded",
+            RetryReason::OtherSiteServes => "other_site_serves",
+            RetryReason::NoQuorum => "no_quorum",
+            RetryReason::OutcomeUnknown => "outcome_unknown",
+            RetryReason::Witness => "witness",
+        };
+        Self::new(Class::Retry, reason, retry.message())
+    }
+}

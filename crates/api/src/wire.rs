@@ -1,0 +1,163 @@
+//! Calls and replies as protocol buffers, in both directions, so that node and client cannot disagree.
+
+use bytes::Bytes;
+use ledger::{
+    Account, AccountStatus, Balance, DeclineReason, Invalid, Opening, OpeningResult, Outcome, Transfer,
+    TransferId,
+};
+use service::{Call, OPENINGS_MAX, Reply, RetryReason};
+
+use crate::Problem;
+use crate::proto::{self, account, call, declined, opened, reply, retry};
+
+pub fn encode_call(call: &Call) -> call::Kind {
+    match call {
+        Call::Transfer(transfer) => call::Kind::Transfer(proto::Transfer {
+            id: Bytes::copy_from_slice(&transfer.id.0.to_be_bytes()),
+            debit: transfer.debit.get(),
+            credit: transfer.credit.get(),
+            amount: transfer.amount.get(),
+        }),
+        Call::Balance(account) => call::Kind::Account(proto::AccountQuery { account: account.get() }),
+        Call::OpenAccounts(openings) => {
+            call::Kind::Openings(proto::Openings { openings: openings.iter().map(encode_opening).collect() })
+        }
+        Call::Status => call::Kind::Status(proto::StatusQuery {}),
+    }
+}
+
+pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
+    Ok(
+        match call.ok_or_else(|| Problem::invalid("unknown_call", "this node knows no such kind of call"))? {
+            call::Kind::Transfer(proto::Transfer { id, debit, credit, amount }) => {
+                let id =
+                    id[..].try_into().map_err(|_| Problem::invalid("invalid_id", "an ID is 16 bytes"))?;
+                let id = TransferId(u128::from_be_bytes(id));
+                Call::Transfer(Transfer::new(id, debit.try_into()?, credit.try_into()?, amount.try_into()?)?)
+            }
+            call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
+            call::Kind::Openings(proto::Openings { openings }) => open_accounts(openings, decode_opening)?,
+            call::Kind::Status(_) => Call::Status,
+        },
+    )
+}
+
+/// One bad opening spoils the call, which then says which it was.
+pub(crate) fn open_accounts<T, E: Into<Problem>>(
+    openings: Vec<T>,
+    read: impl Fn(T) -> Result<Opening, E>,
+) -> Result<Call, Problem> {
+    if openings.len() > OPENINGS_MAX {
+        return Err(Problem::too_many("accounts", OPENINGS_MAX));
+    }
+    let read = |(place, opening)| read(opening).map_err(|error| error.into().within(format!("item {place}")));
+    (1..).zip(openings).map(read).collect::<Result<_, _>>().map(Call::OpenAccounts)
+}
+
+fn encode_opening(opening: &Opening) -> proto::Opening {
+    proto::Opening {
+        account: opening.account.get(),
+        member: opening.member.get().into(),
+        opening_balance: opening.balance.0,
+        overdraft_limit: opening.limit.get(),
+    }
+}
+
+fn decode_opening(opening: proto::Opening) -> Result<Opening, Invalid> {
+    Opening::new(
+        opening.account.try_into()?,
+        u64::from(opening.member).try_into()?,
+        Balance(opening.opening_balance),
+        opening.overdraft_limit.try_into()?,
+    )
+}
+
+pub(crate) fn encode_reply(reply: Reply) -> reply::Kind {
+    match reply {
+        Reply::Decided { outcome: Outcome::Settled, replayed } => {
+            reply::Kind::Settled(proto::Settled { replayed })
+        }
+        Reply::Decided { outcome: Outcome::Declined(reason), replayed } => {
+            reply::Kind::Declined(proto::Declined { replayed, reason: reason.number() })
+        }
+        Reply::Conflict => reply::Kind::Conflict(Problem::conflict().into()),
+        Reply::Account(account) => reply::Kind::Account(proto::Account {
+            account: account.id.get(),
+            member: account.member.get().into(),
+            balance: account.balance.0,
+            overdraft_limit: account.limit.get(),
+            status: account.status.number(),
+        }),
+        Reply::UnknownAccount => reply::Kind::UnknownAccount(Problem::unknown_account().into()),
+        Reply::Opened(results) => reply::Kind::Opened(proto::Opened {
+            effects: results.into_iter().map(Numbered::number).collect(),
+        }),
+        Reply::Status(status) => {
+            reply::Kind::StatusJson(serde_json::to_string(&status).expect("a status is plain data"))
+        }
+        Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
+        Reply::Retry(reason) => reply::Kind::Retry(proto::Retry { reason: reason.number() }),
+    }
+}
+
+/// `None` for a reply that this version cannot read, or that no well-formed call can get.
+pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
+    Some(match reply? {
+        reply::Kind::Settled(proto::Settled { replayed }) => {
+            Reply::Decided { outcome: Outcome::Settled, replayed }
+        }
+        reply::Kind::Declined(proto::Declined { replayed, reason }) => {
+            Reply::Decided { outcome: Outcome::Declined(Numbered::of(reason)?), replayed }
+        }
+        reply::Kind::Conflict(_) => Reply::Conflict,
+        reply::Kind::Account(account) => Reply::Account(Account {
+            id: account.account.try_into().ok()?,
+            member: u64::from(account.member).try_into().ok()?,
+            balance: Balance(account.balance),
+            limit: account.overdraft_limit.try_into().ok()?,
+            status: Numbered::of(account.status)?,
+        }),
+        reply::Kind::UnknownAccount(_) => Reply::UnknownAccount,
+        reply::Kind::Opened(opened) => {
+            Reply::Opened(opened.effects.into_iter().map(Numbered::of).collect::<Option<_>>()?)
+        }
+        reply::Kind::StatusJson(json) => Reply::Status(serde_json::from_str(&json).ok()?),
+        reply::Kind::Forbidden(_) => Reply::Forbidden,
+        // A reason from a newer version still means "send it again".
+        reply::Kind::Retry(retry) => {
+            Reply::Retry(Numbered::of(retry.reason).unwrap_or(RetryReason::OutcomeUnknown))
+        }
+        reply::Kind::Invalid(_) => return None,
+    })
+}
+
+impl From<Problem> for proto::Problem {
+    fn from(Problem { reason, message, .. }: Problem) -> Self {
+        Self { reason: reason.to_owned(), message }
+    }
+}
+
+/// An enum of ours that the protocol has too, with variants of the same names.
+trait Numbered: Sized {
+    fn number(self) -> i32;
+    fn of(number: i32) -> Option<Self>;
+}
+
+macro_rules! numbered {
+    ($ours:ty, $wire:ty: $($variant:ident),+) => {
+        impl Numbered for $ours {
+            fn number(self) -> i32 {
+                match self { $(Self::$variant => <$wire>::$variant.into()),+ }
+            }
+
+            fn of(number: i32) -> Option<Self> {
+                [$(Self::$variant),+].into_iter().find(|variant| variant.number() == number)
+            }
+        }
+    };
+}
+
+numbered!(AccountStatus, account::Status: Open, Blocked, Closed);
+numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow);
+numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness);

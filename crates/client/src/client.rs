@@ -1,0 +1,176 @@
+//! Sends a call until it has a final answer, and chooses the node for each attempt.
+//!
+//! Every call is safe to repeat, so a wrong guess about a node can cost time and nothing else. A node
+//! that fails a call is shunned for a while and not for good, which is how a client finds its way home.
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use cluster::{Cluster, Site};
+use ledger::{AccountId, Transfer};
+use rand::seq::SliceRandom;
+use service::{Call, Caller, Reply, RetryReason};
+use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tokio::time::{Instant, timeout_at};
+
+use crate::link::{Link, News, Waiter, silent};
+use crate::{BalanceAnswer, Broken, Endpoint, NoAnswer, TransferAnswer};
+
+const SHUNNING: Duration = Duration::from_secs(1);
+const BACK_OFF_FIRST: Duration = Duration::from_millis(2);
+const BACK_OFF_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The site to use whenever it serves. Without one, any node will do.
+    pub site: Option<Site>,
+    /// How long each call keeps trying.
+    pub deadline: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { site: None, deadline: Duration::from_secs(10) }
+    }
+}
+
+/// Clones share their connections, and any number of calls may be under way at once.
+#[derive(Clone)]
+pub struct Client {
+    /// The preferred site first, and otherwise shuffled, so that clients spread over the nodes.
+    routes: Vec<Arc<Route>>,
+    pub(crate) deadline: Duration,
+}
+
+struct Route {
+    link: Link,
+    shunned_until: Mutex<Instant>,
+}
+
+impl Client {
+    /// Connects to each node when it is first needed. Calls must run on one Tokio runtime.
+    pub fn new(cluster: &Cluster, caller: Caller, options: Options) -> Result<Self, cluster::Error> {
+        let mut endpoints = Endpoint::all(cluster, caller)?;
+        endpoints.shuffle(&mut rand::rng());
+        endpoints.sort_by_key(|endpoint| Some(endpoint.site) != options.site);
+        let route =
+            |endpoint| Arc::new(Route { link: Link::new(endpoint), shunned_until: Instant::now().into() });
+        Ok(Self { routes: endpoints.into_iter().map(route).collect(), deadline: options.deadline })
+    }
+
+    pub async fn transfer(&self, transfer: Transfer) -> Result<TransferAnswer, NoAnswer> {
+        self.persist(Call::Transfer(transfer), TransferAnswer::of).await
+    }
+
+    pub async fn balance(&self, account: AccountId) -> Result<BalanceAnswer, NoAnswer> {
+        self.persist(Call::Balance(account), BalanceAnswer::of).await
+    }
+
+    /// Any call. The reply is never [`Reply::Retry`].
+    pub async fn call(&self, call: Call) -> Result<Reply, NoAnswer> {
+        self.persist(call, Some).await
+    }
+
+    /// The same client, with a liking for another node. For spreading bulk work.
+    pub(crate) fn rotated(&self, steps: usize) -> Self {
+        let mut client = self.clone();
+        client.routes.rotate_left(steps % self.routes.len());
+        client
+    }
+
+    /// Tries until some reply is one that `accept` can read.
+    pub(crate) async fn persist<T>(
+        &self,
+        call: Call,
+        accept: impl Fn(Reply) -> Option<T>,
+    ) -> Result<T, NoAnswer> {
+        let deadline = Instant::now() + self.deadline;
+        let (sender, mut news) = mpsc::unbounded_channel();
+        let mut failed_at = None;
+        let mut attempt = 0;
+        loop {
+            let route = self.choose(failed_at);
+            route.link.send(call.clone(), Waiter { attempt, news: sender.clone() });
+            let patience = deadline.min(Instant::now() + patience(&call));
+            let failure = match listen(&mut news, Some(attempt), patience, &accept).await {
+                Ok(answer) => return Ok(answer),
+                Err(failure) => failure,
+            };
+            self.shun(route, &failure);
+            let next = deadline.min(Instant::now() + back_off(attempt));
+            match listen(&mut news, None, next, &accept).await {
+                Ok(answer) => return Ok(answer),
+                Err(_) if next == deadline => return Err(failure.at(&route.link.endpoint, self.deadline)),
+                Err(_) => (failed_at, attempt) = (Some(route.link.endpoint.site), attempt + 1),
+            }
+        }
+    }
+
+    /// After a failure the other site comes first, since the trouble may be a whole site's.
+    fn choose(&self, failed_at: Option<Site>) -> &Route {
+        let now = Instant::now();
+        let rank = |route: &&Arc<Route>| {
+            let shunned_until = *route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner);
+            (route.link.is_down(), shunned_until.max(now), Some(route.link.endpoint.site) == failed_at)
+        };
+        self.routes.iter().min_by_key(rank).expect("a cluster has nodes")
+    }
+
+    fn shun(&self, failed: &Route, failure: &Failure) {
+        let until = Instant::now() + SHUNNING;
+        let whole_site = matches!(failure, Failure::Retry(RetryReason::OtherSiteServes));
+        let site = self
+            .routes
+            .iter()
+            .filter(|route| whole_site && route.link.endpoint.site == failed.link.endpoint.site);
+        for route in site.map(Arc::as_ref).chain([failed]) {
+            *route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner) = until;
+        }
+    }
+}
+
+enum Failure {
+    Retry(RetryReason),
+    Broken(Broken),
+}
+
+impl Failure {
+    fn at(self, Endpoint { name, address, .. }: &Endpoint, deadline: Duration) -> NoAnswer {
+        let what = match &self {
+            Self::Retry(reason) => reason.message(),
+            Self::Broken(broken) => &broken.0,
+        };
+        NoAnswer { deadline, last: format!("{name} at {address}: {what}") }
+    }
+}
+
+/// Waits for a final answer to any attempt, until `until` or until the `current` attempt fails.
+async fn listen<T>(
+    news: &mut UnboundedReceiver<News>,
+    current: Option<u32>,
+    until: Instant,
+    accept: impl Fn(Reply) -> Option<T>,
+) -> Result<T, Failure> {
+    while let Ok(Some((attempt, news))) = timeout_at(until, news.recv()).await {
+        let unfitting = || Failure::Broken(Broken("its reply does not fit the call".into()));
+        let answer = match news {
+            Ok(Reply::Retry(reason)) => Err(Failure::Retry(reason)),
+            Ok(reply) => accept(reply).ok_or_else(unfitting),
+            Err(broken) => Err(Failure::Broken(broken)),
+        };
+        if answer.is_ok() || Some(attempt) == current {
+            return answer;
+        }
+    }
+    Err(Failure::Broken(silent()))
+}
+
+/// How long to wait for a node that answers pings and not the call, as when its disk hangs.
+fn patience(call: &Call) -> Duration {
+    Duration::from_secs(if matches!(call, Call::OpenAccounts(_)) { 15 } else { 1 })
+}
+
+/// Random, so that clients which failed together do not return together.
+fn back_off(attempt: u32) -> Duration {
+    BACK_OFF_FIRST.saturating_mul(2_u32.saturating_pow(attempt)).min(BACK_OFF_MAX).mul_f64(rand::random())
+}

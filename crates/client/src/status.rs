@@ -1,0 +1,77 @@
+//! Asks every node for its view of the cluster, and picks the best-informed.
+//!
+//! Status is wanted most when something is wrong, and then any one node may be paused, or cut off and
+//! sure that the others are dead.
+
+use std::time::Duration;
+
+use cluster::Cluster;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use service::{Call, Caller, Mode, NodeStatus, PartitionStatus, Reply, Status};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Broken, Endpoint};
+
+const FIRST_VIEW_TIMEOUT: Duration = Duration::from_secs(2);
+const OTHER_VIEWS_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// If no node answers, the mode is `unavailable` and `seen_by` is empty.
+pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, cluster::Error> {
+    let endpoints = Endpoint::all(cluster, caller)?;
+    let mut asked: FuturesUnordered<_> = endpoints.iter().map(ask).collect();
+    let (mut views, mut troubles) = (Vec::new(), Vec::new());
+    let mut deadline = Instant::now() + FIRST_VIEW_TIMEOUT;
+    while let Ok(Some(answer)) = timeout_at(deadline, asked.next()).await {
+        match answer {
+            Ok(view) => {
+                views.push(view);
+                deadline = deadline.min(Instant::now() + OTHER_VIEWS_TIMEOUT);
+            }
+            Err(trouble) => troubles.push(trouble),
+        }
+    }
+    Ok(views.into_iter().max_by_key(knowledge).unwrap_or_else(|| nobody_answers(cluster, troubles)))
+}
+
+async fn ask(endpoint: &Endpoint) -> Result<Status, String> {
+    let view = async {
+        let (calls, mut replies) = endpoint.open();
+        calls.send(0, Call::Status)?;
+        match replies.next().await?.pop() {
+            Some((_, Reply::Status(status))) => Ok(*status),
+            _ => Err(Broken("it cannot give a status yet".into())),
+        }
+    };
+    view.await.map_err(|broken| format!("{} at {}: {broken}", endpoint.name, endpoint.address))
+}
+
+/// Grants and terms only grow, so the greater are the later.
+fn knowledge(view: &Status) -> impl Ord + use<> {
+    let terms: u128 = view.partitions.iter().map(|partition| u128::from(partition.term)).sum();
+    let in_touch = view.nodes.iter().filter(|node| node.up).count();
+    (view.grant_epoch, view.mode != Mode::Unavailable, in_touch, terms)
+}
+
+fn nobody_answers(cluster: &Cluster, mut troubles: Vec<String>) -> Status {
+    troubles.sort();
+    troubles.insert(0, "any node to answer".into());
+    let node = |node: &cluster::Node| NodeStatus {
+        name: node.name.clone(),
+        site: node.site.to_string(),
+        up: false,
+        ready: false,
+        entries_behind: 0,
+        catch_up: None,
+    };
+    let partition = |id| PartitionStatus { id, leader: None, term: 0, voters: Vec::new() };
+    Status {
+        seen_by: String::new(),
+        mode: Mode::Unavailable,
+        grant: None,
+        grant_epoch: 0,
+        waiting_for: troubles,
+        nodes: cluster.nodes.iter().map(node).collect(),
+        partitions: (0..cluster.partitions.get()).map(partition).collect(),
+    }
+}

@@ -1,0 +1,195 @@
+//! One stream to one node: tagged calls in, tagged replies out. It never retries and never times out.
+
+use std::collections::VecDeque;
+use std::error::Error;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use api::proto::ledger_client::LedgerClient;
+use api::{BATCH_MAX, proto, wire};
+use cluster::{Cluster, Node, Site};
+use futures_util::stream::BoxStream;
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use hyper::Uri;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
+use service::{Call, Caller, Reply};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio_rustls::TlsConnector;
+use tonic::Streaming;
+
+/// How many calls may wait to be written.
+const UNSENT_MAX: usize = 65_536;
+const REPLIES_BYTES_MAX: usize = 64 * 1024 * 1024;
+
+/// A node, and the certificate with which to call it.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    pub name: String,
+    pub site: Site,
+    pub address: String,
+    server_name: ServerName<'static>,
+    tls: Arc<ClientConfig>,
+}
+
+/// The sending half of a stream. Once it is dropped, the stream ends after its last reply.
+#[derive(Clone, Debug)]
+pub struct Calls(mpsc::Sender<Outgoing>);
+
+/// The receiving half of a stream.
+pub struct Replies(BoxStream<'static, Result<proto::Replies, Broken>>);
+
+/// The stream is gone, and the outcome of its unanswered calls is unknown.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Broken(pub(crate) String);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum NotSent {
+    #[error("too many calls are waiting to be sent")]
+    Full,
+    #[error("the stream is broken")]
+    Broken,
+}
+
+#[derive(Debug)]
+enum Outgoing {
+    Call(proto::Call),
+    Ping,
+}
+
+impl Endpoint {
+    pub fn new(cluster: &Cluster, node: &Node, caller: Caller) -> Result<Self, cluster::Error> {
+        Ok(Self::with_tls(node, cluster.api_client_tls(caller)?))
+    }
+
+    /// One for each node of the two sites, in the cluster's order.
+    pub fn all(cluster: &Cluster, caller: Caller) -> Result<Vec<Self>, cluster::Error> {
+        let tls = cluster.api_client_tls(caller)?;
+        Ok(cluster.data_nodes().map(|node| Self::with_tls(node, tls.clone())).collect())
+    }
+
+    fn with_tls(node: &Node, tls: Arc<ClientConfig>) -> Self {
+        let (name, address) = (node.name.clone(), node.api.clone());
+        Self { name, site: node.site, address, server_name: node.server_name(), tls }
+    }
+
+    /// Returns once the node has accepted the stream. A paused node keeps it waiting.
+    pub async fn connect(&self) -> Result<(Calls, Replies), Broken> {
+        let (calls, mut replies) = self.open();
+        calls.ping();
+        replies.next().await?;
+        Ok((calls, replies))
+    }
+
+    /// Returns at once. The connection is made while the first replies are awaited.
+    pub(crate) fn open(&self) -> (Calls, Replies) {
+        let (sender, outgoing) = mpsc::channel(UNSENT_MAX);
+        let replies = self.clone().dial(outgoing).map_ok(|replies| replies.map_err(Broken::because));
+        let replies = replies.try_flatten_stream();
+        (Calls(sender), Replies(replies.boxed()))
+    }
+
+    async fn dial(self, outgoing: mpsc::Receiver<Outgoing>) -> Result<Streaming<proto::Replies>, Broken> {
+        let socket = TcpStream::connect(&self.address).await.map_err(Broken::because)?;
+        socket.set_nodelay(true).map_err(Broken::because)?;
+        let secured =
+            TlsConnector::from(self.tls).connect(self.server_name, socket).await.map_err(Broken::because)?;
+        let mut http = http2::Builder::new(TokioExecutor::new());
+        let handshake =
+            http.initial_connection_window_size(api::CONNECTION_WINDOW).handshake(TokioIo::new(secured));
+        let (mut requests, connection) = handshake.await.map_err(Broken::because)?;
+        tokio::spawn(connection);
+        let transport = tower::service_fn(move |request| requests.send_request(request));
+        let origin = Uri::try_from(format!("https://{}", self.address)).map_err(Broken::because)?;
+        let mut ledger =
+            LedgerClient::with_origin(transport, origin).max_decoding_message_size(REPLIES_BYTES_MAX);
+        let messages = Messages { outgoing, due: Vec::new(), packed: VecDeque::new() };
+        Ok(ledger.exchange(messages).await.map_err(Broken::because)?.into_inner())
+    }
+}
+
+/// Sends whatever is due, and never lingers for more.
+struct Messages {
+    outgoing: mpsc::Receiver<Outgoing>,
+    due: Vec<Outgoing>,
+    packed: VecDeque<Vec<proto::Call>>,
+}
+
+impl Messages {
+    /// Small calls share a message, and go first. Openings fill one alone, and a ping is an empty one.
+    fn pack(&mut self) {
+        let mut small = Vec::with_capacity(self.due.len());
+        for outgoing in self.due.drain(..) {
+            match outgoing {
+                Outgoing::Ping => self.packed.push_back(Vec::new()),
+                Outgoing::Call(call) if matches!(call.kind, Some(proto::call::Kind::Openings(_))) => {
+                    self.packed.push_back(vec![call]);
+                }
+                Outgoing::Call(call) => small.push(call),
+            }
+        }
+        if !small.is_empty() {
+            self.packed.push_front(small);
+        }
+    }
+}
+
+impl Stream for Messages {
+    type Item = proto::Calls;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<proto::Calls>> {
+        let this = self.get_mut();
+        if this.packed.is_empty() {
+            ready!(this.outgoing.poll_recv_many(context, &mut this.due, BATCH_MAX));
+            this.pack();
+        }
+        Poll::Ready(this.packed.pop_front().map(|calls| proto::Calls { calls }))
+    }
+}
+
+impl Calls {
+    /// Never blocks, and works on any thread. The reply will carry `tag`.
+    pub fn send(&self, tag: u64, call: Call) -> Result<(), NotSent> {
+        let call = proto::Call { tag, kind: Some(wire::encode_call(&call)) };
+        self.0.try_send(Outgoing::Call(call)).map_err(|error| match error {
+            TrySendError::Full(_) => NotSent::Full,
+            TrySendError::Closed(_) => NotSent::Broken,
+        })
+    }
+
+    /// Asks for an empty batch of replies, which tells a node that is slow from one that is gone.
+    pub fn ping(&self) {
+        let _ = self.0.try_send(Outgoing::Ping);
+    }
+}
+
+impl Replies {
+    /// The next replies, in any order. Cancelling the wait loses none.
+    pub async fn next(&mut self) -> Result<Vec<(u64, Reply)>, Broken> {
+        let batch = self.0.next().await.unwrap_or_else(|| Err(Broken("the stream has ended".into())))?;
+        let decode = |reply: proto::Reply| Some((reply.tag, wire::decode_reply(reply.kind)?));
+        let replies = batch.replies.into_iter().map(decode).collect::<Option<_>>();
+        replies.ok_or_else(|| Broken("the node sent a reply that this version cannot read".into()))
+    }
+}
+
+impl Broken {
+    /// The innermost cause is the one that tells people something.
+    fn because(error: impl Error + 'static) -> Self {
+        let error: &dyn Error = &error;
+        let cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+        let words = cause
+            .downcast_ref()
+            .map_or_else(|| cause.to_string(), |status: &tonic::Status| status.message().into());
+        if words.contains("certificate") || words.contains("fatal alert") {
+            Self(format!("{words} (are the cluster file and its certificates this cluster's, and in date?)"))
+        } else {
+            Self(words)
+        }
+    }
+}
