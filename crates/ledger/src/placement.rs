@@ -39,6 +39,11 @@ impl Placement {
         (0..self.partitions.get()).map(PartitionId)
     }
 
+    /// Tells one key from another without giving it away.
+    pub fn fingerprint(&self) -> u32 {
+        self.hash(b"fingerprint") as u32
+    }
+
     pub(crate) fn hash(&self, bytes: &[u8]) -> u64 {
         SipHasher13::new_with_key(&self.key).hash(bytes)
     }

@@ -1,1 +1,78 @@
 //! The threads and sockets around a node.
+//!
+//! ```text
+//!  members --> api (tokio workers) --+                 +--> store (log, archive, checkpoints)
+//!                                    +--> inbox --> engine <--> one link for each peer
+//!  store, and threads that dial   ---+                 +--> replies, back to the tokio workers
+//! ```
+//!
+//! One thread, the `engine`, owns the node and every peer's socket, so a Raft message costs no hand-over
+//! between threads. It never waits for anything but its next input. Nothing here decides an answer.
+
+mod engine;
+mod front;
+mod hello;
+mod inbox;
+mod link;
+mod peers;
+mod setup;
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use cluster::Cluster;
+use store::Store;
+
+use crate::engine::Engine;
+use crate::inbox::{Arrival, Inbox};
+use crate::peers::Peers;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub name: String,
+    /// In place of the cluster file's.
+    pub data: Option<PathBuf>,
+    /// The addresses at which to dial these peers, in place of the cluster file's.
+    pub via: BTreeMap<String, String>,
+}
+
+/// Runs one node, or the witness, on the calling thread. It returns only if it cannot go on.
+pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infallible> {
+    let me = cluster.node(&options.name)?;
+    let config = setup::config(cluster, me)?;
+    let peers = Peers::new(cluster, &config, &options.via)?;
+    let api_tls = cluster.api_server_tls(me)?;
+    let inbox = Arc::new(Inbox::new()?);
+
+    let (done, fatal) = (inbox.clone(), inbox.clone());
+    let (store, stored) = Store::open(
+        options.data.as_ref().unwrap_or(&me.data),
+        &setup::identity(cluster, me),
+        &config.partitions_held().collect::<Vec<_>>(),
+        peers.clone(),
+        move |job| done.push(Arrival::Disk(job)),
+        move |error| fatal.push(Arrival::DiskFailed(error)),
+    )?;
+    let store = Arc::new(store);
+
+    // Only now, so that while the disk is being read, callers are refused at once and go elsewhere.
+    let (api_port, peer_port) = (listen(&me.api, "members")?, listen(&me.peer, "peers")?);
+    let (_workers, replies) = front::start(api_port, api_tls, inbox.clone())?;
+    peers.start(peer_port, inbox.clone(), store.clone());
+    tracing::info!(name = me.name, api = me.api, peer = me.peer, "started");
+
+    Engine::new(config, stored, inbox, store, replies).run()
+}
+
+fn listen(address: &str, whom: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).with_context(|| {
+        format!("cannot listen for {whom} on {address}; is it this machine's address, and is the port free?")
+    })
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new().name(name.to_owned()).spawn(work).expect("the system has room for a thread");
+}

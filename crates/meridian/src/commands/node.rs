@@ -1,0 +1,89 @@
+//! `meridian node` and `meridian witness`: run one process of a cluster until it is stopped.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use cluster::Site;
+use tracing_subscriber::EnvFilter;
+
+use crate::arguments::ClusterArgs;
+use crate::report::Report;
+
+/// Run one node of a site
+///
+/// It logs to stderr; MERIDIAN_LOG=debug says more. It is safe to kill at any moment.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  meridian node --cluster /etc/meridian/cluster.json --name a1")]
+pub struct NodeArgs {
+    /// This node's name in the cluster file
+    #[arg(long)]
+    name: String,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Run the witness, at the third location
+///
+/// It keeps terms, votes, log positions and one grant, and never sees an account or an amount.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  meridian witness --cluster /etc/meridian/cluster.json")]
+pub struct WitnessArgs {
+    /// The witness's name in the cluster file [default: the one whose site is `witness`]
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The folder for all its durable state [default: the cluster file's]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Reach this peer at another address than the cluster file's, such as a tunnel's
+    #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
+    via: Vec<(String, String)>,
+}
+
+fn peer_and_address(text: &str) -> Result<(String, String)> {
+    let (peer, address) = text.split_once('=').context("write it as b1=10.0.0.4:7001")?;
+    Ok((peer.to_owned(), address.to_owned()))
+}
+
+pub fn run_node(args: NodeArgs) -> Result<Report> {
+    run(Some(args.name), false, args.common)
+}
+
+pub fn run_witness(args: WitnessArgs) -> Result<Report> {
+    run(args.name, true, args.common)
+}
+
+fn run(name: Option<String>, as_witness: bool, Common { cluster, data, via }: Common) -> Result<Report> {
+    let cluster = cluster.load()?;
+    let witness = &cluster.nodes.iter().find(|node| node.site == Site::Witness).context("the cluster has no witness")?.name;
+    let name = cluster.node(name.as_ref().unwrap_or(witness))?.name.clone();
+    match (as_witness, name == *witness) {
+        (false, true) => bail!("{name} is the witness; run it with `meridian witness`"),
+        (true, false) => bail!("{name} is not the witness; run it with `meridian node`"),
+        _ => {}
+    }
+    let filter = EnvFilter::try_from_env("MERIDIAN_LOG").unwrap_or_else(|_| "info,raft_engine=warn,lsm_tree=warn".into());
+    let on_terminal = std::io::stderr().is_terminal();
+    // A slow log file must not hold up the ledger, so lines are written by a thread of their own.
+    let (writer, _flush_on_return) = tracing_appender::non_blocking(std::io::stderr());
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer).with_ansi(on_terminal).with_target(false).init();
+    stop_on_any_panic();
+    match server::run(&cluster, &server::Options { name, data, via: via.into_iter().collect() })? {}
+}
+
+/// A node with a dead thread would go on answering pings. Its peers cope far better with its death.
+fn stop_on_any_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

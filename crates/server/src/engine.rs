@@ -1,0 +1,131 @@
+//! The loop that runs the node: wait, take every input that has come, run one turn, carry out its effects.
+//!
+//! Batching needs no timer here. The busier the node, the more has come by the time a turn ends.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use api::Responder;
+use node::{CallId, Effect, Input, Node, Time};
+use replication::NodeId;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use slab::Slab;
+use store::Store;
+
+use crate::front::Replies;
+use crate::inbox::{Arrival, Inbox};
+use crate::link::Link;
+
+const READ_BUFFER_LEN: usize = 256 << 10;
+
+pub(crate) struct Engine {
+    node: Node,
+    started: Instant,
+    inbox: Arc<Inbox>,
+    store: Arc<Store>,
+    links: Links,
+    responders: Slab<Responder>,
+    replies: Replies,
+}
+
+/// Each peer's name, and its link while there is one, in the order of their IDs.
+struct Links(Vec<(NodeId, String, Option<Box<Link>>)>);
+
+impl Links {
+    fn slot(&mut self, peer: NodeId) -> Option<&mut Option<Box<Link>>> {
+        self.0.iter_mut().find(|(id, ..)| *id == peer).map(|(.., link)| link)
+    }
+
+    /// Drops each link for which `work` fails.
+    fn each(&mut self, mut work: impl FnMut(NodeId, &mut Link) -> io::Result<()>) {
+        for (peer, name, slot) in &mut self.0 {
+            if let Some(Err(error)) = slot.as_mut().map(|link| work(*peer, link)) {
+                tracing::warn!("lost the connection to {name}: {error}");
+                *slot = None;
+            }
+        }
+    }
+}
+
+impl Engine {
+    pub fn new(config: node::Config, stored: node::disk::Stored, inbox: Arc<Inbox>, store: Arc<Store>, replies: Replies) -> Self {
+        let links = config.topology.nodes().map(|peer| (peer, config.topology.name(peer).to_owned(), None));
+        let links = Links(links.collect());
+        let node = Node::start(config, rand::random(), stored, Time::ZERO);
+        Self { node, started: Instant::now(), inbox, store, links, responders: Slab::new(), replies }
+    }
+
+    pub fn run(mut self) -> Result<Infallible> {
+        // By default Linux may stretch each wait by 50 µs, and a transfer meets several.
+        rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
+        let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
+        loop {
+            let mut readable = self.wait()?.into_iter();
+            let instant = Instant::now();
+            let now = instant - self.started;
+            self.links.each(|peer, link| match readable.next() {
+                Some(true) => link.receive(&mut buffer, instant, |it| self.node.step(now, Input::Message(peer, it))),
+                _ => Ok(()),
+            });
+            self.inbox.take(&mut arrivals);
+            arrivals.drain(..).try_for_each(|arrival| self.take(arrival, now))?;
+            self.node.poll(now, &mut effects);
+            self.carry_out(&mut effects);
+            self.links.each(|_, link| link.flush(instant));
+        }
+    }
+
+    /// Returns whether each link has something to read.
+    fn wait(&self) -> Result<Vec<bool>> {
+        let rest = self.node.wake_at().saturating_sub(self.started.elapsed());
+        let rest = if !rest.is_zero() && self.inbox.prepare_to_sleep() { rest } else { Time::ZERO };
+        let mut watched: Vec<_> = self.links.0.iter().filter_map(|(.., link)| Some(link.as_ref()?.interest())).collect();
+        watched.push(PollFd::from_borrowed_fd(self.inbox.bell(), PollFlags::IN));
+        match poll(&mut watched, Some(&Timespec::try_from(rest)?)) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error).context("cannot wait for the peers' sockets"),
+        }
+        let mut readable: Vec<_> = watched.iter().map(|it| !(it.revents() - PollFlags::OUT).is_empty()).collect();
+        if readable.pop() == Some(true) {
+            self.inbox.silence_bell();
+        }
+        Ok(readable)
+    }
+
+    fn take(&mut self, arrival: Arrival, now: Time) -> Result<()> {
+        match arrival {
+            Arrival::Calls(caller, calls) => {
+                for (call, responder) in calls {
+                    let id = CallId(self.responders.insert(responder) as u64);
+                    self.node.step(now, Input::Call(id, caller, call));
+                }
+            }
+            Arrival::Disk(done) => self.node.step(now, Input::Disk(done)),
+            Arrival::DiskFailed(error) => return Err(error).context("stopping, as the disk can no longer be trusted"),
+            Arrival::Link(peer, link) => *self.links.slot(peer).expect("only peers get links") = Some(link),
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, effects: &mut Vec<Effect>) {
+        let mut replies = Vec::new();
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Reply(id, reply) => replies.push((self.responders.remove(id.0 as usize), reply)),
+                Effect::Send(peer, message) => {
+                    if let Some(Some(link)) = self.links.slot(peer) {
+                        link.queue(&message);
+                    }
+                }
+                Effect::Disk(job) => self.store.submit(job),
+                Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
+            }
+        }
+        if !replies.is_empty() {
+            let _ = self.replies.send(replies);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Runs the members' port on a few tokio workers.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use anyhow::Result;
+use api::Responder;
+use service::Reply;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::mpsc;
+
+use crate::inbox::Inbox;
+
+/// The port's cost follows wake-ups, so more workers than it needs only burn CPU.
+const WORKERS_MAX: usize = 2;
+
+/// Takes a whole turn's replies, so that the engine wakes one task rather than one for each connection.
+/// It holds no more than the calls in flight.
+pub(crate) type Replies = mpsc::UnboundedSender<Vec<(Responder, Reply)>>;
+
+/// The port is served for as long as the runtime is kept.
+pub(crate) fn start(port: TcpListener, tls: Arc<rustls::ServerConfig>, inbox: Arc<Inbox>) -> Result<(Runtime, Replies)> {
+    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(WORKERS_MAX);
+    let runtime = Builder::new_multi_thread().worker_threads(workers).thread_name("api").enable_all().build()?;
+    port.set_nonblocking(true)?;
+    let port = runtime.block_on(async { tokio::net::TcpListener::from_std(port) })?;
+    runtime.spawn(api::serve(port, tls, inbox));
+
+    let (replies, mut turns): (Replies, _) = mpsc::unbounded_channel();
+    runtime.spawn(async move {
+        while let Some(turn) = turns.recv().await {
+            turn.into_iter().for_each(|(responder, reply)| responder.send(reply));
+        }
+    });
+    Ok((runtime, replies))
+}

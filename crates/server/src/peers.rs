@@ -1,0 +1,159 @@
+//! Makes connections to peers and takes theirs, on threads that are free to block.
+//!
+//! Each pair of nodes has one link for messages, dialled by the one with the lower ID and then handed to
+//! the engine. A copy of a checkpoint gets a connection of its own, so that it holds up no message.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{TcpListener, TcpStream, ToSocketAddrs};
+use std::sync::{Arc, mpsc};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use cluster::{Cluster, Identity};
+use ledger::PartitionId;
+use node::Config;
+use replication::NodeId;
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection, StreamOwned};
+use store::Store;
+
+use crate::hello::{Hello, Purpose};
+use crate::inbox::{Arrival, Inbox};
+use crate::link::Link;
+use crate::{setup, spawn};
+
+const DIAL_EVERY: Duration = Duration::from_millis(50);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const COPY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Handshakes and copies that peers, or strangers, may have under way here.
+const GUESTS_MAX: usize = 256;
+
+#[derive(Clone)]
+pub(crate) struct Peers(Arc<Directory>);
+
+struct Directory {
+    config: Config,
+    hello: Hello,
+    addresses: BTreeMap<NodeId, (String, ServerName<'static>)>,
+    client_tls: Arc<ClientConfig>,
+    server_tls: Arc<ServerConfig>,
+}
+
+impl Peers {
+    pub fn new(cluster: &Cluster, config: &Config, via: &BTreeMap<String, String>) -> Result<Self> {
+        via.keys().try_for_each(|name| cluster.node(name).map(drop))?;
+        let me = cluster.node(config.topology.name(config.me))?;
+        let address = |node: &cluster::Node| (via.get(&node.name).unwrap_or(&node.peer).clone(), node.server_name());
+        Ok(Self(Arc::new(Directory {
+            config: config.clone(),
+            hello: Hello::new(config),
+            addresses: config.topology.nodes().zip(cluster.nodes.iter().map(address)).collect(),
+            server_tls: cluster.peer_server_tls(me)?,
+            client_tls: cluster.peer_client_tls(me)?,
+        })))
+    }
+
+    pub fn start(self, port: TcpListener, inbox: Arc<Inbox>, store: Arc<Store>) {
+        for peer in self.0.config.topology.nodes().filter(|&peer| peer > self.0.config.me) {
+            let (directory, inbox) = (self.0.clone(), inbox.clone());
+            spawn("dial", move || directory.keep_linked(peer, &inbox));
+        }
+        let host = Arc::new((self.0, inbox, store));
+        spawn("accept", move || {
+            for socket in port.incoming() {
+                match socket {
+                    Ok(socket) if Arc::strong_count(&host) <= GUESTS_MAX => {
+                        let host = host.clone();
+                        spawn("guest", move || host.0.welcome(socket, &host.1, &host.2));
+                    }
+                    _ => sleep(DIAL_EVERY),
+                }
+            }
+        });
+    }
+}
+
+impl Directory {
+    fn keep_linked(&self, peer: NodeId, inbox: &Inbox) {
+        let mut last_complaint = None;
+        loop {
+            let (alive, dropped) = mpsc::channel();
+            let link = self.dial(peer, Purpose::Messages).and_then(|it| Link::new(it.sock, it.conn.into(), Some(alive)));
+            match link {
+                Ok(link) => {
+                    inbox.push(Arrival::Link(peer, Box::new(link)));
+                    let _ = dropped.recv();
+                    last_complaint = None;
+                }
+                Err(error) if last_complaint.replace(error.kind()) != Some(error.kind()) => {
+                    let (name, address) = (self.config.topology.name(peer), &self.addresses[&peer].0);
+                    tracing::warn!("cannot reach {name} at {address}, and will keep trying: {error}");
+                }
+                Err(_) => {}
+            }
+            sleep(DIAL_EVERY);
+        }
+    }
+
+    fn dial(&self, peer: NodeId, purpose: Purpose) -> io::Result<StreamOwned<ClientConnection, TcpStream>> {
+        let (address, name) = &self.addresses[&peer];
+        let mut socket = Err(io::Error::other("the name has no address"));
+        for address in address.to_socket_addrs()? {
+            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, HANDSHAKE_TIMEOUT));
+        }
+        let tls = ClientConnection::new(self.client_tls.clone(), name.clone()).map_err(io::Error::other)?;
+        let mut stream = StreamOwned::new(tls, socket?);
+        set_timeout(&stream.sock, HANDSHAKE_TIMEOUT)?;
+        self.hello.exchange(&mut stream, Some(purpose))?;
+        Ok(stream)
+    }
+
+    fn welcome(&self, socket: TcpStream, inbox: &Inbox, store: &Store) {
+        let from = socket.peer_addr();
+        let serve = || {
+            set_timeout(&socket, HANDSHAKE_TIMEOUT)?;
+            let mut stream = StreamOwned::new(ServerConnection::new(self.server_tls.clone()).map_err(io::Error::other)?, socket);
+            let purpose = self.hello.exchange(&mut stream, None)?;
+            match (self.identify(&stream.conn), purpose) {
+                (Some(peer), Some(Purpose::Messages)) => {
+                    inbox.push(Arrival::Link(peer, Box::new(Link::new(stream.sock, stream.conn.into(), None)?)));
+                    Ok(())
+                }
+                (Some(_), Some(Purpose::Copy)) => set_timeout(&stream.sock, COPY_TIMEOUT).and_then(|()| store.serve(stream)),
+                _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not one of this node's peers")),
+            }
+        };
+        // Connections that merely break are the dialler's to report.
+        if let (Err(error), Ok(from)) = (serve(), from)
+            && error.kind() == io::ErrorKind::InvalidData
+        {
+            tracing::warn!("turned away {from} at the peers' port: {error}");
+        }
+    }
+
+    fn identify(&self, connection: &ServerConnection) -> Option<NodeId> {
+        let Identity::Node(name) = Identity::of(connection.peer_certificates()?.first()?)? else { return None };
+        setup::id_of(&self.config.topology, &name).filter(|&peer| peer != self.config.me)
+    }
+}
+
+fn set_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_write_timeout(Some(timeout))
+}
+
+impl store::Peers for Peers {
+    fn connect(&self, node: NodeId) -> io::Result<Box<dyn store::Stream>> {
+        let stream = self.0.dial(node, Purpose::Copy)?;
+        set_timeout(&stream.sock, COPY_TIMEOUT)?;
+        Ok(Box::new(stream))
+    }
+
+    fn sources(&self, partition: PartitionId) -> Vec<NodeId> {
+        let config = &self.0.config;
+        config.replicas_by_distance(partition).into_iter().filter(|&node| node != config.me).collect()
+    }
+}

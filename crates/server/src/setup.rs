@@ -1,0 +1,31 @@
+//! What the cluster file means to a node and to its store.
+
+use anyhow::Result;
+use cluster::{Cluster, Site};
+use ledger::Placement;
+use node::{Config, Tuning};
+use replication::{Location, NodeId, Topology};
+
+pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
+    let location = |site| match site {
+        Site::A => Location::Site(replication::Site::A),
+        Site::B => Location::Site(replication::Site::B),
+        Site::Witness => Location::Witness,
+    };
+    let nodes = cluster.nodes.iter().map(|node| (node.name.clone(), location(node.site))).collect();
+    let topology = Topology::new(nodes, cluster.partitions.get());
+    let placement = match me.site {
+        Site::Witness => Placement { key: [0; 16], partitions: cluster.partitions },
+        _ => cluster.placement()?,
+    };
+    let me = id_of(&topology, &me.name).expect("it came from the same list");
+    Ok(Config { me, topology, placement, tuning: Tuning::default() })
+}
+
+pub(crate) fn id_of(topology: &Topology, name: &str) -> Option<NodeId> {
+    topology.nodes().find(|&node| topology.name(node) == name)
+}
+
+pub(crate) fn identity(cluster: &Cluster, me: &cluster::Node) -> store::Identity {
+    store::Identity { cluster: cluster.id.to_string(), node: me.name.clone() }
+}
