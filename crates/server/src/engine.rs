@@ -51,7 +51,13 @@ impl Links {
 }
 
 impl Engine {
-    pub fn new(config: node::Config, stored: node::disk::Stored, inbox: Arc<Inbox>, store: Arc<Store>, replies: Replies) -> Self {
+    pub fn new(
+        config: node::Config,
+        stored: node::disk::Stored,
+        inbox: Arc<Inbox>,
+        store: Arc<Store>,
+        replies: Replies,
+    ) -> Self {
         let links = config.topology.nodes().map(|peer| (peer, config.topology.name(peer).to_owned(), None));
         let links = Links(links.collect());
         let node = Node::start(config, rand::random(), stored, Time::ZERO);
@@ -67,7 +73,9 @@ impl Engine {
             let instant = Instant::now();
             let now = instant - self.started;
             self.links.each(|peer, link| match readable.next() {
-                Some(true) => link.receive(&mut buffer, instant, |it| self.node.step(now, Input::Message(peer, it))),
+                Some(true) => {
+                    link.receive(&mut buffer, instant, |it| self.node.step(now, Input::Message(peer, it)))
+                }
                 _ => Ok(()),
             });
             self.inbox.take(&mut arrivals);
@@ -82,13 +90,15 @@ impl Engine {
     fn wait(&self) -> Result<Vec<bool>> {
         let rest = self.node.wake_at().saturating_sub(self.started.elapsed());
         let rest = if !rest.is_zero() && self.inbox.prepare_to_sleep() { rest } else { Time::ZERO };
-        let mut watched: Vec<_> = self.links.0.iter().filter_map(|(.., link)| Some(link.as_ref()?.interest())).collect();
+        let mut watched: Vec<_> =
+            self.links.0.iter().filter_map(|(.., link)| Some(link.as_ref()?.interest())).collect();
         watched.push(PollFd::from_borrowed_fd(self.inbox.bell(), PollFlags::IN));
         match poll(&mut watched, Some(&Timespec::try_from(rest)?)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(error) => return Err(error).context("cannot wait for the peers' sockets"),
         }
-        let mut readable: Vec<_> = watched.iter().map(|it| !(it.revents() - PollFlags::OUT).is_empty()).collect();
+        let mut readable: Vec<_> =
+            watched.iter().map(|it| !(it.revents() - PollFlags::OUT).is_empty()).collect();
         if readable.pop() == Some(true) {
             self.inbox.silence_bell();
         }
@@ -104,7 +114,9 @@ impl Engine {
                 }
             }
             Arrival::Disk(done) => self.node.step(now, Input::Disk(done)),
-            Arrival::DiskFailed(error) => return Err(error).context("stopping, as the disk can no longer be trusted"),
+            Arrival::DiskFailed(error) => {
+                return Err(error).context("stopping, as the disk can no longer be trusted");
+            }
             Arrival::Link(peer, link) => *self.links.slot(peer).expect("only peers get links") = Some(link),
         }
         Ok(())

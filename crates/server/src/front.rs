@@ -19,9 +19,14 @@ const WORKERS_MAX: usize = 2;
 pub(crate) type Replies = mpsc::UnboundedSender<Vec<(Responder, Reply)>>;
 
 /// The port is served for as long as the runtime is kept.
-pub(crate) fn start(port: TcpListener, tls: Arc<rustls::ServerConfig>, inbox: Arc<Inbox>) -> Result<(Runtime, Replies)> {
+pub(crate) fn start(
+    port: TcpListener,
+    tls: Arc<rustls::ServerConfig>,
+    inbox: Arc<Inbox>,
+) -> Result<(Runtime, Replies)> {
     let workers = std::thread::available_parallelism().map_or(1, usize::from).min(WORKERS_MAX);
-    let runtime = Builder::new_multi_thread().worker_threads(workers).thread_name("api").enable_all().build()?;
+    let runtime =
+        Builder::new_multi_thread().worker_threads(workers).thread_name("api").enable_all().build()?;
     port.set_nonblocking(true)?;
     let port = runtime.block_on(async { tokio::net::TcpListener::from_std(port) })?;
     runtime.spawn(api::serve(port, tls, inbox));

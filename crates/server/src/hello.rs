@@ -29,20 +29,30 @@ impl Hello {
         let mut layout = crc32fast::Hasher::new();
         layout.update(&placement.partitions.get().to_le_bytes());
         for node in topology.nodes() {
-            layout.update(&postcard::to_stdvec(&(topology.name(node), topology.location(node))).expect("it is plain data"));
+            layout.update(
+                &postcard::to_stdvec(&(topology.name(node), topology.location(node)))
+                    .expect("it is plain data"),
+            );
         }
-        let placement_key = if topology.location(*me) == Location::Witness { 0 } else { placement.fingerprint() };
+        let placement_key =
+            if topology.location(*me) == Location::Witness { 0 } else { placement.fingerprint() };
         Self { layout: layout.finalize().to_le_bytes(), placement_key: placement_key.to_le_bytes() }
     }
 
     /// Both ends call this. Returns the purpose that the other end gave, which only a dialler does.
-    pub fn exchange(self, stream: &mut (impl Read + Write), purpose: Option<Purpose>) -> io::Result<Option<Purpose>> {
+    pub fn exchange(
+        self,
+        stream: &mut (impl Read + Write),
+        purpose: Option<Purpose>,
+    ) -> io::Result<Option<Purpose>> {
         let head = [VERSION, purpose.map_or(0, |purpose| purpose as u8)];
         stream.write_all(&[&head[..], &self.layout, &self.placement_key].concat())?;
         stream.flush()?;
         let [version, purpose] = read(stream)?;
         if version != VERSION {
-            return refuse(format!("it speaks version {version} of the peer protocol, and this node version {VERSION}"));
+            return refuse(format!(
+                "it speaks version {version} of the peer protocol, and this node version {VERSION}"
+            ));
         }
         if read(stream)? != self.layout {
             return refuse("its cluster file lists other nodes or partitions than this node's");

@@ -39,7 +39,10 @@ struct Queue {
 
 impl Inbox {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { queue: Mutex::default(), bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)? })
+        Ok(Self {
+            queue: Mutex::default(),
+            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+        })
     }
 
     pub fn push(&self, arrival: Arrival) {

@@ -28,10 +28,21 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(socket: TcpStream, mut tls: rustls::Connection, dialler: Option<mpsc::Sender<()>>) -> io::Result<Self> {
+    pub fn new(
+        socket: TcpStream,
+        mut tls: rustls::Connection,
+        dialler: Option<mpsc::Sender<()>>,
+    ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         tls.set_buffer_limit(None);
-        Ok(Self { socket, tls, incoming: Vec::new(), outgoing: Vec::new(), heard: Instant::now(), _dialler: dialler })
+        Ok(Self {
+            socket,
+            tls,
+            incoming: Vec::new(),
+            outgoing: Vec::new(),
+            heard: Instant::now(),
+            _dialler: dialler,
+        })
     }
 
     pub fn interest(&self) -> PollFd<'_> {
@@ -40,7 +51,12 @@ impl Link {
     }
 
     /// Reads at most one `buffer` of the socket, so that no peer can crowd out the others.
-    pub fn receive(&mut self, buffer: &mut [u8], now: Instant, mut deliver: impl FnMut(Message)) -> io::Result<()> {
+    pub fn receive(
+        &mut self,
+        buffer: &mut [u8],
+        now: Instant,
+        mut deliver: impl FnMut(Message),
+    ) -> io::Result<()> {
         let mut sealed = match self.socket.read(buffer) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Ok(len) => &buffer[..len],
@@ -109,5 +125,9 @@ impl Link {
 }
 
 fn unless_busy(error: io::Error) -> io::Result<()> {
-    if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) { Ok(()) } else { Err(error) }
+    if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) {
+        Ok(())
+    } else {
+        Err(error)
+    }
 }

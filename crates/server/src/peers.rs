@@ -45,7 +45,8 @@ impl Peers {
     pub fn new(cluster: &Cluster, config: &Config, via: &BTreeMap<String, String>) -> Result<Self> {
         via.keys().try_for_each(|name| cluster.node(name).map(drop))?;
         let me = cluster.node(config.topology.name(config.me))?;
-        let address = |node: &cluster::Node| (via.get(&node.name).unwrap_or(&node.peer).clone(), node.server_name());
+        let address =
+            |node: &cluster::Node| (via.get(&node.name).unwrap_or(&node.peer).clone(), node.server_name());
         Ok(Self(Arc::new(Directory {
             config: config.clone(),
             hello: Hello::new(config),
@@ -80,7 +81,9 @@ impl Directory {
         let mut last_complaint = None;
         loop {
             let (alive, dropped) = mpsc::channel();
-            let link = self.dial(peer, Purpose::Messages).and_then(|it| Link::new(it.sock, it.conn.into(), Some(alive)));
+            let link = self
+                .dial(peer, Purpose::Messages)
+                .and_then(|it| Link::new(it.sock, it.conn.into(), Some(alive)));
             match link {
                 Ok(link) => {
                     inbox.push(Arrival::Link(peer, Box::new(link)));
@@ -114,14 +117,22 @@ impl Directory {
         let from = socket.peer_addr();
         let serve = || {
             set_timeout(&socket, HANDSHAKE_TIMEOUT)?;
-            let mut stream = StreamOwned::new(ServerConnection::new(self.server_tls.clone()).map_err(io::Error::other)?, socket);
+            let mut stream = StreamOwned::new(
+                ServerConnection::new(self.server_tls.clone()).map_err(io::Error::other)?,
+                socket,
+            );
             let purpose = self.hello.exchange(&mut stream, None)?;
             match (self.identify(&stream.conn), purpose) {
                 (Some(peer), Some(Purpose::Messages)) => {
-                    inbox.push(Arrival::Link(peer, Box::new(Link::new(stream.sock, stream.conn.into(), None)?)));
+                    inbox.push(Arrival::Link(
+                        peer,
+                        Box::new(Link::new(stream.sock, stream.conn.into(), None)?),
+                    ));
                     Ok(())
                 }
-                (Some(_), Some(Purpose::Copy)) => set_timeout(&stream.sock, COPY_TIMEOUT).and_then(|()| store.serve(stream)),
+                (Some(_), Some(Purpose::Copy)) => {
+                    set_timeout(&stream.sock, COPY_TIMEOUT).and_then(|()| store.serve(stream))
+                }
                 _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not one of this node's peers")),
             }
         };
@@ -134,7 +145,9 @@ impl Directory {
     }
 
     fn identify(&self, connection: &ServerConnection) -> Option<NodeId> {
-        let Identity::Node(name) = Identity::of(connection.peer_certificates()?.first()?)? else { return None };
+        let Identity::Node(name) = Identity::of(connection.peer_certificates()?.first()?)? else {
+            return None;
+        };
         setup::id_of(&self.config.topology, &name).filter(|&peer| peer != self.config.me)
     }
 }

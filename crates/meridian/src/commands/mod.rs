@@ -2,6 +2,7 @@
 
 mod certs;
 mod check;
+mod node;
 
 use crate::report::Report;
 
@@ -9,6 +10,8 @@ use crate::report::Report;
 pub enum Command {
     Certs(certs::Args),
     Check(check::Args),
+    Node(node::NodeArgs),
+    Witness(node::WitnessArgs),
 }
 
 impl Command {
@@ -16,6 +19,8 @@ impl Command {
         match self {
             Self::Certs(args) => certs::run(args),
             Self::Check(args) => check::run(args),
+            Self::Node(args) => node::run_node(args),
+            Self::Witness(args) => node::run_witness(args),
         }
     }
 }

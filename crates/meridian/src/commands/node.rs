@@ -63,18 +63,29 @@ pub fn run_witness(args: WitnessArgs) -> Result<Report> {
 
 fn run(name: Option<String>, as_witness: bool, Common { cluster, data, via }: Common) -> Result<Report> {
     let cluster = cluster.load()?;
-    let witness = &cluster.nodes.iter().find(|node| node.site == Site::Witness).context("the cluster has no witness")?.name;
+    let witness = &cluster
+        .nodes
+        .iter()
+        .find(|node| node.site == Site::Witness)
+        .context("the cluster has no witness")?
+        .name;
     let name = cluster.node(name.as_ref().unwrap_or(witness))?.name.clone();
     match (as_witness, name == *witness) {
         (false, true) => bail!("{name} is the witness; run it with `meridian witness`"),
         (true, false) => bail!("{name} is not the witness; run it with `meridian node`"),
         _ => {}
     }
-    let filter = EnvFilter::try_from_env("MERIDIAN_LOG").unwrap_or_else(|_| "info,raft_engine=warn,lsm_tree=warn".into());
+    let filter = EnvFilter::try_from_env("MERIDIAN_LOG")
+        .unwrap_or_else(|_| "info,raft_engine=warn,lsm_tree=warn".into());
     let on_terminal = std::io::stderr().is_terminal();
     // A slow log file must not hold up the ledger, so lines are written by a thread of their own.
     let (writer, _flush_on_return) = tracing_appender::non_blocking(std::io::stderr());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer).with_ansi(on_terminal).with_target(false).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(writer)
+        .with_ansi(on_terminal)
+        .with_target(false)
+        .init();
     stop_on_any_panic();
     match server::run(&cluster, &server::Options { name, data, via: via.into_iter().collect() })? {}
 }

@@ -1,0 +1,205 @@
+//! Four partitions with their channels carried by hand, so that a story can stop a transfer half way.
+
+use meridian_ledger::{
+    AccountId, ArchivePosition, Balance, Command, Decision, Event, MissingHalf, Opening, OpeningResult,
+    Origin, Outcome, Partition, PartitionId, Placement, Posting, Prior, Reads, Record, Request, Transfer,
+    TransferId,
+};
+
+/// Few enough that a story soon leaves a decision to the archive alone.
+const RECALL: usize = 2;
+
+pub struct Bank {
+    placement: Placement,
+    partitions: Vec<Partition>,
+    archives: Vec<Vec<Record>>,
+    reads: Vec<Reads<&'static str>>,
+    pub balances_read: Vec<(&'static str, i64)>,
+    rulings: Vec<Decision>,
+    opened: Vec<OpeningResult>,
+}
+
+pub fn transfer(id: u128, debit: u64, credit: u64, amount: u64) -> Transfer {
+    Transfer::new(TransferId(id), account(debit), account(credit), amount.try_into().unwrap()).unwrap()
+}
+
+fn account(number: u64) -> AccountId {
+    number.try_into().unwrap()
+}
+
+fn request(transfer: Transfer) -> Request {
+    Request { transfer, origin: Origin(0) }
+}
+
+impl Bank {
+    /// Accounts 1, 2 and so on, each with its balance and limit. Accounts 1 to 3 lie in different partitions.
+    pub fn with(accounts: &[(i64, u64)]) -> Self {
+        let placements = (0..).map(|key| Placement { key: [key; 16], partitions: 4.try_into().unwrap() });
+        let apart = |it: &Placement| {
+            [(1, 2), (1, 3), (2, 3)]
+                .iter()
+                .all(|&(a, b)| it.of_account(account(a)) != it.of_account(account(b)))
+        };
+        let placement = placements.into_iter().find(apart).unwrap();
+        let mut bank = Self {
+            placement,
+            partitions: placement.all().map(|id| Partition::with_recall(id, placement, RECALL)).collect(),
+            archives: vec![Vec::new(); 4],
+            reads: placement.all().map(|_| Reads::default()).collect(),
+            balances_read: Vec::new(),
+            rulings: Vec::new(),
+            opened: Vec::new(),
+        };
+        for (number, &(balance, limit)) in (1..).zip(accounts) {
+            assert_eq!(bank.open(number, balance, limit), OpeningResult::Opened);
+        }
+        bank
+    }
+
+    pub fn open(&mut self, number: u64, balance: i64, limit: u64) -> OpeningResult {
+        let opening =
+            Opening::new(account(number), 7.try_into().unwrap(), Balance(balance), limit.try_into().unwrap());
+        self.apply(
+            self.placement.of_account(account(number)),
+            Command::Open(Origin(0), vec![opening.unwrap()]),
+        );
+        self.opened.pop().unwrap()
+    }
+
+    /// What the home's archive says of the ID now.
+    pub fn look_up(&self, transfer: Transfer) -> Prior {
+        let home = self.placement.of_id(transfer.id).index();
+        let decides =
+            |record: &Record| matches!(record, Record::Decided(it) if it.transfer.id == transfer.id);
+        if self.archives[home].iter().any(decides) {
+            Prior::Decided
+        } else {
+            Prior::AbsentBelow(self.partitions[home].archive_end())
+        }
+    }
+
+    pub fn claim_with(&mut self, transfer: Transfer, prior: Prior) {
+        self.apply(self.placement.of_id(transfer.id), Command::Claim(request(transfer), prior));
+    }
+
+    pub fn claim(&mut self, transfer: Transfer) {
+        self.claim_with(transfer, self.look_up(transfer));
+    }
+
+    pub fn reserve(&mut self, transfer: Transfer) {
+        self.apply(self.placement.of_account(transfer.debit), Command::Reserve(request(transfer)));
+    }
+
+    /// Sends both halves and carries every message, but chases nothing.
+    pub fn submit(&mut self, transfer: Transfer) -> Option<Outcome> {
+        self.claim(transfer);
+        self.reserve(transfer);
+        self.carry();
+        self.outcome(transfer)
+    }
+
+    /// Delivers every outbox twice over, until all are empty.
+    pub fn carry(&mut self) {
+        let pairs: Vec<_> =
+            self.placement.all().flat_map(|from| self.placement.all().map(move |to| (from, to))).collect();
+        let unacknowledged = |bank: &Self, (from, to): (PartitionId, PartitionId)| {
+            let channel = bank.partitions[from.index()].channel(to);
+            channel.acknowledged()..channel.posted()
+        };
+        while pairs.iter().any(|&pair| !unacknowledged(self, pair).is_empty()) {
+            for &(from, to) in &pairs {
+                let delivery = self.partitions[from.index()]
+                    .channel(to)
+                    .delivery(from, unacknowledged(self, (from, to)));
+                self.apply(to, Command::Deliver(delivery.clone()));
+                self.apply(to, Command::Deliver(delivery));
+            }
+        }
+    }
+
+    /// Sends the missing halves until nothing is in flight, and checks that no money was made or lost.
+    pub fn finish(&mut self) {
+        for _ in 0..4 {
+            self.carry();
+            let missing = self
+                .partitions
+                .iter()
+                .flat_map(|it| it.lone_votes().filter_map(|lone| it.missing_half(lone)));
+            for half in missing.collect::<Vec<_>>() {
+                match half {
+                    MissingHalf::Claim(request) => self.claim(request.transfer),
+                    MissingHalf::Reserve(request) => self.reserve(request.transfer),
+                }
+            }
+        }
+        assert_eq!(self.partitions.iter().map(Partition::work_in_flight).sum::<usize>(), 0);
+        assert_eq!(self.partitions.iter().map(Partition::net_position).sum::<i128>(), 0);
+    }
+
+    /// Every ruling on the transfer so far must agree.
+    pub fn outcome(&self, transfer: Transfer) -> Option<Outcome> {
+        let mut outcomes = self.rulings.iter().filter(|it| it.transfer == transfer).map(|it| it.outcome);
+        let first = outcomes.next();
+        assert!(outcomes.all(|outcome| Some(outcome) == first));
+        first
+    }
+
+    pub fn balance(&self, number: u64) -> i64 {
+        self.partitions[self.placement.of_account(account(number)).index()]
+            .account(account(number))
+            .unwrap()
+            .balance
+            .0
+    }
+
+    pub fn begin_read(&mut self, name: &'static str, number: u64) {
+        let at = self.placement.of_account(account(number)).index();
+        self.reads[at].begin(&self.partitions[at], account(number), name, |name, account| {
+            self.balances_read.push((name, account.unwrap().balance.0));
+        });
+    }
+
+    /// Each change to the account, with the balance after it.
+    pub fn statement(&self, number: u64) -> Vec<(i64, i64)> {
+        let postings = self.archives.iter().flatten().filter_map(|record| match *record {
+            Record::Posted(Posting { account, change, balance, .. }) if account.get() == number => {
+                Some((change, balance.0))
+            }
+            _ => None,
+        });
+        postings.collect()
+    }
+
+    /// Replaces every partition with what its checkpoint holds.
+    pub fn restart(&mut self) {
+        for partition in &mut self.partitions {
+            let mut bytes = Vec::new();
+            partition.image().write_to(&mut bytes).unwrap();
+            *partition = Partition::read_from(&mut &bytes[..]).unwrap();
+        }
+    }
+
+    fn apply(&mut self, id: PartitionId, command: Command) {
+        let (at, mut events) = (id.index(), Vec::new());
+        self.partitions[at].apply(command, &mut events);
+        for event in events {
+            match event {
+                Event::Ruled { ruling, .. } => self.rulings.push(ruling.decision),
+                Event::Opened(_, results) => self.opened.extend(results),
+                Event::DebitEnded(ended) => self.reads[at].follow(&ended, |name, account| {
+                    self.balances_read.push((name, account.unwrap().balance.0));
+                }),
+                Event::Lone(_) => {}
+            }
+        }
+        let Some(batch) = self.partitions[at].take_records() else { return };
+        let mut offset = 0;
+        while offset < batch.bytes.len() {
+            let (record, len) =
+                Record::decode(&batch.bytes[offset..], ArchivePosition(batch.start.0 + offset as u64))
+                    .unwrap();
+            self.archives[at].push(record);
+            offset += len;
+        }
+    }
+}
