@@ -16,3 +16,5 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [07 The archive and the log](07-archive-and-log.md): append once, index little, and keep out of the log's way.
 - [08 The front and the relay](08-front-and-relay.md): a gRPC stream, and how to delay and measure honestly.
 - [09 raft-rs](09-raft-rs.md): why that library, and its traps.
+- [10 Screen before logging](10-screen-before-logging.md): a final `forbidden` that could still settle, and the simpler ledger that closed it.
+- [11 One thread and one cure](11-one-thread-and-one-cure.md): who owns the sockets, what happens to a lost message, and checkpoints that share pages.
