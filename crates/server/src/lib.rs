@@ -24,6 +24,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use cluster::Cluster;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::Store;
 
 use crate::engine::Engine;
@@ -41,6 +42,7 @@ pub struct Options {
 
 /// Runs one node, or the witness, on the calling thread. It returns only if it cannot go on.
 pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infallible> {
+    allow_all_open_files();
     let me = cluster.node(&options.name)?;
     let config = setup::config(cluster, me)?;
     let peers = Peers::new(cluster, &config, &options.via)?;
@@ -65,6 +67,12 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     tracing::info!(name = me.name, api = me.api, peer = me.peer, "started");
 
     Engine::new(config, stored, inbox, store, replies).run()
+}
+
+/// The usual 1,024 would let members' connections leave the store without a file.
+fn allow_all_open_files() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 fn listen(address: &str, whom: &str) -> Result<TcpListener> {
