@@ -1,9 +1,15 @@
 //! Arguments that several commands share.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use cluster::Cluster;
-use ledger::{Invalid, MemberId};
+use api::text;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::value_parser;
+use client::{Client, Options};
+use cluster::{Cluster, Site};
+use ledger::MemberId;
+use service::Caller;
 
 #[derive(clap::Args)]
 pub struct ClusterArgs {
@@ -18,6 +24,36 @@ impl ClusterArgs {
     }
 }
 
-pub fn member(text: &str) -> Result<MemberId, Invalid> {
-    text.parse::<u64>().map_err(|_| Invalid::Member)?.try_into()
+#[derive(clap::Args)]
+pub struct CallerArgs {
+    /// Act as this member, with its certificate, and not as the operator
+    #[arg(long, value_name = "N", value_parser = text::member)]
+    member: Option<MemberId>,
+}
+
+impl CallerArgs {
+    pub fn caller(&self) -> Caller {
+        self.member.map_or(Caller::Operator, Caller::Member)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ClientArgs {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    #[command(flatten)]
+    caller: CallerArgs,
+    /// The site to try first
+    #[arg(long, value_parser = PossibleValuesParser::new(["a", "b"]).try_map(|name| name.parse::<Site>()))]
+    site: Option<Site>,
+    /// How long to keep trying for a final answer
+    #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = value_parser!(u16).range(1..))]
+    timeout: u16,
+}
+
+impl ClientArgs {
+    pub fn client(&self) -> Result<Client, cluster::Error> {
+        let options = Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };
+        Client::new(&self.cluster.load()?, self.caller.caller(), options)
+    }
 }

@@ -40,6 +40,11 @@ pub struct Options {
     pub via: BTreeMap<String, String>,
 }
 
+/// Makes the data folder of each of a new cluster's nodes. An empty folder never founds a cluster.
+pub fn found(cluster: &Cluster) -> Result<(), store::Error> {
+    cluster.nodes.iter().try_for_each(|node| store::format(&node.data, &setup::identity(cluster, node)))
+}
+
 /// Runs one node, or the witness, on the calling thread. It returns only if it cannot go on.
 pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infallible> {
     allow_all_open_files();

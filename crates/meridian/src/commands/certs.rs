@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledger::MemberId;
 use serde_json::json;
 
-use crate::arguments::{self, ClusterArgs};
+use crate::arguments::ClusterArgs;
 use crate::report::Report;
 
 const EXAMPLE: &str = "Example:\n  meridian certs issue --cluster prod/cluster.json --member 7 --member 8";
@@ -28,7 +28,7 @@ enum Action {
         #[command(flatten)]
         cluster: ClusterArgs,
         /// The member's number; repeat it for several
-        #[arg(long = "member", value_name = "N", required = true, value_parser = arguments::member)]
+        #[arg(long = "member", value_name = "N", required = true, value_parser = api::text::member)]
         members: Vec<MemberId>,
     },
 }

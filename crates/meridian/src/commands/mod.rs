@@ -1,13 +1,23 @@
 //! One file for each command, with its `Args` and its `run`.
 
+mod accounts;
+mod balance;
 mod certs;
 mod check;
+mod init;
 mod node;
+mod status;
+mod transfer;
 
 use crate::report::Report;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Init(init::Args),
+    Accounts(accounts::Args),
+    Transfer(transfer::Args),
+    Balance(balance::Args),
+    Status(status::Args),
     Certs(certs::Args),
     Check(check::Args),
     Node(node::NodeArgs),
@@ -17,10 +27,24 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<Report> {
         match self {
+            Self::Init(args) => init::run(args),
+            Self::Accounts(args) => accounts::run(args),
+            Self::Transfer(args) => transfer::run(args),
+            Self::Balance(args) => balance::run(args),
+            Self::Status(args) => status::run(args),
             Self::Certs(args) => certs::run(args),
             Self::Check(args) => check::run(args),
             Self::Node(args) => node::run_node(args),
             Self::Witness(args) => node::run_witness(args),
         }
     }
+}
+
+/// Runs a command's calls to the cluster.
+fn block_on<T>(calls: impl Future<Output = T>) -> std::io::Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let answer = runtime.block_on(calls);
+    // A lookup of some host's name may still be stuck, and nobody needs it now.
+    runtime.shutdown_background();
+    Ok(answer)
 }

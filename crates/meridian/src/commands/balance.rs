@@ -1,0 +1,37 @@
+//! `meridian balance`
+
+use api::{AccountJson, Problem, text};
+use client::BalanceAnswer;
+use ledger::{Account, AccountId};
+
+use super::block_on;
+use crate::arguments::ClientArgs;
+use crate::report::Report;
+
+/// Read an account, with every transfer acknowledged so far
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  meridian balance 12 --cluster lab/lab.json --site b")]
+pub struct Args {
+    /// The account's number
+    #[arg(value_parser = text::account)]
+    account: AccountId,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(Args { account, client }: Args) -> anyhow::Result<Report> {
+    let no = |problem: Problem| Report::new(&problem, format!("account {account}: {problem}")).answer(false);
+    Ok(match block_on(client.client()?.balance(account))? {
+        Ok(BalanceAnswer::Account(account)) => Report::new(&AccountJson::from(account), describe(account)),
+        Ok(BalanceAnswer::UnknownAccount) => no(Problem::unknown_account()),
+        Ok(BalanceAnswer::Forbidden) => no(Problem::forbidden()),
+        Err(no_answer) => {
+            Report::failure("unavailable", format!("no node could give the balance ({})", no_answer.last))
+        }
+    })
+}
+
+fn describe(Account { id, member, balance, limit, status }: Account) -> String {
+    let (balance, limit, status) = (balance.0, limit.get(), format!("{status:?}").to_lowercase());
+    format!("account {id}: balance {balance} (overdraft limit {limit}, member {member}, {status})")
+}

@@ -1,0 +1,110 @@
+//! `meridian init`
+
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+
+use cluster::{Cluster, NodePlan, Site};
+use ledger::MemberId;
+use serde_json::json;
+
+use crate::report::Report;
+
+const API_PORT: u16 = 7400;
+
+const AFTER_HELP: &str = "\
+A MACHINE is one of:
+  HOST                 members call port 7400, and the other nodes 7401
+  HOST:PORT            members call PORT, and the other nodes the next port
+  HOST:PORT/HOST:PORT  members call the first address, and the other nodes the second
+
+Example:
+  meridian init --dir prod --site-a 10.1.0.1,10.1.0.2,10.1.0.3 --site-b 10.2.0.1,10.2.0.2,10.2.0.3 \\
+      --witness witness.example.com --member 7";
+
+/// Create a cluster: its file, its certificates, and each node's first data folder
+///
+/// This is done once, and overwrites nothing. The machines are named a1, a2, ... b1, b2, ... and witness.
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// The folder to write to
+    #[arg(long)]
+    dir: PathBuf,
+    /// Three or more machines in one data center
+    #[arg(long, value_name = "MACHINE,...", required = true, value_delimiter = ',', value_parser = machine)]
+    site_a: Vec<Machine>,
+    /// Three or more machines in the other
+    #[arg(long, value_name = "MACHINE,...", required = true, value_delimiter = ',', value_parser = machine)]
+    site_b: Vec<Machine>,
+    /// A small machine at a third location
+    #[arg(long, value_name = "MACHINE", value_parser = machine)]
+    witness: Machine,
+    /// How many partitions hold the accounts; it can never be changed [default: one for each machine of the sites]
+    #[arg(long, value_name = "N")]
+    partitions: Option<NonZeroU16>,
+    /// Issue this member's certificate too; repeat it for several
+    #[arg(long = "member", value_name = "N", value_parser = api::text::member)]
+    members: Vec<MemberId>,
+}
+
+#[derive(Clone)]
+struct Machine {
+    api: String,
+    peer: String,
+}
+
+/// The cluster file checks the addresses that come of it.
+fn machine(text: &str) -> Result<Machine, &'static str> {
+    if let Some((api, peer)) = text.split_once('/') {
+        return Ok(Machine { api: api.to_owned(), peer: peer.to_owned() });
+    }
+    let (host, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
+        Some((host, port)) => (host, port.parse().ok().filter(|&port| port < u16::MAX)),
+        None => (text, Some(API_PORT)),
+    };
+    let port = port.ok_or("a port is a number from 1 to 65534")?;
+    Ok(Machine { api: format!("{host}:{port}"), peer: format!("{host}:{}", port + 1) })
+}
+
+pub fn run(args: Args) -> anyhow::Result<Report> {
+    let plan = |name, site, Machine { api, peer }| NodePlan { name, site, api, peer };
+    let mut nodes = Vec::new();
+    for (site, machines) in [(Site::A, args.site_a), (Site::B, args.site_b)] {
+        nodes.extend(
+            (1..).zip(machines).map(|(number, machine)| plan(format!("{site}{number}"), site, machine)),
+        );
+    }
+    let partitions = args.partitions.map_or_else(|| u16::try_from(nodes.len())?.try_into(), Ok)?;
+    nodes.push(plan("witness".into(), Site::Witness, args.witness));
+
+    let mut cluster = Cluster::create(&args.dir.join("cluster.json"), partitions, nodes)?;
+    server::found(&cluster)?;
+    cluster.issue_members(args.members)?;
+    let json = json!({ "cluster": cluster.file, "id": cluster.id, "partitions": partitions, "nodes": cluster.nodes });
+    Ok(Report::new(&json, next_steps(&cluster, &args.dir)))
+}
+
+fn next_steps(cluster: &Cluster, dir: &Path) -> String {
+    let (id, partitions, dir) = (cluster.id, cluster.partitions, dir.display());
+    let machines: String =
+        cluster.nodes.iter().map(|node| format!("     {:<8} {}\n", node.name, node.api)).collect();
+    format!(
+        "\
+Created cluster {id}, with {partitions} partitions, in {dir}.
+
+1. Give each machine its files, in the same layout:
+     cluster.json ca.pem   to every machine; they hold no secret
+     sites/                to the machines of the two sites, and not to the witness
+     nodes/NAME/           to that machine alone. Move it and keep no copy: its data folder founds
+                           the cluster. A machine that loses its disk starts with an empty one.
+2. Start them:
+{machines}   with  meridian node --cluster cluster.json --name NAME
+   and   meridian witness --cluster cluster.json
+3. From a machine that has cluster.json, ca.pem and operator/:
+     meridian status --cluster cluster.json
+     meridian accounts import accounts.csv --cluster cluster.json
+4. Keep authority/ offline, as it can make any certificate. It is needed only for
+     meridian certs issue --cluster cluster.json --member N
+"
+    )
+}

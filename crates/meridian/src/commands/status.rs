@@ -1,0 +1,75 @@
+//! `meridian status`
+
+use service::{CatchUp, Mode, NodeStatus, Status};
+
+use super::block_on;
+use crate::arguments::{CallerArgs, ClusterArgs};
+use crate::report::Report;
+
+const AFTER_HELP: &str = "\
+Example:
+  meridian status --cluster lab/lab.json
+
+Exit status: 0 if any node answered, whatever it said; 1 if none did.";
+
+/// Show the cluster's mode, each node's state, and what it is waiting for
+///
+/// Every node is asked, and the best-informed view is shown.
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    #[command(flatten)]
+    caller: CallerArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<Report> {
+    let status = block_on(client::status(&args.cluster.load()?, args.caller.caller()))??;
+    let answered = !status.seen_by.is_empty();
+    let mut lines = vec![headline(&status)];
+    lines.extend(status.waiting_for.iter().map(|what| format!("  waiting: {what}")));
+    if answered {
+        lines.push(String::new());
+        lines.extend(table(&status));
+        lines.push(format!("\nAs seen by {}.", status.seen_by));
+    }
+    Ok(Report::new(&status, lines.join("\n")).answer(answered))
+}
+
+fn headline(status: &Status) -> String {
+    let site = status.grant.as_ref().map_or("one site".into(), |site| format!("site {site}"));
+    match status.mode {
+        Mode::Normal => "normal: every transfer is saved in both sites".into(),
+        Mode::Degraded => format!("degraded: {site} serves alone, under the witness's grant"),
+        Mode::Recovering => format!("recovering: {site} serves, and the other is catching up"),
+        Mode::Unavailable => "unavailable: some or all accounts cannot be served".into(),
+    }
+}
+
+fn table(status: &Status) -> Vec<String> {
+    let heading = ["NODE", "SITE", "STATE", "ENTRIES BEHIND", "LEADS PARTITIONS"].map(String::from);
+    let rows: Vec<_> =
+        [heading].into_iter().chain(status.nodes.iter().map(|node| row(status, node))).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let line = |row: &[String; 5]| {
+        let cells = row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}  ", width(column)));
+        cells.collect::<String>().trim_end().to_owned()
+    };
+    rows.iter().map(line).collect()
+}
+
+fn row(status: &Status, node: &NodeStatus) -> [String; 5] {
+    let led = status.partitions.iter().filter(|partition| partition.leader.as_ref() == Some(&node.name));
+    let led: Vec<_> = led.map(|partition| partition.id.to_string()).collect();
+    let state = match (node.up, node.ready, node.catch_up) {
+        (false, ..) => "down".into(),
+        (true, true, _) => "ready".into(),
+        (true, false, None) => "joining".into(),
+        (true, false, Some(CatchUp { percent, seconds_left })) => {
+            let left = seconds_left.map(|seconds| format!(", {seconds} s left")).unwrap_or_default();
+            format!("catching up: {percent}%{left}")
+        }
+    };
+    [node.name.clone(), node.site.clone(), state, node.entries_behind.to_string(), led.join(" ")]
+}

@@ -1,0 +1,67 @@
+//! `meridian transfer`
+
+use api::{TransferResult, text};
+use ledger::{AccountId, Amount, Transfer, TransferId};
+use service::{Call, Reply, RetryReason};
+
+use super::block_on;
+use crate::arguments::ClientArgs;
+use crate::report::Report;
+
+const AFTER_HELP: &str = "\
+Example:
+  meridian transfer --cluster lab/lab.json --debit 12 --credit 34 --amount 500
+
+Exit status: 0 settled; 1 declined, conflict or forbidden; 2 not sent, or the outcome is unknown.";
+
+/// Move money from one account to another, exactly once
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP, allow_negative_numbers = true)]
+pub struct Args {
+    /// The account that pays
+    #[arg(long, alias = "from", value_name = "ACCOUNT", value_parser = text::account)]
+    debit: AccountId,
+    /// The account that is paid
+    #[arg(long, alias = "to", value_name = "ACCOUNT", value_parser = text::account)]
+    credit: AccountId,
+    /// In whole minor units
+    #[arg(long, value_parser = text::amount)]
+    amount: Amount,
+    /// The transfer's ID; the same ID never moves money twice [default: a new one]
+    #[arg(long, value_name = "UUID", value_parser = text::id)]
+    id: Option<TransferId>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<Report> {
+    let id = args.id.unwrap_or_else(|| TransferId(rand::random()));
+    let transfer = Transfer::new(id, args.debit, args.credit, args.amount)?;
+    let client = args.client.client()?;
+    let id = text::of_id(id);
+    if args.id.is_none() {
+        eprintln!("If this is interrupted, repeat it with --id {id}");
+    }
+    Ok(match block_on(client.call(Call::Transfer(transfer)))? {
+        Ok(reply) => {
+            let result = TransferResult::new(Some(id), reply);
+            Report::new(&result, describe(&result, transfer)).answer(result.outcome == "settled")
+        }
+        Err(no_answer) => {
+            let message = format!("{no_answer}\nRepeat the command with --id {id}");
+            let mut result = TransferResult::new(Some(id), Reply::Retry(RetryReason::OutcomeUnknown));
+            result.message = Some(message.clone());
+            Report::new(&result, message).could_not_run()
+        }
+    })
+}
+
+fn describe(result: &TransferResult, Transfer { debit, credit, amount, .. }: Transfer) -> String {
+    let detail = match (&result.message, result.reason) {
+        (Some(message), _) => message.clone(),
+        (None, Some(reason)) => format!("{}; nothing moved", reason.replace('_', " ")),
+        (None, None) => format!("{} from account {debit} to account {credit}", amount.get()),
+    };
+    let earlier = if result.replayed { " (decided by an earlier attempt)" } else { "" };
+    format!("{}: {detail}{earlier}", result.outcome)
+}
