@@ -1,10 +1,49 @@
 //! Replicated logs across two sites and a witness.
+//!
+//! Each group is a Raft group with two voters and a spare in each site, and the witness as a fifth
+//! voter. The two-site behaviour comes from what the witness is told and from who the voters are.
+//! Nothing here does I/O or reads a clock, and no promise depends on a timeout.
+//!
+//! [`Replicator`] is the way in. Behind it, in an order fit for reading:
+//!
+//! | Module | Idea |
+//! |---|---|
+//! | `topology`, `voters` | who holds a group, and what makes a quorum |
+//! | `peers`, `report`, `cluster` | who is alive, in which boot, and what each says of itself |
+//! | `admission` | why every start is suspect, and how the suspicion ends |
+//! | `grant`, `witness` | the one decision that lets a site go on alone |
+//! | `facts`, `log` | what a log says of its own group, and how much of it is kept |
+//! | `replica` | raft-rs, and around it elections, feeding, the gate, reads and changes of voters |
+//! | `routes`, `overview` | where work should go, and what an operator is told |
 
+mod admission;
+mod clock;
+mod cluster;
 pub mod disk;
+mod facts;
+mod grant;
+mod log;
+mod overview;
+mod packet;
+mod peers;
+mod replica;
 mod replicator;
+mod report;
+mod routes;
+mod rules;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 mod topology;
+mod tuning;
+mod voters;
+mod witness;
+mod writer;
 
-pub use replicator::{
-    Applied, Effect, GroupOverview, Mode, NodeOverview, Overview, Packet, Replicator, Route, Time, Tuning,
-};
-pub use topology::{GroupId, Location, NodeId, Site, Topology};
+pub use clock::Time;
+pub use facts::{Applied, Position};
+pub use overview::{GroupOverview, Mode, NodeOverview, Overview};
+pub use packet::Packet;
+pub use replicator::{Effect, Replicator};
+pub use routes::Route;
+pub use topology::{GroupId, Location, NodeId, Site, Topology, TopologyError};
+pub use tuning::Tuning;

@@ -2,6 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::voters::{NodeSet, Voters};
+
+const NODES_MAX: usize = 63;
+const REPLICAS_PER_SITE: usize = 3;
+
 /// A node's place in the cluster's list, counted from 1. It is also its Raft ID.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct NodeId(pub u8);
@@ -16,22 +21,68 @@ pub enum Site {
     B,
 }
 
+impl Site {
+    pub const BOTH: [Self; 2] = [Self::A, Self::B];
+
+    pub fn other(self) -> Self {
+        match self {
+            Self::A => Self::B,
+            Self::B => Self::A,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub enum Location {
     Site(Site),
     Witness,
 }
 
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum TopologyError {
+    #[error("site {0:?} has {1} machines, and needs at least {REPLICAS_PER_SITE}")]
+    SmallSite(Site, usize),
+    #[error("a cluster needs exactly one witness, and this one has {0}")]
+    Witnesses(usize),
+    #[error("a cluster may have up to {NODES_MAX} nodes, and this one has {0}")]
+    TooManyNodes(usize),
+    #[error("two nodes are named {0}")]
+    SameName(String),
+    #[error("a cluster needs at least one partition")]
+    NoGroups,
+}
+
 /// At least three machines in each site, one witness, and no more than 63 nodes in all.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Topology {
     nodes: Vec<(String, Location)>,
-    groups: u16,
+    groups: Vec<Members>,
 }
 
 impl Topology {
-    pub fn new(nodes: Vec<(String, Location)>, groups: u16) -> Self {
-        Self { nodes, groups }
+    pub fn new(nodes: Vec<(String, Location)>, groups: u16) -> Result<Self, TopologyError> {
+        if nodes.len() > NODES_MAX {
+            return Err(TopologyError::TooManyNodes(nodes.len()));
+        }
+        for (place, (name, _)) in nodes.iter().enumerate() {
+            if nodes[..place].iter().any(|(earlier, _)| earlier == name) {
+                return Err(TopologyError::SameName(name.clone()));
+            }
+        }
+        let mut topology = Self { nodes, groups: Vec::new() };
+        let witnesses: Vec<_> = topology.at(Location::Witness).iter().collect();
+        let [witness] = witnesses[..] else { return Err(TopologyError::Witnesses(witnesses.len())) };
+        let machines = Site::BOTH.map(|site| topology.at(Location::Site(site)).iter().collect::<Vec<_>>());
+        if let Some(site) =
+            Site::BOTH.into_iter().find(|&site| machines[site as usize].len() < REPLICAS_PER_SITE)
+        {
+            return Err(TopologyError::SmallSite(site, machines[site as usize].len()));
+        }
+        if groups == 0 {
+            return Err(TopologyError::NoGroups);
+        }
+        topology.groups = (0..groups).map(|group| Members::place(group.into(), &machines, witness)).collect();
+        Ok(topology)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -39,7 +90,7 @@ impl Topology {
     }
 
     pub fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
-        (0..self.groups).map(GroupId)
+        (0..self.groups.len() as u16).map(GroupId)
     }
 
     pub fn name(&self, node: NodeId) -> &str {
@@ -52,11 +103,76 @@ impl Topology {
 
     /// The six nodes that hold a group's data, three in each site.
     pub fn replicas(&self, group: GroupId) -> Vec<NodeId> {
-        let three = |site| {
-            let machines: Vec<_> =
-                self.nodes().filter(|&node| self.location(node) == Location::Site(site)).collect();
-            [0, 1, 2].map(|step| machines[(usize::from(group.0) + step) % machines.len()])
-        };
-        [three(Site::A), three(Site::B)].concat()
+        self.members(group).ranked.concat()
+    }
+
+    pub(crate) fn members(&self, group: GroupId) -> &Members {
+        &self.groups[usize::from(group.0)]
+    }
+
+    pub(crate) fn at(&self, location: Location) -> NodeSet {
+        self.nodes().filter(|&node| self.location(node) == location).collect()
+    }
+
+    /// For people: "a1, a2".
+    pub(crate) fn names(&self, nodes: NodeSet) -> String {
+        nodes.iter().map(|node| self.name(node)).collect::<Vec<_>>().join(", ")
+    }
+}
+
+/// The seven nodes of one group.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Members {
+    /// In each site: the one that should lead, the other voter, and the spare.
+    ranked: [[NodeId; REPLICAS_PER_SITE]; 2],
+    sites: [NodeSet; 2],
+    /// Where the leader belongs while no site holds the grant.
+    pub leading_site: Site,
+    pub witness: NodeId,
+}
+
+impl Members {
+    /// Roles rotate from machine to machine. The leading site alternates along each lap of the
+    /// machines and flips between laps, so that two laps give every machine one leader.
+    fn place(group: usize, machines: &[Vec<NodeId>; 2], witness: NodeId) -> Self {
+        let ranked =
+            machines.each_ref().map(|site| std::array::from_fn(|rank| site[(group + rank) % site.len()]));
+        let lap = machines[0].len();
+        Self {
+            ranked,
+            sites: ranked.map(NodeSet::from_iter),
+            leading_site: Site::BOTH[(group % lap + group / lap) % 2],
+            witness,
+        }
+    }
+
+    pub fn ranked(&self, site: Site) -> [NodeId; REPLICAS_PER_SITE] {
+        self.ranked[site as usize]
+    }
+
+    /// The data replicas, the best leader first.
+    pub fn succession(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.ranked(self.leading_site).into_iter().chain(self.ranked(self.leading_site.other()))
+    }
+
+    pub fn site(&self, site: Site) -> NodeSet {
+        self.sites[site as usize]
+    }
+
+    pub fn site_of(&self, node: NodeId) -> Option<Site> {
+        Site::BOTH.into_iter().find(|&site| self.site(site).has(node))
+    }
+
+    pub fn data(&self) -> NodeSet {
+        self.sites[0] | self.sites[1]
+    }
+
+    pub fn all(&self) -> NodeSet {
+        self.data().with(self.witness)
+    }
+
+    pub fn first_voters(&self) -> Voters {
+        let pairs = self.ranked.iter().flat_map(|site| site[..2].iter().copied());
+        Voters::simple(pairs.chain([self.witness]).collect())
     }
 }

@@ -13,7 +13,7 @@ pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
         Site::Witness => Location::Witness,
     };
     let nodes = cluster.nodes.iter().map(|node| (node.name.clone(), location(node.site))).collect();
-    let topology = Topology::new(nodes, cluster.partitions.get());
+    let topology = Topology::new(nodes, cluster.partitions.get())?;
     let placement = match me.site {
         Site::Witness => Placement { key: [0; 16], partitions: cluster.partitions },
         _ => cluster.placement()?,

@@ -1,0 +1,68 @@
+//! How a member that has just started earns the right to vote and acknowledge again.
+//!
+//! A node cannot tell a restart from a restored or emptied disk, so it assumes that it has forgotten
+//! votes and entries. It is mute until it has learnt a term that covers the votes, and a floor that
+//! covers the entries: from a marker that a leader committed without it, or else from every voter.
+//! Invariant: an admitted member never votes for a log below its floor, its own included.
+
+use crate::cluster::Cluster;
+use crate::facts::Position;
+use crate::rules::Rule;
+use crate::topology::GroupId;
+
+pub struct Admission {
+    group: GroupId,
+    floor: Option<Position>,
+}
+
+impl Admission {
+    pub fn mute(group: GroupId) -> Self {
+        Self { group, floor: None }
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.floor.is_some()
+    }
+
+    pub fn floor(&self) -> Position {
+        self.floor.unwrap_or_default()
+    }
+
+    /// At the moment of admission, returns a term in which the member must treat its vote as spent.
+    pub fn review(&mut self, cluster: &Cluster, durable: Position) -> Option<u64> {
+        if let Some(floor) = &mut self.floor {
+            // The log that set the floor may since have been lost. Ask again, as a restart would.
+            if durable < *floor {
+                *floor = census(cluster, self.group).unwrap_or(*floor).min(*floor);
+            }
+            return None;
+        }
+        let unasked = (!cluster.tuning.keeps(Rule::Mute) && durable > Position::ORIGIN).then_some(durable);
+        let floor =
+            unasked.or_else(|| marker(cluster, self.group)).or_else(|| census(cluster, self.group))?;
+        self.floor = Some(if cluster.tuning.keeps(Rule::Floor) { floor } else { Position::ORIGIN });
+        tracing::debug!(group = self.group.0, ?floor, "admitted");
+        let members = cluster.topology.members(self.group).all().iter();
+        members.filter_map(|node| cluster.report(node, self.group)).map(|report| report.term).max()
+    }
+}
+
+fn marker(cluster: &Cluster, group: GroupId) -> Option<Position> {
+    let replicas = cluster.topology.members(group).data().iter();
+    let mut markers =
+        replicas.filter_map(|node| cluster.peer(node).ping.as_ref()).flat_map(|ping| &ping.markers);
+    markers.find(|(marked, _)| *marked == group).map(|&(_, position)| position)
+}
+
+/// The newest position among all who may be voters, once every one of them has reported.
+///
+/// A majority would not do: an acknowledgement that this node has forgotten may yet be counted by
+/// a leader that the majority leaves out.
+fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
+    let founded = cluster.data_reports(group).map(|(_, report)| report).filter(|report| report.founded);
+    let newest = founded.max_by_key(|report| (report.durable, report.committed))?;
+    let answers = || cluster.live_reports(newest.possible_voters, group);
+    let floor = answers().map(|(_, report)| report.durable).max()?;
+    // A witness that is ahead of every replica in sight knows of a log that is out of sight.
+    (answers().count() == newest.possible_voters.len() as usize && floor <= newest.durable).then_some(floor)
+}

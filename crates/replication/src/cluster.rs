@@ -1,0 +1,179 @@
+//! This node's view of the cluster, which all its groups share, and its way of speaking to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::clock::{TICK, Time};
+use crate::facts::Position;
+use crate::grant::Grant;
+use crate::packet::{Body, Message, Packet, Ping, Stamp};
+use crate::peers::Peer;
+use crate::report::Report;
+use crate::rules::Rule;
+use crate::topology::{GroupId, Location, NodeId, Site, Topology};
+use crate::voters::NodeSet;
+use crate::writer::DiskHealth;
+use crate::{Effect, Tuning};
+
+pub struct Cluster {
+    pub me: NodeId,
+    pub boot: u64,
+    pub topology: Topology,
+    pub tuning: Tuning,
+    /// On the clock that stops while this process does.
+    pub now: Time,
+    pub grant: Grant,
+    /// The grant that packets carry. The witness tells of none before it is on its disk.
+    pub grant_told: Grant,
+    pub disk: DiskHealth,
+    /// This node's own reports, by group.
+    pub reports: Vec<Option<Report>>,
+    /// The nodes that complete round trips with this one, itself included.
+    pub alive: NodeSet,
+    /// Those of them that have done so very lately.
+    pub fresh: NodeSet,
+    /// The stamp of our last ping.
+    pub stamp: Stamp,
+    pub effects: Vec<Effect>,
+    peers: Vec<Peer>,
+}
+
+impl Cluster {
+    pub fn new(me: NodeId, boot: u64, topology: Topology, tuning: Tuning, grant: Grant) -> Self {
+        let mut peers: Vec<_> = topology.nodes().map(|_| Peer::default()).collect();
+        peers[usize::from(me.0) - 1].boot = boot;
+        Self {
+            me,
+            boot,
+            tuning,
+            now: Time::ZERO,
+            grant,
+            grant_told: grant,
+            disk: DiskHealth::default(),
+            reports: topology.groups().map(|_| None).collect(),
+            alive: NodeSet::EMPTY.with(me),
+            fresh: NodeSet::EMPTY.with(me),
+            stamp: Stamp::ZERO,
+            effects: Vec::new(),
+            peers,
+            topology,
+        }
+    }
+
+    pub fn peer(&self, node: NodeId) -> &Peer {
+        &self.peers[usize::from(node.0) - 1]
+    }
+
+    pub fn peer_mut(&mut self, node: NodeId) -> &mut Peer {
+        &mut self.peers[usize::from(node.0) - 1]
+    }
+
+    pub fn site_of(&self, node: NodeId) -> Option<Site> {
+        match self.topology.location(node) {
+            Location::Site(site) => Some(site),
+            Location::Witness => None,
+        }
+    }
+
+    /// Whether the other site holds the grant.
+    pub fn is_excluded(&self, node: NodeId) -> bool {
+        self.site_of(node).is_some_and(|site| self.grant.excludes(site))
+    }
+
+    pub fn detect_failures(&mut self) {
+        let within = |wait| {
+            let answers = |&node: &NodeId| node == self.me || self.peer(node).answered_within(wait, self.now);
+            self.topology.nodes().filter(answers).collect::<NodeSet>()
+        };
+        let (alive, fresh) = (within(self.tuning.detect), within(self.tuning.detect / 2));
+        if !alive.covers(self.alive) {
+            tracing::warn!("lost contact with {}", self.topology.names(self.alive - alive));
+        }
+        if !self.alive.covers(alive) {
+            tracing::info!("in contact with {}", self.topology.names(alive - self.alive));
+        }
+        (self.alive, self.fresh) = (alive, fresh);
+    }
+
+    /// A member's last report, however old.
+    pub fn report(&self, node: NodeId, group: GroupId) -> Option<&Report> {
+        let reports =
+            if node == self.me { &self.reports[..] } else { &self.peer(node).ping.as_ref()?.reports };
+        reports.get(usize::from(group.0))?.as_ref()
+    }
+
+    /// The reports of those of `nodes` that are alive.
+    pub fn live_reports(&self, nodes: NodeSet, group: GroupId) -> impl Iterator<Item = (NodeId, &Report)> {
+        (nodes & self.alive).iter().filter_map(move |node| Some((node, self.report(node, group)?)))
+    }
+
+    pub fn data_reports(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &Report)> {
+        self.live_reports(self.topology.members(group).data(), group)
+    }
+
+    pub fn disk_of(&self, node: NodeId) -> DiskHealth {
+        let reported = || self.peer(node).ping.as_ref().map(|ping| ping.disk).unwrap_or_default();
+        if node == self.me { self.disk } else { reported() }
+    }
+
+    /// The members that can take part: alive, admitted, and with a disk that works.
+    pub fn up(&self, group: GroupId) -> NodeSet {
+        let reports = self.live_reports(self.topology.members(group).all(), group);
+        reports
+            .filter(|&(node, report)| report.admitted && !self.disk_of(node).hung)
+            .map(|(node, _)| node)
+            .collect()
+    }
+
+    /// Whether the replica that made this report could commit if it led.
+    pub fn could_commit(&self, group: GroupId, node: NodeId, report: &Report) -> bool {
+        self.could_commit_under(self.grant, group, node, report)
+    }
+
+    pub fn could_commit_under(&self, grant: Grant, group: GroupId, node: NodeId, report: &Report) -> bool {
+        let members = self.topology.members(group);
+        let Some(site) = members.site_of(node) else { return false };
+        let alone = grant.covers(site, report.closing) && (report.up & members.site(site)).len() >= 2;
+        let gate_opens =
+            alone || report.voters.spans_both_sites(report.up, members) || !self.tuning.keeps(Rule::Gate);
+        let usable = if gate_opens && !grant.excludes(site) { report.up } else { report.up & members.data() };
+        report.up.has(node) && report.voters.is_quorum(usable)
+    }
+
+    /// Long enough for a request to reach `node`, be synced there and be answered.
+    pub fn answer_time(&self, node: NodeId) -> Duration {
+        2 * TICK + self.peer(node).round_trip + self.disk_of(node).sync_time.min(self.tuning.hung_disk)
+    }
+
+    /// Long enough for a trial vote, a vote and the news of them.
+    pub fn election_time(&self, group: GroupId) -> Duration {
+        2 * self.up(group).iter().map(|node| self.answer_time(node)).max().unwrap_or(2 * TICK)
+    }
+
+    pub fn send(&mut self, to: NodeId, group: GroupId, term: u64, message: Message) {
+        self.send_body(to, Body::Group { group, term, message });
+    }
+
+    /// `markers` gives those that admit a node's boot.
+    pub fn ping_all(&mut self, urgent: bool, markers: impl Fn(NodeId, u64) -> Vec<(GroupId, Position)>) {
+        self.stamp = self.now.max(self.stamp + Duration::from_nanos(1));
+        let (me, reports) = (self.me, Arc::from(&self.reports[..]));
+        for to in self.topology.nodes().filter(|&node| node != me) {
+            let ping = Ping {
+                stamp: self.stamp,
+                echo: self.peer(to).echo(self.now),
+                urgent,
+                disk: self.disk,
+                reports: Arc::clone(&reports),
+                markers: markers(to, self.peer(to).boot),
+            };
+            self.send_body(to, Body::Ping(Box::new(ping)));
+        }
+    }
+
+    fn send_body(&mut self, to: NodeId, body: Body) {
+        let packet =
+            Packet { from_boot: self.boot, to_boot: self.peer(to).boot, grant: self.grant_told, body };
+        self.effects.push(Effect::Send(to, packet));
+    }
+}

@@ -1,0 +1,113 @@
+//! What a log says about its own group: who votes, and which epochs of the grant it has seen.
+//!
+//! Facts are a fold over the control entries, so a checkpoint can carry them in place of the log.
+
+use raft::eraftpb::{Entry, EntryType};
+use serde::{Deserialize, Serialize};
+
+use crate::grant::Grant;
+use crate::topology::{Members, NodeId, Site};
+use crate::voters::{NodeSet, Voters};
+
+/// The place of an entry, ordered as Raft orders logs.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl Position {
+    /// Where every log starts.
+    pub(crate) const ORIGIN: Self = Self { term: 1, index: 1 };
+
+    pub(crate) fn of(entry: &Entry) -> Self {
+        Self { term: entry.term, index: entry.index }
+    }
+}
+
+/// An entry that is replication's own. It is stored in `Entry::context`, and has no payload.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Control {
+    /// From here on, this site may commit alone.
+    Open { epoch: u64, site: Site },
+    /// Both sites vote again, and the epoch may not be used any more.
+    Close { epoch: u64 },
+    /// Committed without the node that it names, this admits that boot of it.
+    Marker { node: NodeId, boot: u64 },
+    /// The next incoming voters. Naming the present ones again ends the change.
+    Voters(NodeSet),
+    /// Follows a finished change of voters. Once it commits, no former voter can win an election.
+    Settled,
+}
+
+impl Control {
+    pub fn of(entry: &Entry) -> Option<Self> {
+        let encoded = Some(&entry.context).filter(|context| !context.is_empty())?;
+        Some(postcard::from_bytes(encoded).expect("a control entry that this version cannot read"))
+    }
+
+    pub fn into_entry(self) -> Entry {
+        // The type makes raft-rs hold back a campaign until the change has taken effect.
+        let entry_type = match self {
+            Self::Voters(_) => EntryType::EntryConfChangeV2,
+            _ => EntryType::EntryNormal,
+        };
+        Entry { entry_type, context: crate::writer::encode(&self).into(), ..Entry::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Facts {
+    pub voters: Voters,
+    /// Everyone who may still be a voter in somebody's eyes.
+    pub possible_voters: NodeSet,
+    /// The newest `Open`: its epoch, site and index.
+    opened: Option<(u64, Site, u64)>,
+    /// The epoch of the newest `Close`.
+    pub closed: u64,
+}
+
+impl Facts {
+    pub fn note(&mut self, index: u64, control: Control) {
+        match control {
+            Control::Open { epoch, site } => self.opened = Some((epoch, site, index)),
+            Control::Close { epoch } => self.closed = epoch,
+            Control::Marker { .. } => {}
+            Control::Voters(incoming) => {
+                self.voters = Voters { incoming, outgoing: self.voters.incoming };
+                self.possible_voters = self.possible_voters | incoming;
+            }
+            Control::Settled => self.possible_voters = self.voters.all(),
+        }
+    }
+
+    /// The index at which this grant's epoch was opened.
+    pub fn opening(&self, grant: Grant) -> Option<u64> {
+        let (epoch, site, index) = self.opened?;
+        (epoch == grant.epoch && site == grant.site).then_some(index)
+    }
+}
+
+/// How far a group has been applied, and what replication knew at that point. A checkpoint stores it.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Applied {
+    pub index: u64,
+    pub(crate) term: u64,
+    pub(crate) facts: Facts,
+}
+
+impl Applied {
+    pub(crate) fn origin(members: &Members) -> Self {
+        let (Position { term, index }, voters) = (Position::ORIGIN, members.first_voters());
+        Self { index, term, facts: Facts { voters, possible_voters: voters.all(), opened: None, closed: 0 } }
+    }
+
+    /// One that knows nothing but an index, for testing code that only stores it.
+    pub fn placeholder(index: u64) -> Self {
+        Self { index, term: 0, facts: Facts::default() }
+    }
+
+    pub fn position(&self) -> Position {
+        Position { term: self.term, index: self.index }
+    }
+}

@@ -1,0 +1,83 @@
+//! The grant: the witness's one decision, for all groups, of which site may go on alone.
+//!
+//! If each group decided for itself, a cut link would leave some groups in each site. Only the
+//! witness writes a grant. Every packet carries one, and every node stores the greatest it has seen.
+//! Invariant: a grant is held until every group has closed its epoch. It never expires and is never
+//! revoked, since the holder may have acknowledged what nobody else has.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::Cluster;
+use crate::report::Report;
+use crate::topology::{GroupId, Site};
+
+const DOUBLINGS_MAX: u8 = 5;
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Grant {
+    pub epoch: u64,
+    pub released: bool,
+    pub site: Site,
+    /// How many grants came shortly before this one.
+    pub flaps: u8,
+}
+
+impl Default for Grant {
+    fn default() -> Self {
+        Self { epoch: 0, released: true, site: Site::A, flaps: 0 }
+    }
+}
+
+impl Grant {
+    pub fn holder(self) -> Option<Site> {
+        (!self.released).then_some(self.site)
+    }
+
+    pub(crate) fn excludes(self, site: Site) -> bool {
+        self.holder() == Some(site.other())
+    }
+
+    /// Whether `site` may commit alone in a group whose log has closed the epoch `closing`.
+    pub(crate) fn covers(self, site: Site, closing: u64) -> bool {
+        self.holder() == Some(site) && closing < self.epoch
+    }
+
+    pub(crate) fn hold_down(self, first: Duration) -> Duration {
+        first * (1 << self.flaps.min(DOUBLINGS_MAX))
+    }
+}
+
+/// The grant that the reports call for. Nobody asks for one: it is issued when it would help.
+pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
+    let groups = || cluster.topology.groups();
+    let mut grant = cluster.grant;
+    let closed = |group| cluster.data_reports(group).any(|(_, report)| report.closed == grant.epoch);
+    grant.released = grant.released || groups().all(closed);
+
+    let working = |grant| groups().filter(|&group| would_work(cluster, group, grant)).count();
+    let (working_now, all) = (working(grant), groups().count());
+    if working_now == all {
+        return grant;
+    }
+    let helps = |next: &Grant| match grant.holder() {
+        // A group that has logged its closing needs a new epoch to commit alone again.
+        Some(holder) => holder == next.site && working(*next) > working_now,
+        None => working(*next) == all,
+    };
+    let flaps = if flapping { grant.flaps.saturating_add(1) } else { 0 };
+    let choices = Site::BOTH.map(|site| Grant { epoch: grant.epoch + 1, released: false, site, flaps });
+    choices.into_iter().find(helps).unwrap_or(grant)
+}
+
+fn would_work(cluster: &Cluster, group: GroupId, grant: Grant) -> bool {
+    let Some((_, newest)) = cluster.data_reports(group).max_by_key(|(_, report)| report.committed) else {
+        return false;
+    };
+    let is_new = grant.epoch > cluster.grant.epoch;
+    cluster.data_reports(group).any(|(node, report)| {
+        let report = if is_new { report.without_stragglers() } else { *report };
+        cluster.could_commit_under(grant, group, node, &Report { voters: newest.voters, ..report })
+    })
+}

@@ -1,0 +1,189 @@
+//! One replica's log, as far as it is held in memory.
+//!
+//! ```text
+//!   base            window            applied        committed       last
+//!    | on disk only   | kept for followers | waiting to be applied | may yet be replaced |
+//! ```
+//! Terms are known for the whole log, so only a follower far behind causes a read from disk.
+//! Invariant: the window holds every entry that is not yet applied.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+
+use crate::facts::{Applied, Control, Facts, Position};
+
+/// What an entry costs beyond its payload, so that bounds in bytes hold for tiny entries too.
+const ENTRY_OVERHEAD: u64 = 64;
+
+pub fn weight(entry: &Entry) -> u64 {
+    entry.data.len() as u64 + ENTRY_OVERHEAD
+}
+
+#[derive(Clone)]
+pub struct Log {
+    /// Entries up to and including this one are gone.
+    base: Position,
+    last: Position,
+    applied: Applied,
+    /// The first position of each term, from one at or before `base`.
+    terms: Vec<Position>,
+    window: VecDeque<Entry>,
+    /// Those that are not yet applied.
+    controls: VecDeque<(Position, Control)>,
+    applied_bytes: u64,
+    unapplied_bytes: u64,
+    /// Of everything ever appended in this boot.
+    appended_bytes: u64,
+    /// The configuration that raft-rs reads when it starts.
+    pub configuration: ConfState,
+}
+
+impl Log {
+    /// An empty log that follows a checkpoint.
+    pub fn after(applied: Applied) -> Self {
+        let base = applied.position();
+        Self {
+            base,
+            last: base,
+            applied,
+            terms: vec![base],
+            window: VecDeque::new(),
+            controls: VecDeque::new(),
+            applied_bytes: 0,
+            unapplied_bytes: 0,
+            appended_bytes: 0,
+            configuration: ConfState::default(),
+        }
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn last(&self) -> Position {
+        self.last
+    }
+
+    pub fn applied(&self) -> &Applied {
+        &self.applied
+    }
+
+    pub fn unapplied_bytes(&self) -> u64 {
+        self.unapplied_bytes
+    }
+
+    pub fn appended_bytes(&self) -> u64 {
+        self.appended_bytes
+    }
+
+    pub fn position(&self, index: u64) -> Option<Position> {
+        let within = (self.base.index..=self.last.index).contains(&index);
+        let term = || self.terms[self.terms.partition_point(|first| first.index <= index) - 1].term;
+        within.then(|| Position { term: term(), index })
+    }
+
+    pub fn holds(&self, position: Position) -> bool {
+        self.position(position.index) == Some(position)
+    }
+
+    /// The index of the oldest entry in memory.
+    pub fn window_start(&self) -> u64 {
+        self.last.index + 1 - self.window.len() as u64
+    }
+
+    /// The entries from `index` on, which must be in the window.
+    pub fn entries_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.window.range((index - self.window_start()) as usize..)
+    }
+
+    pub fn controls_after(&self, index: u64) -> impl Iterator<Item = (Position, Control)> {
+        self.controls.iter().copied().filter(move |(position, _)| position.index > index)
+    }
+
+    /// The facts as of `index`, which must not be below the applied one.
+    pub fn facts_at(&self, index: u64) -> Facts {
+        let mut facts = self.applied.facts;
+        for &(position, control) in self.controls.iter().take_while(|(position, _)| position.index <= index) {
+            facts.note(position.index, control);
+        }
+        facts
+    }
+
+    /// Replaces whatever the log holds from this entry's index on.
+    pub fn append(&mut self, entry: Entry) {
+        assert!(self.applied.index < entry.index && entry.index <= self.last.index + 1, "a gap in the log");
+        if entry.index <= self.last.index {
+            let replaced = self.window.drain((entry.index - self.window_start()) as usize..);
+            self.unapplied_bytes -= replaced.map(|entry| weight(&entry)).sum::<u64>();
+            self.terms.retain(|first| first.index < entry.index);
+            self.controls.retain(|(position, _)| position.index < entry.index);
+        }
+        self.last = Position::of(&entry);
+        if self.terms.last().is_none_or(|first| first.term != entry.term) {
+            self.terms.push(self.last);
+        }
+        self.controls.extend(Control::of(&entry).map(|control| (self.last, control)));
+        self.unapplied_bytes += weight(&entry);
+        self.appended_bytes += weight(&entry);
+        self.window.push_back(entry);
+    }
+
+    /// Applies one more entry, and returns its payload, which is empty if the entry is our own.
+    pub fn apply_next(&mut self, window_bytes: u64) -> Bytes {
+        let entry = &self.window[(self.applied.index + 1 - self.window_start()) as usize];
+        let payload = entry.data.clone();
+        (self.applied.term, self.applied.index) = (entry.term, entry.index);
+        self.unapplied_bytes -= weight(entry);
+        self.applied_bytes += weight(entry);
+        if let Some((position, control)) = self.controls.pop_front_if(|(at, _)| at.index == entry.index) {
+            self.applied.facts.note(position.index, control);
+        }
+        while let Some(oldest) = self.window.pop_front_if(|_| self.applied_bytes > window_bytes) {
+            self.applied_bytes -= weight(&oldest);
+        }
+        payload
+    }
+
+    /// Makes an applied index the new base.
+    pub fn compact(&mut self, index: u64) {
+        assert!(index <= self.applied.index, "compacting what is not applied");
+        self.base = self.position(index).expect("compacting backwards");
+        self.terms.drain(..self.terms.partition_point(|first| first.index <= index) - 1);
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(HardState::default(), self.configuration.clone()))
+    }
+
+    /// raft-rs asks only for entries that it has not applied, since it feeds no follower.
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        _: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        Ok(self.entries_from(low).take((high - low) as usize).cloned().collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        Ok(self.position(index).ok_or(StorageError::Unavailable)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last.index)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

@@ -1,0 +1,204 @@
+//! The state of the cluster as this node sees it, for people.
+
+use std::collections::BTreeMap;
+
+use crate::cluster::Cluster;
+use crate::report::{Backlog, Report};
+use crate::routes::{newest_leader, serving_leader};
+use crate::topology::{GroupId, Location, NodeId, Site};
+use crate::voters::NodeSet;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Mode {
+    /// Every group commits in both sites.
+    Normal,
+    /// One site holds the grant, and the other is out of its reach.
+    Degraded,
+    /// One site holds the grant, and the other is on its way back.
+    Recovering,
+    /// Some group has no leader that this node can use.
+    Unavailable,
+}
+
+#[derive(Clone, Debug)]
+pub struct Overview {
+    pub mode: Mode,
+    pub grant: Option<Site>,
+    pub grant_epoch: u64,
+    /// Each completes the sentence "The cluster is waiting for ...".
+    pub waiting_for: Vec<String>,
+    pub nodes: Vec<NodeOverview>,
+    pub groups: Vec<GroupOverview>,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeOverview {
+    pub node: NodeId,
+    pub up: bool,
+    /// Admitted and level in all its groups.
+    pub ready: bool,
+    /// Summed over its groups. A node that keeps up is at 0.
+    pub entries_behind: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct GroupOverview {
+    pub group: GroupId,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub voters: Vec<NodeId>,
+}
+
+pub fn is_level(cluster: &Cluster, node: NodeId, group: GroupId) -> bool {
+    cluster.up(group).has(node)
+        && newest_leader(cluster, group).is_some_and(|(_, report)| report.level.has(node))
+}
+
+pub fn overview(cluster: &Cluster) -> Overview {
+    let nodes: Vec<_> = cluster.topology.nodes().map(|node| node_overview(cluster, node)).collect();
+    let groups: Vec<_> = cluster.topology.groups().map(|group| group_overview(cluster, group)).collect();
+    let in_touch = |site| {
+        cluster.topology.groups().all(|group| {
+            serving_leader(cluster, group).is_some_and(|(_, report)| {
+                (report.up & cluster.topology.members(group).site(site)).len() >= 2
+            })
+        })
+    };
+    let mode = match cluster.grant.holder() {
+        _ if groups.iter().any(|group| group.leader.is_none()) => Mode::Unavailable,
+        None => Mode::Normal,
+        Some(holder) if in_touch(holder.other()) => Mode::Recovering,
+        Some(_) => Mode::Degraded,
+    };
+    let mut waiting_for = obstacles(cluster);
+    waiting_for.extend(absentees(cluster, &nodes, mode));
+    Overview {
+        mode,
+        grant: cluster.grant.holder(),
+        grant_epoch: cluster.grant.epoch,
+        waiting_for,
+        nodes,
+        groups,
+    }
+}
+
+fn newest_report(cluster: &Cluster, group: GroupId) -> Option<&Report> {
+    cluster
+        .data_reports(group)
+        .map(|(_, report)| report)
+        .max_by_key(|report| (report.durable, report.committed))
+}
+
+fn node_overview(cluster: &Cluster, node: NodeId) -> NodeOverview {
+    let topology = &cluster.topology;
+    let lagging = || {
+        topology
+            .groups()
+            .filter(|&group| topology.members(group).all().has(node) && !is_level(cluster, node, group))
+    };
+    let behind = |group| {
+        let committed = newest_report(cluster, group).map_or(0, |report| report.committed);
+        committed.saturating_sub(cluster.report(node, group).map_or(0, |report| report.applied))
+    };
+    let holds_entries = topology.location(node) != Location::Witness;
+    let up = cluster.alive.has(node);
+    NodeOverview {
+        node,
+        up,
+        ready: up && lagging().next().is_none(),
+        entries_behind: if holds_entries { lagging().map(behind).sum() } else { 0 },
+    }
+}
+
+fn group_overview(cluster: &Cluster, group: GroupId) -> GroupOverview {
+    let leader = serving_leader(cluster, group);
+    let report = leader
+        .map(|(_, report)| report)
+        .or_else(|| newest_report(cluster, group))
+        .copied()
+        .unwrap_or_default();
+    GroupOverview {
+        group,
+        leader: leader.map(|(node, _)| node),
+        term: report.term,
+        voters: report.voters.all().iter().collect(),
+    }
+}
+
+/// Why the groups without a leader have none. Groups with the same reason share a line.
+fn obstacles(cluster: &Cluster) -> Vec<String> {
+    let mut groups_by_reason = BTreeMap::<_, Vec<_>>::new();
+    for group in cluster.topology.groups().filter(|&group| serving_leader(cluster, group).is_none()) {
+        groups_by_reason.entry(obstacle(cluster, group)).or_default().push(group.0.to_string());
+    }
+    let line = |(reason, groups): (String, Vec<String>)| {
+        format!("{reason} (partition{} {})", if groups.len() == 1 { "" } else { "s" }, groups.join(", "))
+    };
+    groups_by_reason.into_iter().map(line).collect()
+}
+
+fn obstacle(cluster: &Cluster, group: GroupId) -> String {
+    let (members, names) = (cluster.topology.members(group), |nodes| cluster.topology.names(nodes));
+    if let Some(holder) =
+        cluster.grant.holder().filter(|&holder| (members.site(holder) & cluster.alive).is_empty())
+    {
+        return format!(
+            "site {holder:?}, which holds the grant: {} cannot be reached",
+            names(members.site(holder))
+        );
+    }
+    let Some(newest) = newest_report(cluster, group)
+        .filter(|_| cluster.data_reports(group).any(|(_, report)| report.founded))
+    else {
+        return "a node with this cluster's data: empty disks never start a ledger".to_owned();
+    };
+    let those = |test: fn(&Report) -> bool| -> NodeSet {
+        cluster
+            .live_reports(members.all(), group)
+            .filter(|(_, report)| test(report))
+            .map(|(node, _)| node)
+            .collect()
+    };
+    let (mute, replaying) =
+        (those(|report| !report.admitted), those(|report| report.backlog != Backlog::Small));
+    let silent = newest.possible_voters - cluster.alive;
+    let electable =
+        cluster.data_reports(group).any(|(node, report)| cluster.could_commit(group, node, report));
+    if electable && !replaying.is_empty() {
+        format!("{} to replay the log", names(replaying))
+    } else if electable || silent.is_empty() {
+        "an election".to_owned()
+    } else if mute.is_empty() {
+        format!("{} to come back: too few voters are in contact", names(silent))
+    } else {
+        format!(
+            "{} to report: {} restarted, and cannot tell what a disk may have lost",
+            names(silent),
+            names(mute)
+        )
+    }
+}
+
+/// What stands between a cluster that serves and one that is whole.
+fn absentees(cluster: &Cluster, nodes: &[NodeOverview], mode: Mode) -> Vec<String> {
+    let those = |test: &dyn Fn(&NodeOverview) -> bool| {
+        nodes.iter().filter(|node| test(node)).map(|node| node.node).collect::<NodeSet>()
+    };
+    let down = those(&|node| !node.up);
+    let hung = those(&|node| node.up && cluster.disk_of(node.node).hung);
+    let lagging = those(&|node| node.up && !node.ready && mode != Mode::Unavailable) - hung;
+    let errands = [
+        (down, "to come back"),
+        (hung, "to finish a write: the disk does not answer"),
+        (lagging, "to catch up"),
+    ];
+    let errands = errands.into_iter().filter(|(nodes, _)| !nodes.is_empty());
+    let mut lines: Vec<_> =
+        errands.map(|(nodes, errand)| format!("{} {errand}", cluster.topology.names(nodes))).collect();
+    if mode == Mode::Recovering {
+        let (site, hold_down) =
+            (cluster.grant.site.other(), cluster.grant.hold_down(cluster.tuning.hold_down));
+        lines.push(format!("site {site:?} to stay level for {hold_down:?} before it votes again"));
+    }
+    lines
+}

@@ -1,0 +1,133 @@
+//! How much log is kept for others, and how a replica that the log cannot reach gets a checkpoint.
+//!
+//! The log is kept back to every member's checkpoint. Then whichever of them is fetched, the entries
+//! after it are still there when the fetch is done.
+//! Invariant: beyond what its own checkpoint needs, a replica keeps at most `retain_bytes_max`.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use super::{Replica, consensus};
+use crate::Effect;
+use crate::clock::Time;
+use crate::cluster::Cluster;
+use crate::facts::Applied;
+use crate::log::Log;
+use crate::topology::NodeId;
+use crate::voters::NodeSet;
+
+/// The log is measured, and so trimmed, in this many steps to `retain_absent_bytes`.
+const STEPS: u64 = 16;
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// The index of the newest checkpoint on this disk.
+    pub checkpoint: u64,
+    /// The index that a checkpoint must reach for the leader's log to continue it.
+    pub needs: Option<u64>,
+    /// The index of the checkpoint that is being fetched, as far as is known.
+    pub fetching: Option<u64>,
+    /// The sources that have been asked since the last success.
+    tried: NodeSet,
+    retry_at: Time,
+    /// Indexes along the log, each with the weight of all that had been appended by then.
+    milestones: VecDeque<(u64, u64)>,
+}
+
+impl CatchUp {
+    pub fn new(checkpoint: u64) -> Self {
+        Self { checkpoint, ..Self::default() }
+    }
+
+    /// The newest milestone with at least `bytes` of log after it.
+    fn index_back(&self, log: &Log, bytes: u64) -> u64 {
+        let far_enough =
+            self.milestones.partition_point(|&(_, weight)| weight + bytes <= log.appended_bytes());
+        far_enough.checked_sub(1).map_or(0, |newest| self.milestones[newest].0)
+    }
+}
+
+impl Replica {
+    pub fn checkpointed(&mut self, index: u64) {
+        self.catch_up.checkpoint = self.catch_up.checkpoint.max(index);
+    }
+
+    pub(super) fn trim_log(&mut self, cluster: &Cluster) {
+        let (log, catch_up, tuning) = (self.raft.store(), &mut self.catch_up, &cluster.tuning);
+        let measured = catch_up.milestones.back().map_or(0, |&(_, weight)| weight);
+        if log.appended_bytes() > measured + tuning.retain_absent_bytes / STEPS {
+            catch_up.milestones.push_back((log.last().index, log.appended_bytes()));
+        }
+        let needed_by = |node| {
+            let report = cluster.report(node, self.group);
+            let needed = report.map_or(0, |report| report.checkpoint.max(report.fetching));
+            let bound =
+                if cluster.alive.has(node) { tuning.retain_bytes_max } else { tuning.retain_absent_bytes };
+            needed.max(catch_up.index_back(log, bound))
+        };
+        let own = catch_up.checkpoint.min(log.applied().index);
+        let base = self.members.data().without(self.me).iter().map(needed_by).fold(own, u64::min);
+        if base > log.base().index {
+            catch_up.milestones.retain(|&(index, _)| index >= base);
+            self.raft.mut_store().compact(base);
+            self.storage.compact_below = Some(base);
+        }
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.catch_up.fetching.is_some()
+    }
+
+    /// Starts a fetch if one is needed and there is a source. Returns whether it did.
+    pub fn start_fetch(&mut self, cluster: &mut Cluster) -> bool {
+        let needs = self.catch_up.needs.filter(|_| cluster.now >= self.catch_up.retry_at);
+        let Some((from, index)) = needs.and_then(|needs| self.choose_source(cluster, needs)) else {
+            return false;
+        };
+        tracing::info!(
+            group = self.group.0,
+            "too far behind for the log: fetching {}'s checkpoint",
+            cluster.topology.name(from)
+        );
+        let tried = self.catch_up.tried;
+        self.catch_up.tried = if tried.has(from) { NodeSet::EMPTY } else { tried }.with(from);
+        self.catch_up.fetching = Some(index);
+        cluster.effects.push(Effect::FetchCheckpoint { group: self.group, from });
+        true
+    }
+
+    /// Spares the link between the sites if it can, and then the leader.
+    fn choose_source(&self, cluster: &Cluster, needs: u64) -> Option<(NodeId, u64)> {
+        let sources = cluster.live_reports(cluster.up(self.group).without(self.me), self.group);
+        let (source, report) =
+            sources.filter(|(_, report)| report.checkpoint >= needs).min_by_key(|&(node, report)| {
+                let far = !self.members.site(self.site).has(node);
+                (self.catch_up.tried.has(node), far, report.leads, Reverse(report.checkpoint))
+            })?;
+        Some((source, report.checkpoint))
+    }
+
+    pub fn fetch_failed(&mut self, cluster: &Cluster) {
+        self.catch_up.fetching = None;
+        self.catch_up.retry_at = cluster.now + cluster.tuning.detect;
+    }
+
+    /// Returns whether the checkpoint replaces the log. It does not if the log leads to it, since the
+    /// entries after it may have been acknowledged.
+    pub fn checkpoint_fetched(&mut self, cluster: &mut Cluster, applied: Applied) -> bool {
+        let position = applied.position();
+        self.checkpointed(position.index);
+        (self.catch_up.needs, self.catch_up.fetching, self.catch_up.tried) = (None, None, NodeSet::EMPTY);
+        if position.index <= self.committed() || self.log().holds(position) {
+            return false;
+        }
+        self.facts = applied.facts;
+        let log = Log::after(applied);
+        let state = self.group_state().fitted_to(&log);
+        self.raft = consensus::start(self.me, &self.members, log, state);
+        self.storage.restart_at(position);
+        self.catch_up.milestones.clear();
+        self.absorb(cluster);
+        true
+    }
+}

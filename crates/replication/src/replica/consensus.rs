@@ -1,0 +1,160 @@
+//! The joint with raft-rs: starting it, and taking over whatever a call to it has produced.
+//!
+//! We drive `Raft` itself and not `RawNode`, whose `Ready` hands out committed entries at its own
+//! pace and holds every follower's message behind the disk.
+
+use std::mem::take;
+
+use raft::eraftpb::{
+    self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, MessageType,
+};
+use raft::{Config, Raft, StateRole};
+
+use super::Replica;
+use super::leader::Leader;
+use super::storage::GroupState;
+use crate::cluster::Cluster;
+use crate::facts::{Control, Position};
+use crate::log::Log;
+use crate::packet::Message;
+use crate::topology::{Members, NodeId};
+use crate::voters::{NodeSet, Voters};
+
+pub fn start(me: NodeId, members: &Members, mut log: Log, state: GroupState) -> Raft<Log> {
+    let voters = log.applied().facts.voters;
+    let ids = |nodes: NodeSet| nodes.iter().map(|node| u64::from(node.0));
+    log.configuration = ConfState::from((ids(voters.outgoing), ids(members.all() - voters.outgoing)));
+    let config = Config { pre_vote: true, skip_bcast_commit: true, ..Config::new(me.0.into()) };
+    let silent = slog::Logger::root(slog::Discard, slog::o!());
+    let mut raft = Raft::new(&config, log, &silent).expect("the configuration is valid");
+    if voters.is_joint() {
+        change_voters(&mut raft, voters);
+    }
+    (raft.term, raft.vote, raft.raft_log.committed) = (state.term, state.vote, state.committed);
+    raft
+}
+
+/// Enters a joint configuration, or leaves it. Whoever does not vote is a learner.
+fn change_voters(raft: &mut Raft<Log>, Voters { incoming, outgoing }: Voters) {
+    let each = |nodes: NodeSet, change_type| {
+        nodes.iter().map(move |node| ConfChangeSingle {
+            change_type,
+            node_id: node.0.into(),
+            ..Default::default()
+        })
+    };
+    let promotions = each(incoming - outgoing, ConfChangeType::AddNode);
+    let changes = promotions.chain(each(outgoing - incoming, ConfChangeType::AddLearnerNode)).collect();
+    let transition =
+        if incoming == outgoing { ConfChangeTransition::Auto } else { ConfChangeTransition::Explicit };
+    let change = ConfChangeV2 { transition, changes, ..Default::default() };
+    raft.apply_conf_change(&change).expect("changes of voters alternate between entering and leaving");
+}
+
+impl Replica {
+    pub(super) fn step(&mut self, cluster: &mut Cluster, message: eraftpb::Message) {
+        self.raft.step(message).expect("raft-rs refuses only proposals");
+        self.absorb(cluster);
+    }
+
+    /// Must follow every call that changes raft-rs.
+    pub(super) fn absorb(&mut self, cluster: &mut Cluster) {
+        self.stirred = true;
+        self.follow_role(cluster);
+        self.take_entries();
+        self.take_commits(cluster);
+        for message in take(&mut self.raft.msgs) {
+            self.pass_on(cluster, &message);
+        }
+    }
+
+    fn follow_role(&mut self, cluster: &Cluster) {
+        let leads = self.raft.state == StateRole::Leader;
+        if leads == self.leader.is_some() {
+            return;
+        }
+        tracing::info!(
+            group = self.group.0,
+            term = self.raft.term,
+            "{}",
+            if leads { "elected" } else { "no longer leads" }
+        );
+        self.has_news = true;
+        self.leader = leads.then(|| Leader::new(cluster, self));
+        if leads {
+            // Waiting for a snapshot that never ends, raft-rs sends a peer nothing but counts its answers.
+            let peers = self.members.all().without(self.me);
+            peers.iter().for_each(|peer| self.progress(peer).become_snapshot(u64::MAX / 2));
+        }
+    }
+
+    pub(super) fn progress(&mut self, node: NodeId) -> &mut raft::Progress {
+        self.raft.mut_prs().get_mut(node.0.into()).expect("every member is a voter or a learner")
+    }
+
+    fn take_entries(&mut self) {
+        let log = &mut self.raft.raft_log;
+        let Some(last) = log.unstable.entries.last().map(Position::of) else { return };
+        self.storage.note_appended(log.unstable.offset);
+        log.unstable.entries.iter().for_each(|entry| log.store.append(entry.clone()));
+        log.stable_entries(last.index, last.term);
+    }
+
+    fn take_commits(&mut self, cluster: &Cluster) {
+        // A change of voters can itself move the commit index, so each one is taken on its own.
+        loop {
+            let through = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
+            let next = self.log().controls_after(self.committed()).next();
+            let Some((position, control)) = next.filter(|(position, _)| position.index <= through) else {
+                return self.raft.commit_apply(through);
+            };
+            self.raft.commit_apply(position.index);
+            self.take_control(cluster, position, control);
+        }
+    }
+
+    fn take_control(&mut self, cluster: &Cluster, position: Position, control: Control) {
+        self.facts.note(position.index, control);
+        self.has_news = true;
+        match control {
+            Control::Marker { node, boot } => drop(self.markers.insert(node, (boot, position))),
+            Control::Voters(_) => change_voters(&mut self.raft, self.facts.voters),
+            Control::Settled if self.leader.is_some() => {
+                tracing::info!(
+                    group = self.group.0,
+                    "the voters are now {}",
+                    cluster.topology.names(self.facts.voters.all())
+                );
+            }
+            _ => {}
+        }
+    }
+
+    fn pass_on(&mut self, cluster: &mut Cluster, raw: &eraftpb::Message) {
+        use MessageType::*;
+        let trial = matches!(raw.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
+        let committed = Position { term: raw.commit_term, index: raw.commit };
+        let message = match raw.msg_type {
+            MsgAppendResponse if raw.reject => Message::Refused {
+                index: raw.index,
+                hint: Position { term: raw.log_term, index: raw.reject_hint },
+            },
+            MsgAppendResponse => Message::Appended { index: raw.index, committed: raw.commit },
+            MsgRequestPreVote | MsgRequestVote => {
+                Message::Canvass { trial, last: Position { term: raw.log_term, index: raw.index }, committed }
+            }
+            MsgRequestPreVoteResponse | MsgRequestVoteResponse => {
+                Message::Vote { trial, granted: !raw.reject, committed }
+            }
+            MsgTimeoutNow => Message::TakeOver,
+            // A new leader's first appends, made before its followers could be parked.
+            _ => return,
+        };
+        let to = NodeId(raw.to as u8);
+        if trial || raw.reject || raw.msg_type == MsgTimeoutNow {
+            cluster.send(to, self.group, raw.term, message);
+        } else {
+            self.promises.hold(to, raw.term, message);
+        }
+    }
+}

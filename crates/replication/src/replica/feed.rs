@@ -1,0 +1,211 @@
+//! Sending the log to the other data replicas.
+//!
+//! Voters get each entry at once, before the leader's own sync and without waiting for earlier answers.
+//! Learners get one append a tick. What is already committed is catching up, and is rationed so that
+//! live traffic keeps its latency. The ration includes the log's growth, so catching up always ends.
+//! Invariant: a follower never has much more than `IN_FLIGHT_BYTES_MAX` unanswered.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::Entry;
+
+use super::Replica;
+use crate::Effect;
+use crate::clock::{TICK, Time};
+use crate::cluster::Cluster;
+use crate::disk::LogRead;
+use crate::facts::Position;
+use crate::log::{Log, weight};
+use crate::packet::{Append, Message, WireEntry};
+use crate::report::Backlog;
+use crate::topology::{GroupId, NodeId};
+
+const APPEND_BYTES_MAX: u64 = 256 << 10;
+const IN_FLIGHT_BYTES_MAX: u64 = 4 << 20;
+
+pub struct Feed {
+    pub node: NodeId,
+    pub matched: u64,
+    next: u64,
+    /// Whether it is unknown where the two logs part, so that only empty appends are sent.
+    probing: bool,
+    /// The last index and the weight of each unanswered append, and their sum.
+    in_flight: VecDeque<(u64, u64)>,
+    in_flight_bytes: u64,
+    /// How much of the committed log may be sent before the next tick.
+    ration: i64,
+    /// Entries from `next` on that came from the disk, and whether more have been asked for.
+    read: VecDeque<Entry>,
+    reading: bool,
+    /// The commit index that was last sent, and the greatest that the follower has admitted to.
+    commit_sent: u64,
+    commit_known: u64,
+    sent_at: Option<Time>,
+}
+
+/// The leader's side of every append.
+struct Source<'a> {
+    group: GroupId,
+    term: u64,
+    log: &'a Log,
+    committed: u64,
+}
+
+impl Feed {
+    /// Starts out hopeful that the follower has the whole log.
+    pub fn new(node: NodeId, log: &Log) -> Self {
+        Self {
+            node,
+            matched: 0,
+            next: log.last().index + 1,
+            probing: false,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            ration: 0,
+            read: VecDeque::new(),
+            reading: false,
+            commit_sent: 0,
+            commit_known: 0,
+            sent_at: None,
+        }
+    }
+
+    /// Gives a tick's ration. A debt carries over, and a saving does not.
+    pub fn earn(&mut self, cluster: &Cluster, growth: u64) {
+        let share = cluster.tuning.catch_up_bytes_per_s * TICK.as_millis() as u64 / 1000;
+        self.ration = self.ration.min(0) + (share + growth) as i64;
+    }
+
+    fn probe_from(&mut self, next: u64) {
+        (self.next, self.probing, self.reading, self.in_flight_bytes) = (next, true, false, 0);
+        self.in_flight.clear();
+        self.read.clear();
+    }
+
+    fn stream(&mut self, cluster: &mut Cluster, source: &Source, rationed: bool) {
+        let log = source.log;
+        while self.next <= log.last().index && self.in_flight_bytes < IN_FLIGHT_BYTES_MAX {
+            let rationed = rationed && self.next <= source.committed;
+            let allowance =
+                if rationed { APPEND_BYTES_MAX.min(self.ration.max(0) as u64) } else { APPEND_BYTES_MAX };
+            let (entries, bytes) = if self.next >= log.window_start() {
+                batch(log.entries_from(self.next), allowance)
+            } else {
+                let (entries, bytes) = batch(self.read.iter(), allowance);
+                self.read.drain(..entries.len());
+                (entries, bytes)
+            };
+            if entries.is_empty() {
+                break;
+            }
+            self.send(cluster, source, entries);
+            self.in_flight.push_back((self.next - 1, bytes));
+            self.in_flight_bytes += bytes;
+            self.ration -= if rationed { bytes as i64 } else { 0 };
+        }
+        if self.next < log.window_start() && self.read.is_empty() && !self.reading {
+            let bytes_max = APPEND_BYTES_MAX as usize;
+            let read = LogRead { group: source.group, from: self.next, to: log.window_start(), bytes_max };
+            cluster.effects.push(Effect::ReadLog(read));
+            self.reading = true;
+        }
+    }
+
+    /// An empty append tells of a commit when no entry is there to carry it, and finds out what was lost.
+    fn nudge(&mut self, cluster: &mut Cluster, source: &Source) {
+        let quiet_for = self.sent_at.map_or(Time::MAX, |at| cluster.now - at);
+        let owed = source.committed.min(self.next - 1);
+        let unanswered = self.probing || self.matched < self.next - 1 || self.commit_known < owed;
+        if self.commit_sent < owed && quiet_for >= TICK / 2
+            || unanswered && quiet_for >= 2 * cluster.answer_time(self.node)
+        {
+            self.send(cluster, source, Vec::new());
+        }
+    }
+
+    fn send(&mut self, cluster: &mut Cluster, source: &Source, entries: Vec<WireEntry>) {
+        let previous = source.log.position(self.next - 1).expect("a feed stays within the log");
+        self.next += entries.len() as u64;
+        (self.commit_sent, self.sent_at) = (source.committed.min(self.next - 1), Some(cluster.now));
+        let append =
+            Append { previous, oldest: previous == source.log.base(), entries, committed: source.committed };
+        cluster.send(self.node, source.group, source.term, Message::Append(append));
+    }
+}
+
+/// Takes entries until they weigh `allowance`, and returns them with their weight.
+fn batch<'a>(entries: impl Iterator<Item = &'a Entry>, allowance: u64) -> (Vec<WireEntry>, u64) {
+    let mut bytes = 0;
+    let taken = entries.map_while(|entry| {
+        (bytes < allowance).then(|| {
+            bytes += weight(entry);
+            WireEntry::of(entry)
+        })
+    });
+    (taken.collect(), bytes)
+}
+
+impl Replica {
+    /// When `starved`, commits have stopped, so there is no live traffic for the ration to protect.
+    pub(super) fn feed_followers(&mut self, cluster: &mut Cluster, tick: bool, starved: bool) {
+        let Some(leader) = &mut self.leader else { return };
+        let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
+        let source = Source { group: self.group, term: self.raft.term, log, committed };
+        for feed in &mut leader.feeds {
+            if feed.next <= log.base().index || !leader.up.has(feed.node) {
+                feed.probe_from(feed.next.max(log.base().index + 1));
+            }
+            if !leader.up.has(feed.node) {
+                continue;
+            }
+            let due = tick || leader.hurried || self.facts.voters.all().has(feed.node);
+            let has_room = || {
+                cluster.report(feed.node, self.group).is_some_and(|report| report.backlog != Backlog::Full)
+            };
+            if due && !feed.probing && has_room() {
+                feed.stream(cluster, &source, !starved);
+            }
+            if tick || feed.sent_at.is_none() {
+                feed.nudge(cluster, &source);
+            }
+        }
+    }
+
+    pub(super) fn note_appended(&mut self, from: NodeId, index: u64, committed: u64) {
+        let Some(leader) = &mut self.leader else { return };
+        let Some(feed) = leader.feed(from) else { return leader.gate.acknowledge(index) };
+        feed.matched = feed.matched.max(index);
+        feed.commit_known = feed.commit_known.max(committed);
+        while let Some((_, bytes)) = feed.in_flight.pop_front_if(|(last, _)| *last <= index) {
+            feed.in_flight_bytes -= bytes;
+        }
+        if index >= feed.next {
+            feed.probe_from(index + 1);
+        }
+        feed.probing &= index + 1 < feed.next;
+    }
+
+    pub(super) fn note_refused(&mut self, from: NodeId, index: u64, hint: Position) {
+        let Some(feed) = self.leader.as_mut().and_then(|leader| leader.feed(from)) else { return };
+        // One lost append is followed by a refusal of each later one. Only the first is news.
+        if index <= feed.matched || index >= feed.next || feed.probing && index + 1 != feed.next {
+            return;
+        }
+        let (may_match, _) = self.raft.raft_log.find_conflict_by_term(hint.index.min(index - 1), hint.term);
+        feed.probe_from(may_match.max(feed.matched) + 1);
+        // A refusal at the base stands until the follower has fetched a checkpoint, so there is no hurry.
+        if index > self.raft.store().base().index {
+            (feed.sent_at, self.stirred) = (None, true);
+        }
+    }
+
+    /// Only applied entries are read, and those never change, so any answer that fits will do.
+    pub fn log_read(&mut self, read: LogRead, entries: &[Entry]) {
+        for feed in self.leader.iter_mut().flat_map(|leader| &mut leader.feeds) {
+            if feed.next == read.from && feed.read.is_empty() {
+                feed.read.extend(entries.iter().cloned());
+                feed.reading = false;
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! When a leader should step aside, and for whom.
+//!
+//! Proposals stop until the heir has the whole log, and then it campaigns without waiting for its turn.
+//! That costs a few round trips between the sites.
+
+use raft::eraftpb::{self, MessageType};
+
+use super::Replica;
+use super::leader::Leader;
+use crate::cluster::Cluster;
+use crate::report::Backlog;
+use crate::topology::NodeId;
+use crate::voters::NodeSet;
+
+impl Replica {
+    /// Gives up on a handover that takes too long.
+    pub(super) fn is_handing_over(&mut self, cluster: &Cluster) -> bool {
+        let Some(heir) = self.raft.lead_transferee else { return false };
+        let began = self.leader.as_ref().and_then(|leader| leader.last_handover).unwrap_or_default();
+        let in_time = cluster.now < began + 2 * cluster.answer_time(NodeId(heir as u8));
+        if !in_time {
+            self.raft.abort_leader_transfer();
+        }
+        in_time
+    }
+
+    /// Returns whether a handover has begun.
+    pub(super) fn hand_over(&mut self, cluster: &mut Cluster) -> bool {
+        let Some((heir, reason)) = self.leader.as_ref().and_then(|leader| self.choose_heir(cluster, leader))
+        else {
+            return false;
+        };
+        tracing::info!(group = self.group.0, "handing over to {}: {reason}", cluster.topology.name(heir));
+        self.leader.iter_mut().for_each(|leader| leader.last_handover = Some(cluster.now));
+        let msg_type = MessageType::MsgTransferLeader;
+        self.step(cluster, eraftpb::Message { msg_type, from: heir.0.into(), ..Default::default() });
+        true
+    }
+
+    fn choose_heir(&self, cluster: &Cluster, leader: &Leader) -> Option<(NodeId, &'static str)> {
+        let (tuning, voters) = (&cluster.tuning, self.facts.voters);
+        if leader.last_handover.is_some_and(|at| cluster.now < at + tuning.settle) {
+            return None;
+        }
+        let proper = (voters.incoming & self.members.data()).those(|node| !cluster.is_excluded(node));
+        // An heir that has yet to learn that it is a voter would ignore the offer.
+        let is_able = |node| {
+            cluster.report(node, self.group).is_some_and(|report| {
+                report.voters.incoming.has(node)
+                    && report.backlog == Backlog::Small
+                    && cluster.could_commit(self.group, node, report)
+            })
+        };
+        let heirs = (proper & leader.level() & cluster.fresh).without(self.me).those(is_able);
+        let first = |among: NodeSet| self.members.succession().find(|&node| among.has(node));
+        let sync_time = |node| cluster.disk_of(node).sync_time;
+
+        if !proper.has(self.me) {
+            return Some((first(heirs)?, "this replica does not vote, or its site lacks the grant"));
+        }
+        if sync_time(self.me) > tuning.slow_disk {
+            return Some((
+                first(heirs.those(|node| 4 * sync_time(node) < sync_time(self.me)))?,
+                "this disk is slow",
+            ));
+        }
+        let [usual, ..] = self.members.ranked(cluster.grant.holder().unwrap_or(self.members.leading_site));
+        let steady = leader.level_for(tuning.settle, cluster.now);
+        let ready = (heirs & steady).has(usual) && sync_time(usual) <= tuning.slow_disk / 2;
+        let calm = self.facts.possible_voters == voters.incoming && self.facts == self.logged_facts();
+        (ready && calm).then_some((usual, "it is the usual leader"))
+    }
+}

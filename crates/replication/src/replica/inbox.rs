@@ -1,0 +1,135 @@
+//! Which messages a replica listens to, and when it counts them.
+
+use std::collections::VecDeque;
+
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+
+use super::Replica;
+use crate::cluster::Cluster;
+use crate::facts::Position;
+use crate::packet::{Append, Message, Stamp};
+use crate::rules::Rule;
+use crate::topology::NodeId;
+
+const UNCONFIRMED_MAX: usize = 1024;
+
+/// The votes and acknowledgements that a non-voter has yet to count, each with our last stamp before it.
+///
+/// No census asks a non-voter, so it may never hear that the sender has since lost its disk. It counts
+/// an answer only once every member has either completed a later round trip or been forgotten.
+/// Whoever restarts after that finds the answer's effect in its census.
+pub type Unconfirmed = VecDeque<(Stamp, NodeId, u64, Message)>;
+
+impl Replica {
+    pub fn receive(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
+        if !self.admission.is_admitted() {
+            return;
+        }
+        let counts =
+            matches!(message, Message::Appended { .. } | Message::Vote { trial: false, granted: true, .. });
+        if !counts || self.facts.voters.all().has(self.me) || !cluster.tuning.keeps(Rule::Confirm) {
+            self.take(cluster, from, term, message);
+        } else if self.unconfirmed.len() < UNCONFIRMED_MAX {
+            self.unconfirmed.push_back((cluster.stamp, from, term, message));
+        }
+    }
+
+    pub(super) fn count_confirmed_answers(&mut self, cluster: &mut Cluster) {
+        if self.unconfirmed.is_empty() {
+            return;
+        }
+        let others = self.members.all().without(self.me);
+        (others - cluster.alive).iter().for_each(|silent| self.forget(silent));
+        let horizon =
+            (others & cluster.alive).iter().map(|node| cluster.peer(node).echoed).min().unwrap_or_default();
+        while let Some((_, from, term, message)) =
+            self.unconfirmed.pop_front_if(|(stamp, ..)| *stamp < horizon)
+        {
+            self.take(cluster, from, term, message);
+        }
+    }
+
+    /// Stops counting a member's acknowledgements and vote, which its disk may have lost.
+    pub fn forget(&mut self, node: NodeId) {
+        if !self.members.all().has(node) {
+            return;
+        }
+        self.unconfirmed.retain(|(_, from, ..)| *from != node);
+        self.promises.forget(node);
+        self.progress(node).matched = 0;
+        if let Some(leader) = &mut self.leader {
+            leader.forget(node, self.raft.store());
+        }
+        if self.raft.state == StateRole::Candidate && self.raft.prs().votes().contains_key(&node.0.into()) {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+    }
+
+    fn take(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
+        use MessageType::*;
+        let blank = |msg_type| eraftpb::Message { msg_type, from: from.0.into(), term, ..Default::default() };
+        let voting = |msg_type, committed: Position| eraftpb::Message {
+            commit: committed.index,
+            commit_term: committed.term,
+            ..blank(msg_type)
+        };
+        match message {
+            Message::Append(append) => self.take_append(cluster, append, blank(MsgAppend)),
+            Message::Canvass { last, .. } if last < self.admission.floor() => {}
+            Message::Canvass { trial, last, committed } => {
+                let request = voting(if trial { MsgRequestPreVote } else { MsgRequestVote }, committed);
+                self.step(cluster, eraftpb::Message { index: last.index, log_term: last.term, ..request });
+            }
+            Message::Vote { trial, granted, committed } => {
+                let answer =
+                    voting(if trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }, committed);
+                self.step(cluster, eraftpb::Message { reject: !granted, ..answer });
+            }
+            Message::TakeOver if self.storage.durable >= self.admission.floor() => {
+                self.step(cluster, blank(MsgTimeoutNow))
+            }
+            Message::Confirm { round } => {
+                cluster.send(from, self.group, term.max(self.raft.term), Message::Confirmed { round })
+            }
+            _ if term > self.raft.term => {
+                self.raft.become_follower(term, raft::INVALID_ID);
+                self.absorb(cluster);
+            }
+            _ if term < self.raft.term => {}
+            Message::Appended { index, committed } if index <= self.log().last().index => {
+                self.note_appended(from, index, committed);
+                self.step(cluster, eraftpb::Message { index, ..blank(MsgAppendResponse) });
+            }
+            Message::Refused { index, hint } => self.note_refused(from, index, hint),
+            Message::Confirmed { round } => self.note_confirmed(from, round),
+            Message::Appended { .. } | Message::Record { .. } | Message::TakeOver => {}
+        }
+    }
+
+    fn take_append(&mut self, cluster: &mut Cluster, append: Append, blank: eraftpb::Message) {
+        // A leader that can send but not commit would otherwise cancel every campaign against it.
+        if blank.term == self.raft.term && self.raft.state == StateRole::PreCandidate {
+            return;
+        }
+        let Append { previous, oldest, entries, committed } = append;
+        if blank.term >= self.raft.term {
+            let out_of_reach =
+                oldest && previous.index >= self.raft.raft_log.committed && !self.log().holds(previous);
+            self.catch_up.needs = out_of_reach.then_some(previous.index);
+        }
+        let entries = entries
+            .into_iter()
+            .zip(previous.index + 1..)
+            .map(|(entry, index)| entry.into_entry(index))
+            .collect();
+        let message = eraftpb::Message {
+            index: previous.index,
+            log_term: previous.term,
+            commit: committed,
+            entries,
+            ..blank
+        };
+        self.step(cluster, message);
+    }
+}

@@ -1,0 +1,199 @@
+//! What a leader remembers, which starts afresh in each term, and its round of duties.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::eraftpb::Entry;
+
+use super::Replica;
+use super::feed::Feed;
+use super::gate::Gate;
+use super::reads::Reads;
+use crate::clock::Time;
+use crate::cluster::Cluster;
+use crate::facts::Control;
+use crate::log::Log;
+use crate::report::Backlog;
+use crate::topology::NodeId;
+use crate::voters::NodeSet;
+
+/// Proposals stop while this much of the log is not applied.
+const UNAPPLIED_BYTES_MAX: u64 = 16 << 20;
+
+pub struct Leader {
+    /// One for each of the other data replicas.
+    pub feeds: Vec<Feed>,
+    pub gate: Gate,
+    pub reads: Reads,
+    /// One for each member, this one included.
+    standings: Vec<Standing>,
+    pub up: NodeSet,
+    /// The commit index at two moments of the recent past, and when the later one was.
+    horizons: [u64; 2],
+    horizon_at: Time,
+    /// As of the last tick: the commit index, the end of the log, and its weight.
+    ticked: (u64, u64, u64),
+    /// Since when entries have waited and none has committed.
+    stalled_since: Option<Time>,
+    /// Whether commits may be waiting for a learner or the witness, which are otherwise served lazily.
+    pub hurried: bool,
+    /// Since when the other site has been fit to vote again.
+    pub back_since: Option<Time>,
+    pub last_handover: Option<Time>,
+}
+
+struct Standing {
+    node: NodeId,
+    level_since: Option<Time>,
+    last_level: Time,
+    /// The boot for which a marker was proposed in this term.
+    marked: Option<u64>,
+}
+
+impl Leader {
+    pub fn new(cluster: &Cluster, replica: &Replica) -> Self {
+        let (log, committed) = (replica.log(), replica.raft.raft_log.committed);
+        let standing = |node| Standing { node, level_since: None, last_level: cluster.now, marked: None };
+        Self {
+            feeds: replica
+                .members
+                .data()
+                .without(replica.me)
+                .iter()
+                .map(|node| Feed::new(node, log))
+                .collect(),
+            gate: Gate::default(),
+            reads: Reads::default(),
+            standings: replica.members.all().iter().map(standing).collect(),
+            up: cluster.up(replica.group),
+            horizons: [committed; 2],
+            horizon_at: cluster.now,
+            ticked: (committed, committed, log.appended_bytes()),
+            stalled_since: None,
+            hurried: true,
+            back_since: None,
+            last_handover: None,
+        }
+    }
+
+    pub fn feed(&mut self, node: NodeId) -> Option<&mut Feed> {
+        self.feeds.iter_mut().find(|feed| feed.node == node)
+    }
+
+    pub fn forget(&mut self, node: NodeId, log: &Log) {
+        self.up = self.up.without(node);
+        match self.feed(node) {
+            Some(feed) => *feed = Feed::new(node, log),
+            None => self.gate = Gate::default(),
+        }
+    }
+
+    /// The members that have stored and applied what was committed a moment ago.
+    pub fn level(&self) -> NodeSet {
+        self.those(|standing| standing.level_since.is_some())
+    }
+
+    pub fn level_for(&self, time: Duration, now: Time) -> NodeSet {
+        self.those(|standing| standing.level_since.is_some_and(|since| now >= since + time))
+    }
+
+    pub fn level_within(&self, time: Duration, now: Time) -> NodeSet {
+        self.those(|standing| now < standing.last_level + time)
+    }
+
+    fn those(&self, test: impl Fn(&Standing) -> bool) -> NodeSet {
+        self.standings.iter().filter(|standing| test(standing)).map(|standing| standing.node).collect()
+    }
+}
+
+impl Replica {
+    pub fn takes_proposals(&self, cluster: &Cluster) -> bool {
+        self.leading().is_some()
+            && self.raft.lead_transferee.is_none()
+            && !cluster.grant.excludes(self.site)
+            && self.log().unapplied_bytes() < UNAPPLIED_BYTES_MAX
+    }
+
+    pub fn propose(&mut self, cluster: &mut Cluster, payload: Bytes) {
+        self.append(cluster, Entry { data: payload, ..Entry::default() });
+    }
+
+    pub(super) fn append(&mut self, cluster: &mut Cluster, entry: Entry) {
+        if self.leader.is_some() {
+            assert!(self.raft.append_entry(&mut [entry]), "raft-rs was given no limit to refuse by");
+            self.absorb(cluster);
+        }
+    }
+
+    /// Sends what is due. Lazy work is due only on a tick.
+    pub fn flush(&mut self, cluster: &mut Cluster, tick: bool) {
+        if !std::mem::take(&mut self.stirred) && !tick {
+            return;
+        }
+        let Some(leader) = &mut self.leader else { return };
+        let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
+        if tick {
+            let ticked = (committed, log.last().index, log.appended_bytes());
+            let (was_committed, was_last, was_bytes) = std::mem::replace(&mut leader.ticked, ticked);
+            let stalled = committed == was_committed && committed < was_last;
+            leader.stalled_since = stalled.then(|| leader.stalled_since.unwrap_or(cluster.now));
+            leader.feeds.iter_mut().for_each(|feed| feed.earn(cluster, log.appended_bytes() - was_bytes));
+            leader.hurried = stalled || !self.facts.voters.is_quorum(leader.level() & self.members.data());
+        }
+        let starved = leader.stalled_since.is_some_and(|since| cluster.now >= since + cluster.tuning.detect);
+        self.feed_followers(cluster, tick, starved);
+        self.feed_witness(cluster, tick);
+        self.serve_reads(cluster);
+    }
+
+    pub(super) fn lead(&mut self, cluster: &mut Cluster) {
+        self.review_standings(cluster);
+        if self.is_handing_over(cluster) {
+            return;
+        }
+        self.mark_newcomers(cluster);
+        if !self.open_epoch(cluster) && !self.hand_over(cluster) {
+            self.reshape(cluster);
+        }
+    }
+
+    fn review_standings(&mut self, cluster: &Cluster) {
+        let Some(leader) = &mut self.leader else { return };
+        if cluster.now >= leader.horizon_at + cluster.tuning.detect {
+            leader.horizons = [leader.horizons[1], self.raft.raft_log.committed];
+            leader.horizon_at = cluster.now;
+        }
+        leader.up = cluster.up(self.group);
+        let keeps_up = |feed: &&Feed| {
+            let report = cluster.report(feed.node, self.group);
+            let applies = report.is_some_and(|report| {
+                report.applied >= leader.horizons[0] && report.backlog != Backlog::Full
+            });
+            applies && feed.matched >= leader.horizons[0]
+        };
+        let witness = (leader.gate.acknowledged > 0).then_some(self.members.witness);
+        let followers = leader.feeds.iter().filter(keeps_up).map(|feed| feed.node);
+        let level = followers.chain(witness).chain([self.me]).collect::<NodeSet>() & leader.up;
+        for standing in &mut leader.standings {
+            standing.level_since =
+                level.has(standing.node).then(|| standing.level_since.unwrap_or(cluster.now));
+            if level.has(standing.node) {
+                standing.last_level = cluster.now;
+            }
+        }
+    }
+
+    /// Proposes a marker for each member that has started and waits to be admitted.
+    fn mark_newcomers(&mut self, cluster: &mut Cluster) {
+        let Some(leader) = &mut self.leader else { return };
+        let mut markers = Vec::new();
+        for Standing { node, marked, .. } in &mut leader.standings {
+            let boot = cluster.peer(*node).boot;
+            let mute = cluster.report(*node, self.group).is_some_and(|report| !report.admitted);
+            if mute && marked.replace(boot) != Some(boot) {
+                markers.push(Control::Marker { node: *node, boot });
+            }
+        }
+        markers.into_iter().for_each(|marker| self.append(cluster, marker.into_entry()));
+    }
+}

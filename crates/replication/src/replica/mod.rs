@@ -1,0 +1,196 @@
+//! One data replica of one group: raft-rs, and the decisions around it.
+//!
+//! raft-rs elects, matches logs and counts commits. It is never ticked and sends no entries, so its
+//! timers, randomness and flow control play no part. When to campaign is `election`'s decision, what
+//! to send is `feed`'s and `gate`'s, and who should vote and lead is `reshape`'s and `handover`'s.
+//! Invariant: between calls, raft-rs holds no entry that `Log` lacks and no message unsent.
+
+mod catch_up;
+mod consensus;
+mod election;
+mod feed;
+mod gate;
+mod handover;
+mod inbox;
+mod leader;
+mod reads;
+mod reshape;
+mod storage;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use raft::{Raft, StateRole};
+
+use self::catch_up::CatchUp;
+use self::election::Election;
+use self::inbox::Unconfirmed;
+use self::leader::Leader;
+use self::storage::Storage;
+use crate::admission::Admission;
+use crate::cluster::Cluster;
+use crate::disk::StoredGroup;
+use crate::facts::{Applied, Control, Facts, Position};
+use crate::log::Log;
+use crate::report::{Backlog, Report};
+use crate::topology::{GroupId, Members, NodeId, Site};
+use crate::writer::Promises;
+
+const LARGE_BACKLOG_BYTES: u64 = 2 << 20;
+const FULL_BACKLOG_BYTES: u64 = 64 << 20;
+
+pub struct Replica {
+    pub group: GroupId,
+    me: NodeId,
+    site: Site,
+    members: Members,
+    founding: bool,
+    pub raft: Raft<Log>,
+    /// As of `committed()`. They take effect without waiting for the caller to apply the payloads.
+    facts: Facts,
+    /// For each node, the boot in its newest committed marker, and that marker's position.
+    markers: BTreeMap<NodeId, (u64, Position)>,
+    pub admission: Admission,
+    storage: Storage,
+    promises: Promises,
+    election: Election,
+    unconfirmed: Unconfirmed,
+    catch_up: CatchUp,
+    leader: Option<Leader>,
+    /// The number of the last round of reads begun in this boot.
+    read_round: u64,
+    /// Whether a leader may have something to send.
+    stirred: bool,
+    /// Whether something has happened that should be acted on before the next tick.
+    pub has_news: bool,
+}
+
+impl Replica {
+    pub fn start(
+        cluster: &mut Cluster,
+        group: GroupId,
+        founding: bool,
+        stored: Option<StoredGroup>,
+        checkpoint: Option<Applied>,
+    ) -> Self {
+        let members = *cluster.topology.members(group);
+        let applied = checkpoint.unwrap_or_else(|| Applied::origin(&members));
+        let (facts, catch_up) = (applied.facts, CatchUp::new(applied.index));
+        let (log, state, storage) = storage::recover(applied, stored);
+        let mut replica = Self {
+            group,
+            me: cluster.me,
+            site: members.site_of(cluster.me).expect("a replica is in a site"),
+            members,
+            founding,
+            raft: consensus::start(cluster.me, &members, log, state),
+            facts,
+            markers: BTreeMap::new(),
+            admission: Admission::mute(group),
+            storage,
+            promises: Promises::default(),
+            election: Election::default(),
+            unconfirmed: Unconfirmed::default(),
+            catch_up,
+            leader: None,
+            read_round: 0,
+            stirred: false,
+            has_news: false,
+        };
+        replica.absorb(cluster);
+        replica
+    }
+
+    pub fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    /// The index through which entries are both committed and on this disk.
+    fn committed(&self) -> u64 {
+        self.raft.raft_log.applied
+    }
+
+    /// The facts as they will be if the whole log commits.
+    fn logged_facts(&self) -> Facts {
+        self.log().facts_at(self.log().last().index)
+    }
+
+    pub fn next_committed(&mut self, cluster: &Cluster) -> Option<(u64, Bytes)> {
+        while self.log().applied().index < self.committed() {
+            let served = self.leading();
+            let payload = self.raft.mut_store().apply_next(cluster.tuning.window_bytes);
+            self.has_news |= served != self.leading();
+            self.stirred = true;
+            if !payload.is_empty() {
+                return Some((self.log().applied().index, payload));
+            }
+        }
+        None
+    }
+
+    pub fn leading(&self) -> Option<u64> {
+        (self.leader.is_some() && self.log().applied().term == self.raft.term).then_some(self.raft.term)
+    }
+
+    pub fn marker(&self, node: NodeId, boot: u64) -> Option<Position> {
+        self.markers.get(&node).filter(|(marked, _)| *marked == boot).map(|&(_, position)| position)
+    }
+
+    pub fn report(&self, cluster: &Cluster) -> Report {
+        let uncommitted = self.log().controls_after(self.committed());
+        let possible_voters =
+            uncommitted.fold(self.facts.possible_voters, |possible, control| match control {
+                (_, Control::Voters(voters)) => possible | voters,
+                _ => possible,
+            });
+        Report {
+            admitted: self.admission.is_admitted(),
+            founded: self.founding || self.storage.durable > Position::ORIGIN,
+            term: self.raft.term,
+            leads: self.raft.state == StateRole::Leader,
+            serves: self.leading().is_some(),
+            durable: self.storage.durable,
+            committed: self.committed(),
+            applied: self.log().applied().index,
+            checkpoint: self.catch_up.checkpoint,
+            backlog: self.backlog(),
+            fetching: self.catch_up.fetching.unwrap_or(0),
+            voters: self.facts.voters,
+            possible_voters,
+            closing: self.logged_facts().closed,
+            closed: self.facts.closed,
+            up: cluster.up(self.group),
+            fresh: cluster.fresh & self.members.all(),
+            level: self.leader.as_ref().map(Leader::level).unwrap_or_default(),
+        }
+    }
+
+    fn backlog(&self) -> Backlog {
+        match self.log().unapplied_bytes() {
+            _ if self.log().applied().index == self.committed() => Backlog::Small,
+            ..LARGE_BACKLOG_BYTES => Backlog::Small,
+            LARGE_BACKLOG_BYTES..FULL_BACKLOG_BYTES => Backlog::Large,
+            FULL_BACKLOG_BYTES.. => Backlog::Full,
+        }
+    }
+
+    /// Takes the next step that the reports call for. Any replica can take up where another left off.
+    pub fn steer(&mut self, cluster: &mut Cluster) {
+        if let Some(term) = self.admission.review(cluster, self.storage.durable) {
+            self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
+            // The witness is never a candidate, so a vote for it is a spent vote.
+            self.raft.vote = self.members.witness.0.into();
+            self.election.wait(cluster.now + cluster.election_time(self.group));
+        }
+        if !self.admission.is_admitted() {
+            return;
+        }
+        self.count_confirmed_answers(cluster);
+        self.trim_log(cluster);
+        if self.leader.is_some() {
+            self.lead(cluster);
+        } else {
+            self.consider_campaign(cluster);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Proving that a leader still leads, so that it may answer reads (Raft's ReadIndex).
+//!
+//! A round notes the commit index, and then asks the voters whether they know of a later term. No
+//! clock is trusted, so a pause can only delay the answer. Rounds overlap, and all the reads that
+//! arrive before one begins share it.
+//! Invariant: rounds are numbered upwards within a boot, so a late answer proves only older rounds.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::Replica;
+use crate::Effect;
+use crate::clock::{TICK, Time};
+use crate::cluster::Cluster;
+use crate::packet::Message;
+use crate::rules::Rule;
+use crate::topology::NodeId;
+use crate::voters::NodeSet;
+
+/// The least time between two rounds.
+const ROUND_GAP: Duration = Duration::from_millis(1);
+const ROUNDS_MAX: usize = 256;
+
+#[derive(Default)]
+pub struct Reads {
+    /// Whether a read waits for the next round to begin.
+    wanted: bool,
+    rounds: VecDeque<Round>,
+    /// The newest round that each peer has answered.
+    answered: BTreeMap<NodeId, u64>,
+    began_at: Time,
+}
+
+struct Round {
+    number: u64,
+    committed: u64,
+    began_at: Time,
+}
+
+impl Replica {
+    pub fn confirm_read(&mut self, cluster: &Cluster) -> Option<u64> {
+        self.leading().filter(|_| !cluster.grant.excludes(self.site))?;
+        self.leader.as_mut()?.reads.wanted = true;
+        Some(self.read_round + 1)
+    }
+
+    /// When a round should begin, if a read waits for one.
+    pub fn round_due(&self) -> Option<Time> {
+        let reads = &self.leader.as_ref()?.reads;
+        reads.wanted.then(|| reads.began_at + ROUND_GAP)
+    }
+
+    pub(super) fn note_confirmed(&mut self, from: NodeId, round: u64) {
+        if let Some(leader) = &mut self.leader {
+            let answered = leader.reads.answered.entry(from).or_default();
+            *answered = round.max(*answered);
+            self.stirred = true;
+        }
+    }
+
+    pub(super) fn serve_reads(&mut self, cluster: &mut Cluster) {
+        let Some(reads) = self.leader.as_mut().map(|leader| &mut leader.reads) else { return };
+        let applied = self.raft.store().applied().index;
+        let is_done = |round: &mut Round| {
+            let answered = reads.answered.iter().filter(|&(_, &newest)| newest >= round.number);
+            let confirmers = answered.map(|(&node, _)| node).collect::<NodeSet>().with(self.me);
+            let confirmed =
+                self.facts.voters.is_quorum(confirmers) || !cluster.tuning.keeps(Rule::ReadQuorum);
+            confirmed && round.committed <= applied
+        };
+        if let Some(newest) = std::iter::from_fn(|| reads.rounds.pop_front_if(is_done)).last() {
+            cluster.effects.push(Effect::ReadsConfirmed { group: self.group, through: newest.number });
+        }
+        // A later round makes up for lost questions and answers.
+        reads.wanted |= !reads.rounds.is_empty() && cluster.now >= reads.began_at + 2 * TICK;
+    }
+
+    pub fn begin_round(&mut self, cluster: &mut Cluster) {
+        let Some(leader) = &mut self.leader else { return };
+        let reads = &mut leader.reads;
+        let overdue = reads.rounds.front().is_some_and(|oldest| cluster.now >= oldest.began_at + TICK);
+        self.read_round += 1;
+        (reads.wanted, reads.began_at) = (false, cluster.now);
+        reads.rounds.truncate(ROUNDS_MAX - 1);
+        reads.rounds.push_back(Round {
+            number: self.read_round,
+            committed: self.raft.raft_log.committed,
+            began_at: cluster.now,
+        });
+        // The witness's word needs no gate and no grant, but it is far away and seldom needed.
+        let asked = if leader.hurried || overdue { self.members.all() } else { self.members.data() };
+        for voter in (asked & self.facts.voters.all() & leader.up).without(self.me).iter() {
+            cluster.send(voter, self.group, self.raft.term, Message::Confirm { round: self.read_round });
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Who should vote: promoting a spare, shrinking to one site, and the way back.
+//!
+//! ```text
+//!   A1 A2 B1 B2 W  --grant, Open-->  A1 A2 A3 (or A1 A2 W)  --hold-down-->  A1 A2 B1 B2 W  --Close-->
+//! ```
+//! Each step follows from the committed facts and the newest reports, so a new leader simply goes on.
+//! Invariant: a step is proposed only when the one before it has committed, and so has this term.
+
+use super::Replica;
+use super::leader::Leader;
+use crate::cluster::Cluster;
+use crate::facts::Control;
+use crate::rules::Rule;
+use crate::topology::Site;
+use crate::voters::{NodeSet, Voters};
+
+impl Replica {
+    /// Logs that this site holds the grant, if that is news. This need not wait for the term's first
+    /// commit, which may be impossible without it.
+    pub(super) fn open_epoch(&mut self, cluster: &mut Cluster) -> bool {
+        let due = self.is_covered(cluster) && self.opening(cluster).is_none();
+        if due {
+            self.append(cluster, Control::Open { epoch: cluster.grant.epoch, site: self.site }.into_entry());
+        }
+        due
+    }
+
+    pub(super) fn reshape(&mut self, cluster: &mut Cluster) {
+        let Some(leader) = &mut self.leader else { return };
+        let level = leader.level();
+        let back =
+            (level & self.members.site(self.site.other())).len() >= 2 && level.has(self.members.witness);
+        leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now));
+
+        let busy = self.log().controls_after(self.committed()).next().is_some();
+        if let Some(step) = self.next_step(cluster).filter(|_| !busy && self.raft.apply_to_current_term()) {
+            self.append(cluster, step.into_entry());
+        }
+    }
+
+    fn next_step(&self, cluster: &Cluster) -> Option<Control> {
+        let (leader, voters) = (self.leader.as_ref()?, self.facts.voters.incoming);
+        if self.facts.voters.is_joint() {
+            return Some(Control::Voters(voters));
+        }
+        if self.facts.possible_voters != voters {
+            return Some(Control::Settled);
+        }
+        if cluster.grant.excludes(self.site) {
+            return None;
+        }
+        let hold_down = cluster.grant.hold_down(cluster.tuning.hold_down);
+        let returned = leader.back_since.is_some_and(|since| cluster.now >= since + hold_down);
+        let shrunk = (voters & self.members.site(self.site.other())).is_empty();
+        let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
+
+        let wanted = self.wanted_voters(cluster, leader, alone);
+        if wanted != voters && Voters::simple(wanted).is_quorum(leader.level()) {
+            return Some(Control::Voters(wanted));
+        }
+        (returned && !shrunk && self.is_covered(cluster) && cluster.tuning.keeps(Rule::Grant))
+            .then_some(Control::Close { epoch: cluster.grant.epoch })
+    }
+
+    /// The grant may be one that the witness has forgotten. Its acknowledgement of `Open` shows that it is not.
+    fn may_shrink(&self, cluster: &Cluster, leader: &Leader) -> bool {
+        let tuning = &cluster.tuning;
+        let recorded = |opening| opening <= leader.gate.acknowledged || !tuning.keeps(Rule::WaitForWitness);
+        let away = self.members.site(self.site.other()) & self.facts.voters.all();
+        let gone = (away & leader.up & self.fit(cluster, leader)).is_empty();
+        gone && self.opening(cluster).is_some_and(recorded)
+            && !tuning.never_shrink
+            && tuning.keeps(Rule::Grant)
+    }
+
+    /// Alone, three local voters keep the distant witness out of elections, and survive one more machine.
+    fn wanted_voters(&self, cluster: &Cluster, leader: &Leader, alone: bool) -> NodeSet {
+        let home = self.members.site(self.site);
+        let pair_and_witness = self.best_pair(cluster, leader, self.site).with(self.members.witness);
+        match alone {
+            true if self.fit(cluster, leader).covers(home) => home,
+            true => pair_and_witness,
+            false => pair_and_witness | self.best_pair(cluster, leader, self.site.other()),
+        }
+    }
+
+    /// A site's two voters: the usual ones, unless one is unfit or has only just come back.
+    fn best_pair(&self, cluster: &Cluster, leader: &Leader, site: Site) -> NodeSet {
+        let fit = self.fit(cluster, leader);
+        let trusted = self.facts.voters.all() | leader.level_for(cluster.tuning.settle, cluster.now);
+        let mut ranked = self.members.ranked(site);
+        ranked.sort_by_key(|&node| (node != self.me, !fit.has(node), !trusted.has(node)));
+        ranked.into_iter().take(2).collect()
+    }
+
+    /// Those who are level, and the voters who were a moment ago.
+    fn fit(&self, cluster: &Cluster, leader: &Leader) -> NodeSet {
+        leader.level()
+            | (self.facts.voters.all() & leader.level_within(cluster.tuning.replace_after, cluster.now))
+    }
+}

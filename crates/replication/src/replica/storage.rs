@@ -1,0 +1,115 @@
+//! What a replica writes, and what it makes of that after a start.
+//!
+//! Invariant: the commit index goes to disk in the same write as the entries. A log that holds a
+//! change of voters then also knows that the change before it was committed.
+
+use std::mem::take;
+
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::cluster::Cluster;
+use crate::disk::{GroupWrite, StoredGroup};
+use crate::facts::{Applied, Position};
+use crate::log::Log;
+use crate::writer::{decode, encode};
+
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+pub struct GroupState {
+    pub term: u64,
+    pub vote: u64,
+    pub committed: u64,
+}
+
+impl GroupState {
+    /// A checkpoint can be newer than this state, and a damaged log shorter.
+    pub fn fitted_to(self, log: &Log) -> Self {
+        let committed = self.committed.clamp(log.base().index, log.last().index);
+        let term = self.term.max(log.last().term);
+        Self { term, vote: if term == self.term { self.vote } else { raft::INVALID_ID }, committed }
+    }
+}
+
+/// How the disk differs from memory.
+pub struct Storage {
+    /// The end of the log on disk.
+    pub durable: Position,
+    /// As of the last write begun: the end of the log, and the term and vote.
+    written: Position,
+    written_vote: (u64, u64),
+    unwritten_from: Option<u64>,
+    pub clear: bool,
+    pub compact_below: Option<u64>,
+}
+
+impl Storage {
+    pub fn note_appended(&mut self, from: u64) {
+        self.unwritten_from = Some(self.unwritten_from.map_or(from, |earlier| earlier.min(from)));
+    }
+
+    /// A checkpoint that is on disk takes the place of the whole log.
+    pub fn restart_at(&mut self, checkpoint: Position) {
+        (self.durable, self.written) = (checkpoint, checkpoint);
+        (self.clear, self.unwritten_from, self.compact_below) = (true, None, None);
+    }
+}
+
+/// Keeps the stored entries only if they continue the checkpoint. They may not, after a crash between
+/// fetching a checkpoint and clearing the log.
+pub fn recover(applied: Applied, stored: Option<StoredGroup>) -> (Log, GroupState, Storage) {
+    let state: GroupState = decode(stored.as_ref().map(|stored| &stored.state[..]));
+    let mut log = Log::after(applied);
+    let mut entries = stored.into_iter().flat_map(|stored| stored.entries).peekable();
+    entries.next_if(|entry| Position::of(entry) == log.base());
+    if entries.peek().is_some_and(|entry| entry.index == log.base().index + 1) {
+        entries.for_each(|entry| log.append(entry));
+    }
+    let (state, last) = (state.fitted_to(&log), log.last());
+    let storage = Storage {
+        durable: last,
+        written: last,
+        written_vote: (state.term, state.vote),
+        unwritten_from: None,
+        clear: last == log.base(),
+        compact_below: None,
+    };
+    (log, state, storage)
+}
+
+impl Replica {
+    pub(super) fn group_state(&self) -> GroupState {
+        GroupState { term: self.raft.term, vote: self.raft.vote, committed: self.raft.raft_log.committed }
+    }
+
+    /// A new commit index alone is not worth a sync. It goes with the next entries.
+    pub fn cut_write(&mut self) -> Option<GroupWrite> {
+        self.promises.seal();
+        let (state, log, storage) = (self.group_state(), self.raft.store(), &mut self.storage);
+        let voted = (state.term, state.vote) != storage.written_vote;
+        if !voted && storage.unwritten_from.is_none() && storage.compact_below.is_none() {
+            return None;
+        }
+        (storage.written, storage.written_vote) = (log.last(), (state.term, state.vote));
+        Some(GroupWrite {
+            group: self.group,
+            clear: take(&mut storage.clear),
+            entries: storage
+                .unwritten_from
+                .take()
+                .map(|from| log.entries_from(from).cloned().collect())
+                .unwrap_or_default(),
+            compact_below: storage.compact_below.take(),
+            state: encode(&state),
+        })
+    }
+
+    pub fn finish_write(&mut self, cluster: &mut Cluster) {
+        let written = self.storage.written;
+        self.storage.durable = written;
+        self.promises.release(cluster, self.group);
+        if written.index > self.raft.raft_log.persisted {
+            self.raft.on_persist_entries(written.index, written.term);
+            self.absorb(cluster);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Where each group's work should go, as far as this node can tell.
+//!
+//! A route is a hint. A wrong one costs a retry, since the leader checks for itself.
+
+use crate::clock::Time;
+use crate::cluster::Cluster;
+use crate::report::Report;
+use crate::topology::{GroupId, NodeId};
+
+/// Where a group's work should go.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Route {
+    /// A leader that this node reaches, and that can commit as far as it knows.
+    Leader { node: NodeId, term: u64 },
+    /// There is none, but one is likely soon: hold the work.
+    Pending,
+    /// The other site holds the grant and cannot be reached.
+    OtherSiteServes,
+    /// There has been none for longer than a failover takes.
+    NoQuorum,
+}
+
+/// For each group: its route, and when it last had a leader.
+pub struct Routes(Vec<(Route, Time)>);
+
+impl Routes {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self(cluster.topology.groups().map(|_| (Route::Pending, cluster.now)).collect())
+    }
+
+    pub fn get(&self, group: GroupId) -> Route {
+        self.0[usize::from(group.0)].0
+    }
+
+    pub fn review(&mut self, cluster: &Cluster) {
+        for (group, (route, led_at)) in cluster.topology.groups().zip(&mut self.0) {
+            let holder = cluster.grant.holder().filter(|_| cluster.is_excluded(cluster.me));
+            let unreachable =
+                |holder| (cluster.topology.members(group).site(holder) & cluster.fresh).is_empty();
+            *route = if holder.is_some_and(unreachable) {
+                Route::OtherSiteServes
+            } else if let Some((node, report)) = serving_leader(cluster, group) {
+                *led_at = cluster.now;
+                Route::Leader { node, term: report.term }
+            } else if cluster.now < *led_at + cluster.tuning.no_quorum_after {
+                Route::Pending
+            } else {
+                Route::NoQuorum
+            };
+        }
+    }
+}
+
+pub fn newest_leader(cluster: &Cluster, group: GroupId) -> Option<(NodeId, &Report)> {
+    cluster.data_reports(group).filter(|(_, report)| report.leads).max_by_key(|(_, report)| report.term)
+}
+
+pub fn serving_leader(cluster: &Cluster, group: GroupId) -> Option<(NodeId, &Report)> {
+    newest_leader(cluster, group).filter(|&(node, report)| {
+        report.serves && !cluster.is_excluded(node) && cluster.could_commit(group, node, report)
+    })
+}

@@ -1,0 +1,43 @@
+//! The safety rules, by name, so that a simulator can remove one and see its checks fail.
+//!
+//! In any other build every rule is kept, and the question compiles to nothing.
+
+use crate::Tuning;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Rule {
+    /// The witness hears of an entry only once both sites, or the grant's holder, have it.
+    Gate,
+    /// Only the site that the witness names may commit alone.
+    Grant,
+    /// The witness ignores the site without the grant, and any grant but its own.
+    WitnessFilter,
+    /// Voters shrink only once the witness has acknowledged the epoch's opening.
+    WaitForWitness,
+    /// After a start, a member takes no part until it is admitted.
+    Mute,
+    /// A member never votes for a log that may lack what it had before its start.
+    Floor,
+    /// A peer's vote and acknowledgements stop counting when it restarts.
+    Forget,
+    /// A non-voter counts an answer only after a later round trip with every live member.
+    Confirm,
+    /// A peer's new boot is accepted only when it proves to be the later one.
+    BootOrder,
+    /// An admitted witness answers a grant that it does not know by reissuing its own above it.
+    Outbid,
+    /// A read waits for a quorum to confirm the leader.
+    ReadQuorum,
+}
+
+impl Tuning {
+    #[cfg(feature = "simulation")]
+    pub(crate) fn keeps(&self, rule: Rule) -> bool {
+        self.removed != Some(rule)
+    }
+
+    #[cfg(not(feature = "simulation"))]
+    pub(crate) fn keeps(&self, _: Rule) -> bool {
+        true
+    }
+}

@@ -1,0 +1,148 @@
+//! A look inside, for a simulator that aims faults at single races and checks what no client can see.
+
+use bytes::Bytes;
+use raft::StateRole;
+
+pub use crate::grant::Grant;
+use crate::packet::{Body, Message};
+pub use crate::rules::Rule;
+use crate::writer::{NodeState, decode};
+use crate::{GroupId, NodeId, Packet, Position, Replicator};
+
+impl Rule {
+    pub const ALL: [Self; 11] = [
+        Self::Gate,
+        Self::Grant,
+        Self::WitnessFilter,
+        Self::WaitForWitness,
+        Self::Mute,
+        Self::Floor,
+        Self::Forget,
+        Self::Confirm,
+        Self::BootOrder,
+        Self::Outbid,
+        Self::ReadQuorum,
+    ];
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum PacketKind {
+    Ping,
+    /// Entries for a replica, or a position for the witness.
+    Append,
+    /// An answer to an append, for or against.
+    Acknowledgement,
+    /// A question or an answer in a round of reads.
+    Read,
+    Canvass,
+    Vote,
+    TakeOver,
+}
+
+impl Packet {
+    pub fn kind(&self) -> PacketKind {
+        let Body::Group { message, .. } = &self.body else { return PacketKind::Ping };
+        match message {
+            Message::Append(_) | Message::Record { .. } => PacketKind::Append,
+            Message::Appended { .. } | Message::Refused { .. } => PacketKind::Acknowledgement,
+            Message::Confirm { .. } | Message::Confirmed { .. } => PacketKind::Read,
+            Message::Canvass { .. } => PacketKind::Canvass,
+            Message::Vote { .. } => PacketKind::Vote,
+            Message::TakeOver => PacketKind::TakeOver,
+        }
+    }
+
+    pub fn group(&self) -> Option<GroupId> {
+        if let Body::Group { group, .. } = self.body { Some(group) } else { None }
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.grant
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        let Body::Group { message: Message::Append(append), .. } = &self.body else { return 0 };
+        append.entries.iter().map(|entry| entry.payload.len()).sum()
+    }
+}
+
+/// One member of one group. The witness knows nothing of commits, voters or epochs.
+#[derive(Clone, Debug, Default)]
+pub struct Inspection {
+    pub admitted: bool,
+    pub leads: bool,
+    pub candidate: bool,
+    pub term: u64,
+    pub vote: Option<NodeId>,
+    pub last: Position,
+    pub durable: Position,
+    pub floor: Position,
+    pub committed: u64,
+    pub applied: u64,
+    /// Of both halves, if the configuration is joint.
+    pub voters: Vec<NodeId>,
+    pub joint: bool,
+    /// The epoch of the newest committed `Close`.
+    pub closed: u64,
+}
+
+impl Replicator {
+    pub fn grant(&self) -> Grant {
+        self.cluster.grant
+    }
+
+    /// Campaigns out of turn, unless a safety rule forbids it.
+    pub fn campaign(&mut self, group: GroupId) {
+        let allowed =
+            self.inspect(group).is_some_and(|member| member.admitted && member.durable >= member.floor);
+        if let Some(replica) = self.replicas.get_mut(group).filter(|_| allowed) {
+            replica.campaign(&mut self.cluster);
+        }
+    }
+
+    /// Whether the replica's log has this entry. What lies before its checkpoint is taken on trust.
+    pub fn holds(&self, group: GroupId, position: Position) -> bool {
+        let log = self.replicas.get(group).map(|replica| replica.log());
+        log.is_some_and(|log| position.index < log.base().index || log.holds(position))
+    }
+
+    /// The term and payload of an entry that is still in memory. Replication's own have no payload.
+    pub fn entry(&self, group: GroupId, index: u64) -> Option<(u64, Option<Bytes>)> {
+        let log = self.replicas.get(group)?.log();
+        let in_memory = (log.window_start()..=log.last().index).contains(&index);
+        let entry = in_memory.then(|| log.entries_from(index).next())??;
+        Some((entry.term, Some(entry.data.clone()).filter(|payload| !payload.is_empty())))
+    }
+
+    pub fn inspect(&self, group: GroupId) -> Option<Inspection> {
+        let (report, admission, vote, last, candidate) = if let Some(witness) = &self.witness {
+            let seat = &witness.seats[usize::from(group.0)];
+            (seat.report(), &seat.admission, seat.ballot.vote, seat.ballot.position, false)
+        } else {
+            let replica = self.replicas.get(group)?;
+            let vote = Some(NodeId(replica.raft.vote as u8)).filter(|vote| vote.0 > 0);
+            let candidate = replica.raft.state == StateRole::Candidate;
+            (replica.report(&self.cluster), &replica.admission, vote, replica.log().last(), candidate)
+        };
+        Some(Inspection {
+            admitted: report.admitted,
+            leads: report.leads,
+            candidate,
+            term: report.term,
+            vote,
+            last,
+            durable: report.durable,
+            floor: admission.floor(),
+            committed: report.committed,
+            applied: report.applied,
+            voters: report.voters.all().iter().collect(),
+            joint: report.voters.is_joint(),
+            closed: report.closed,
+        })
+    }
+}
+
+/// The grant in a `LogWrite::node_state`.
+pub fn stored_grant(node_state: &[u8]) -> Grant {
+    decode::<NodeState>(Some(node_state)).grant
+}

@@ -1,0 +1,156 @@
+//! The witness: a voter in every group that holds no entries, and the writer of the grant.
+//!
+//! A Raft voter uses its log only to refuse candidates that are behind it, and for that the last
+//! position is enough. So a term, a vote and a position are all that it keeps, and it cannot lead.
+//! Invariant: the position never falls. What it may be told is the business of the leader's gate.
+
+use serde::{Deserialize, Serialize};
+
+use crate::admission::Admission;
+use crate::clock::Time;
+use crate::cluster::Cluster;
+use crate::disk::{GroupWrite, StoredLog};
+use crate::facts::Position;
+use crate::grant::{self, Grant};
+use crate::packet::Message;
+use crate::report::Report;
+use crate::rules::Rule;
+use crate::topology::{GroupId, NodeId};
+use crate::writer::{Promises, decode, encode};
+
+/// After a power loss the nodes come up one by one. The first site to be whole is not alone for long.
+const DETECTIONS_BEFORE_FIRST_GRANT: u32 = 3;
+
+pub struct Witness {
+    pub seats: Vec<Seat>,
+    /// Since when it has been admitted in every group.
+    admitted_at: Option<Time>,
+    last_held_at: Option<Time>,
+}
+
+impl Witness {
+    pub fn start(cluster: &Cluster, log: &StoredLog) -> Self {
+        let seat = |group| {
+            let stored = log.groups.iter().find(|stored| stored.group == group);
+            let ballot = decode(stored.map(|stored| &stored.state[..]));
+            let (admission, promises) = (Admission::mute(group), Promises::default());
+            Seat { group, admission, ballot, written: ballot, durable: ballot.position, promises }
+        };
+        Self { seats: cluster.topology.groups().map(seat).collect(), admitted_at: None, last_held_at: None }
+    }
+
+    pub fn steer(&mut self, cluster: &mut Cluster) {
+        for seat in &mut self.seats {
+            if let Some(term) = seat.admission.review(cluster, seat.durable) {
+                seat.ballot =
+                    Ballot { term: term.max(seat.ballot.term), vote: Some(cluster.me), ..seat.ballot };
+            }
+        }
+        if cluster.grant.holder().is_some() {
+            self.last_held_at = Some(cluster.now);
+        }
+        if !self.seats.iter().all(|seat| seat.admission.is_admitted()) {
+            return;
+        }
+        let admitted_for = cluster.now - *self.admitted_at.get_or_insert(cluster.now);
+        if admitted_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning.detect
+            && cluster.tuning.keeps(Rule::Grant)
+        {
+            let flapping = self.last_held_at.is_some_and(|at| cluster.now < at + cluster.tuning.calm);
+            cluster.grant = grant::decide(cluster, flapping);
+        }
+    }
+
+    /// What to hold on hearing of a greater grant, which this disk must have forgotten.
+    ///
+    /// Admission tells of every grant under which anything was committed. One that turns up later
+    /// was never used, and must not displace one that may have been.
+    pub fn answer_hearsay(&self, cluster: &Cluster, heard: Grant) -> Grant {
+        let outbid = self.admitted_at.is_some() && cluster.tuning.keeps(Rule::Outbid);
+        if outbid { Grant { epoch: heard.epoch + 1, ..cluster.grant } } else { heard }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Ballot {
+    pub term: u64,
+    pub vote: Option<NodeId>,
+    pub position: Position,
+}
+
+/// The witness's place in one group.
+pub struct Seat {
+    pub group: GroupId,
+    pub admission: Admission,
+    pub ballot: Ballot,
+    written: Ballot,
+    durable: Position,
+    pub promises: Promises,
+}
+
+impl Seat {
+    pub fn report(&self) -> Report {
+        let admitted = self.admission.is_admitted();
+        Report { admitted, term: self.ballot.term, durable: self.durable, ..Report::default() }
+    }
+
+    pub fn receive(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
+        if !self.admission.is_admitted() || !Self::listens(cluster, from, &message) {
+            return;
+        }
+        if term > self.ballot.term && !matches!(message, Message::Canvass { trial: true, .. }) {
+            self.ballot = Ballot { term, vote: None, ..self.ballot };
+        }
+        match message {
+            Message::Record { position, .. } if term == self.ballot.term => {
+                self.ballot.position = self.ballot.position.max(position);
+                self.promises.hold(from, term, Message::Appended { index: position.index, committed: 0 });
+            }
+            Message::Confirm { round } => {
+                cluster.send(from, self.group, self.ballot.term, Message::Confirmed { round })
+            }
+            Message::Canvass { trial, last, .. } => self.vote(cluster, from, term, trial, last),
+            _ => {}
+        }
+    }
+
+    /// The site without the grant is not heard, and nor is a leader that relies on another grant.
+    fn listens(cluster: &Cluster, from: NodeId, message: &Message) -> bool {
+        let heard = match *message {
+            Message::Record { under: Some(epoch), .. } => {
+                epoch == cluster.grant.epoch && cluster.grant.holder() == cluster.site_of(from)
+            }
+            _ => !cluster.is_excluded(from),
+        };
+        heard || !cluster.tuning.keeps(Rule::WitnessFilter) || !cluster.tuning.keeps(Rule::Grant)
+    }
+
+    fn vote(&mut self, cluster: &mut Cluster, candidate: NodeId, term: u64, trial: bool, last: Position) {
+        let Ballot { term: own_term, vote, position } = self.ballot;
+        let unspent = term > own_term || term == own_term && vote.is_none_or(|vote| vote == candidate);
+        let granted = unspent && last >= position.max(self.admission.floor());
+        let answer = Message::Vote { trial, granted, committed: Position::default() };
+        if !granted {
+            cluster.send(candidate, self.group, own_term, answer);
+        } else if trial {
+            cluster.send(candidate, self.group, term, answer);
+        } else {
+            self.ballot.vote = Some(candidate);
+            self.promises.hold(candidate, term, answer);
+        }
+    }
+
+    pub fn cut_write(&mut self) -> Option<GroupWrite> {
+        self.promises.seal();
+        (self.ballot != self.written).then(|| {
+            self.written = self.ballot;
+            let state = encode(&self.ballot);
+            GroupWrite { group: self.group, clear: false, entries: Vec::new(), compact_below: None, state }
+        })
+    }
+
+    pub fn finish_write(&mut self, cluster: &mut Cluster) {
+        self.durable = self.written.position;
+        self.promises.release(cluster, self.group);
+    }
+}

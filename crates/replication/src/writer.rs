@@ -1,0 +1,109 @@
+//! One write at a time to the node's log, and the promises that must wait for it.
+
+use std::mem::{discriminant, take};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Time;
+use crate::cluster::Cluster;
+use crate::grant::Grant;
+use crate::packet::Message;
+use crate::topology::{GroupId, NodeId};
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}
+
+/// State that cannot be read is as good as lost, which admission allows for.
+pub fn decode<State: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> State {
+    bytes.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
+}
+
+/// What a node stores that belongs to no group.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct NodeState {
+    pub grant: Grant,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct DiskHealth {
+    /// A moving average, which a sync that does not return pushes up too.
+    pub sync_time: Duration,
+    pub hung: bool,
+}
+
+pub struct Writer {
+    pub durable: NodeState,
+    /// When the write in flight began, and the state that it leaves.
+    in_flight: Option<(Time, NodeState)>,
+    sync_time: Duration,
+}
+
+impl Writer {
+    pub fn new(durable: NodeState) -> Self {
+        Self { durable, in_flight: None, sync_time: Duration::ZERO }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    pub fn begin(&mut self, now: Time, state: NodeState) {
+        self.in_flight = Some((now, state));
+    }
+
+    pub fn finish(&mut self, now: Time) {
+        let (began, state) = self.in_flight.take().expect("a write finished that was never begun");
+        (self.durable, self.sync_time) = (state, self.averaged_with(now - began));
+    }
+
+    pub fn health(&self, now: Time, hung_after: Duration) -> DiskHealth {
+        let waited = self.in_flight.map_or(Duration::ZERO, |(began, _)| now - began);
+        DiskHealth { sync_time: self.sync_time.max(self.averaged_with(waited)), hung: waited >= hung_after }
+    }
+
+    fn averaged_with(&self, sample: Duration) -> Duration {
+        (self.sync_time * 15 + sample) / 16
+    }
+}
+
+/// One group's votes and acknowledgements, held until what they vouch for is on disk.
+///
+/// Bounded even on a hung disk: a message replaces any of its kind that waits for the same peer.
+#[derive(Default)]
+pub struct Promises {
+    for_next_write: Vec<(NodeId, u64, Message)>,
+    for_this_write: Vec<(NodeId, u64, Message)>,
+}
+
+impl Promises {
+    pub fn hold(&mut self, to: NodeId, term: u64, message: Message) {
+        let reach =
+            |message: &Message| if let Message::Appended { index, .. } = message { *index } else { 0 };
+        let mut waiting = self.for_next_write.iter_mut();
+        match waiting.find(|(peer, _, held)| *peer == to && discriminant(held) == discriminant(&message)) {
+            Some(held) if (held.1, reach(&held.2)) <= (term, reach(&message)) => *held = (to, term, message),
+            Some(_) => {}
+            None => self.for_next_write.push((to, term, message)),
+        }
+    }
+
+    /// The next write has been cut, and holds all that was promised so far.
+    pub fn seal(&mut self) {
+        self.for_this_write.append(&mut self.for_next_write);
+    }
+
+    pub fn release(&mut self, cluster: &mut Cluster, group: GroupId) {
+        for (to, term, message) in take(&mut self.for_this_write) {
+            cluster.send(to, group, term, message);
+        }
+    }
+
+    /// An answer to one boot must not reach the next.
+    pub fn forget(&mut self, node: NodeId) {
+        self.for_next_write.retain(|(to, ..)| *to != node);
+        self.for_this_write.retain(|(to, ..)| *to != node);
+    }
+}
