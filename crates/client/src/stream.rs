@@ -17,6 +17,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use service::{Call, Caller, Reply};
+use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio_rustls::TlsConnector;
@@ -97,8 +98,10 @@ impl Endpoint {
     async fn dial(self, outgoing: mpsc::Receiver<Outgoing>) -> Result<Streaming<proto::Replies>, Broken> {
         let socket = TcpStream::connect(&self.address).await.map_err(Broken::because)?;
         socket.set_nodelay(true).map_err(Broken::because)?;
-        let secured =
+        let mut secured =
             TlsConnector::from(self.tls).connect(self.server_name, socket).await.map_err(Broken::because)?;
+        // In TLS 1.3, only the first read tells a client that its certificate was refused.
+        secured.fill_buf().await.map_err(Broken::because)?;
         let mut http = http2::Builder::new(TokioExecutor::new());
         let handshake =
             http.initial_connection_window_size(api::CONNECTION_WINDOW).handshake(TokioIo::new(secured));
