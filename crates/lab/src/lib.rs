@@ -1,1 +1,36 @@
-//! A local cluster, the load for it, and its drills.
+//! A whole cluster on one machine, and the faults that can be done to it.
+//!
+//! A lab runs the same `meridian node` and `meridian witness` as production, and they do not know
+//! that it is a lab. Faults come from outside: signals, emptied folders, and a relay that every
+//! connection between them passes through. A lab is a folder:
+//!
+//! ```text
+//! lab.json          the cluster file, with its certificates and keys beside it
+//! nodes/NAME/data   all that a machine keeps
+//! logs/NAME.log     what it printed
+//! state.json        the ports, the delays, the cuts and the processes
+//! ```
+
+mod control;
+mod disks;
+mod floor;
+mod keeper;
+mod machine;
+mod ports;
+mod process;
+mod relay;
+mod setup;
+mod state;
+mod usage;
+mod watch;
+mod wire;
+
+pub use control::Lab;
+pub use floor::probe_floor;
+pub use keeper::{Keeper, run_keeper};
+pub use machine::{BadTarget, Link, Machine, Target};
+pub use relay::run_relay;
+pub use setup::Plan;
+pub use state::Delays;
+pub use usage::{Meter, Usage};
+pub use watch::Watch;

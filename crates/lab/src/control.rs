@@ -1,0 +1,235 @@
+//! What can be done to a lab: start, kill and pause its processes, and cut its links.
+//!
+//! Invariant: an action has taken effect when it returns, and doing it twice is harmless. Actions
+//! hold a lock on the folder, so commands from several terminals take turns.
+
+use std::fs::{self, File};
+use std::net::TcpStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use cluster::Cluster;
+use rustix::process::Signal;
+
+use crate::process::Process;
+use crate::state::State;
+use crate::{Delays, Link, Machine, Target, relay};
+
+pub(crate) const CLUSTER_FILE: &str = "lab.json";
+/// A process that is going to refuse its port or its folder does so sooner than this.
+const START_WATCH: Duration = Duration::from_millis(500);
+const RELAY_PATIENCE: Duration = Duration::from_secs(20);
+const LOG_LINES_SHOWN: usize = 5;
+
+#[derive(Clone, Debug)]
+pub struct Lab {
+    pub(crate) folder: PathBuf,
+    /// The `meridian` program.
+    pub(crate) program: PathBuf,
+    /// The process group that new processes join. With 0, each has its own. Neither hears Ctrl-C.
+    pub(crate) group: i32,
+}
+
+impl Lab {
+    pub fn open(folder: &Path, program: &Path) -> Result<Self> {
+        let shown = folder.display();
+        ensure!(
+            State::exists(folder),
+            "there is no lab in {shown}; `meridian lab up --dir {shown}` makes one"
+        );
+        Ok(Self { folder: folder.canonicalize()?, program: program.to_owned(), group: 0 })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn cluster_file(&self) -> PathBuf {
+        self.folder.join(CLUSTER_FILE)
+    }
+
+    pub fn cluster(&self) -> Result<Cluster> {
+        Ok(Cluster::load(&self.cluster_file())?)
+    }
+
+    pub fn delays(&self) -> Result<Delays> {
+        Ok(State::load(&self.folder)?.delays)
+    }
+
+    /// The machines whose process exists, paused or not.
+    pub fn running(&self) -> Result<Vec<Machine>> {
+        let processes = State::load(&self.folder)?.processes.into_iter();
+        Ok(processes.filter(|(_, process)| process.is_running()).map(|(machine, _)| machine).collect())
+    }
+
+    /// Fails, with the last words of its log, if a process of `target` has ended.
+    pub fn ensure_running(&self, target: Target) -> Result<()> {
+        let running = self.running()?;
+        target
+            .machines()
+            .find(|machine| !running.contains(machine))
+            .map_or(Ok(()), |machine| Err(self.obituary(machine.name())))
+    }
+
+    /// Does not wait for the processes to catch up.
+    pub fn start(&self, target: Target) -> Result<()> {
+        let ports = self.change(|state| {
+            self.tell_relay(state)?;
+            let before = self.cluster()?;
+            let mut cluster = before.clone();
+            for (machine, node) in Machine::all().zip(&mut cluster.nodes) {
+                if target.includes(machine) && !state.processes.get(&machine).is_some_and(Process::is_running)
+                {
+                    let process = self.spawn(self.node_command(machine, state), machine.name())?;
+                    node.pid = Some(process.pid);
+                    state.processes.insert(machine, process);
+                }
+            }
+            if cluster != before {
+                cluster.save()?;
+            }
+            Ok(state.ports)
+        })?;
+        let listens = |machine| TcpStream::connect_timeout(&ports.api(machine), START_WATCH).is_ok();
+        wait_until(START_WATCH, || target.machines().all(listens));
+        self.ensure_running(target)
+    }
+
+    pub fn kill(&self, target: Target) -> Result<()> {
+        self.change(|state| end(&state.processes_of(target)))
+    }
+
+    pub fn pause(&self, target: Target) -> Result<()> {
+        self.signal(target, Signal::STOP)
+    }
+
+    pub fn resume(&self, target: Target) -> Result<()> {
+        self.signal(target, Signal::CONT)
+    }
+
+    pub fn cut(&self, link: Link) -> Result<()> {
+        self.rewire(|state| state.cuts.extend(link.pairs().chain(link.reversed().pairs())))
+    }
+
+    /// Holds back only what the link's first end sends.
+    pub fn cut_one_way(&self, link: Link) -> Result<()> {
+        self.rewire(|state| state.cuts.extend(link.pairs()))
+    }
+
+    pub fn heal(&self, link: Link) -> Result<()> {
+        self.rewire(|state| {
+            for pair in link.pairs().chain(link.reversed().pairs()) {
+                state.cuts.remove(&pair);
+            }
+        })
+    }
+
+    /// Ends every process, the relay last. The disks stay.
+    pub fn down(&self) -> Result<()> {
+        self.change(|state| {
+            end(&state.processes_of(Target::All))?;
+            state.cuts.clear();
+            end(state.relay.take().as_slice())
+        })
+    }
+
+    fn signal(&self, target: Target, signal: Signal) -> Result<()> {
+        self.change(|state| state.processes_of(target).iter().try_for_each(|process| process.signal(signal)))
+    }
+
+    pub(crate) fn rewire(&self, edit: impl FnOnce(&mut State)) -> Result<()> {
+        self.change(|state| {
+            ensure!(state.relay.is_some(), "the lab is down; `meridian lab up` starts it again");
+            edit(state);
+            self.tell_relay(state)
+        })
+    }
+
+    /// Starts the relay if need be, and returns once it follows `state`.
+    fn tell_relay(&self, state: &mut State) -> Result<()> {
+        state.save(&self.folder)?;
+        let relay = match state.relay.take().filter(Process::is_running) {
+            Some(relay) => relay,
+            None => self.spawn(self.helper_command("relay"), "relay")?,
+        };
+        let relay = state.relay.insert(relay);
+        let answers = || relay::ring(state.ports, relay.pid).is_ok();
+        let heard = wait_until(RELAY_PATIENCE, || answers() || !relay.is_running());
+        ensure!(heard, "the relay, process {}, does not answer", relay.pid);
+        if relay.is_running() { Ok(()) } else { Err(self.obituary("relay")) }
+    }
+
+    /// Saves the state even if `edit` fails, since it may have started something by then.
+    pub(crate) fn change<T>(&self, edit: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        let _turn = self.lock()?;
+        let mut state = State::load(&self.folder)?;
+        let before = state.clone();
+        let result = edit(&mut state);
+        if state != before {
+            state.save(&self.folder)?;
+        }
+        result
+    }
+
+    pub(crate) fn lock(&self) -> Result<File> {
+        let locked = File::open(&self.folder).and_then(|folder| folder.lock().map(|()| folder));
+        locked.with_context(|| format!("cannot lock {}", self.folder.display()))
+    }
+
+    fn node_command(&self, machine: Machine, state: &State) -> Command {
+        let mut command = Command::new(&self.program);
+        command.arg(if machine == Machine::WITNESS { "witness" } else { "node" });
+        command.arg("--cluster").arg(self.cluster_file()).args(["--name", machine.name()]);
+        for (_, peer) in Link(Target::One(machine), Target::All).pairs() {
+            command.arg("--via").arg(format!("{peer}={}", state.ports.relayed(machine, peer)));
+        }
+        command
+    }
+
+    pub(crate) fn helper_command(&self, role: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(["lab", role, "--dir"]).arg(&self.folder);
+        command
+    }
+
+    fn spawn(&self, mut command: Command, name: &str) -> Result<Process> {
+        fs::create_dir_all(self.folder.join("logs"))?;
+        Process::spawn(command.current_dir(&self.folder).process_group(self.group), &self.log_file(name))
+    }
+
+    pub fn log_file(&self, name: &str) -> PathBuf {
+        self.folder.join("logs").join(format!("{name}.log"))
+    }
+
+    fn obituary(&self, name: &str) -> anyhow::Error {
+        let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
+        // Indented lines are a backtrace, which would crowd out its cause.
+        let lines: Vec<_> = log.lines().filter(|line| !line.starts_with(' ')).collect();
+        let last_words = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
+        anyhow!("{name} has stopped. {} ends:\n    {last_words}", self.log_file(name).display())
+    }
+}
+
+/// Stops them all before any dies, so that none outlives another long enough to react.
+pub(crate) fn end(processes: &[Process]) -> Result<()> {
+    for signal in [Signal::STOP, Signal::KILL] {
+        processes.iter().try_for_each(|process| process.signal(signal))?;
+    }
+    processes.iter().try_for_each(Process::await_exit)
+}
+
+/// Whether `condition` came true within `limit`.
+fn wait_until(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let start = Instant::now();
+    while !condition() {
+        if start.elapsed() > limit {
+            return false;
+        }
+        thread::sleep(Duration::from_millis(5));
+    }
+    true
+}

@@ -1,0 +1,61 @@
+//! The process that is the lab's network: a [`Wire`] from each machine to each other.
+//!
+//! Delays and cuts are written in the lab's state. A command changes that file and rings the bell,
+//! and the relay answers once the change is in force. So the bell itself carries no authority.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::ports::Ports;
+use crate::state::State;
+use crate::wire::{self, Wire};
+use crate::{Link, Machine};
+
+const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
+
+type Wires = BTreeMap<(Machine, Machine), Arc<Wire>>;
+
+/// Runs the relay of the lab in `folder`, until it is killed.
+pub fn run_relay(folder: &Path) -> Result<()> {
+    let ports = State::load(folder)?.ports;
+    let bell = listen(ports.relay_bell())?;
+    let wires: Wires = Link::EVERY.pairs().map(|pair| (pair, Arc::default())).collect();
+    follow_state(folder, &wires)?;
+    for (&(from, to), out) in &wires {
+        let back = &wires[&(to, from)];
+        wire::carry(listen(ports.relayed(from, to))?, ports.peer(to), out.clone(), back.clone());
+    }
+    for mut ringer in bell.incoming().flatten() {
+        follow_state(folder, &wires)?;
+        let _ = ringer.write_all(&std::process::id().to_le_bytes());
+    }
+    Ok(())
+}
+
+/// Returns once the relay with this `pid` follows the state as last saved.
+pub(crate) fn ring(ports: Ports, pid: u32) -> Result<()> {
+    let mut bell = TcpStream::connect(ports.relay_bell())?;
+    bell.set_read_timeout(Some(ANSWER_PATIENCE))?;
+    let mut answer = [0; 4];
+    bell.read_exact(&mut answer)?;
+    ensure!(u32::from_le_bytes(answer) == pid, "another program listens on {}", ports.relay_bell());
+    Ok(())
+}
+
+fn follow_state(folder: &Path, wires: &Wires) -> Result<()> {
+    let state = State::load(folder)?;
+    for (&(from, to), wire) in wires {
+        wire.set(state.delays.between(from, to), state.cuts.contains(&(from, to)));
+    }
+    Ok(())
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener> {
+    TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
+}

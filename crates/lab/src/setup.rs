@@ -1,0 +1,79 @@
+//! Brings a lab up: founds its cluster the first time, starts it, and waits until it serves.
+
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cluster::{Cluster, NodePlan};
+use ledger::MemberId;
+
+use crate::ports::Ports;
+use crate::state::State;
+use crate::{Lab, Machine, Target, Watch};
+
+const PARTITIONS: NonZeroU16 = NonZeroU16::new(6).unwrap();
+
+/// What is not given keeps the value it had, or takes the usual one in a new lab.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    pub partitions: Option<NonZeroU16>,
+    pub link_delay: Option<Duration>,
+    pub witness_delay: Option<Duration>,
+    /// Who gets a certificate, besides those who have one.
+    pub members: Vec<MemberId>,
+}
+
+impl Lab {
+    /// Founds the cluster if the folder has none, and checks that `plan` fits it. Starts nothing.
+    pub fn prepare(&self, plan: &Plan) -> Result<()> {
+        self.found_once(plan.partitions.unwrap_or(PARTITIONS))?;
+        self.change(|state| {
+            let mut cluster = self.cluster()?;
+            ensure!(
+                plan.partitions.is_none_or(|wanted| wanted == cluster.partitions),
+                "this lab was founded with {} partitions, and that cannot change; choose another folder",
+                cluster.partitions
+            );
+            state.delays.link = plan.link_delay.unwrap_or(state.delays.link);
+            state.delays.witness = plan.witness_delay.unwrap_or(state.delays.witness);
+            Ok(cluster.issue_members(plan.members.iter().copied())?)
+        })
+    }
+
+    /// Undoes every fault, and returns once all seven machines serve. `progress` hears what they wait for.
+    pub fn up(&self, mut progress: impl FnMut(&str)) -> Result<()> {
+        self.restore()?;
+        Watch::start(&self.cluster()?)?.await_normal(|waiting_for| {
+            progress(waiting_for);
+            self.ensure_running(Target::All)
+        })
+    }
+
+    /// Undoes every fault, and does not wait.
+    pub fn restore(&self) -> Result<()> {
+        self.change(|state| {
+            state.cuts.clear();
+            Ok(())
+        })?;
+        self.resume(Target::All)?;
+        self.start(Target::All)
+    }
+
+    /// The state is written last, so a folder that has one is a whole lab.
+    fn found_once(&self, partitions: NonZeroU16) -> Result<()> {
+        let _turn = self.lock()?;
+        if State::exists(&self.folder) {
+            return Ok(());
+        }
+        let ports = Ports::find_free()?;
+        let plan = |machine: Machine| NodePlan {
+            name: machine.name().to_owned(),
+            site: machine.site(),
+            api: ports.api(machine).to_string(),
+            peer: ports.peer(machine).to_string(),
+        };
+        let cluster = Cluster::create(&self.cluster_file(), partitions, Machine::all().map(plan).collect())?;
+        server::found(&cluster)?;
+        State::new(ports).save(&self.folder)
+    }
+}
