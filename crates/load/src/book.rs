@@ -1,0 +1,91 @@
+//! The history of a run, as it is handed to the checker and to a file.
+//!
+//! An account's terms are recorded when it is first named, so a history's size follows the work done
+//! and not the number of accounts.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use history::{Attempt, Checker, Event, Request, Verdict, Writer};
+
+use crate::{Job, Population};
+
+/// One transfer in so many is submitted again at the end. A forgotten decline moves no money, so no
+/// balance would show it.
+const ASKED_AGAIN_ONE_IN: u128 = 32;
+
+pub(crate) struct Book {
+    population: Population,
+    checker: Checker,
+    /// Keeps its first error for the end, since the run is worth finishing without it.
+    file: Option<io::Result<Writer<File>>>,
+    /// One bit for each account.
+    named: Vec<u64>,
+    to_ask_again: Vec<Request>,
+}
+
+impl Book {
+    pub fn new(population: Population, file: Option<File>) -> Self {
+        let named = vec![0; population.accounts().div_ceil(64) as usize];
+        Self {
+            population,
+            checker: Checker::default(),
+            file: file.map(Writer::new),
+            named,
+            to_ask_again: Vec::new(),
+        }
+    }
+
+    pub fn record_attempt(&mut self, attempt: Attempt) {
+        let accounts = match attempt.request {
+            Request::Transfer(transfer) => {
+                if transfer.id.0 >> 64 & (ASKED_AGAIN_ONE_IN - 1) == 0 {
+                    self.to_ask_again.push(attempt.request);
+                }
+                [transfer.debit, transfer.credit]
+            }
+            Request::Balance(account) => [account; 2],
+        };
+        for index in accounts.map(|account| self.population.index(account)) {
+            if !is_set(&self.named, index) {
+                self.named[index as usize / 64] |= 1 << (index % 64);
+                self.record(&Event::Opening(self.population.opening(index)));
+            }
+        }
+        self.record(&Event::Attempt(attempt));
+    }
+
+    pub fn record(&mut self, event: &Event) {
+        self.checker.record(event);
+        if let Some(Ok(writer)) = &mut self.file
+            && let Err(error) = writer.record(event)
+        {
+            self.file = Some(Err(error));
+        }
+    }
+
+    /// A sample of the transfers, then a read of every account that was named. Also says how many.
+    pub fn audit(&self) -> (impl Iterator<Item = Job> + Clone + use<>, u64) {
+        let (again, named): (Arc<[_]>, Arc<[_]>) = (self.to_ask_again[..].into(), self.named[..].into());
+        let len = again.len() as u64 + named.iter().map(|word| u64::from(word.count_ones())).sum::<u64>();
+        let population = self.population.clone();
+        let reads = (0..population.accounts())
+            .filter(move |&index| is_set(&named, index))
+            .map(move |index| Request::Balance(population.account(index)));
+        let requests = (0..again.len()).map(move |place| again[place]).chain(reads);
+        let job = |(place, request)| Job { due: Duration::ZERO, request, is_repeat: true, site: place % 2 };
+        (requests.enumerate().map(job), len)
+    }
+
+    pub fn close(self) -> Result<Verdict> {
+        self.file.map(|writer| writer?.finish()).transpose().context("cannot write the history")?;
+        Ok(self.checker.verdict())
+    }
+}
+
+fn is_set(bits: &[u64], index: u64) -> bool {
+    bits[index as usize / 64] >> (index % 64) & 1 == 1
+}

@@ -1,0 +1,25 @@
+//! The contract workload, sent open loop to any cluster, recorded for the checker, and timed.
+//!
+//! ```text
+//!  Population -> Workload -> lanes -> the cluster
+//!                              |
+//!                              +--> Book (the history)  and  Timeline (the latencies)
+//! ```
+//! A request leaves when the schedule says, whatever the answers do, and is timed from that instant
+//! until its final answer. So a stall counts against every request that it held up.
+
+mod alarm;
+mod book;
+mod lane;
+mod lines;
+mod population;
+mod run;
+mod storm;
+mod timeline;
+mod workload;
+
+pub use population::{ACCOUNTS_MIN, Population};
+pub use run::{Load, Pace, Recording, Stream};
+pub use storm::with_retry_storm;
+pub use timeline::{Latencies, Timeline};
+pub use workload::{Job, Workload};

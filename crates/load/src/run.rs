@@ -1,0 +1,249 @@
+//! Starts and stops the threads that send a stream of jobs and take note of what happens.
+//!
+//! Lanes only send and listen. All bookkeeping is done on another thread, so that no growing table
+//! can hold up a request or the timing of its answer.
+
+use std::fs::File;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Barrier, Mutex, MutexGuard, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{io, panic};
+
+use anyhow::{Context, Result};
+use cluster::Cluster;
+use history::{Answer, Attempt, Event, Fault, Time, Verdict};
+use ledger::Placement;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::book::Book;
+use crate::lane::Lane;
+use crate::lines::Directory;
+use crate::{Job, Population, Timeline};
+
+/// Several seconds' worth.
+const NOTE_BATCHES_MAX: usize = 16_384;
+/// Leaves a lane idle most of the time.
+const TRANSFERS_PER_LANE: u64 = 4_000;
+/// Lets every lane wake before its first job is due.
+const RUN_UP: Duration = Duration::from_millis(20);
+
+pub(crate) enum Note {
+    Attempt(Attempt),
+    /// A job has its final answer, or has been given up.
+    Ended(Job, Instant, Option<Answer>),
+}
+
+pub(crate) type NoteSender = SyncSender<Vec<Note>>;
+
+/// The one clock of a history.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock(Instant);
+
+impl Clock {
+    pub fn time(self, at: Instant) -> Time {
+        (at - self.0).into()
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub(crate) lanes: usize,
+    /// The most jobs that one lane has in hand.
+    pub(crate) window: usize,
+}
+
+impl Pace {
+    /// Keeps to the schedule through a stall as long as a client's timeout.
+    pub fn open_loop(rate: u64) -> Self {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let lanes = (rate.div_ceil(TRANSFERS_PER_LANE) as usize).min(cores * 3 / 8).max(1);
+        Self { lanes, window: (4 * rate as usize / lanes).clamp(1 << 12, 1 << 17) }
+    }
+
+    /// As fast as the cluster answers, without flooding it.
+    pub fn closed_loop() -> Self {
+        Self { window: 1 << 10, ..Self::open_loop(8 * TRANSFERS_PER_LANE) }
+    }
+}
+
+pub enum Recording {
+    /// For load that runs for ever.
+    Off,
+    /// For the checker, and for this file if there is one.
+    On(Option<File>),
+}
+
+/// The clients of one population, and all that they have seen.
+pub struct Load {
+    population: Population,
+    directory: Arc<Directory>,
+    placement: Option<Placement>,
+    clock: Clock,
+    book: Arc<Mutex<Option<Book>>>,
+}
+
+/// What the lanes of one stream have in common.
+pub(crate) struct Shared {
+    pub population: Population,
+    pub directory: Arc<Directory>,
+    pub clock: Clock,
+    pub pace: Pace,
+    start: OnceLock<Instant>,
+    end_ns: AtomicU64,
+}
+
+/// Jobs being sent.
+pub struct Stream {
+    shared: Arc<Shared>,
+    timeline: Arc<Mutex<Timeline>>,
+    lanes: Vec<JoinHandle<io::Result<()>>>,
+    recorder: JoinHandle<()>,
+}
+
+impl Load {
+    /// The population's accounts must be open, and used by nobody else.
+    pub fn new(cluster: &Cluster, population: Population, recording: Recording) -> Result<Self> {
+        // Hundreds of connections are more than the usual soft limit allows.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        let book = match recording {
+            Recording::Off => None,
+            Recording::On(file) => Some(Book::new(population.clone(), file)),
+        };
+        Ok(Self {
+            directory: Arc::new(Directory::new(cluster)?),
+            population,
+            placement: cluster.placement().ok(),
+            clock: Clock(Instant::now()),
+            book: Arc::new(Mutex::new(book)),
+        })
+    }
+
+    /// Connects, and returns as the stream's clock starts.
+    pub fn offer(
+        &self,
+        jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
+        pace: Pace,
+    ) -> Result<Stream> {
+        let (population, directory) = (self.population.clone(), self.directory.clone());
+        let (start, end_ns) = (OnceLock::new(), u64::MAX.into());
+        let shared = Arc::new(Shared { population, directory, clock: self.clock, pace, start, end_ns });
+        let (notes, inbox) = mpsc::sync_channel(NOTE_BATCHES_MAX);
+        let connected = Arc::new(Barrier::new(pace.lanes + 1));
+        let mut lanes = Vec::new();
+        for index in 0..pace.lanes {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let mut lane = Lane::new(shared.clone(), index, notes.clone());
+            let (shared, connected, jobs) = (shared.clone(), connected.clone(), jobs.clone());
+            lanes.push(thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
+                runtime.block_on(lane.connect());
+                connected.wait();
+                runtime.block_on(lane.run(jobs, shared.start()))
+            })?);
+        }
+        connected.wait();
+        let timeline = Arc::new(Mutex::new(Timeline::new(self.placement)));
+        let (book, noted, start) = (self.book.clone(), timeline.clone(), shared.start());
+        let recorder = thread::spawn(move || take_notes(&inbox, &book, &noted, start));
+        Ok(Stream { shared, timeline, lanes, recorder })
+    }
+
+    pub fn note(&self, fault: Fault) {
+        let event = Event::Fault(self.clock.time(Instant::now()), fault);
+        lock(&self.book).iter_mut().for_each(|book| book.record(&event));
+    }
+
+    /// Asks again for a sample of the outcomes, and reads every account that was touched. Call it
+    /// once every stream has finished. Also returns how many jobs that is.
+    pub fn audit(&self) -> Result<(Stream, u64)> {
+        let (jobs, len) = lock(&self.book).as_ref().context("nothing was recorded")?.audit();
+        Ok((self.offer(jobs, Pace::closed_loop())?, len))
+    }
+
+    pub fn verdict(self) -> Result<Verdict> {
+        lock(&self.book).take().context("nothing was recorded")?.close()
+    }
+}
+
+impl Shared {
+    fn start(&self) -> Instant {
+        *self.start.get_or_init(|| Instant::now() + RUN_UP)
+    }
+
+    /// No job that is due from here on is sent.
+    pub fn end(&self) -> Duration {
+        Duration::from_nanos(self.end_ns.load(Relaxed))
+    }
+
+    fn end_at(&self, end: Duration) {
+        self.end_ns.fetch_min(end.as_nanos() as u64, Relaxed);
+    }
+
+    pub fn stop(&self) {
+        self.end_at(self.start().elapsed() + RUN_UP);
+    }
+}
+
+impl Stream {
+    pub fn elapsed(&self) -> Duration {
+        self.shared.start().elapsed()
+    }
+
+    /// The end can be brought forward, never put back.
+    pub fn end_at(&self, end: Duration) {
+        self.shared.end_at(end);
+    }
+
+    pub fn stop(&self) {
+        self.shared.stop();
+    }
+
+    pub fn end(&self) -> Duration {
+        self.shared.end()
+    }
+
+    /// Whether every job has ended.
+    pub fn is_finished(&self) -> bool {
+        self.recorder.is_finished()
+    }
+
+    /// As it stands. Do not hold it for long.
+    pub fn timeline(&self) -> MutexGuard<'_, Timeline> {
+        lock(&self.timeline)
+    }
+
+    /// Waits until every job has ended.
+    pub fn finish(self) -> Result<Timeline> {
+        for lane in self.lanes {
+            lane.join().unwrap_or_else(|cause| panic::resume_unwind(cause)).context("a lane has no timer")?;
+        }
+        self.recorder.join().unwrap_or_else(|cause| panic::resume_unwind(cause));
+        Ok(std::mem::take(&mut lock(&self.timeline)))
+    }
+}
+
+fn take_notes(
+    inbox: &Receiver<Vec<Note>>,
+    book: &Mutex<Option<Book>>,
+    timeline: &Mutex<Timeline>,
+    start: Instant,
+) {
+    for notes in inbox {
+        let (mut book, mut timeline) = (lock(book), lock(timeline));
+        for note in notes {
+            match note {
+                Note::Attempt(attempt) => {
+                    timeline.note_attempt(&attempt);
+                    book.iter_mut().for_each(|book| book.record_attempt(attempt));
+                }
+                Note::Ended(job, at, answer) => timeline.note_end(&job, at - start, answer),
+            }
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a thread of the load has panicked")
+}
