@@ -2,9 +2,12 @@
 
 mod accounts;
 mod balance;
+mod bench;
 mod certs;
 mod check;
+mod drill;
 mod init;
+mod lab;
 mod node;
 mod status;
 mod transfer;
@@ -19,6 +22,9 @@ pub enum Command {
     Balance(balance::Args),
     Status(status::Args),
     Certs(certs::Args),
+    Lab(lab::Args),
+    Bench(bench::Args),
+    Drill(drill::Args),
     Check(check::Args),
     Node(node::NodeArgs),
     Witness(node::WitnessArgs),
@@ -33,6 +39,9 @@ impl Command {
             Self::Balance(args) => balance::run(args),
             Self::Status(args) => status::run(args),
             Self::Certs(args) => certs::run(args),
+            Self::Lab(args) => lab::run(args),
+            Self::Bench(args) => bench::run(args),
+            Self::Drill(args) => drill::run(args),
             Self::Check(args) => check::run(args),
             Self::Node(args) => node::run_node(args),
             Self::Witness(args) => node::run_witness(args),

@@ -1,0 +1,163 @@
+//! What a run measured. Serialised, this is `meridian bench --json` and `meridian drill --json`.
+
+use std::time::Duration;
+
+use history::Verdict;
+use lab::Usage;
+use load::{Latencies, Timeline};
+use serde::{Serialize, Serializer};
+
+use crate::plot::Plot;
+use crate::{LATENCY_LIMIT, Settings};
+
+const WINDOW: Duration = Duration::from_secs(10);
+
+/// Latencies are of new transfers unless named otherwise. What could not be measured is `None`.
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    pub seed: u64,
+    pub accounts: u64,
+    pub load_s: f64,
+    pub seconds: f64,
+    pub transfers: u64,
+    pub offered_per_s: u64,
+    pub final_per_s: u64,
+    pub declined_share: f64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    pub max_ms: Option<f64>,
+    pub worst_10s_p99_ms: Option<f64>,
+    pub read_p99_ms: Option<f64>,
+    pub read_p999_ms: Option<f64>,
+    pub resubmissions: u64,
+    pub resubmission_p99_ms: Option<f64>,
+    /// Attempts at a transfer that met `retry` or silence.
+    pub retries: u64,
+    pub unanswered: u64,
+    pub cpu_us_per_transfer: Option<f64>,
+    pub disk_bytes_written_per_transfer: Option<u64>,
+    pub node_rss_bytes_max: Option<u64>,
+    pub lab_disk_bytes_max: Option<u64>,
+    pub floor_p50_ms: Option<f64>,
+    pub floor_p999_ms: Option<f64>,
+    /// Planned changes of leader count too.
+    pub elections: u64,
+    pub grants: u64,
+    #[serde(flatten)]
+    pub fault: Option<FaultFigures>,
+    pub violations: u64,
+    pub missed: Vec<String>,
+    pub verdict: Verdict,
+    #[serde(skip)]
+    pub plot: Plot,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FaultFigures {
+    /// The longest, from the fault to the end of the run. The way back counts too.
+    pub outage_ms: u64,
+    pub outage_began_s: f64,
+    pub recovered_ms: Option<u64>,
+    /// From starting the absent site until every node reports normal service.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub catch_up_s: Option<f64>,
+    pub events: Vec<Mark>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Mark {
+    #[serde(rename = "at_s", serialize_with = "in_seconds")]
+    pub at: Duration,
+    pub what: String,
+}
+
+pub(crate) struct Observations {
+    pub settings: Settings,
+    pub load_time: Duration,
+    pub span: Duration,
+    pub timeline: Timeline,
+    pub floor: Latencies,
+    pub usage: Option<Usage>,
+    pub elections: u64,
+    pub grants: u64,
+    pub marks: Vec<Mark>,
+    pub missed: Vec<String>,
+    pub verdict: Verdict,
+}
+
+impl Figures {
+    pub(crate) fn new(seen: Observations) -> Self {
+        let Observations { settings, span, timeline, mut floor, usage, marks, verdict, .. } = seen;
+        let all = Duration::ZERO..Duration::MAX;
+        let [mut transfers, mut reads, mut repeats] =
+            [Timeline::transfers, Timeline::reads, Timeline::repeats]
+                .map(|kind| kind(&timeline, all.clone()));
+        let count = transfers.count().max(1);
+        Self {
+            seed: settings.seed,
+            accounts: settings.accounts,
+            load_s: seconds(seen.load_time),
+            seconds: seconds(span),
+            transfers: transfers.count(),
+            offered_per_s: (transfers.count() as f64 / span.as_secs_f64()).round() as u64,
+            final_per_s: timeline.final_rate(Duration::ZERO..span).round() as u64,
+            declined_share: (timeline.declined * 10_000 / count) as f64 / 10_000.0,
+            p50_ms: transfers.quantile(0.5).map(ms),
+            p99_ms: transfers.quantile(0.99).map(ms),
+            p999_ms: transfers.quantile(0.999).map(ms),
+            max_ms: transfers.quantile(1.0).map(ms),
+            worst_10s_p99_ms: timeline.worst_p99(WINDOW, span).map(ms),
+            read_p99_ms: reads.quantile(0.99).map(ms),
+            read_p999_ms: reads.quantile(0.999).map(ms),
+            resubmissions: repeats.count(),
+            resubmission_p99_ms: repeats.quantile(0.99).map(ms),
+            retries: timeline.retries,
+            unanswered: timeline.unanswered,
+            cpu_us_per_transfer: usage
+                .map(|usage| (usage.cpu.as_nanos() / 100 / u128::from(count)) as f64 / 10.0),
+            disk_bytes_written_per_transfer: usage.map(|usage| usage.disk_bytes_written / count),
+            node_rss_bytes_max: usage.map(|usage| usage.rss_bytes_max),
+            lab_disk_bytes_max: usage.map(|usage| usage.disk_bytes_held_max),
+            floor_p50_ms: floor.quantile(0.5).map(ms),
+            floor_p999_ms: floor.quantile(0.999).map(ms),
+            elections: seen.elections,
+            grants: seen.grants,
+            plot: Plot::new(&timeline, span, &marks),
+            fault: FaultFigures::new(&timeline, span, marks),
+            violations: verdict.violations(),
+            missed: seen.missed,
+            verdict,
+        }
+    }
+
+    pub fn passed(&self) -> bool {
+        self.violations == 0 && self.missed.is_empty()
+    }
+}
+
+impl FaultFigures {
+    fn new(timeline: &Timeline, end: Duration, marks: Vec<Mark>) -> Option<Self> {
+        let after_fault = marks.first()?.at..end;
+        let outage = timeline.longest_outage(after_fault.clone());
+        Some(Self {
+            outage_ms: outage.end.saturating_sub(outage.start).as_millis() as u64,
+            outage_began_s: seconds(outage.start),
+            recovered_ms: timeline.recovery(after_fault, LATENCY_LIMIT).map(|time| time.as_millis() as u64),
+            catch_up_s: None,
+            events: marks,
+        })
+    }
+}
+
+pub(crate) fn ms(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1e3
+}
+
+pub(crate) fn seconds(time: Duration) -> f64 {
+    time.as_millis() as f64 / 1e3
+}
+
+fn in_seconds<S: Serializer>(time: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64(seconds(*time))
+}

@@ -1,0 +1,34 @@
+//! Benchmarks and drills: load from `load`, faults from `lab`, and a verdict from `history`.
+//!
+//! Both are a `Trial`. A benchmark only watches it, and a drill is a short script that strikes it.
+//! A run passes if no promise was broken, every request was answered, and no target was missed.
+
+mod chaos;
+mod drills;
+mod faults;
+mod figures;
+mod plot;
+mod stage;
+mod summary;
+mod trial;
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+pub use drills::{Drill, DrillOptions};
+pub use figures::Figures;
+pub use stage::{Progress, Settings, Stage, open_accounts};
+
+/// What the contract allows the slowest transfers.
+const LATENCY_LIMIT: Duration = Duration::from_millis(20);
+
+/// Offers the contract workload, and does nothing to the cluster.
+pub fn bench(stage: Stage) -> Result<Figures> {
+    let (workload, span) = (stage.workload(), stage.settings.span);
+    let mut trial = trial::Trial::start(stage, workload)?;
+    trial.stream.end_at(span);
+    trial.wait_until(span);
+    trial.require_pace(Duration::ZERO..span);
+    trial.finish()
+}

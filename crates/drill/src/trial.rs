@@ -1,0 +1,171 @@
+//! A run under way: the load is flowing, and a script may wait, strike and look.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Result;
+use load::{Job, Pace, Stream};
+use service::Status;
+
+use crate::figures::{Figures, Mark, Observations, ms};
+use crate::stage::{GLANCE, Stage};
+use crate::summary::millis;
+
+/// A cluster keeps up if it answers this share of what is due, in the same span.
+const KEEPING_UP: f64 = 0.97;
+/// The latest transfers have no latency yet, so live figures look this far back.
+const LIVE_LAG: Duration = Duration::from_millis(200);
+const SECOND: Duration = Duration::from_secs(1);
+
+pub(crate) struct Trial {
+    pub stage: Stage,
+    pub stream: Stream,
+    /// What the script did, in order. The first is the fault.
+    pub marks: Vec<Mark>,
+    pub sites_are_cut: bool,
+    /// The lowest and highest term seen in each partition, and likewise the grant's epoch.
+    terms: BTreeMap<u16, Range<u64>>,
+    epochs: Option<Range<u64>>,
+    /// Spans in which the cluster must keep up, judged at the end.
+    paced: Vec<Range<Duration>>,
+    floor: Option<JoinHandle<Result<Vec<Duration>>>>,
+    probing: Arc<AtomicBool>,
+}
+
+impl Trial {
+    pub fn start(mut stage: Stage, jobs: impl Iterator<Item = Job> + Clone + Send + 'static) -> Result<Self> {
+        (stage.progress)("connecting the members");
+        let stream = stage.load.offer(jobs, Pace::open_loop(stage.settings.rate))?;
+        stage.meter.iter_mut().for_each(lab::Meter::restart);
+        let probing = Arc::new(AtomicBool::new(true));
+        let floor = stage.lab.clone().map(|lab| {
+            let probing = probing.clone();
+            thread::spawn(move || lab::probe_floor(&lab, || probing.load(Relaxed)))
+        });
+        Ok(Self {
+            stage,
+            stream,
+            marks: Vec::new(),
+            sites_are_cut: false,
+            terms: [].into(),
+            epochs: None,
+            paced: Vec::new(),
+            floor,
+            probing,
+        })
+    }
+
+    pub fn now(&self) -> Duration {
+        self.stream.elapsed()
+    }
+
+    pub fn mark(&mut self, what: impl Into<String>) {
+        let what = what.into();
+        self.marks.push(Mark { at: self.now(), what: what.clone() });
+        self.stage.load.note(history::Fault::Other(what));
+    }
+
+    pub fn wait(&mut self, span: Duration) {
+        self.wait_until(self.now() + span);
+    }
+
+    pub fn wait_until(&mut self, time: Duration) {
+        while self.now() < time && !self.stream.is_finished() {
+            self.observe();
+            thread::sleep(GLANCE.min(time.saturating_sub(self.now())));
+        }
+    }
+
+    pub fn await_normal(&mut self) -> Result<()> {
+        self.stage.watch.clone().await_normal(|_| {
+            self.observe();
+            Ok(())
+        })
+    }
+
+    pub fn require_pace(&mut self, span: Range<Duration>) {
+        self.paced.push(span);
+    }
+
+    fn observe(&mut self) {
+        self.stage.look_around();
+        let status = self.stage.watch.status();
+        if let Some(status) = &status {
+            self.count_changes(status);
+        }
+        (self.stage.progress)(&self.describe(status.as_ref()));
+    }
+
+    fn count_changes(&mut self, status: &Status) {
+        let widen = |seen: &mut Range<u64>, value: u64| seen.end = seen.end.max(value);
+        for partition in &status.partitions {
+            widen(self.terms.entry(partition.id).or_insert(partition.term..partition.term), partition.term);
+        }
+        widen(self.epochs.get_or_insert(status.grant_epoch..status.grant_epoch), status.grant_epoch);
+    }
+
+    fn describe(&self, status: Option<&Status>) -> String {
+        let end = self.now().saturating_sub(LIVE_LAG);
+        let span = end.saturating_sub(SECOND)..end;
+        let (rate, mut latencies) = {
+            let timeline = self.stream.timeline();
+            (timeline.final_rate(span.clone()), timeline.transfers(span))
+        };
+        let [p50, p99] = [0.5, 0.99].map(|share| millis(latencies.quantile(share).map(ms)));
+        let state = status.map_or("no node answers".to_owned(), |status| {
+            let mode = format!("{:?}", status.mode).to_lowercase();
+            status.waiting_for.first().map_or(mode.clone(), |reason| format!("{mode}: {reason}"))
+        });
+        format!("{:>4} s  {rate:>7.0}/s  p50 {p50:>8}  p99 {p99:>8}  {state}", self.now().as_secs())
+    }
+
+    /// Ends the load, waits for every answer, reads the accounts back, and judges it all.
+    pub fn finish(mut self) -> Result<Figures> {
+        self.stream.stop();
+        while !self.stream.is_finished() {
+            self.observe();
+            thread::sleep(GLANCE / 5);
+        }
+        self.stage.look_now();
+        self.probing.store(false, Relaxed);
+        let Self { mut stage, stream, marks, terms, epochs, paced, floor, .. } = self;
+        let usage = stage.meter.as_ref().map(lab::Meter::usage);
+        let floor = floor.map(|floor| floor.join().expect("the probe does not panic")).transpose()?;
+        let (span, timeline) = (stream.end(), stream.finish()?);
+
+        for span in paced {
+            let due = timeline.transfers(span.clone()).count() as f64 / (span.end - span.start).as_secs_f64();
+            let answered = timeline.final_rate(span.clone());
+            let words = format!(
+                "too slow: from {:.1?} to {:.1?} it answered {answered:.0} a second, of {due:.0}",
+                span.start, span.end
+            );
+            stage.require(answered >= KEEPING_UP * due, words);
+        }
+        if timeline.unanswered == 0 {
+            let (audit, len) = stage.load.audit()?;
+            stage.see_through(audit, len, "reading the accounts back")?;
+        } else {
+            stage.missed.push(format!("{} requests were never answered", timeline.unanswered));
+        }
+        stage.look_now();
+        (stage.progress)("checking the history");
+        Ok(Figures::new(Observations {
+            settings: stage.settings,
+            load_time: stage.load_time,
+            span,
+            timeline,
+            floor: floor.unwrap_or_default().into_iter().collect(),
+            usage,
+            elections: terms.values().map(|seen| seen.end - seen.start).sum(),
+            grants: epochs.map_or(0, |seen| seen.end - seen.start),
+            marks,
+            missed: stage.missed,
+            verdict: stage.load.verdict()?,
+        }))
+    }
+}

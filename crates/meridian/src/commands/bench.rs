@@ -1,0 +1,113 @@
+//! `meridian bench`, and the arguments that `meridian drill` shares with it.
+
+use std::env::current_exe;
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::value_parser;
+use cluster::Cluster;
+use drill::{Figures, Settings, Stage};
+use lab::Lab;
+
+use super::lab::{Shape, bring_up};
+use crate::progress::Progress;
+use crate::report::Report;
+
+const AFTER_HELP: &str = "\
+The defaults are the contract, which needs a large machine. The exit status is 1 if a promise was broken,
+a request was never answered, or the cluster fell behind.
+
+Example:
+  meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg";
+
+/// Offer the contract workload, time every answer, and check them all against the promises
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    #[command(flatten)]
+    run: Run,
+}
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// New transfers a second; reads and resubmissions come on top
+    #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = value_parser!(u64).range(1..=10_000_000))]
+    rate: u64,
+    /// How long to offer them; a drill goes on until the cluster is back to normal
+    #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u64).range(1..=86_400))]
+    seconds: u64,
+    /// How many accounts to open for this run
+    #[arg(long, value_name = "N", default_value_t = 30_000_000)]
+    #[arg(value_parser = value_parser!(u64).range(load::ACCOUNTS_MIN..=10_000_000_000))]
+    accounts: u64,
+    /// Repeats an earlier run's payments and faults [default: a fresh one]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Keep what the clients saw, for `meridian check`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Draw latency over time
+    #[arg(long, value_name = "FILE.svg")]
+    plot: Option<PathBuf>,
+    /// Use this cluster, not a lab of its own. The run opens new accounts there, which stay for ever
+    // Never taken from the environment: that may name a production cluster.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["shape", "keep"])]
+    cluster: Option<PathBuf>,
+    /// Make its lab in this new folder, and leave the disks and logs there
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+pub fn run(Args { run }: Args) -> Result<Report> {
+    run.perform(false, drill::bench)
+}
+
+impl Run {
+    pub fn perform(self, needs_lab: bool, play: impl FnOnce(Stage) -> Result<Figures>) -> Result<Report> {
+        // A long run must not end by finding that it has nowhere to write.
+        let (history, plot) = (create(self.history.as_deref())?, create(self.plot.as_deref())?);
+        let progress = Progress::start();
+        let (cluster, lab, _keeper) = match &self.cluster {
+            Some(file) => {
+                let cluster = Cluster::load(file)?;
+                let lab = Lab::open(cluster.folder(), &current_exe()?).ok();
+                ensure!(lab.is_some() || !needs_lab, "this drill strikes its cluster, so that must be a lab");
+                (cluster, lab, None)
+            }
+            None => {
+                let is_used = self.keep.as_ref().is_some_and(|folder| folder.join("lab.json").exists());
+                ensure!(!is_used, "there is a lab in that folder already; use --cluster, or another folder");
+                let keeper = bring_up(self.keep.as_deref(), &self.shape.plan(), &progress)?;
+                (keeper.lab().cluster()?, Some(keeper.lab().clone()), Some(keeper))
+            }
+        };
+        let stage =
+            Stage::set(&cluster, lab, self.settings(), history, Box::new(move |line| progress.show(line)))?;
+        let figures = play(stage)?;
+        if let Some(mut file) = plot {
+            file.write_all(figures.plot.svg().as_bytes()).context("cannot write the plot")?;
+        }
+        Ok(Report::new(&figures, figures.to_string()).answer(figures.passed()))
+    }
+
+    fn settings(&self) -> Settings {
+        Settings {
+            rate: self.rate,
+            span: Duration::from_secs(self.seconds),
+            accounts: self.accounts,
+            // Few enough digits to survive any JSON reader.
+            seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            owns_lab: self.cluster.is_none(),
+        }
+    }
+}
+
+fn create(path: Option<&Path>) -> Result<Option<File>> {
+    path.map(|path| File::create(path).with_context(|| format!("cannot write {}", path.display())))
+        .transpose()
+}

@@ -1,0 +1,56 @@
+//! `meridian drill`
+
+use clap::ValueEnum;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use drill::{Drill, DrillOptions};
+use lab::Target;
+use serde_json::json;
+
+use super::bench::Run;
+use crate::report::Report;
+
+const AFTER_HELP: &str = "\
+The fault comes early in the run, stays until --seconds are over, and is then mended under load. The exit
+status is 1 if a promise was broken, a target was missed, or the cluster did not return to normal.
+
+Example:
+  meridian drill site-loss --rate 2000 --seconds 10 --accounts 10000";
+
+/// Break a lab under load, time the outage, and check every answer against the promises
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    #[arg(required_unless_present = "list")]
+    name: Option<Drill>,
+    /// Name the drills, and run none
+    #[arg(long, conflicts_with = "name")]
+    list: bool,
+    /// The site that is lost, or that rejoins
+    #[arg(long, default_value = "b")]
+    #[arg(value_parser = PossibleValuesParser::new(["a", "b"]).try_map(|name| name.parse::<Target>()))]
+    site: Target,
+    /// How many transfers that site misses before it rejoins
+    #[arg(long, value_name = "N", default_value_t = 24_000_000)]
+    behind: u64,
+    #[command(flatten)]
+    run: Run,
+}
+
+pub fn run(Args { name, site, behind, run, .. }: Args) -> anyhow::Result<Report> {
+    match name {
+        Some(drill) => {
+            run.perform(drill.needs_lab(), |stage| drill.run(stage, DrillOptions { site, behind }))
+        }
+        None => Ok(list()),
+    }
+}
+
+fn list() -> Report {
+    let (mut json, mut text) = (Vec::new(), String::new());
+    for drill in Drill::value_variants().iter().filter_map(Drill::to_possible_value) {
+        let (name, about) = (drill.get_name(), drill.get_help().map(ToString::to_string).unwrap_or_default());
+        text += &format!("{name:<14}{about}\n");
+        json.push(json!({ "name": name, "about": about }));
+    }
+    Report::new(&json, text)
+}

@@ -1,0 +1,227 @@
+//! `meridian lab`
+
+use std::env::current_exe;
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use client::AccountsFile;
+use lab::{Keeper, Lab, Link, Plan, Target};
+use load::Population;
+use serde_json::json;
+
+use crate::progress::Progress;
+use crate::report::Report;
+
+const AFTER_HELP: &str = "\
+A TARGET is a process (a1, a2, a3, b1, b2, b3, witness), a site (a, b), or all.
+
+Example:
+  meridian lab up --dir lab --sample 1000
+  meridian lab kill b --dir lab          lose a site ...
+  meridian lab start b --dir lab         ... and bring it back
+  meridian lab cut a:b --dir lab         cut the link ...
+  meridian lab heal --dir lab            ... and mend it
+  meridian lab down --dir lab";
+
+const DELAY_MAX_MS: f64 = 10_000.0;
+
+/// Run a whole cluster on this machine, and break it
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Start a lab, new or old, and return once both sites serve
+    #[command(after_help = AFTER_HELP)]
+    Up(Up),
+    /// Kill processes outright (SIGKILL)
+    #[command(after_help = AFTER_HELP)]
+    Kill(Aim),
+    /// Start processes, without waiting for them to catch up
+    #[command(after_help = AFTER_HELP)]
+    Start(Aim),
+    /// Freeze processes (SIGSTOP)
+    #[command(after_help = AFTER_HELP)]
+    Pause(Aim),
+    /// Wake frozen processes
+    #[command(after_help = AFTER_HELP)]
+    Resume(Aim),
+    /// Empty data folders, first killing their processes if they run
+    #[command(after_help = AFTER_HELP)]
+    Wipe(Aim),
+    /// Silence the network between two targets; clients still reach both
+    #[command(after_help = AFTER_HELP)]
+    Cut {
+        #[arg(value_name = "TARGET:TARGET")]
+        link: Link,
+        /// Lose only what the first sends to the second
+        #[arg(long)]
+        one_way: bool,
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// Mend the network between two targets, or everywhere
+    #[command(after_help = AFTER_HELP)]
+    Heal {
+        #[arg(value_name = "TARGET:TARGET", default_value = "all:all")]
+        link: Link,
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// End every process; the folder stays, and `up` starts it again
+    #[command(after_help = AFTER_HELP)]
+    Down(Folder),
+    /// The lab's network, which a lab starts by itself
+    #[command(hide = true, after_help = AFTER_HELP)]
+    Relay(Folder),
+    /// Takes the lab down when standard input closes
+    #[command(hide = true, after_help = AFTER_HELP)]
+    Keeper {
+        /// Remove the folder too
+        #[arg(long)]
+        remove: bool,
+        #[command(flatten)]
+        folder: Folder,
+    },
+}
+
+#[derive(clap::Args)]
+struct Folder {
+    /// The lab's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct Aim {
+    target: Target,
+    #[command(flatten)]
+    folder: Folder,
+}
+
+#[derive(clap::Args)]
+struct Up {
+    #[command(flatten)]
+    folder: Folder,
+    /// Open these accounts; the header is account,member,opening_balance,overdraft_limit
+    #[arg(long, value_name = "FILE.csv", conflicts_with = "sample")]
+    accounts: Option<PathBuf>,
+    /// Open made-up accounts, numbered from 1 to N
+    #[arg(long, value_name = "N")]
+    sample: Option<u32>,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+#[derive(clap::Args)]
+#[group(id = "shape")]
+pub struct Shape {
+    /// How many partitions a new lab has [default: 6]
+    #[arg(long, value_name = "N")]
+    partitions: Option<NonZeroU16>,
+    /// The delay each way between the sites [default: 1]
+    #[arg(long, value_name = "MS", value_parser = delay)]
+    link_ms: Option<Duration>,
+    /// The delay each way to the witness [default: 5]
+    #[arg(long, value_name = "MS", value_parser = delay)]
+    witness_ms: Option<Duration>,
+}
+
+fn delay(text: &str) -> Result<Duration, String> {
+    let millis = text.parse().ok().filter(|millis| (0.0..=DELAY_MAX_MS).contains(millis));
+    let millis: f64 = millis.ok_or(format!("a delay is from 0 to {DELAY_MAX_MS} milliseconds"))?;
+    Ok(Duration::from_secs_f64(millis / 1e3))
+}
+
+impl Shape {
+    /// The workload's banks get certificates in every lab, so that any lab can be put under load.
+    pub fn plan(&self) -> Plan {
+        let Self { partitions, link_ms: link_delay, witness_ms: witness_delay } = *self;
+        Plan { partitions, link_delay, witness_delay, members: Population::members().collect() }
+    }
+}
+
+pub fn run(Args { action }: Args) -> Result<Report> {
+    let strike = |Aim { target, folder }, act: fn(&Lab, Target) -> Result<()>, done: &str| {
+        folder.apply(|lab| act(lab, target), format!("{done} {target}"))
+    };
+    match action {
+        Action::Up(args) => up(args),
+        Action::Kill(aim) => strike(aim, Lab::kill, "killed"),
+        Action::Start(aim) => strike(aim, Lab::start, "started"),
+        Action::Pause(aim) => strike(aim, Lab::pause, "paused"),
+        Action::Resume(aim) => strike(aim, Lab::resume, "resumed"),
+        Action::Wipe(aim) => strike(aim, Lab::wipe, "wiped"),
+        Action::Cut { link, one_way: false, folder } => {
+            folder.apply(|lab| lab.cut(link), format!("cut {link}"))
+        }
+        Action::Cut { link, folder, .. } => {
+            folder.apply(|lab| lab.cut_one_way(link), format!("cut {link} one way"))
+        }
+        Action::Heal { link, folder } => folder.apply(|lab| lab.heal(link), format!("healed {link}")),
+        Action::Down(folder) => folder.apply(Lab::down, "the lab is down".to_owned()),
+        Action::Relay(folder) => lab::run_relay(&folder.dir).map(|()| Report::new(&(), "")),
+        Action::Keeper { remove, folder } => {
+            lab::run_keeper(&folder.dir, remove).map(|()| Report::new(&(), ""))
+        }
+    }
+}
+
+impl Folder {
+    fn apply(&self, act: impl FnOnce(&Lab) -> Result<()>, done: String) -> Result<Report> {
+        let lab = Lab::open(&self.dir, &current_exe()?)?;
+        act(&lab)?;
+        Ok(Report::new(&json!({ "done": done, "running": lab.running()? }), done))
+    }
+}
+
+/// A lab that lasts as long as its keeper: in `folder`, which stays, or else in one that does not.
+pub fn bring_up(folder: Option<&Path>, plan: &Plan, progress: &Progress) -> Result<Keeper> {
+    let keeper = match folder {
+        Some(folder) => {
+            // A plan that does not fit a running lab must be refused before there is a keeper to end it.
+            if let Ok(lab) = Lab::open(folder, &current_exe()?) {
+                lab.prepare(plan)?;
+            }
+            Keeper::of_lab_in(folder, &current_exe()?)?
+        }
+        None => Keeper::of_temporary_lab(&current_exe()?)?,
+    };
+    keeper.clean_up_on_signal()?;
+    keeper.lab().prepare(plan)?;
+    keeper.lab().up(|trouble| progress.show(&format!("starting the lab: waiting for {trouble}")))?;
+    Ok(keeper)
+}
+
+fn up(Up { folder, accounts, sample, shape }: Up) -> Result<Report> {
+    let progress = Progress::start();
+    let check =
+        |path: PathBuf| AccountsFile::check(&path, |rows| progress.show(&format!("checked {rows} rows")));
+    let file = accounts.map(check).transpose()?;
+    let mut plan = shape.plan();
+    plan.members.extend(file.iter().flat_map(AccountsFile::members));
+
+    let keeper = bring_up(Some(&folder.dir), &plan, &progress)?;
+    let cluster = keeper.lab().cluster()?;
+    let show = |line: &str| progress.show(line);
+    if let Some(file) = &file {
+        drill::open_accounts(&cluster, file.openings()?.map_while(Result::ok), file.rows(), &show)?;
+    } else if let Some(len) = sample {
+        drill::open_accounts(&cluster, Population::sample().take(len as usize), len.into(), &show)?;
+    }
+    keeper.lab().up(|trouble| progress.show(&format!("waiting for {trouble}")))?;
+    keeper.dismiss()?;
+
+    let dir = folder.dir.display();
+    let mut text = format!("The lab in {dir} is up, and both sites serve.\n");
+    text.extend(cluster.nodes.iter().map(|node| format!("  {:<8} https://{}\n", node.name, node.api)));
+    text += &format!("Next:  export MERIDIAN_CLUSTER={}; meridian status\n", cluster.file.display());
+    text += &format!("Stop:  meridian lab down --dir {dir}");
+    Ok(Report::new(&json!({ "cluster": cluster.file, "nodes": cluster.nodes }), text))
+}
