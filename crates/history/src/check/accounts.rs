@@ -2,8 +2,8 @@
 
 use ledger::{AccountId, Opening, Transfer};
 
-use super::Openings;
 use super::reads::{self, Read};
+use super::shards::Shards;
 use super::timeline::{Leg, Timeline};
 use crate::{Promise, Request, Time, Verdict};
 
@@ -18,55 +18,95 @@ struct Decline {
 
 /// What the first pass hands to the second.
 #[derive(Debug, Default)]
-pub(super) struct Books {
+pub(super) struct Books(Shards<Book>);
+
+#[derive(Debug, Default)]
+struct Book {
+    openings: Vec<Opening>,
     legs: Vec<Leg>,
     declines: Vec<Decline>,
-    pub reads: Vec<Read>,
+    reads: Vec<Read>,
 }
 
 impl Books {
+    pub fn open(&mut self, opening: Opening) {
+        self.of(opening.account).openings.push(opening);
+    }
+
+    pub fn openings_by_shard(&self) -> impl Iterator<Item = &[Opening]> {
+        self.0.iter().map(|book| &*book.openings)
+    }
+
     /// Enters a transfer that settled; or, if it was never acknowledged, one that may have.
     pub fn enter(&mut self, transfer: Transfer, sent: Time, acknowledged: Time) {
         let amount = transfer.amount.get().cast_signed();
         for (account, change) in [(transfer.debit, -amount), (transfer.credit, amount)] {
-            self.legs.push(Leg { account, change, sent, acknowledged });
+            self.of(account).legs.push(Leg { account, change, sent, acknowledged });
         }
     }
 
-    pub fn enter_shortage(&mut self, transfer: Transfer, sent: Time, answered: Time) {
-        self.declines.push(Decline { account: transfer.debit, transfer, sent, answered });
+    /// `account` is the debit for a lack of funds, and the credit for an overflow.
+    pub fn enter_decline(&mut self, account: AccountId, transfer: Transfer, sent: Time, answered: Time) {
+        self.of(account).declines.push(Decline { account, transfer, sent, answered });
     }
 
-    pub fn enter_overflow(&mut self, transfer: Transfer, sent: Time, answered: Time) {
-        self.declines.push(Decline { account: transfer.credit, transfer, sent, answered });
+    pub fn enter_read(&mut self, read: Read) {
+        self.of(read.account).reads.push(read);
     }
 
-    pub fn judge(mut self, openings: &Openings, verdict: &mut Verdict) {
-        self.legs.sort_unstable_by_key(|leg| (leg.account, leg.sent));
-        self.declines.sort_unstable_by_key(|decline| (decline.account, decline.sent));
-        self.reads.sort_unstable_by_key(|read| (read.account, read.sent));
-        let (mut legs, mut declines, mut reads) = (&*self.legs, &*self.declines, &*self.reads);
+    pub fn judge(self, verdict: &mut Verdict) {
         let mut timeline = Timeline::default();
-        let mut drift = 0;
-        while let Some(id) = next_account(legs, declines, reads) {
-            let legs = take_while(&mut legs, |leg| leg.account == id);
-            let declines = take_while(&mut declines, |decline| decline.account == id);
-            let reads = take_while(&mut reads, |read| read.account == id);
-            let opening = openings.get(&id);
-            reads.iter().for_each(|read| read.judge_terms(opening, verdict));
-            let Some(opening) = opening else { continue };
-            timeline.load(legs);
-            let account = Account { opening, legs, timeline: &timeline };
-            account.judge_limit(verdict);
-            declines.iter().for_each(|decline| account.judge_decline(decline, verdict));
-            reads::judge_balances(&account, reads, verdict);
-            drift += account.reconcile(reads, verdict);
-        }
+        let drift: i128 = self.0.into_iter().map(|book| book.judge(&mut timeline, verdict)).sum();
         if drift != 0 && verdict.checked.accounts_reconciled == verdict.checked.accounts_moved {
             verdict.report(
                 Promise::P3,
                 format_args!("the last reads differ from the opening total by {drift:+}"),
             );
+        }
+    }
+
+    fn of(&mut self, account: AccountId) -> &mut Book {
+        self.0.of(account.get())
+    }
+}
+
+impl Book {
+    /// Returns how far the accounts that were read at the end have moved in all.
+    fn judge(mut self, timeline: &mut Timeline, verdict: &mut Verdict) -> i128 {
+        self.sort(verdict);
+        let (mut legs, mut declines, mut reads) = (&*self.legs, &*self.declines, &*self.reads);
+        let mut openings = self.openings.iter().peekable();
+        let mut drift = 0;
+        while let Some(id) = next_account(legs, declines, reads) {
+            let legs = take_while(&mut legs, |leg| leg.account == id);
+            let declines = take_while(&mut declines, |decline| decline.account == id);
+            let reads = take_while(&mut reads, |read| read.account == id);
+            while openings.next_if(|opening| opening.account < id).is_some() {}
+            let opening = openings.next_if(|opening| opening.account == id);
+            reads.iter().for_each(|read| read.judge_terms(opening, verdict));
+            let Some(opening) = opening else { continue };
+            timeline.load(legs);
+            let account = Account { opening, legs, timeline };
+            account.judge_limit(verdict);
+            declines.iter().for_each(|decline| account.judge_decline(decline, verdict));
+            reads::judge_balances(&account, reads, verdict);
+            drift += account.reconcile(reads, verdict);
+        }
+        drift
+    }
+
+    fn sort(&mut self, verdict: &mut Verdict) {
+        self.openings.sort_unstable_by_key(|opening| opening.account);
+        self.legs.sort_unstable_by_key(|leg| (leg.account, leg.sent));
+        self.declines.sort_unstable_by_key(|decline| (decline.account, decline.sent));
+        self.reads.sort_unstable_by_key(|read| (read.account, read.sent));
+        for [one, next] in self.openings.array_windows() {
+            if one.account == next.account && one != next {
+                verdict.report(
+                    Promise::Recording,
+                    format_args!("account {} opens on two sets of terms", one.account),
+                );
+            }
         }
     }
 }

@@ -5,26 +5,28 @@
 
 use std::fmt;
 
-use ledger::{DeclineReason, Outcome, Transfer, TransferId};
+use ledger::{DeclineReason, MemberId, Outcome, Transfer};
 use service::Caller;
 
-use super::Openings;
 use super::accounts::Books;
 use crate::{Answer, Promise, Request, Site, Time, Verdict};
 
 /// An attempt at a transfer, packed for tens of millions.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Submission {
-    transfer: Transfer,
-    caller: Caller,
+    pub transfer: Transfer,
+    pub caller: Caller,
     pub site: Site,
     pub sent: Time,
     pub answered: Time,
-    told: Told,
+    pub told: Told,
+    /// These two are looked up once the whole history is in.
+    pub debit_owner: Option<MemberId>,
+    pub has_credit: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-enum Told {
+pub(super) enum Told {
     Nothing,
     Decided { outcome: Outcome, replayed: bool },
     Conflict,
@@ -45,15 +47,7 @@ impl Submission {
             Some((at, Answer::Forbidden)) => (at, Told::Forbidden),
             _ => (Time::NEVER, Told::Nothing),
         };
-        Self { transfer, caller, site, sent, answered, told }
-    }
-
-    pub fn id(&self) -> TransferId {
-        self.transfer.id
-    }
-
-    pub fn order(&self) -> (TransferId, Time) {
-        (self.id(), self.sent)
+        Self { transfer, caller, site, sent, answered, told, debit_owner: None, has_credit: false }
     }
 
     /// Whether its answer could come only from a decision that the cluster had saved.
@@ -65,17 +59,18 @@ impl Submission {
         if let Told::Decided { outcome, .. } = self.told { Some(outcome) } else { None }
     }
 
-    fn is_entitled(&self, openings: &Openings) -> bool {
-        match openings.get(&self.transfer.debit) {
-            Some(opening) => self.caller.acts_for(opening.member),
-            None => self.caller == Caller::Operator,
-        }
+    fn is_entitled(&self) -> bool {
+        self.debit_owner.map_or(self.caller == Caller::Operator, |owner| self.caller.acts_for(owner))
+    }
+
+    fn has_both_accounts(&self) -> bool {
+        self.debit_owner.is_some() && self.has_credit
     }
 }
 
 impl fmt::Display for Submission {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { transfer, caller, site, sent, answered, told } = *self;
+        let Self { transfer, caller, site, sent, answered, told, .. } = *self;
         let (request, caller) = (Request::Transfer(transfer), crate::event::name(caller));
         write!(formatter, "{request}, sent by {caller} to site {site:?} at {sent}, was told at {answered} ")?;
         match told {
@@ -88,33 +83,31 @@ impl fmt::Display for Submission {
 }
 
 /// `same_id` holds all the attempts under one ID, in the order of their sending.
-pub(super) fn judge(same_id: &[Submission], openings: &Openings, books: &mut Books, verdict: &mut Verdict) {
+pub(super) fn judge(same_id: &[Submission], books: &mut Books, verdict: &mut Verdict) {
     for submission in same_id {
-        judge_entitlement(submission, openings, verdict);
+        judge_entitlement(submission, verdict);
     }
     let decided = same_id.iter().filter_map(|submission| Some((submission, submission.outcome()?)));
     let Some((first, outcome)) = decided.min_by_key(|(submission, _)| submission.answered) else {
-        return judge_undecided(same_id, openings, books, verdict);
+        return judge_undecided(same_id, books, verdict);
     };
-    let could_bring_it_about = |submission: &&Submission| {
-        submission.transfer == first.transfer
-            && (submission.sent == first.sent || submission.is_entitled(openings))
-    };
-    let sent = same_id.iter().find(could_bring_it_about).unwrap_or(first).sent;
+    let mut entitled = same_id.iter().filter(|submission| submission.is_entitled());
+    let earliest = entitled.find(|submission| submission.transfer == first.transfer);
+    let sent = earliest.map_or(first.sent, |earliest| earliest.sent.min(first.sent));
     judge_repeats(same_id, first, verdict);
     for conflict in conflicts(same_id) {
         if conflict.transfer == first.transfer || conflict.answered < sent {
             verdict.report(Promise::P2, format_args!("{conflict}, with nothing to conflict with: {first}"));
         }
     }
-    judge_outcome(first, outcome, sent, openings, books, verdict);
+    judge_outcome(first, outcome, sent, books, verdict);
 }
 
 /// A stranger may be told of a true conflict as well, since that reveals nothing of any account.
-fn judge_entitlement(submission: &Submission, openings: &Openings, verdict: &mut Verdict) {
+fn judge_entitlement(submission: &Submission, verdict: &mut Verdict) {
     verdict.checked.forbidden += u64::from(submission.told == Told::Forbidden);
     verdict.checked.conflicts += u64::from(submission.told == Told::Conflict);
-    match (submission.told, submission.is_entitled(openings)) {
+    match (submission.told, submission.is_entitled()) {
         (Told::Forbidden, true) => {
             verdict.report(Promise::Answers, format_args!("{submission}, but may debit that account"));
         }
@@ -141,20 +134,11 @@ fn judge_repeats(same_id: &[Submission], first: &Submission, verdict: &mut Verdi
     }
 }
 
-fn judge_outcome(
-    first: &Submission,
-    outcome: Outcome,
-    sent: Time,
-    openings: &Openings,
-    books: &mut Books,
-    verdict: &mut Verdict,
-) {
+fn judge_outcome(first: &Submission, outcome: Outcome, sent: Time, books: &mut Books, verdict: &mut Verdict) {
     let Submission { transfer, answered, .. } = *first;
-    let [has_debit, has_credit] =
-        [transfer.debit, transfer.credit].map(|account| openings.contains_key(&account));
     let Outcome::Declined(reason) = outcome else {
         verdict.checked.settled += 1;
-        if !(has_debit && has_credit) {
+        if !first.has_both_accounts() {
             verdict.report(Promise::P3, format_args!("{first}, but one of its accounts does not exist"));
         }
         return books.enter(transfer, sent, answered);
@@ -162,35 +146,39 @@ fn judge_outcome(
     verdict.checked.declined += 1;
     verdict.checked.declined_for_funds += u64::from(reason == DeclineReason::InsufficientFunds);
     match reason {
-        DeclineReason::UnknownAccount if !(has_debit && has_credit) => {}
-        DeclineReason::InsufficientFunds if has_debit => books.enter_shortage(transfer, sent, answered),
-        DeclineReason::Overflow if has_credit => books.enter_overflow(transfer, sent, answered),
+        DeclineReason::UnknownAccount if !first.has_both_accounts() => {}
+        DeclineReason::InsufficientFunds if first.debit_owner.is_some() => {
+            books.enter_decline(transfer.debit, transfer, sent, answered)
+        }
+        DeclineReason::Overflow if first.has_credit => {
+            books.enter_decline(transfer.credit, transfer, sent, answered)
+        }
         // Every account of a history is open throughout.
         _ => verdict.report(Promise::Answers, format_args!("{first}, which is not true of its accounts")),
     }
 }
 
 /// Nobody was told an outcome, so each content that no conflict rules out may have settled.
-fn judge_undecided(same_id: &[Submission], openings: &Openings, books: &mut Books, verdict: &mut Verdict) {
+fn judge_undecided(same_id: &[Submission], books: &mut Books, verdict: &mut Verdict) {
     let first_conflict = conflicts(same_id).min_by_key(|conflict| conflict.answered);
     let decided_by = first_conflict.map_or(Time::NEVER, |conflict| conflict.answered);
     let mut ruled_out: Vec<_> = conflicts(same_id).map(|conflict| conflict.transfer).collect();
     ruled_out.sort_unstable();
     let mut candidates: Vec<_> = same_id
         .iter()
-        .filter(|submission| submission.sent <= decided_by && submission.is_entitled(openings))
+        .filter(|submission| submission.sent <= decided_by && submission.is_entitled())
         .filter(|submission| ruled_out.binary_search(&submission.transfer).is_err())
-        .map(|submission| (submission.transfer, submission.sent))
+        .map(|submission| (submission.transfer, submission.sent, submission.has_both_accounts()))
         .collect();
     candidates.sort_unstable();
-    candidates.dedup_by_key(|(transfer, _)| *transfer);
+    candidates.dedup_by_key(|(transfer, ..)| *transfer);
 
     if let (Some(conflict), []) = (first_conflict, &*candidates) {
         verdict.report(Promise::P2, format_args!("{conflict}, but no other content can have used its ID"));
     }
     verdict.checked.unresolved += u64::from(!candidates.is_empty());
-    for (transfer, sent) in candidates {
-        if openings.contains_key(&transfer.debit) && openings.contains_key(&transfer.credit) {
+    for (transfer, sent, has_both_accounts) in candidates {
+        if has_both_accounts {
             books.enter(transfer, sent, Time::NEVER);
         }
     }

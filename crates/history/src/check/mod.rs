@@ -11,70 +11,70 @@ mod accounts;
 mod cuts;
 mod ids;
 mod reads;
+mod shards;
 mod timeline;
 
-use std::collections::hash_map::Entry;
-
-use ledger::{AccountId, Opening};
+use ledger::{AccountId, MemberId};
 
 use self::accounts::Books;
-use self::cuts::Cuts;
+use self::cuts::{Cuts, LinkChange};
 use self::ids::Submission;
 use self::reads::Read;
+use self::shards::Shards;
 use crate::{Answer, Attempt, Event, Promise, Request, Time, Verdict};
-
-/// Only ever looked up, so its order cannot reach a verdict.
-type Openings = foldhash::HashMap<AccountId, Opening>;
 
 /// Takes a history's events in any order, cheaply, and judges them at the end.
 #[derive(Debug, Default)]
 pub struct Checker {
-    openings: Openings,
-    submissions: Vec<Submission>,
+    by_debit: Shards<Vec<Submission>>,
     books: Books,
-    link_changes: Vec<cuts::LinkChange>,
+    link_changes: Vec<LinkChange>,
     verdict: Verdict,
 }
 
 impl Checker {
     pub fn record(&mut self, event: &Event) {
         match event {
-            Event::Opening(opening) => self.record_opening(opening),
+            Event::Opening(opening) => self.books.open(*opening),
             Event::Attempt(attempt) => self.record_attempt(attempt),
-            Event::Fault(at, fault) => self.link_changes.extend(cuts::LinkChange::of(*at, fault)),
+            Event::Fault(at, fault) => self.link_changes.extend(LinkChange::of(*at, fault)),
         }
     }
 
     pub fn verdict(self) -> Verdict {
-        let Self { openings, mut submissions, mut books, link_changes, mut verdict } = self;
+        let Self { by_debit, mut books, link_changes, mut verdict } = self;
+        let mut by_credit = Shards::<Vec<Submission>>::default();
+        look_up_owners(
+            by_debit,
+            &books,
+            |submission| submission.transfer.debit,
+            |submission, debit_owner| {
+                by_credit.of(submission.transfer.credit.get()).push(Submission { debit_owner, ..submission });
+            },
+        );
+        let mut by_id = Shards::<Vec<Submission>>::default();
+        look_up_owners(
+            by_credit,
+            &books,
+            |submission| submission.transfer.credit,
+            |submission, owner| {
+                by_id
+                    .of(submission.transfer.id.0)
+                    .push(Submission { has_credit: owner.is_some(), ..submission });
+            },
+        );
+
         let mut cuts = Cuts::new(link_changes);
-        // Backwards, so that the submissions' memory can be given back as the books grow.
-        submissions.sort_unstable_by_key(|submission| std::cmp::Reverse(submission.order()));
-        let mut same_id = Vec::new();
-        while let Some(first) = submissions.pop() {
-            same_id.clear();
-            same_id.push(first);
-            same_id.extend(std::iter::from_fn(|| submissions.pop_if(|next| next.id() == first.id())));
-            ids::judge(&same_id, &openings, &mut books, &mut verdict);
-            cuts.observe(&same_id);
-            if submissions.capacity() - submissions.len() > 1 << 22 {
-                submissions.shrink_to_fit();
+        for mut shard in by_id {
+            shard.sort_unstable_by_key(|submission| (submission.transfer.id, submission.sent));
+            for same_id in shard.chunk_by(|one, next| one.transfer.id == next.transfer.id) {
+                ids::judge(same_id, &mut books, &mut verdict);
+                cuts.observe(same_id);
             }
         }
         cuts.judge(&mut verdict);
-        books.judge(&openings, &mut verdict);
+        books.judge(&mut verdict);
         verdict
-    }
-
-    fn record_opening(&mut self, opening: &Opening) {
-        match self.openings.entry(opening.account) {
-            Entry::Vacant(entry) => drop(entry.insert(*opening)),
-            Entry::Occupied(entry) if entry.get() == opening => {}
-            Entry::Occupied(_) => self.verdict.report(
-                Promise::Recording,
-                format_args!("account {} opens on two sets of terms", opening.account),
-            ),
-        }
     }
 
     fn record_attempt(&mut self, attempt: &Attempt) {
@@ -84,10 +84,14 @@ impl Checker {
         self.verdict.checked.inconclusive += u64::from(answer.is_none());
         match request {
             Request::Transfer(transfer) => {
-                self.submissions.push(Submission::new(caller, site, transfer, sent, answer));
+                self.by_debit
+                    .of(transfer.debit.get())
+                    .push(Submission::new(caller, site, transfer, sent, answer));
             }
             Request::Balance(account) => {
-                self.books.reads.extend(answer.map(|answer| Read::new(caller, account, sent, answer)));
+                if let Some(answer) = answer {
+                    self.books.enter_read(Read::new(caller, account, sent, answer));
+                }
             }
         }
     }
@@ -112,6 +116,23 @@ impl Checker {
                 self.verdict.report(Promise::Answers, explanation);
                 false
             }
+        }
+    }
+}
+
+/// Hands on each submission with the owner of its `account`, by which it must be sharded.
+fn look_up_owners(
+    submissions: Shards<Vec<Submission>>,
+    books: &Books,
+    account: impl Fn(&Submission) -> AccountId,
+    mut found: impl FnMut(Submission, Option<MemberId>),
+) {
+    let mut owners = foldhash::HashMap::default();
+    for (shard, openings) in submissions.into_iter().zip(books.openings_by_shard()) {
+        owners.clear();
+        owners.extend(openings.iter().map(|opening| (opening.account, opening.member)));
+        for submission in shard {
+            found(submission, owners.get(&account(&submission)).copied());
         }
     }
 }
