@@ -13,7 +13,7 @@ use uuid::Uuid;
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Event {
-    /// An account as it stood before the first attempt. Repeats are harmless.
+    /// An account as it stood before the first attempt. Repeats cost only memory.
     Opening(Opening),
     Attempt(Attempt),
     Fault(Time, Fault),

@@ -176,8 +176,8 @@ impl Account<'_> {
                 );
                 verdict.report(Promise::P6, explanation);
             }
-        // No debit counts: one that is acknowledged may still be reserved, and so take up room.
         } else if !self.overflows(possible.credits + amount) {
+            // No debit counted here: one that is acknowledged may still be reserved, and take up room.
             let explanation =
                 format_args!("{request} was declined for overflow at {answered}, though it fits");
             verdict.report(Promise::Answers, explanation);

@@ -321,6 +321,17 @@ fn p6_a_debit_that_never_settles_or_comes_later_is_no_excuse() {
 }
 
 #[test]
+fn p6_an_unanswered_debit_that_cannot_settle_is_no_excuse() {
+    breaks(
+        &[P6],
+        "
+        10-   7@a t1 1>9 100 => silence
+        20-25 7@b t2 1>2 100 => no-funds
+    ",
+    );
+}
+
+#[test]
 fn p6_a_strangers_earlier_sending_is_no_excuse() {
     breaks(
         &[P6],

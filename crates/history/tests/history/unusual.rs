@@ -139,7 +139,7 @@ fn a_later_read_may_settle_what_an_earlier_one_left_open() {
 fn the_losing_site_may_repeat_refuse_and_finish_after_the_cut() {
     passes(
         "
-        01-   7@b t1 1>2 5 => silence
+        05-   7@b t1 1>2 5 => silence
         5 cut
         10-15 7@a t2 1>2 5 => settled
         10-15 7@b t1 1>2 5 => settled again
