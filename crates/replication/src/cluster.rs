@@ -6,13 +6,14 @@ use std::time::Duration;
 use crate::clock::{TICK, Time};
 use crate::facts::Position;
 use crate::grant::Grant;
+use crate::loss::Declaration;
 use crate::packet::{Body, Message, Packet, Ping, Stamp};
 use crate::peers::Peer;
 use crate::report::Report;
 use crate::rules::Rule;
 use crate::topology::{GroupId, Location, NodeId, Site, Topology};
 use crate::voters::NodeSet;
-use crate::writer::DiskHealth;
+use crate::writer::{DiskHealth, NodeState};
 use crate::{Effect, Tuning};
 
 pub struct Cluster {
@@ -25,6 +26,9 @@ pub struct Cluster {
     pub grant: Grant,
     /// The grant that packets carry. The witness tells of none before it is on its disk.
     pub grant_told: Grant,
+    pub declaration: Declaration,
+    /// Whether this disk has been declared lost.
+    pub fenced: bool,
     pub disk: DiskHealth,
     /// This node's own reports, by group.
     pub reports: Vec<Option<Report>>,
@@ -39,7 +43,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(me: NodeId, boot: u64, topology: Topology, tuning: Tuning, grant: Grant) -> Self {
+    pub fn new(me: NodeId, boot: u64, topology: Topology, tuning: Tuning, state: NodeState) -> Self {
+        let NodeState { grant, declaration, fenced } = state;
         let mut peers: Vec<_> = topology.nodes().map(|_| Peer::default()).collect();
         peers[usize::from(me.0) - 1].boot = boot;
         Self {
@@ -49,6 +54,8 @@ impl Cluster {
             now: Time::ZERO,
             grant,
             grant_told: grant,
+            declaration,
+            fenced,
             disk: DiskHealth::default(),
             reports: topology.groups().map(|_| None).collect(),
             alive: NodeSet::EMPTY.with(me),
@@ -58,6 +65,14 @@ impl Cluster {
             peers,
             topology,
         }
+    }
+
+    pub fn state(&self) -> NodeState {
+        NodeState { grant: self.grant, declaration: self.declaration, fenced: self.fenced }
+    }
+
+    pub fn forget_reports(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.ping = None);
     }
 
     pub fn peer(&self, node: NodeId) -> &Peer {
@@ -172,8 +187,13 @@ impl Cluster {
     }
 
     fn send_body(&mut self, to: NodeId, body: Body) {
-        let packet =
-            Packet { from_boot: self.boot, to_boot: self.peer(to).boot, grant: self.grant_told, body };
+        let packet = Packet {
+            from_boot: self.boot,
+            to_boot: self.peer(to).boot,
+            declaration: self.declaration,
+            grant: self.grant_told,
+            body,
+        };
         self.effects.push(Effect::Send(to, packet));
     }
 }

@@ -38,6 +38,8 @@ pub enum Control {
     Voters(NodeSet),
     /// Follows a finished change of voters. Once it commits, no former voter can win an election.
     Settled,
+    /// An operator's declaration of loss has replaced the voters.
+    Declared { number: u64, voters: NodeSet },
 }
 
 impl Control {
@@ -65,6 +67,8 @@ pub struct Facts {
     opened: Option<(u64, Site, u64)>,
     /// The epoch of the newest `Close`.
     pub closed: u64,
+    /// The number of the newest `Declared`.
+    pub declaration: u64,
 }
 
 impl Facts {
@@ -78,6 +82,10 @@ impl Facts {
                 self.possible_voters = self.possible_voters | incoming;
             }
             Control::Settled => self.possible_voters = self.voters.all(),
+            Control::Declared { number, voters } => {
+                (self.declaration, self.voters, self.possible_voters) =
+                    (number, Voters::simple(voters), voters);
+            }
         }
     }
 
@@ -98,8 +106,11 @@ pub struct Applied {
 
 impl Applied {
     pub(crate) fn origin(members: &Members) -> Self {
-        let (Position { term, index }, voters) = (Position::ORIGIN, members.first_voters());
-        Self { index, term, facts: Facts { voters, possible_voters: voters.all(), opened: None, closed: 0 } }
+        let (Position { term, index }, voters) = (
+            Position::ORIGIN,
+            Voters::simple(members.choose_voters(members.all(), None, members.all(), |_| ())),
+        );
+        Self { index, term, facts: Facts { voters, possible_voters: voters.all(), ..Facts::default() } }
     }
 
     /// One that knows nothing but an index, for testing code that only stores it.

@@ -14,6 +14,7 @@
 //! | `grant`, `witness` | the one decision that lets a site go on alone |
 //! | `facts`, `log` | what a log says of its own group, and how much of it is kept |
 //! | `replica` | raft-rs, and around it elections, feeding, the gate, reads and changes of voters |
+//! | `loss` | the operator's override, for when the cluster must otherwise wait |
 //! | `routes`, `overview` | where work should go, and what an operator is told |
 
 mod admission;
@@ -23,6 +24,7 @@ pub mod disk;
 mod facts;
 mod grant;
 mod log;
+mod loss;
 mod overview;
 mod packet;
 mod peers;
@@ -41,6 +43,7 @@ mod writer;
 
 pub use clock::Time;
 pub use facts::{Applied, Position};
+pub use loss::LossRefused;
 pub use overview::{GroupOverview, Mode, NodeOverview, Overview};
 pub use packet::Packet;
 pub use replicator::{Effect, Replicator};

@@ -27,6 +27,8 @@ pub struct Overview {
     pub grant_epoch: u64,
     /// Each completes the sentence "The cluster is waiting for ...".
     pub waiting_for: Vec<String>,
+    /// Those named in the newest declaration of loss, once that is on this node's disk.
+    pub declared_lost: Vec<NodeId>,
     pub nodes: Vec<NodeOverview>,
     pub groups: Vec<GroupOverview>,
 }
@@ -54,7 +56,7 @@ pub fn is_level(cluster: &Cluster, node: NodeId, group: GroupId) -> bool {
         && newest_leader(cluster, group).is_some_and(|(_, report)| report.level.has(node))
 }
 
-pub fn overview(cluster: &Cluster) -> Overview {
+pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
     let nodes: Vec<_> = cluster.topology.nodes().map(|node| node_overview(cluster, node)).collect();
     let groups: Vec<_> = cluster.topology.groups().map(|group| group_overview(cluster, group)).collect();
     let in_touch = |site| {
@@ -72,11 +74,16 @@ pub fn overview(cluster: &Cluster) -> Overview {
     };
     let mut waiting_for = obstacles(cluster);
     waiting_for.extend(absentees(cluster, &nodes, mode));
+    if cluster.fenced {
+        let me = cluster.topology.name(cluster.me);
+        waiting_for = vec![format!("an operator to empty the data folder of {me}, which was declared lost")];
+    }
     Overview {
         mode,
         grant: cluster.grant.holder(),
         grant_epoch: cluster.grant.epoch,
         waiting_for,
+        declared_lost: declared_lost.iter().collect(),
         nodes,
         groups,
     }
@@ -97,7 +104,7 @@ fn node_overview(cluster: &Cluster, node: NodeId) -> NodeOverview {
             .filter(|&group| topology.members(group).all().has(node) && !is_level(cluster, node, group))
     };
     let behind = |group| {
-        let committed = newest_report(cluster, group).map_or(0, |report| report.committed);
+        let committed = newest_report(cluster, group).map_or(0, |report| report.committed.index);
         committed.saturating_sub(cluster.report(node, group).map_or(0, |report| report.applied))
     };
     let holds_entries = topology.location(node) != Location::Witness;
@@ -185,10 +192,12 @@ fn absentees(cluster: &Cluster, nodes: &[NodeOverview], mode: Mode) -> Vec<Strin
         nodes.iter().filter(|node| test(node)).map(|node| node.node).collect::<NodeSet>()
     };
     let down = those(&|node| !node.up);
+    let lost = down & cluster.declaration.lost;
     let hung = those(&|node| node.up && cluster.disk_of(node.node).hung);
     let lagging = those(&|node| node.up && !node.ready && mode != Mode::Unavailable) - hung;
     let errands = [
-        (down, "to come back"),
+        (down - lost, "to come back"),
+        (lost, "to rejoin with an empty data folder"),
         (hung, "to finish a write: the disk does not answer"),
         (lagging, "to catch up"),
     ];

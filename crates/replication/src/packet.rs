@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::facts::{Control, Position};
 use crate::grant::Grant;
+use crate::loss::Declaration;
 use crate::report::Report;
 use crate::topology::GroupId;
 use crate::writer::DiskHealth;
@@ -19,6 +20,7 @@ pub struct Packet {
     pub(crate) from_boot: u64,
     /// The receiver's boot, as the sender knows it.
     pub(crate) to_boot: u64,
+    pub(crate) declaration: Declaration,
     pub(crate) grant: Grant,
     pub(crate) body: Body,
 }

@@ -20,7 +20,7 @@ pub struct Report {
     pub serves: bool,
 
     pub durable: Position,
-    pub committed: u64,
+    pub committed: Position,
     pub applied: u64,
     /// The index of its newest checkpoint.
     pub checkpoint: u64,

@@ -133,7 +133,7 @@ impl Replicator {
             last,
             durable: report.durable,
             floor: admission.floor(),
-            committed: report.committed,
+            committed: report.committed.index,
             applied: report.applied,
             voters: report.voters.all().iter().collect(),
             joint: report.voters.is_joint(),

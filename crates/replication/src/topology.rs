@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::voters::{NodeSet, Voters};
+use crate::voters::NodeSet;
 
 const NODES_MAX: usize = 63;
 const REPLICAS_PER_SITE: usize = 3;
@@ -171,8 +171,32 @@ impl Members {
         self.data().with(self.witness)
     }
 
-    pub fn first_voters(&self) -> Voters {
-        let pairs = self.ranked.iter().flat_map(|site| site[..2].iter().copied());
-        Voters::simple(pairs.chain([self.witness]).collect())
+    /// Two voters in each site and the witness, or only those of a site that is `alone`. Nodes with
+    /// a lesser `drawback` come first, and then those of higher rank.
+    ///
+    /// Invariant: unless a site is alone, every majority without the witness spans both sites.
+    pub fn choose_voters<Key: Ord>(
+        &self,
+        among: NodeSet,
+        alone: Option<Site>,
+        fit: NodeSet,
+        drawback: impl Fn(NodeId) -> Key,
+    ) -> NodeSet {
+        let best = |site, count: u32| {
+            let mut ranked = self.ranked(site);
+            ranked.sort_by_key(|&node| drawback(node));
+            ranked.into_iter().filter(|&node| among.has(node)).take(count as usize).collect::<NodeSet>()
+        };
+        let witness = among - self.data();
+        match alone {
+            // Three local voters, if all are fit, keep the distant witness out of elections.
+            Some(site) if fit.covers(self.site(site)) => self.site(site),
+            Some(site) => best(site, 2) | witness,
+            None => {
+                let fewest = (among & self.sites[0]).len().min((among & self.sites[1]).len());
+                let each = if witness.is_empty() { fewest.min(2) } else { 2 };
+                best(Site::A, each) | best(Site::B, each) | witness
+            }
+        }
     }
 }

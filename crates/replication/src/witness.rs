@@ -2,7 +2,7 @@
 //!
 //! A Raft voter uses its log only to refuse candidates that are behind it, and for that the last
 //! position is enough. So a term, a vote and a position are all that it keeps, and it cannot lead.
-//! Invariant: the position never falls. What it may be told is the business of the leader's gate.
+//! Invariant: only an operator's override lowers the position. What it may be told is for the gate to say.
 
 use serde::{Deserialize, Serialize};
 
@@ -33,8 +33,7 @@ impl Witness {
         let seat = |group| {
             let stored = log.groups.iter().find(|stored| stored.group == group);
             let ballot = decode(stored.map(|stored| &stored.state[..]));
-            let (admission, promises) = (Admission::mute(group), Promises::default());
-            Seat { group, admission, ballot, written: ballot, durable: ballot.position, promises }
+            Seat::new(group, ballot, ballot)
         };
         Self { seats: cluster.topology.groups().map(seat).collect(), admitted_at: None, last_held_at: None }
     }
@@ -58,6 +57,22 @@ impl Witness {
         {
             let flapping = self.last_held_at.is_some_and(|at| cluster.now < at + cluster.tuning.calm);
             cluster.grant = grant::decide(cluster, flapping);
+        }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.seats.iter().all(|seat| seat.ballot == Ballot::default())
+    }
+
+    /// Goes mute after a declaration of loss, and gives up its positions: they may be of lost entries.
+    pub fn refound(&mut self) {
+        self.admitted_at = None;
+        for seat in &mut self.seats {
+            *seat = Seat::new(
+                seat.group,
+                Ballot::default(),
+                Ballot { position: Position::default(), ..seat.ballot },
+            );
         }
     }
 
@@ -89,6 +104,11 @@ pub struct Seat {
 }
 
 impl Seat {
+    fn new(group: GroupId, written: Ballot, ballot: Ballot) -> Self {
+        let (admission, promises) = (Admission::mute(group), Promises::default());
+        Self { group, admission, ballot, written, durable: written.position, promises }
+    }
+
     pub fn report(&self) -> Report {
         let admitted = self.admission.is_admitted();
         Report { admitted, term: self.ballot.term, durable: self.durable, ..Report::default() }
@@ -105,6 +125,15 @@ impl Seat {
             Message::Record { position, .. } if term == self.ballot.term => {
                 self.ballot.position = self.ballot.position.max(position);
                 self.promises.hold(from, term, Message::Appended { index: position.index, committed: 0 });
+            }
+            // Its later term deposes the sender, which might otherwise wait for this answer for ever.
+            Message::Record { position, .. } => {
+                cluster.send(
+                    from,
+                    self.group,
+                    self.ballot.term,
+                    Message::Refused { index: position.index, hint: Position::default() },
+                );
             }
             Message::Confirm { round } => {
                 cluster.send(from, self.group, self.ballot.term, Message::Confirmed { round })

@@ -1,6 +1,6 @@
 //! One write at a time to the node's log, and the promises that must wait for it.
 
-use std::mem::{discriminant, take};
+use std::mem::discriminant;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Time;
 use crate::cluster::Cluster;
 use crate::grant::Grant;
+use crate::loss::Declaration;
 use crate::packet::Message;
 use crate::topology::{GroupId, NodeId};
 
@@ -25,6 +26,8 @@ pub fn decode<State: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> State 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct NodeState {
     pub grant: Grant,
+    pub declaration: Declaration,
+    pub fenced: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -96,7 +99,7 @@ impl Promises {
     }
 
     pub fn release(&mut self, cluster: &mut Cluster, group: GroupId) {
-        for (to, term, message) in take(&mut self.for_this_write) {
+        for (to, term, message) in self.for_this_write.drain(..) {
             cluster.send(to, group, term, message);
         }
     }

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use super::{Replica, consensus};
+use super::{Replica, consensus, refound};
 use crate::Effect;
 use crate::clock::Time;
 use crate::cluster::Cluster;
@@ -25,8 +25,10 @@ pub struct CatchUp {
     pub checkpoint: u64,
     /// The index that a checkpoint must reach for the leader's log to continue it.
     pub needs: Option<u64>,
-    /// The index of the checkpoint that is being fetched, as far as is known.
-    pub fetching: Option<u64>,
+    /// The source of the checkpoint that is being fetched, and its index as far as is known.
+    pub fetching: Option<(NodeId, u64)>,
+    /// An entry that the disk could not give back.
+    pub unreadable: Option<u64>,
     /// The sources that have been asked since the last success.
     tried: NodeSet,
     retry_at: Time,
@@ -66,7 +68,9 @@ impl Replica {
             needed.max(catch_up.index_back(log, bound))
         };
         let own = catch_up.checkpoint.min(log.applied().index);
-        let base = self.members.data().without(self.me).iter().map(needed_by).fold(own, u64::min);
+        let needed = self.members.data().without(self.me).iter().map(needed_by).fold(own, u64::min);
+        // Nobody can be fed across a damaged entry, so those who need it must fetch a checkpoint.
+        let base = needed.max(catch_up.unreadable.take_if(|index| *index <= own).unwrap_or(0));
         if base > log.base().index {
             catch_up.milestones.retain(|&(index, _)| index >= base);
             self.raft.mut_store().compact(base);
@@ -91,7 +95,7 @@ impl Replica {
         );
         let tried = self.catch_up.tried;
         self.catch_up.tried = if tried.has(from) { NodeSet::EMPTY } else { tried }.with(from);
-        self.catch_up.fetching = Some(index);
+        self.catch_up.fetching = Some((from, index));
         cluster.effects.push(Effect::FetchCheckpoint { group: self.group, from });
         true
     }
@@ -118,13 +122,13 @@ impl Replica {
         let position = applied.position();
         self.checkpointed(position.index);
         (self.catch_up.needs, self.catch_up.fetching, self.catch_up.tried) = (None, None, NodeSet::EMPTY);
-        if position.index <= self.committed() || self.log().holds(position) {
+        if position.index <= self.committed_here() || self.log().holds(position) {
             return false;
         }
-        self.facts = applied.facts;
+        self.facts = refound::overrule(applied.facts, cluster, self.group);
         let log = Log::after(applied);
         let state = self.group_state().fitted_to(&log);
-        self.raft = consensus::start(self.me, &self.members, log, state);
+        self.raft = consensus::start(self.me, &self.members, self.facts.voters, log, state);
         self.storage.restart_at(position);
         self.catch_up.milestones.clear();
         self.absorb(cluster);

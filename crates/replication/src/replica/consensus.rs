@@ -20,8 +20,7 @@ use crate::packet::Message;
 use crate::topology::{Members, NodeId};
 use crate::voters::{NodeSet, Voters};
 
-pub fn start(me: NodeId, members: &Members, mut log: Log, state: GroupState) -> Raft<Log> {
-    let voters = log.applied().facts.voters;
+pub fn start(me: NodeId, members: &Members, voters: Voters, mut log: Log, state: GroupState) -> Raft<Log> {
     let ids = |nodes: NodeSet| nodes.iter().map(|node| u64::from(node.0));
     log.configuration = ConfState::from((ids(voters.outgoing), ids(members.all() - voters.outgoing)));
     let config = Config { pre_vote: true, skip_bcast_commit: true, ..Config::new(me.0.into()) };
@@ -49,6 +48,17 @@ fn change_voters(raft: &mut Raft<Log>, Voters { incoming, outgoing }: Voters) {
         if incoming == outgoing { ConfChangeTransition::Auto } else { ConfChangeTransition::Explicit };
     let change = ConfChangeV2 { transition, changes, ..Default::default() };
     raft.apply_conf_change(&change).expect("changes of voters alternate between entering and leaving");
+}
+
+/// Replaces the voters without the log's say.
+pub fn force_voters(raft: &mut Raft<Log>, present: Voters, wanted: NodeSet) {
+    if present.is_joint() {
+        change_voters(raft, Voters::simple(present.incoming));
+    }
+    if wanted != present.incoming {
+        change_voters(raft, Voters { incoming: wanted, outgoing: present.incoming });
+        change_voters(raft, Voters::simple(wanted));
+    }
 }
 
 impl Replica {
@@ -104,7 +114,7 @@ impl Replica {
         // A change of voters can itself move the commit index, so each one is taken on its own.
         loop {
             let through = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
-            let next = self.log().controls_after(self.committed()).next();
+            let next = self.log().controls_after(self.committed_here()).next();
             let Some((position, control)) = next.filter(|(position, _)| position.index <= through) else {
                 return self.raft.commit_apply(through);
             };
@@ -114,6 +124,11 @@ impl Replica {
     }
 
     fn take_control(&mut self, cluster: &Cluster, position: Position, control: Control) {
+        let ends_refounding =
+            matches!(control, Control::Declared { number, .. } if number == cluster.declaration.number);
+        if self.is_refounding(cluster) && !ends_refounding {
+            return;
+        }
         self.facts.note(position.index, control);
         self.has_news = true;
         match control {

@@ -26,7 +26,7 @@ const IN_FLIGHT_BYTES_MAX: u64 = 4 << 20;
 pub struct Feed {
     pub node: NodeId,
     pub matched: u64,
-    next: u64,
+    pub next: u64,
     /// Whether it is unknown where the two logs part, so that only empty appends are sent.
     probing: bool,
     /// The last index and the weight of each unanswered append, and their sum.
@@ -49,6 +49,7 @@ struct Source<'a> {
     term: u64,
     log: &'a Log,
     committed: u64,
+    unreadable: Option<u64>,
 }
 
 impl Feed {
@@ -103,7 +104,11 @@ impl Feed {
             self.in_flight_bytes += bytes;
             self.ration -= if rationed { bytes as i64 } else { 0 };
         }
-        if self.next < log.window_start() && self.read.is_empty() && !self.reading {
+        if self.next < log.window_start()
+            && self.read.is_empty()
+            && !self.reading
+            && source.unreadable != Some(self.next)
+        {
             let bytes_max = APPEND_BYTES_MAX as usize;
             let read = LogRead { group: source.group, from: self.next, to: log.window_start(), bytes_max };
             cluster.effects.push(Effect::ReadLog(read));
@@ -150,7 +155,13 @@ impl Replica {
     pub(super) fn feed_followers(&mut self, cluster: &mut Cluster, tick: bool, starved: bool) {
         let Some(leader) = &mut self.leader else { return };
         let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
-        let source = Source { group: self.group, term: self.raft.term, log, committed };
+        let source = Source {
+            group: self.group,
+            term: self.raft.term,
+            log,
+            committed,
+            unreadable: self.catch_up.unreadable,
+        };
         for feed in &mut leader.feeds {
             if feed.next <= log.base().index || !leader.up.has(feed.node) {
                 feed.probe_from(feed.next.max(log.base().index + 1));
@@ -201,6 +212,9 @@ impl Replica {
 
     /// Only applied entries are read, and those never change, so any answer that fits will do.
     pub fn log_read(&mut self, read: LogRead, entries: &[Entry]) {
+        if entries.is_empty() && read.from > self.log().base().index {
+            self.catch_up.unreadable = Some(read.from);
+        }
         for feed in self.leader.iter_mut().flat_map(|leader| &mut leader.feeds) {
             if feed.next == read.from && feed.read.is_empty() {
                 feed.read.extend(entries.iter().cloned());

@@ -14,6 +14,7 @@ mod handover;
 mod inbox;
 mod leader;
 mod reads;
+mod refound;
 mod reshape;
 mod storage;
 
@@ -46,7 +47,7 @@ pub struct Replica {
     members: Members,
     founding: bool,
     pub raft: Raft<Log>,
-    /// As of `committed()`. They take effect without waiting for the caller to apply the payloads.
+    /// As of `committed_here()`. They take effect without waiting for the caller to apply the payloads.
     facts: Facts,
     /// For each node, the boot in its newest committed marker, and that marker's position.
     markers: BTreeMap<NodeId, (u64, Position)>,
@@ -75,7 +76,8 @@ impl Replica {
     ) -> Self {
         let members = *cluster.topology.members(group);
         let applied = checkpoint.unwrap_or_else(|| Applied::origin(&members));
-        let (facts, catch_up) = (applied.facts, CatchUp::new(applied.index));
+        let (facts, catch_up) =
+            (refound::overrule(applied.facts, cluster, group), CatchUp::new(applied.index));
         let (log, state, storage) = storage::recover(applied, stored);
         let mut replica = Self {
             group,
@@ -83,7 +85,7 @@ impl Replica {
             site: members.site_of(cluster.me).expect("a replica is in a site"),
             members,
             founding,
-            raft: consensus::start(cluster.me, &members, log, state),
+            raft: consensus::start(cluster.me, &members, facts.voters, log, state),
             facts,
             markers: BTreeMap::new(),
             admission: Admission::mute(group),
@@ -106,8 +108,12 @@ impl Replica {
     }
 
     /// The index through which entries are both committed and on this disk.
-    fn committed(&self) -> u64 {
+    fn committed_here(&self) -> u64 {
         self.raft.raft_log.applied
+    }
+
+    fn committed_position(&self) -> Position {
+        self.log().position(self.committed_here()).expect("only what is committed is compacted")
     }
 
     /// The facts as they will be if the whole log commits.
@@ -116,7 +122,7 @@ impl Replica {
     }
 
     pub fn next_committed(&mut self, cluster: &Cluster) -> Option<(u64, Bytes)> {
-        while self.log().applied().index < self.committed() {
+        while self.log().applied().index < self.committed_here() {
             let served = self.leading();
             let payload = self.raft.mut_store().apply_next(cluster.tuning.window_bytes);
             self.has_news |= served != self.leading();
@@ -137,10 +143,10 @@ impl Replica {
     }
 
     pub fn report(&self, cluster: &Cluster) -> Report {
-        let uncommitted = self.log().controls_after(self.committed());
+        let uncommitted = self.log().controls_after(self.committed_here());
         let possible_voters =
             uncommitted.fold(self.facts.possible_voters, |possible, control| match control {
-                (_, Control::Voters(voters)) => possible | voters,
+                (_, Control::Voters(voters)) if !self.is_refounding(cluster) => possible | voters,
                 _ => possible,
             });
         Report {
@@ -149,12 +155,12 @@ impl Replica {
             term: self.raft.term,
             leads: self.raft.state == StateRole::Leader,
             serves: self.leading().is_some(),
-            durable: self.storage.durable,
-            committed: self.committed(),
+            durable: self.standing(cluster),
+            committed: self.committed_position(),
             applied: self.log().applied().index,
             checkpoint: self.catch_up.checkpoint,
             backlog: self.backlog(),
-            fetching: self.catch_up.fetching.unwrap_or(0),
+            fetching: self.catch_up.fetching.map_or(0, |(_, index)| index),
             voters: self.facts.voters,
             possible_voters,
             closing: self.logged_facts().closed,
@@ -167,7 +173,7 @@ impl Replica {
 
     fn backlog(&self) -> Backlog {
         match self.log().unapplied_bytes() {
-            _ if self.log().applied().index == self.committed() => Backlog::Small,
+            _ if self.log().applied().index == self.committed_here() => Backlog::Small,
             ..LARGE_BACKLOG_BYTES => Backlog::Small,
             LARGE_BACKLOG_BYTES..FULL_BACKLOG_BYTES => Backlog::Large,
             FULL_BACKLOG_BYTES.. => Backlog::Full,
@@ -176,7 +182,7 @@ impl Replica {
 
     /// Takes the next step that the reports call for. Any replica can take up where another left off.
     pub fn steer(&mut self, cluster: &mut Cluster) {
-        if let Some(term) = self.admission.review(cluster, self.storage.durable) {
+        if let Some(term) = self.admission.review(cluster, self.standing(cluster)) {
             self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
             // The witness is never a candidate, so a vote for it is a spent vote.
             self.raft.vote = self.members.witness.0.into();

@@ -11,7 +11,6 @@ use super::leader::Leader;
 use crate::cluster::Cluster;
 use crate::facts::Control;
 use crate::rules::Rule;
-use crate::topology::Site;
 use crate::voters::{NodeSet, Voters};
 
 impl Replica {
@@ -32,7 +31,7 @@ impl Replica {
             (level & self.members.site(self.site.other())).len() >= 2 && level.has(self.members.witness);
         leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now));
 
-        let busy = self.log().controls_after(self.committed()).next().is_some();
+        let busy = self.log().controls_after(self.committed_here()).next().is_some();
         if let Some(step) = self.next_step(cluster).filter(|_| !busy && self.raft.apply_to_current_term()) {
             self.append(cluster, step.into_entry());
         }
@@ -73,24 +72,13 @@ impl Replica {
             && tuning.keeps(Rule::Grant)
     }
 
-    /// Alone, three local voters keep the distant witness out of elections, and survive one more machine.
+    /// The usual voters, unless one is unfit or has only just come back.
     fn wanted_voters(&self, cluster: &Cluster, leader: &Leader, alone: bool) -> NodeSet {
-        let home = self.members.site(self.site);
-        let pair_and_witness = self.best_pair(cluster, leader, self.site).with(self.members.witness);
-        match alone {
-            true if self.fit(cluster, leader).covers(home) => home,
-            true => pair_and_witness,
-            false => pair_and_witness | self.best_pair(cluster, leader, self.site.other()),
-        }
-    }
-
-    /// A site's two voters: the usual ones, unless one is unfit or has only just come back.
-    fn best_pair(&self, cluster: &Cluster, leader: &Leader, site: Site) -> NodeSet {
-        let fit = self.fit(cluster, leader);
-        let trusted = self.facts.voters.all() | leader.level_for(cluster.tuning.settle, cluster.now);
-        let mut ranked = self.members.ranked(site);
-        ranked.sort_by_key(|&node| (node != self.me, !fit.has(node), !trusted.has(node)));
-        ranked.into_iter().take(2).collect()
+        let (fit, voters) = (self.fit(cluster, leader), self.facts.voters.all());
+        let trusted = voters | leader.level_for(cluster.tuning.settle, cluster.now);
+        let drawback = |node| (node != self.me, !fit.has(node), !trusted.has(node));
+        let among = self.members.all() - (cluster.declaration.lost - voters - fit);
+        self.members.choose_voters(among, alone.then_some(self.site), fit, drawback)
     }
 
     /// Those who are level, and the voters who were a moment ago.

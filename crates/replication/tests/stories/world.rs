@@ -23,6 +23,8 @@ const CHECKPOINT_EVERY: u64 = 200;
 #[derive(Clone, Default)]
 pub struct Disk {
     founding: bool,
+    /// Whether its history is no longer the cluster's.
+    given_up: bool,
     node_state: Option<Vec<u8>>,
     pub logs: BTreeMap<GroupId, (Vec<u8>, Vec<Entry>)>,
     /// Each with the number of payloads applied.
@@ -159,6 +161,16 @@ impl World {
         self.cuts.clear();
     }
 
+    /// Stops expecting anyone to remember more than these nodes have applied.
+    pub fn give_up_all_but(&mut self, nodes: &[u8]) {
+        ALL.iter().for_each(|node| self.machine(*node).disk.given_up = !nodes.contains(node));
+        for (group, ledger) in &mut self.ledgers {
+            ledger.truncate(
+                nodes.iter().map(|&node| self.machines[usize::from(node) - 1].applied[group]).max().unwrap(),
+            );
+        }
+    }
+
     /// Returns the longest time for which some group committed nothing.
     pub fn run(&mut self, time: Duration) -> Duration {
         let start = self.now;
@@ -209,6 +221,9 @@ impl World {
         let (machine, ledger) =
             (&mut self.machines[usize::from(me.0) - 1], self.ledgers.get_mut(&group).unwrap());
         while let Some((index, payload)) = replicator.next_committed(group) {
+            if machine.disk.given_up {
+                continue;
+            }
             let count = machine.applied.entry(group).or_default();
             match ledger.get(*count) {
                 Some((first, _)) => {

@@ -1,0 +1,85 @@
+//! Which packets count: those between the newest boots of two nodes that hold the same declaration.
+
+use super::Replicator;
+use crate::clock::Time;
+use crate::cluster::Cluster;
+use crate::grant::Grant;
+use crate::packet::{Body, Packet, Stamp};
+use crate::rules::Rule;
+use crate::topology::NodeId;
+
+impl Replicator {
+    pub fn receive(&mut self, now: Time, from: NodeId, packet: Packet) {
+        self.cluster.now = self.clock.advance(now);
+        if from == self.cluster.me || !self.cluster.topology.nodes().any(|node| node == from) {
+            return;
+        }
+        if packet.declaration > self.cluster.declaration {
+            self.learn_declaration(packet.declaration);
+        }
+        if packet.declaration != self.cluster.declaration || self.cluster.fenced {
+            return;
+        }
+        let Some(echoed) = self.check_boot(from, &packet) else { return };
+        self.learn_grant(packet.grant);
+        let cluster = &mut self.cluster;
+        match packet.body {
+            _ if packet.to_boot != cluster.boot => {}
+            Body::Ping(ping) => {
+                self.should_steer |= ping.urgent || !cluster.alive.has(from);
+                let now = cluster.now;
+                cluster.peer_mut(from).take(ping, echoed, now);
+            }
+            // Across a one-way cut, the old leader would keep its followers' logs uneven.
+            Body::Group { .. } if !cluster.alive.has(from) => {}
+            Body::Group { group, term, message } => {
+                if let Some(replica) = self.replicas.get_mut(group) {
+                    replica.receive(cluster, from, term, message);
+                } else if let Some(seat) =
+                    self.witness.as_mut().and_then(|witness| witness.seats.get_mut(usize::from(group.0)))
+                {
+                    seat.receive(cluster, from, term, message);
+                }
+            }
+        }
+    }
+
+    /// If the packet is from the sender's newest boot, returns the stamp of ours that it echoes.
+    fn check_boot(&mut self, from: NodeId, packet: &Packet) -> Option<Stamp> {
+        let Cluster { boot, now, stamp, .. } = self.cluster;
+        let (ordered, forgets) =
+            (self.cluster.tuning.keeps(Rule::BootOrder), self.cluster.tuning.keeps(Rule::Forget));
+        let (peer, mut echoed) = (self.cluster.peer_mut(from), Stamp::ZERO);
+        if let Body::Ping(ping) = &packet.body {
+            self.should_ping |= peer.hear(packet.from_boot, ping.stamp, now);
+            echoed = if ping.echo.boot == boot { ping.echo.stamp } else { Stamp::ZERO };
+        }
+        if packet.from_boot != peer.boot {
+            if ordered && !peer.is_superseded_by(echoed) {
+                return None;
+            }
+            peer.accept_boot(packet.from_boot, stamp);
+            self.should_ping = true;
+            if forgets {
+                self.replicas.iter_mut().for_each(|replica| replica.forget(from));
+                self.witness
+                    .iter_mut()
+                    .flat_map(|witness| &mut witness.seats)
+                    .for_each(|seat| seat.promises.forget(from));
+            }
+        }
+        Some(echoed)
+    }
+
+    fn learn_grant(&mut self, heard: Grant) {
+        let cluster = &mut self.cluster;
+        if !cluster.tuning.keeps(Rule::Grant) {
+            let own = |site| Grant { epoch: 1, released: false, site, flaps: 0 };
+            cluster.grant = cluster.site_of(cluster.me).map(own).unwrap_or_default();
+        } else if heard > cluster.grant {
+            cluster.grant =
+                self.witness.as_ref().map_or(heard, |witness| witness.answer_hearsay(cluster, heard));
+            self.should_steer = true;
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! One turn: steer if there is cause, send what is due, and begin the next write.
+//!
+//! Most turns have no cause, and cost a look at each group. Steering runs on each tick and on news.
+
+use std::mem::take;
+
+use super::{Effect, Replicator};
+use crate::clock::{TICK, Time};
+use crate::disk::LogWrite;
+use crate::replica::Replica;
+use crate::report::Report;
+use crate::writer::encode;
+
+impl Replicator {
+    /// Runs the timers that are due, and yields all that the calls so far have caused.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        let now = self.clock.advance(now);
+        self.cluster.now = now;
+        let tick = now >= self.next_tick;
+        if tick {
+            self.next_tick = now + TICK;
+        }
+        let news = self.replicas.iter_mut().fold(false, |news, replica| news | take(&mut replica.has_news));
+        if take(&mut self.should_steer) || self.should_ping || news || tick {
+            self.steer();
+        }
+        for replica in self.replicas.iter_mut() {
+            replica.flush(&mut self.cluster, tick);
+            if replica.round_due().is_some_and(|due| due <= now) {
+                replica.begin_round(&mut self.cluster);
+            }
+        }
+        if !self.writer.is_busy() {
+            self.begin_write();
+        }
+        effects.append(&mut self.cluster.effects);
+    }
+
+    /// When `poll` is next due if nothing else happens.
+    pub fn wake_at(&self) -> Time {
+        self.clock
+            .outside(self.replicas.iter().filter_map(Replica::round_due).fold(self.next_tick, Time::min))
+    }
+
+    pub fn log_written(&mut self, now: Time) {
+        self.cluster.now = self.clock.advance(now);
+        self.writer.finish(self.cluster.now);
+        self.finish_write();
+    }
+
+    /// Looks at the cluster afresh, lets every group act on that, and tells the others.
+    fn steer(&mut self) {
+        let cluster = &mut self.cluster;
+        cluster.disk = self.writer.health(cluster.now, cluster.tuning.hung_disk);
+        cluster.detect_failures();
+        self.renew_reports();
+        self.replicas.iter_mut().for_each(|replica| replica.steer(&mut self.cluster));
+        self.witness.iter_mut().for_each(|witness| witness.steer(&mut self.cluster));
+        if !self.replicas.iter().any(Replica::is_fetching) {
+            self.replicas.iter_mut().any(|replica| replica.start_fetch(&mut self.cluster));
+        }
+        self.renew_reports();
+        self.announce_grant();
+        self.routes.review(&self.cluster);
+        self.ping();
+    }
+
+    fn renew_reports(&mut self) {
+        for group in self.cluster.topology.groups() {
+            let seat = || Some(self.witness.as_ref()?.seats[usize::from(group.0)].report());
+            let replica = self.replicas.get(group).filter(|replica| replica.may_report(&self.cluster));
+            let report = replica.map(|replica| replica.report(&self.cluster)).or_else(seat);
+            let before = std::mem::replace(&mut self.cluster.reports[usize::from(group.0)], report);
+            self.should_ping |= before.as_ref().map(Report::news) != report.as_ref().map(Report::news);
+        }
+    }
+
+    fn announce_grant(&mut self) {
+        let grant = if self.witness.is_some() { self.writer.durable.grant } else { self.cluster.grant };
+        if std::mem::replace(&mut self.cluster.grant_told, grant) != grant {
+            self.should_ping = true;
+            match grant.holder() {
+                Some(site) => {
+                    tracing::warn!(epoch = grant.epoch, "site {site:?} holds the grant, and may commit alone")
+                }
+                None => tracing::info!(epoch = grant.epoch, "the grant is released: both sites serve"),
+            }
+        }
+    }
+
+    fn ping(&mut self) {
+        let urgent = take(&mut self.should_ping);
+        // The others take a report under a declaration as a promise never to go back on it.
+        if self.cluster.fenced || self.cluster.declaration != self.writer.durable.declaration {
+            return;
+        }
+        if urgent || self.cluster.now >= self.next_ping {
+            self.next_ping = self.cluster.now + self.cluster.tuning.ping_every;
+            let marker = |replica: &Replica, node, boot| Some((replica.group, replica.marker(node, boot)?));
+            let markers =
+                |node, boot| self.replicas.iter().filter_map(|replica| marker(replica, node, boot)).collect();
+            self.cluster.ping_all(urgent, markers);
+        }
+    }
+
+    fn begin_write(&mut self) {
+        let state = self.cluster.state();
+        let seats = self.witness.iter_mut().flat_map(|witness| &mut witness.seats);
+        let groups = self.replicas.iter_mut().filter_map(Replica::cut_write);
+        let write = LogWrite {
+            node_state: (state != self.writer.durable).then(|| encode(&state)),
+            groups: groups.chain(seats.filter_map(|seat| seat.cut_write())).collect(),
+        };
+        if write.node_state.is_none() && write.groups.is_empty() {
+            // All that was promised is on disk already.
+            return self.finish_write();
+        }
+        self.writer.begin(self.cluster.now, state);
+        self.cluster.effects.push(Effect::WriteLog(write));
+    }
+
+    fn finish_write(&mut self) {
+        self.announce_grant();
+        self.replicas.iter_mut().for_each(|replica| replica.finish_write(&mut self.cluster));
+        self.witness
+            .iter_mut()
+            .flat_map(|witness| &mut witness.seats)
+            .for_each(|seat| seat.finish_write(&mut self.cluster));
+    }
+}
