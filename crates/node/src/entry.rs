@@ -47,7 +47,7 @@ impl Backlog {
 }
 
 /// An entry that cannot be read stops the node: skipping it would part this replica from the others.
-pub(crate) fn commands(payload: &[u8]) -> impl Iterator<Item = Command> {
+pub fn commands(payload: &[u8]) -> impl Iterator<Item = Command> {
     let Some((&VERSION, mut rest)) = payload.split_first() else {
         panic!(
             "the log has an entry of version {:?}, and this program reads version {VERSION}",

@@ -21,7 +21,8 @@ mod replica;
 mod status;
 mod tuning;
 
-pub use message::Message;
+pub use entry::commands;
+pub use message::{Message, Work};
 pub use node::{CallId, Config, Effect, Input, Node};
 pub use replication::Time;
 pub use tuning::Tuning;

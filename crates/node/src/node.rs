@@ -170,6 +170,11 @@ impl Node {
         &self.replicator
     }
 
+    #[cfg(feature = "simulation")]
+    pub fn replicator_mut(&mut self) -> &mut Replicator {
+        &mut self.replicator
+    }
+
     fn call(&mut self, id: CallId, caller: Caller, call: Call) {
         let reply = match call {
             Call::Status => Reply::Status(Box::new(self.status())),

@@ -9,6 +9,7 @@ mod drill;
 mod init;
 mod lab;
 mod node;
+mod simulate;
 mod status;
 mod transfer;
 
@@ -26,6 +27,7 @@ pub enum Command {
     Bench(bench::Args),
     Drill(drill::Args),
     Check(check::Args),
+    Simulate(simulate::Args),
     Node(node::NodeArgs),
     Witness(node::WitnessArgs),
 }
@@ -43,6 +45,7 @@ impl Command {
             Self::Bench(args) => bench::run(args),
             Self::Drill(args) => drill::run(args),
             Self::Check(args) => check::run(args),
+            Self::Simulate(args) => simulate::run(args),
             Self::Node(args) => node::run_node(args),
             Self::Witness(args) => node::run_witness(args),
         }

@@ -1,0 +1,111 @@
+//! `meridian simulate`
+
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde_json::json;
+use sim::{Detail, Plan, Rule, Script, Summary, rule_name};
+
+use crate::report::Report;
+
+const EXAMPLE: &str = "\
+Examples:
+  meridian simulate --seeds 100000                  soak, on all cores
+  meridian simulate --seed 4711                     tell the story of one run
+  meridian simulate --script link_cut --seed 1 -v   the same for a script, with every call
+  meridian simulate --without gate --seeds 100      see a missing safety rule caught";
+
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+/// Run whole clusters over a fake network, clock and disk, under faults, and check the promises
+///
+/// A seed decides everything in a run, so with the same program a failure replays exactly.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct Args {
+    /// How many seeds to run
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, value_name = "SEED", default_value_t = 0)]
+    from: u64,
+    /// Run only this seed, and print its trace
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// Trace every call too; twice, every message and disk job
+    #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
+    verbose: u8,
+    /// Follow a script instead of drawing faults at random; `all` runs the seeds with each
+    #[arg(long, value_name = "NAME")]
+    script: Option<String>,
+    /// List the scripts
+    #[arg(long, conflicts_with_all = ["seeds", "seed", "script"])]
+    list: bool,
+    /// Remove a safety rule from the simulated nodes, which should make runs fail
+    #[arg(long, value_name = "RULE", value_parser = rule())]
+    without: Option<Rule>,
+    /// How many runs to do at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<Report> {
+    if args.list {
+        let names: Vec<_> = Script::all().map(|script| script.name).collect();
+        return Ok(Report::new(&names, names.join("\n")));
+    }
+    let scripts = match args.script.as_deref() {
+        None => vec![None],
+        Some("all") if args.seed.is_none() => Script::all().map(Some).collect(),
+        Some(name) => match Script::named(name) {
+            None => {
+                anyhow::bail!("there is no script called {name:?}; `meridian simulate --list` names them")
+            }
+            script => vec![script],
+        },
+    };
+    let plans: Vec<_> = scripts.into_iter().map(|script| Plan { script, removed: args.without }).collect();
+    Ok(match args.seed {
+        Some(seed) => replay(&plans[0], seed, args.verbose),
+        None => soak(&plans, &args),
+    })
+}
+
+fn replay(plan: &Plan, seed: u64, verbose: u8) -> Report {
+    let detail = [Detail::Story, Detail::Calls, Detail::Everything][usize::from(verbose.min(2))];
+    let outcome = plan.run(seed, detail);
+    let verdict = outcome.failure.as_ref().map_or("Every check passed.".to_owned(), ToString::to_string);
+    let json =
+        json!({ "seed": seed, "failure": outcome.failure, "seen": outcome.tally, "trace": outcome.trace });
+    Report::new(&json, format!("{}\n{verdict}", outcome.trace.join("\n"))).answer(outcome.failure.is_none())
+}
+
+fn soak(plans: &[Plan], args: &Args) -> Report {
+    let seeds = args.from..args.from.saturating_add(args.seeds);
+    let total = args.seeds.saturating_mul(plans.len() as u64);
+    let (mut summary, began) = (Summary::default(), Instant::now());
+    let mut told = began;
+    for plan in plans {
+        summary.soak(
+            plan,
+            seeds.clone(),
+            args.threads.unwrap_or_else(sim::cores),
+            |Summary { runs, failed, .. }| {
+                if told.elapsed() >= PROGRESS_EVERY {
+                    told = Instant::now();
+                    let left = began.elapsed().as_secs_f64() * (total - runs) as f64 / *runs as f64;
+                    eprintln!("{runs} of {total} runs, {failed} failed, about {left:.0} s to go");
+                }
+            },
+        );
+    }
+    let text = format!("What the runs went through:\n{}\n{summary}", summary.seen);
+    Report::new(&summary, text).answer(summary.failed == 0)
+}
+
+fn rule() -> impl TypedValueParser<Value = Rule> {
+    let named = |name: String| Rule::ALL.into_iter().find(|&rule| rule_name(rule) == name);
+    PossibleValuesParser::new(Rule::ALL.map(rule_name))
+        .map(move |name| named(name).expect("clap has checked it"))
+}

@@ -1,0 +1,163 @@
+//! Watches every replica after every turn: one leader a term, and no committed entry lost or changed.
+
+use std::mem;
+
+use ledger::PartitionId;
+use replication::simulation::{Grant, Inspection};
+use replication::{GroupId, NodeId, Position};
+
+use crate::failure::{check, fail};
+use crate::nodes::{self, A, B, Nodes, W, name};
+use crate::tally::Seen;
+use crate::trace::say;
+use crate::world::World;
+
+/// A node after its last turn. Everything is blank for one that is down.
+#[derive(Default)]
+pub struct View {
+    pub grant: Grant,
+    /// By partition, for those of which it is a member.
+    pub replicas: Vec<Option<Inspection>>,
+}
+
+impl View {
+    pub fn members(&self) -> impl Iterator<Item = &Inspection> {
+        self.replicas.iter().flatten()
+    }
+
+    pub fn is_changing_voters(&self) -> bool {
+        self.members().any(|replica| replica.joint)
+    }
+
+    pub fn is_in_transition(&self) -> bool {
+        self.members().any(|replica| replica.joint || replica.candidate)
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        !self.replicas.is_empty() && self.members().all(|it| it.admitted && it.durable >= it.floor)
+    }
+}
+
+pub fn group(partition: PartitionId) -> GroupId {
+    GroupId(partition.0)
+}
+
+pub fn voters(replica: &Inspection) -> Nodes {
+    replica.voters.iter().copied().collect()
+}
+
+impl World<'_> {
+    pub fn view(&self, node: NodeId) -> &View {
+        &self.audit.views[nodes::index(node)]
+    }
+
+    pub fn forget_view(&mut self, node: NodeId) {
+        self.audit.views[nodes::index(node)] = View::default();
+    }
+
+    pub fn audit_turn(&mut self, node: NodeId) {
+        let mut view = mem::take(&mut self.audit.views[nodes::index(node)]);
+        view.replicas.resize(self.partitions().count(), None);
+        for partition in self.partitions() {
+            let after = self.replicator(node).inspect(group(partition));
+            let Some(after) = after else { continue };
+            let before = view.replicas[partition.index()].take().unwrap_or_default();
+            self.audit_commits(node, partition, &before, &after);
+            if after.leads && (before.leads, before.term) != (true, after.term) {
+                self.audit_election(node, partition, &after);
+            }
+            self.tell_changes(node, partition, &before, &after);
+            view.replicas[partition.index()] = Some(after);
+        }
+        let grant = self.replicator(node).grant();
+        if mem::replace(&mut view.grant, grant) != grant && W.has(node) {
+            say!(self, Story, "the witness holds {grant:?}");
+            self.trace.tally.note(if grant.released { Seen::GrantReleased } else { Seen::Grant });
+        }
+        let machine = self.machine_mut(node);
+        if !machine.lost.is_empty() && view.has_caught_up() && machine.disk.contents.grant() == grant {
+            machine.lost.clear();
+            say!(self, Story, "{} has made up for its bad disk", name(node));
+        }
+        self.audit.views[nodes::index(node)] = view;
+    }
+
+    /// A replica calls an entry committed only once it is on its own disk, so it is read from there.
+    fn audit_commits(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        before: &Inspection,
+        after: &Inspection,
+    ) {
+        let (p, disk) = (partition.0, &self.machines[nodes::index(node)].disk.contents);
+        let truth = &mut self.audit.truths[partition.index()];
+        let known = truth.last_index();
+        for index in
+            before.committed.max(disk.checkpoint_index(group(partition)).min(known)) + 1..=after.committed
+        {
+            match (disk.entry(group(partition), index), truth.entry(index)) {
+                (Some(entry), Some(first)) => {
+                    check!(
+                        entry == first,
+                        "p{p}: {} commits another entry {index} than others did",
+                        name(node)
+                    )
+                }
+                (Some(entry), None) => truth.commit(entry.clone(), after.term),
+                (None, _) if index <= known => {}
+                (None, _) => {
+                    fail!(Unsafe, "p{p}: {} commits entry {index}, which its disk lacks", name(node))
+                }
+            }
+        }
+        if truth.last_index() > known {
+            self.audit_durable(partition, after.committed);
+        }
+    }
+
+    fn audit_election(&mut self, node: NodeId, partition: PartitionId, leader: &Inspection) {
+        let (p, who, term) = (partition.0, name(node), leader.term);
+        say!(self, Story, "p{p}: {who} leads term {term}, with the voters {}", voters(leader));
+        self.trace.tally.note(Seen::Election);
+        self.trace.tally.note_if(!voters(leader).has(node), Seen::LearnerElected);
+        check!(!W.has(node), "p{p}: the witness leads");
+        if let Some(other) = self.audit.leaders.insert((partition, term), node) {
+            fail!(Unsafe, "p{p}: {} and {who} both lead term {term}", name(other));
+        }
+        if let Some(last @ Position { index, .. }) = self.audit.truth(partition).last_committed_by(term) {
+            let holds = self.replicator(node).holds(group(partition), last);
+            check!(holds, "p{p}: {who} leads term {term} without the committed entry {index}");
+        }
+    }
+
+    fn tell_changes(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        before: &Inspection,
+        after: &Inspection,
+    ) {
+        let (p, who) = (partition.0, name(node));
+        if after.admitted && !before.admitted {
+            let (term, floor) = (after.term, after.floor.index);
+            say!(self, Story, "p{p}: {who} is admitted in term {term}, and must catch up to entry {floor}");
+        }
+        if before.leads && !after.leads {
+            say!(self, Story, "p{p}: {who} no longer leads");
+        }
+        if after.leads && after.closed != before.closed {
+            say!(self, Story, "p{p}: epoch {} is closed", after.closed);
+        }
+        if after.leads && before.joint && !after.joint {
+            let now = voters(after);
+            say!(self, Story, "p{p}: the voters are {now}");
+            self.trace.tally.note(match ((now & A).is_empty() || (now & B).is_empty(), now & W == W) {
+                (true, false) => Seen::ShrunkToOneSite,
+                (true, true) => Seen::ShrunkToTwoAndWitness,
+                (false, _) if now == self.usual_voters(partition) => Seen::UsualVotersRestored,
+                (false, _) => Seen::SparePromoted,
+            });
+        }
+    }
+}

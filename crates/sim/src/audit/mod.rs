@@ -1,0 +1,115 @@
+//! The checks that run all the time, with a view that no client has: of every replica and every disk.
+//!
+//! `logs` watches elections and commits, and from them builds each partition's `truth`. `durability`
+//! holds each acknowledgement against the disks (P1). `books` audits the archives at the end.
+//! What clients can see for themselves (P2 to P6) is judged by the `history` crate.
+
+mod books;
+mod durability;
+mod logs;
+mod truth;
+
+use std::collections::BTreeMap;
+
+use ledger::{Partition, PartitionId};
+use node::Message;
+use node::disk::Job;
+use replication::NodeId;
+
+pub use self::logs::{View, group, voters};
+pub use self::truth::Truth;
+use crate::disk::CheckpointFile;
+use crate::failure::{check, fail};
+use crate::network::Envelope;
+use crate::nodes::{W, name};
+use crate::setup::Setup;
+use crate::tally::Seen;
+use crate::world::World;
+
+pub struct Audit {
+    truths: Vec<Truth>,
+    leaders: BTreeMap<(PartitionId, u64), NodeId>,
+    /// What each node looked like after its last turn.
+    views: Vec<View>,
+    /// The first image that any replica took at each index.
+    images: BTreeMap<(PartitionId, u64), Vec<u8>>,
+}
+
+impl Audit {
+    pub fn new(setup: &Setup) -> Self {
+        let empty = |id| Partition::with_recall(id, setup.placement, setup.tuning.recall);
+        Self {
+            truths: setup.placement.all().map(|id| Truth::new(empty(id))).collect(),
+            leaders: BTreeMap::new(),
+            views: setup.nodes.iter().map(|_| View::default()).collect(),
+            images: BTreeMap::new(),
+        }
+    }
+
+    pub fn truth(&self, partition: PartitionId) -> &Truth {
+        &self.truths[partition.index()]
+    }
+
+    pub fn truths(&self) -> &[Truth] {
+        &self.truths
+    }
+
+    pub fn checkpoint(&mut self, partition: PartitionId, file: &CheckpointFile) {
+        let index = file.applied.index;
+        let first = self.images.entry((partition, index)).or_insert_with(|| file.image.clone());
+        check!(*first == file.image, "p{}: two replicas' images at {index} differ", partition.0);
+    }
+
+    pub fn books(&self) {
+        books::audit(&self.truths);
+    }
+}
+
+impl World<'_> {
+    /// The witness learns nothing of accounts or amounts.
+    pub fn audit_message(&self, Envelope { from, to, message }: &Envelope) {
+        match message {
+            Message::Replication(packet) if W.has(*to) => {
+                check!(packet.payload_bytes() == 0, "{} sent the witness a payload", name(*from));
+            }
+            Message::Replication(_) | Message::Copying(_) => {}
+            _ => check!(!W.has(*to), "{} sent the witness {message:?}", name(*from)),
+        }
+    }
+
+    pub fn audit_disk_job(&mut self, node: NodeId, job: &Job) {
+        match job {
+            Job::Archive(partition, batch) => {
+                let same =
+                    self.audit.truth(*partition).archive.get(batch.start.0 as usize..batch.end().0 as usize);
+                let (node, start) = (name(node), batch.start.0);
+                check!(
+                    same == Some(&batch.bytes),
+                    "p{}: {node}'s archive differs after {start}",
+                    partition.0
+                );
+            }
+            Job::WriteLog(write) => {
+                for write in &write.groups {
+                    let last = self.machine(node).disk.contents.last_index(write.group);
+                    let overwrites = write.entries.first().is_some_and(|entry| entry.index <= last);
+                    self.trace.tally.note_if(overwrites && !write.clear, Seen::EntriesOverwritten);
+                    self.trace.tally.note_if(write.compact_below.is_some(), Seen::LogCompacted);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A gateway looks at a call each time it has been quiet, and notices that in its next sweep.
+    pub fn audit_waiting_calls(&self, node: NodeId) {
+        let (machine, tuning) = (self.machine(node), &self.setup.tuning);
+        if let Some((call, &taken)) =
+            machine.process.as_ref().and_then(|process| process.calls.first_key_value())
+            && machine.clock.read(self.now)
+                > taken + tuning.call_deadline + tuning.resend_after + tuning.sweep
+        {
+            fail!(Stuck, "{} has not replied to call {} by its deadline", name(node), call.0);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! The only source of chance in a run, so that a seed decides everything.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub const fn us(micros: u64) -> Duration {
+    Duration::from_micros(micros)
+}
+
+pub struct Dice(ChaCha8Rng);
+
+impl Dice {
+    pub fn new(seed: u64) -> Self {
+        Self(ChaCha8Rng::seed_from_u64(seed))
+    }
+
+    pub fn nonce(&mut self) -> u64 {
+        self.0.random()
+    }
+
+    pub fn within<T: SampleUniform>(&mut self, range: impl SampleRange<T>) -> T {
+        self.0.random_range(range)
+    }
+
+    pub fn percent(&mut self, chance: u32) -> bool {
+        chance > 0 && self.within(0..100) < chance
+    }
+
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.within(0..choices.len())]
+    }
+
+    /// Picks by weight. At least one weight is above zero.
+    pub fn weighted<T: Copy>(&mut self, choices: &[(u32, T)]) -> T {
+        let mut ticket = self.within(0..choices.iter().map(|&(weight, _)| weight).sum());
+        for &(weight, choice) in choices {
+            if ticket < weight {
+                return choice;
+            }
+            ticket -= weight;
+        }
+        unreachable!("the ticket is below the sum of the weights")
+    }
+
+    pub fn up_to(&mut self, longest: Duration) -> Duration {
+        us(self.within(0..=longest.as_micros() as u64))
+    }
+
+    pub fn millis(&mut self, range: RangeInclusive<u64>) -> Duration {
+        ms(*range.start()) + self.up_to(ms(range.end() - range.start()))
+    }
+}

@@ -1,0 +1,69 @@
+//! How a run ends when a check fails: it unwinds to whoever started it.
+
+use std::any::Any;
+use std::{fmt, panic};
+
+use serde::Serialize;
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize)]
+pub struct Failure {
+    pub kind: Kind,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// Something happened that never may.
+    Unsafe,
+    /// Something that must happen did not.
+    Stuck,
+    /// A script did not reach the state that it is about, so it proves nothing.
+    MissedAim,
+    /// An assertion failed, in a node or in the simulator.
+    Panic,
+}
+
+impl Failure {
+    pub(crate) fn raise(kind: Kind, message: String) -> ! {
+        panic::resume_unwind(Box::new(Self { kind, message }))
+    }
+
+    pub(crate) fn from_unwind(payload: Box<dyn Any + Send>) -> Self {
+        payload.downcast().map(|failure| *failure).unwrap_or_else(|payload| {
+            let text = payload.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(payload.downcast_ref::<&str>().copied()).unwrap_or("no message");
+            Self { kind: Kind::Panic, message: text.to_owned() }
+        })
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = match self.kind {
+            Kind::Unsafe => "unsafe",
+            Kind::Stuck => "stuck",
+            Kind::MissedAim => "missed its aim",
+            Kind::Panic => "panic",
+        };
+        write!(formatter, "{kind}: {}", self.message)
+    }
+}
+
+/// Ends the run with a failure of the given kind.
+macro_rules! fail {
+    ($kind:ident, $($message:tt)+) => {
+        $crate::failure::Failure::raise($crate::failure::Kind::$kind, format!($($message)+))
+    };
+}
+
+/// Ends the run as unsafe unless the condition holds.
+macro_rules! check {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            $crate::failure::fail!(Unsafe, $($message)+)
+        }
+    };
+}
+
+pub(crate) use {check, fail};

@@ -1,0 +1,240 @@
+//! Everything that can go wrong, as verbs for scripts and for the random schedule.
+
+use std::mem;
+use std::time::Duration;
+
+use ledger::PartitionId;
+use node::{Node, Time};
+use replication::NodeId;
+
+use crate::audit::group;
+use crate::clock::Clock;
+use crate::dice::ms;
+use crate::disk::{Contents, Task};
+use crate::machine::Process;
+use crate::network::{Envelope, Link};
+use crate::nodes::{self, ALL, Nodes, W, name};
+use crate::tally::Seen;
+use crate::trace::say;
+use crate::world::World;
+
+/// Longer than any run: it lasts until `heal`.
+pub const FOR_EVER: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug)]
+pub enum BadDisk {
+    Empty,
+    /// The last backup.
+    Old,
+}
+
+/// Machines.
+impl World<'_> {
+    pub fn running(&self) -> Nodes {
+        self.setup.nodes.those(|node| self.node(node).is_some())
+    }
+
+    /// Cuts the power, so that what was not synced may be lost.
+    pub fn kill(&mut self, nodes: Nodes) {
+        let nodes = nodes & self.running();
+        if !nodes.is_empty() {
+            say!(self, Story, "KILL {nodes}");
+        }
+        for node in nodes.iter() {
+            let changing_voters = self.view(node).is_changing_voters();
+            let (machine, tally) = (&mut self.machines[nodes::index(node)], &mut self.trace.tally);
+            tally.note(Seen::Crash);
+            tally.note_if(changing_voters, Seen::CrashDuringChangeOfVoters);
+            tally.note_if(machine.disk.any(|task| matches!(task, Task::WriteLog(_))), Seen::CrashDuringWrite);
+            tally.note_if(
+                machine.disk.any(|task| matches!(task, Task::Checkpoint(..))),
+                Seen::CrashDuringCheckpoint,
+            );
+            tally
+                .note_if(machine.disk.any(|task| matches!(task, Task::Fetch { .. })), Seen::CrashDuringFetch);
+            machine.process = None;
+            machine.disk.crash(&mut self.dice);
+            self.forget_view(node);
+        }
+    }
+
+    /// Starts those of the nodes that are down, from their disks.
+    pub fn start(&mut self, nodes: Nodes) {
+        let nodes = (nodes & self.setup.nodes) - self.running();
+        if !nodes.is_empty() {
+            say!(self, Story, "START {nodes}");
+        }
+        for id in nodes.iter() {
+            let (now, boot, reading) = (self.now, self.dice.nonce(), self.dice.up_to(ms(5000)));
+            let stored = self.machine(id).disk.contents.load();
+            let node = Node::start(self.setup.config(id), boot, stored, reading);
+            let machine = self.machine_mut(id);
+            (machine.process, machine.clock) = (Some(Process::new(node, now)), Clock::new(now, reading));
+        }
+    }
+
+    pub fn restart(&mut self, nodes: Nodes) {
+        self.kill(nodes);
+        self.start(nodes);
+    }
+
+    pub fn pause(&mut self, nodes: Nodes, span: Duration) {
+        say!(self, Story, "PAUSE {nodes} for {span:?}");
+        let until = self.now + span;
+        for node in (nodes & self.setup.nodes).iter() {
+            self.machine_mut(node).process.iter_mut().for_each(|process| process.paused_until = until);
+        }
+    }
+
+    /// Has a replica take its leader for dead, as a false alarm would.
+    pub fn campaign(&mut self, node: Nodes, partition: PartitionId) {
+        say!(self, Story, "p{}: {node} CAMPAIGNS out of turn", partition.0);
+        let now = self.now;
+        if let Some(process) = &mut self.machine_mut(node.id()).process {
+            process.node.replicator_mut().campaign(group(partition));
+            process.turn_at = now;
+        }
+    }
+
+    pub fn jump_clock(&mut self, node: NodeId, ahead: Duration) {
+        say!(self, Story, "CLOCK of {} jumps {ahead:?}", name(node));
+        self.change_clock(node, |clock, now| clock.jump(now, ahead));
+    }
+
+    pub fn set_clock_rate(&mut self, node: NodeId, percent: u32) {
+        say!(self, Story, "CLOCK of {} runs at {percent}%", name(node));
+        self.change_clock(node, |clock, now| clock.set_rate(now, percent));
+    }
+
+    fn change_clock(&mut self, node: NodeId, change: impl Fn(&mut Clock, Time)) {
+        let now = self.now;
+        let machine = self.machine_mut(node);
+        change(&mut machine.clock, now);
+        machine.process.iter_mut().for_each(|process| process.turn_at = now);
+    }
+
+    /// Ends every fault. Bad disks stay as they are.
+    pub fn heal(&mut self) {
+        say!(self, Story, "HEAL everything");
+        self.mend();
+        self.start(ALL);
+        for machine in &mut self.machines {
+            let disk = &mut machine.disk;
+            (disk.sync, disk.hung_until, disk.unreadable_percent) = (self.setup.sync, self.now, 0);
+            machine.clock.set_rate(self.now, 100);
+            if let Some(process) = &mut machine.process {
+                (process.paused_until, process.turn_at) = (self.now, self.now);
+            }
+        }
+    }
+}
+
+/// Disks.
+impl World<'_> {
+    pub fn slow_disk(&mut self, node: NodeId, sync: Duration) {
+        say!(self, Story, "DISK of {} syncs in {sync:?}", name(node));
+        self.machine_mut(node).disk.sync = sync;
+    }
+
+    pub fn hang_disk(&mut self, node: NodeId, span: Duration) {
+        say!(self, Story, "DISK of {} hangs for {span:?}", name(node));
+        self.machine_mut(node).disk.hung_until = self.now + span;
+    }
+
+    pub fn damage_disk(&mut self, node: NodeId, unreadable_percent: u32) {
+        say!(self, Story, "DISK of {} fails {unreadable_percent}% of reads", name(node));
+        self.machine_mut(node).disk.unreadable_percent = unreadable_percent;
+    }
+
+    pub fn back_up(&mut self) {
+        say!(self, Story, "every disk is backed up");
+        self.machines.iter_mut().for_each(|machine| machine.backup = machine.disk.contents.clone());
+    }
+
+    /// Kills a node and swaps its disk.
+    pub fn spoil_disk(&mut self, node: NodeId, bad: BadDisk) {
+        self.kill(node.into());
+        say!(self, Story, "DISK of {} is now {bad:?}", name(node));
+        let machine = self.machine_mut(node);
+        let contents = match bad {
+            BadDisk::Empty => Contents::default(),
+            BadDisk::Old => machine.backup.clone(),
+        };
+        machine.lost.push(mem::replace(&mut machine.disk.contents, contents));
+        self.trace.tally.note(if W.has(node) { Seen::BadWitnessDisk } else { Seen::BadDisk });
+        self.trace.tally.note_if(self.bad_disks().count() > 1, Seen::TwoBadDisks);
+    }
+
+    /// Starts a node again with an old or an empty disk.
+    pub fn restart_on_bad_disk(&mut self, nodes: Nodes) {
+        for node in nodes.iter() {
+            let bad = self.dice.pick(&[BadDisk::Empty, BadDisk::Old]);
+            self.spoil_disk(node, bad);
+        }
+        self.start(nodes);
+    }
+
+    /// The nodes that have yet to make up for a bad disk.
+    pub fn bad_disks(&self) -> Nodes {
+        self.setup.nodes.those(|node| !self.machine(node).lost.is_empty())
+    }
+}
+
+/// The network.
+impl World<'_> {
+    pub fn cut(&mut self, one: Nodes, other: Nodes) {
+        say!(self, Story, "CUT {} from {}", one & self.setup.nodes, other & self.setup.nodes);
+        self.change_both_ways(one, other, |link| link.cut = true);
+    }
+
+    pub fn cut_one_way(&mut self, from: Nodes, to: Nodes) {
+        say!(self, Story, "CUT what {} sends to {}", from & self.setup.nodes, to & self.setup.nodes);
+        self.change_links(from, to, |link| link.cut = true);
+    }
+
+    pub fn join(&mut self, one: Nodes, other: Nodes) {
+        say!(self, Story, "JOIN {} and {}", one & self.setup.nodes, other & self.setup.nodes);
+        self.change_both_ways(one, other, |link| link.cut = false);
+    }
+
+    /// Gives links the loss, lag and echoes of `like`.
+    pub fn disturb(&mut self, from: Nodes, to: Nodes, like: Link) {
+        say!(self, Story, "LINKS from {} to {}: {like:?}", from & self.setup.nodes, to & self.setup.nodes);
+        self.change_links(from, to, |link| *link = Link { cut: link.cut, ..like });
+    }
+
+    /// Repairs every link, and lets the held packets go.
+    pub fn mend(&mut self) {
+        say!(self, Story, "MEND every link");
+        self.network.hold = None;
+        self.network.release(self.now, |_| true);
+        self.change_links(ALL, ALL, |link| *link = Link::default());
+    }
+
+    /// From now on, sets aside these packets and no others.
+    pub fn hold(&mut self, which: impl Fn(&Envelope) -> bool + 'static) {
+        self.network.hold = Some(Box::new(which));
+    }
+
+    /// Delivers the held packets that match, and returns how many there were.
+    pub fn release(&mut self, which: impl Fn(&Envelope) -> bool) -> usize {
+        let count = self.network.release(self.now, which);
+        say!(self, Story, "RELEASE {count} held packets");
+        count
+    }
+
+    fn change_both_ways(&mut self, one: Nodes, other: Nodes, change: impl Fn(&mut Link) + Copy) {
+        self.change_links(one, other, change);
+        self.change_links(other, one, change);
+    }
+
+    fn change_links(&mut self, from: Nodes, to: Nodes, change: impl Fn(&mut Link)) {
+        let were_cut = self.network.sites_are_cut();
+        self.network.change(from, to, change);
+        match (were_cut, self.network.sites_are_cut()) {
+            (false, true) => self.clients.cuts.push((self.now, history::Fault::LinkCut)),
+            (true, false) => self.clients.cuts.push((self.now, history::Fault::LinkHealed)),
+            _ => {}
+        }
+    }
+}

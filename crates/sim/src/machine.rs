@@ -1,0 +1,66 @@
+//! One computer: its disk, its clock, and the node's process while that runs.
+
+use std::collections::BTreeMap;
+
+use node::{CallId, Input, Node, Time};
+use replication::NodeId;
+
+use crate::clock::Clock;
+use crate::disk::{Contents, Disk};
+
+pub struct Machine {
+    pub id: NodeId,
+    pub process: Option<Process>,
+    pub clock: Clock,
+    pub disk: Disk,
+    pub backup: Contents,
+    /// What was on the disk before it was swapped for an old or an empty one. No system can help that
+    /// loss, so this counts toward P1 until the node has caught up.
+    pub lost: Vec<Contents>,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub inbox: Vec<Input>,
+    pub turn_at: Time,
+    pub paused_until: Time,
+    /// The calls that await a reply, each with the time on this machine's clock when the node took it.
+    pub calls: BTreeMap<CallId, Time>,
+    /// How many turns in a row the node has asked for at once, with nothing coming in or going out.
+    pub idle_turns: u32,
+}
+
+impl Machine {
+    pub fn node(&self) -> Option<&Node> {
+        self.process.as_ref().map(|process| &process.node)
+    }
+
+    /// Hands the process an input, which it takes in its next turn, at `turn_by` or sooner.
+    pub fn give(&mut self, input: Input, turn_by: Time) {
+        if let Some(process) = &mut self.process {
+            process.inbox.push(input);
+            process.turn_at = process.turn_at.min(turn_by);
+        }
+    }
+
+    pub fn turn_due(&self) -> Time {
+        self.process.as_ref().map_or(Time::MAX, |process| process.turn_at.max(process.paused_until))
+    }
+
+    pub fn disks(&self) -> impl Iterator<Item = &Contents> {
+        [&self.disk.contents].into_iter().chain(&self.lost)
+    }
+}
+
+impl Process {
+    pub fn new(node: Node, now: Time) -> Self {
+        Self {
+            node,
+            inbox: Vec::new(),
+            turn_at: now,
+            paused_until: now,
+            calls: BTreeMap::new(),
+            idle_turns: 0,
+        }
+    }
+}

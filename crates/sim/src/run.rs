@@ -1,0 +1,73 @@
+//! One run, from its seed to its outcome.
+
+use std::panic::{self, AssertUnwindSafe};
+use std::time::Duration;
+
+use replication::simulation::Rule;
+
+use crate::dice::Dice;
+use crate::failure::Failure;
+use crate::schedule::random_faults;
+use crate::scripts::Script;
+use crate::setup::Setup;
+use crate::tally::Tally;
+use crate::trace::{Detail, Trace, say};
+use crate::world::World;
+
+/// All that decides a run, but for its seed.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// Without one, the cluster and its faults are random.
+    pub script: Option<&'static Script>,
+    /// A safety rule to go without, in order to see the simulator catch that.
+    pub removed: Option<Rule>,
+}
+
+#[derive(Debug, Eq, PartialEq)]
+pub struct Outcome {
+    pub failure: Option<Failure>,
+    pub simulated: Duration,
+    pub tally: Tally,
+    pub trace: Vec<String>,
+}
+
+impl Plan {
+    /// Tracing changes nothing in the run.
+    pub fn run(&self, seed: u64, detail: Detail) -> Outcome {
+        let (mut dice, mut trace) = (Dice::new(seed), Trace { detail, ..Trace::default() });
+        let mut setup =
+            if self.script.is_some() { Setup::standard(&mut dice) } else { Setup::random(&mut dice) };
+        setup.tuning.replication.removed = self.removed;
+        let mut world = World::new(setup, dice, &mut trace);
+        say!(world, Story, "{:?}", world.setup);
+        let result = panic::catch_unwind(AssertUnwindSafe(|| {
+            match self.script {
+                Some(script) => script.play(&mut world),
+                None => {
+                    world.begin();
+                    random_faults(&mut world);
+                }
+            }
+            world.end();
+        }));
+        let simulated = world.now;
+        Outcome {
+            failure: result.err().map(Failure::from_unwind),
+            simulated,
+            tally: trace.tally,
+            trace: trace.lines,
+        }
+    }
+
+    /// The command that shows one run again.
+    pub fn replay_command(&self, seed: u64) -> String {
+        let script = self.script.iter().map(|script| format!(" --script {}", script.name));
+        let removed = self.removed.iter().map(|rule| format!(" --without {}", rule_name(*rule)));
+        format!("meridian simulate --seed {seed}{}", script.chain(removed).collect::<String>())
+    }
+}
+
+/// A rule's name on the command line.
+pub fn rule_name(rule: Rule) -> String {
+    heck::ToSnakeCase::to_snake_case(format!("{rule:?}").as_str())
+}

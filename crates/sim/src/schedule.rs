@@ -1,0 +1,156 @@
+//! Random faults, some milliseconds to half a second apart.
+//!
+//! Each run draws its own mix, leaving many kinds out, since a run with a little of everything never
+//! goes deep into anything. Some faults wait for a delicate moment, such as a change of voters.
+
+use std::time::Duration;
+
+use ledger::PartitionId;
+use replication::NodeId;
+use replication::simulation::PacketKind;
+use strum::{EnumIter, IntoEnumIterator};
+
+use crate::dice::{ms, us};
+use crate::disk::Task;
+use crate::network::Link;
+use crate::nodes::{A, ALL, B, DATA, Nodes, W};
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, EnumIter)]
+enum Move {
+    KillNode,
+    KillLeader,
+    KillSite,
+    KillAll,
+    Restart,
+    BadDisk,
+    BadWitnessDisk,
+    BackUp,
+    SlowDisk,
+    HungDisk,
+    DamagedDisk,
+    Pause,
+    ClockJump,
+    ClockRate,
+    CutSites,
+    CutSitesOneWay,
+    CutNodeFromSite,
+    CutNodeFromNode,
+    CutSiteFromWitness,
+    Flap,
+    Lag,
+    Loss,
+    Echo,
+    HoldAndRelease,
+    Campaign,
+    RetryStorm,
+    AwaitDelicateMoment,
+    StartAll,
+    Mend,
+    Heal,
+}
+
+/// Whom a move strikes.
+struct Aim {
+    node: NodeId,
+    other: NodeId,
+    site: Nodes,
+    partition: PartitionId,
+    span: Duration,
+}
+
+pub fn random_faults(world: &mut World) {
+    let weigh = |kind| match kind {
+        Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(2..=6), kind),
+        Move::BackUp | Move::AwaitDelicateMoment => (world.dice.within(1..=4), kind),
+        _ => (world.dice.pick(&[0, 0, 1, 3]), kind),
+    };
+    let mix: Vec<_> = Move::iter().map(weigh).collect();
+    let end = world.now + world.dice.millis(1000..=3000);
+    while world.now < end {
+        let (kind, aim) = (world.dice.weighted(&mix), aim(world));
+        make(world, kind, aim);
+        if !matches!(kind, Move::AwaitDelicateMoment) {
+            let longest = world.dice.pick(&[2, 20, 100, 500]);
+            world.wait(0..=longest);
+        }
+    }
+}
+
+fn aim(world: &mut World) -> Aim {
+    let nodes = world.setup.nodes.count() as u8;
+    let partition = PartitionId(world.dice.within(0..world.setup.placement.partitions.get()));
+    let [node, other] = [(); 2].map(|()| NodeId(world.dice.within(1..=nodes)));
+    let node = world.leader(partition).filter(|_| world.dice.percent(25)).unwrap_or(node);
+    Aim { node, other, site: world.dice.pick(&[A, B]), partition, span: world.dice.up_to(ms(300)) }
+}
+
+fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span }: Aim) {
+    let (one, healthy) = (Nodes::from(node), Link::default());
+    let some = world.dice.pick(&[one, site, ALL]);
+    match kind {
+        Move::KillNode => world.kill(one),
+        Move::KillLeader => world.kill(world.leader(partition).into_iter().collect()),
+        Move::KillSite => world.kill(site),
+        Move::KillAll => world.kill(ALL),
+        Move::Restart => world.restart(some),
+        Move::BadDisk => spoil_if_survivable(world, one),
+        Move::BadWitnessDisk => spoil_if_survivable(world, W),
+        Move::BackUp => world.back_up(),
+        Move::SlowDisk => world.slow_disk(node, us(500) + span / 4),
+        Move::HungDisk => world.hang_disk(node, 4 * span),
+        Move::DamagedDisk => world.damage_disk(node, span.subsec_millis() / 3),
+        Move::Pause => world.pause(some, 2 * span),
+        Move::ClockJump => world.jump_clock(node, 20 * span),
+        Move::ClockRate => {
+            let percent = world.dice.pick(&[5, 50, 90, 150, 400]);
+            world.set_clock_rate(node, percent);
+        }
+        Move::CutSites => world.cut(A, B),
+        Move::CutSitesOneWay => world.cut_one_way(site, DATA - site),
+        Move::CutNodeFromSite => world.cut(one, site),
+        Move::CutNodeFromNode => world.cut(one, other.into()),
+        Move::CutSiteFromWitness => world.cut(site, W),
+        Move::Flap => flap(world, site, span),
+        Move::Lag => world.disturb(some, ALL, Link { lag: span / 2, ..healthy }),
+        Move::Loss => {
+            world.disturb(some, ALL, Link { loss_percent: 1 + span.subsec_millis() / 10, ..healthy })
+        }
+        Move::Echo => world.disturb(some, ALL, Link { echo_percent: 10, ..healthy }),
+        Move::HoldAndRelease => {
+            world.release(|_| true);
+            let to = world.dice.pick(&[other.into(), site, ALL]);
+            world.hold(move |packet| packet.goes(one, to) && packet.kind() != Some(PacketKind::Ping));
+        }
+        Move::Campaign => world.campaign(one, partition),
+        Move::RetryStorm => world.retry_storm(40),
+        Move::AwaitDelicateMoment => _ = world.run_until(span, is_delicate),
+        Move::StartAll => world.start(ALL),
+        Move::Mend => world.mend(),
+        Move::Heal => world.heal(),
+    }
+}
+
+/// A commit is on three disks, or under a grant on two, and no system survives the loss of them all.
+fn spoil_if_survivable(world: &mut World, node: Nodes) {
+    let others = world.bad_disks() - node;
+    if others.is_empty() || others.count() == 1 && !world.any_grant_is_held() {
+        world.restart_on_bad_disk(node);
+    }
+}
+
+fn flap(world: &mut World, site: Nodes, span: Duration) {
+    for _ in 0..3 {
+        world.cut(site, DATA - site);
+        world.wait(0..=span.as_millis() as u64);
+        world.join(site, DATA - site);
+        world.wait(0..=span.as_millis() as u64);
+    }
+}
+
+fn is_delicate(world: &World) -> bool {
+    world.machines.iter().any(|machine| {
+        world.view(machine.id).is_in_transition()
+            || machine.disk.any(|task| matches!(task, Task::Fetch { .. }))
+    })
+}

@@ -1,0 +1,160 @@
+//! Disks that are old, empty, slow or hung, and copies that are interrupted.
+
+use super::degraded::{cut_off_site_b, lose_site_b};
+use super::scripts;
+use super::stage::P0;
+use crate::dice::ms;
+use crate::disk::Task;
+use crate::faults::{BadDisk, FOR_EVER};
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    leader_has_a_bad_disk,
+    witness_has_a_bad_disk,
+    two_voters_have_bad_disks,
+    voter_and_witness_have_bad_disks,
+    only_sites_leader_has_a_bad_disk,
+    witness_forgets_the_grant,
+    witness_forgets_the_grant_of_a_dead_holder,
+    three_voters_restart_and_one_has_a_bad_disk,
+    empty_disks_never_found_a_cluster,
+    node_crashes_while_it_copies_a_checkpoint,
+    source_crashes_while_its_checkpoint_is_copied,
+    leaders_leave_a_slow_disk,
+    leaders_leave_a_hung_disk,
+    unreadable_archive_doubles_nothing,
+];
+
+fn leader_has_a_bad_disk(world: &mut World) {
+    world.restart_on_bad_disk(A1);
+    expect_recovery(world);
+}
+
+fn witness_has_a_bad_disk(world: &mut World) {
+    world.restart_on_bad_disk(W);
+    expect_recovery(world);
+}
+
+/// A transfer is acknowledged with a1, a2 and b1 alone, and two of those three lose it.
+fn two_voters_have_bad_disks(world: &mut World) {
+    world.cut(A1, A3 | B2 | B3);
+    world.pay_until_settled(A1);
+    let two = world.dice.pick(&[A1 | A2, A1 | B1, A2 | B1]);
+    world.restart_on_bad_disk(two);
+    world.mend();
+    expect_recovery(world);
+}
+
+fn voter_and_witness_have_bad_disks(world: &mut World) {
+    world.restart_on_bad_disk(A1 | W);
+    expect_recovery(world);
+}
+
+fn only_sites_leader_has_a_bad_disk(world: &mut World) {
+    cut_off_site_b(world);
+    world.restart_on_bad_disk(A1);
+    expect_recovery(world);
+}
+
+fn witness_forgets_the_grant(world: &mut World) {
+    cut_off_site_b(world);
+    world.restart_on_bad_disk(W);
+    expect_recovery(world);
+    world.expect_refusal_at(B);
+}
+
+/// Site B never heard of the grant either, and looks whole to the witness.
+fn witness_forgets_the_grant_of_a_dead_holder(world: &mut World) {
+    world.cut(B, A | W);
+    world.expect_voters(A);
+    world.pay_until_settled(A1);
+    world.kill(A);
+    world.restart_on_bad_disk(W);
+    world.mend();
+    world.expect_refusal_at(B);
+}
+
+fn three_voters_restart_and_one_has_a_bad_disk(world: &mut World) {
+    lose_site_b(world);
+    world.kill(ALL);
+    world.restart_on_bad_disk(A1);
+    world.start(A);
+    expect_recovery(world);
+}
+
+/// Every volume fails to mount. The nodes must wait for their data, and not start a new ledger.
+fn empty_disks_never_found_a_cluster(world: &mut World) {
+    world.level_out();
+    world.kill(ALL);
+    let disks: Vec<_> = world.machines.iter().map(|machine| machine.disk.contents.clone()).collect();
+    world.setup.nodes.iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
+    world.start(ALL);
+    world.expect_refusal_at(DATA);
+    world.kill(ALL);
+    world.machines.iter_mut().zip(disks).for_each(|(machine, disk)| machine.disk.contents = disk);
+}
+
+fn expect_recovery(world: &mut World) {
+    world.expect_service();
+    world.expect("every bad disk is made up for", |world| world.bad_disks().is_empty());
+}
+
+fn node_crashes_while_it_copies_a_checkpoint(world: &mut World) {
+    begin_copy_to_b1(world);
+    for _ in 0..3 {
+        world.wait(0..=20);
+        world.restart(B1);
+        world.run_until(ms(500), is_b1_copying);
+    }
+    expect_recovery(world);
+}
+
+fn source_crashes_while_its_checkpoint_is_copied(world: &mut World) {
+    begin_copy_to_b1(world);
+    let copies_from =
+        |node| world.machine(B1.id()).disk.any(|it| matches!(it, Task::Fetch { from, .. } if *from == node));
+    world.kill(DATA.those(copies_from));
+    expect_recovery(world);
+}
+
+fn begin_copy_to_b1(world: &mut World) {
+    world.reach("the logs have lost their beginnings", |world| {
+        (world.holders(P0) - B1)
+            .iter()
+            .all(|node| world.disk(node.into()).entry(crate::audit::group(P0), 2).is_none())
+    });
+    world.spoil_disk(B1.id(), BadDisk::Empty);
+    world.start(B1);
+    world.reach("b1 copies a checkpoint", is_b1_copying);
+}
+
+fn is_b1_copying(world: &World) -> bool {
+    world.machine(B1.id()).disk.any(|task| matches!(task, Task::Fetch { .. }))
+}
+
+fn leaders_leave_a_slow_disk(world: &mut World) {
+    world.slow_disk(A1.id(), ms(80));
+    expect_a1_to_lead_nothing(world);
+}
+
+fn leaders_leave_a_hung_disk(world: &mut World) {
+    world.hang_disk(A1.id(), FOR_EVER);
+    expect_a1_to_lead_nothing(world);
+}
+
+fn expect_a1_to_lead_nothing(world: &mut World) {
+    let others_lead =
+        |world: &World| world.partitions().all(|it| world.leader(it).is_some_and(|it| !A1.has(it)));
+    world.expect("others lead all that a1 led", others_lead);
+    world.expect_service_at(DATA - A1);
+    world.expect("they still do", others_lead);
+}
+
+fn unreadable_archive_doubles_nothing(world: &mut World) {
+    world.setup.nodes.iter().for_each(|node| world.damage_disk(node, 50));
+    for _ in 0..10 {
+        world.retry_storm(30);
+        world.wait(50..=150);
+    }
+}

@@ -1,0 +1,109 @@
+//! The cluster that a run is about.
+//!
+//! Production's bounds are so wide that a short run would never meet one. So each random run draws its
+//! own, mostly tiny, and the code behind every bound gets to run.
+
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use ledger::Placement;
+use node::{Config, Tuning};
+use replication::{NodeId, Topology};
+
+use crate::dice::{Dice, ms, us};
+use crate::nodes::{self, Nodes};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub nodes: Nodes,
+    pub placement: Placement,
+    pub tuning: Tuning,
+    pub to_witness: Duration,
+    /// How long a healthy disk takes to sync.
+    pub sync: Duration,
+    /// The longest that a node lets inputs gather before it takes a turn.
+    pub reaction: Duration,
+    /// The mean time between two new requests.
+    pub request_gap: Duration,
+}
+
+impl Setup {
+    /// Seven nodes and three partitions, with production's intervals and small stores.
+    pub fn standard(dice: &mut Dice) -> Self {
+        let (window_bytes, retain_absent_bytes) = (2000, 10_000);
+        let replication = replication::Tuning { window_bytes, retain_absent_bytes, ..Default::default() };
+        Self {
+            nodes: Nodes::of_cluster(3),
+            placement: placement(3, dice),
+            tuning: Tuning { replication, checkpoint_after_bytes: 5000, recall: 16, ..Tuning::default() },
+            to_witness: ms(5),
+            sync: us(500),
+            reaction: us(50),
+            request_gap: ms(20),
+        }
+    }
+
+    pub fn random(dice: &mut Dice) -> Self {
+        Self {
+            nodes: Nodes::of_cluster(dice.weighted(&[(17, 3), (2, 4), (1, 5)])),
+            placement: placement(dice.weighted(&[(3, 1), (4, 2), (3, 3), (1, 4)]), dice),
+            tuning: tuning(dice),
+            to_witness: dice.pick(&[ms(5), ms(5), ms(25)]),
+            sync: dice.pick(&[us(100), us(500), ms(2)]),
+            reaction: dice.pick(&[us(20), us(200), us(500)]),
+            request_gap: dice.weighted(&[(1, ms(3)), (3, ms(10)), (4, ms(30))]),
+        }
+    }
+
+    pub fn config(&self, me: NodeId) -> Config {
+        Config { me, topology: self.topology(), placement: self.placement, tuning: self.tuning.clone() }
+    }
+
+    pub fn topology(&self) -> Topology {
+        let nodes = self.nodes.iter().map(|node| (nodes::name(node).to_owned(), nodes::location(node)));
+        Topology::new(nodes.collect(), self.placement.partitions.get()).expect("a valid cluster")
+    }
+}
+
+fn placement(partitions: u16, dice: &mut Dice) -> Placement {
+    let partitions = NonZeroU16::new(partitions).expect("at least one partition");
+    Placement { key: u128::from(dice.nonce()).to_le_bytes(), partitions }
+}
+
+fn tuning(dice: &mut Dice) -> Tuning {
+    let usual = Tuning::default();
+    Tuning {
+        replication: replication_tuning(dice),
+        entry_gap: dice.pick(&[Duration::ZERO, usual.entry_gap, ms(4)]),
+        sweep: dice.pick(&[usual.sweep, ms(25)]),
+        chase_after: dice.pick(&[ms(1), usual.chase_after, ms(80)]),
+        resend_after: dice.pick(&[ms(25), usual.resend_after, usual.resend_after]),
+        call_deadline: dice.pick(&[ms(250), usual.call_deadline]),
+        calls_max: dice.pick(&[3, usual.calls_max, usual.calls_max]),
+        work_in_flight_max: dice.pick(&[8, usual.work_in_flight_max, usual.work_in_flight_max]),
+        checkpoint_after_bytes: dice.pick(&[500, 3000, 20_000, usual.checkpoint_after_bytes]),
+        recall: dice.pick(&[2, 8, 64]),
+    }
+}
+
+/// Most of a run would otherwise be spent waiting for hold-downs to pass.
+fn replication_tuning(dice: &mut Dice) -> replication::Tuning {
+    let usual = replication::Tuning::default();
+    let retain_absent_bytes = dice.pick(&[500, 5000, usual.retain_absent_bytes]);
+    replication::Tuning {
+        ping_every: dice.pick(&[usual.ping_every, ms(30)]),
+        detect: dice.pick(&[ms(130), usual.detect]),
+        replace_after: dice.pick(&[ms(20), ms(100), usual.replace_after]),
+        settle: dice.pick(&[ms(20), ms(100), ms(300)]),
+        hold_down: dice.pick(&[ms(5), ms(30), ms(150)]),
+        calm: dice.pick(&[ms(100), ms(1000)]),
+        no_quorum_after: dice.pick(&[ms(100), usual.no_quorum_after]),
+        hung_disk: dice.pick(&[ms(150), usual.hung_disk]),
+        never_shrink: dice.percent(10),
+        window_bytes: dice.pick(&[0, 1000, usual.window_bytes]),
+        retain_absent_bytes,
+        retain_bytes_max: retain_absent_bytes * dice.pick(&[1, 4]),
+        catch_up_bytes_per_s: dice.pick(&[50_000, usual.catch_up_bytes_per_s]),
+        ..usual
+    }
+}

@@ -1,0 +1,87 @@
+//! Counts of the rare paths that runs took. A soak that never took one has not tested it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+use strum::{Display, EnumIter, IntoEnumIterator};
+
+#[derive(Clone, Copy, Debug, Display, EnumIter, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Seen {
+    Settled,
+    DeclinedForFunds,
+    DeclinedForUnknownAccount,
+    DeclinedForOverflow,
+    Replayed,
+    Conflict,
+    Forbidden,
+    Read,
+    RetryOverloaded,
+    RetryOtherSiteServes,
+    RetryNoQuorum,
+    RetryOutcomeUnknown,
+    AcknowledgedByOneSite,
+    ClaimChased,
+    ReserveChased,
+    DecisionFromArchive,
+    ArchiveUnreadable,
+    Election,
+    LearnerElected,
+    Grant,
+    GrantReleased,
+    ShrunkToOneSite,
+    ShrunkToTwoAndWitness,
+    SparePromoted,
+    UsualVotersRestored,
+    EntriesOverwritten,
+    LogCompacted,
+    LogReadBack,
+    Checkpoint,
+    CheckpointFetched,
+    FetchFailed,
+    Crash,
+    CrashDuringWrite,
+    CrashDuringCheckpoint,
+    CrashDuringFetch,
+    CrashDuringChangeOfVoters,
+    BadDisk,
+    BadWitnessDisk,
+    TwoBadDisks,
+}
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]
+pub struct Tally(BTreeMap<Seen, u64>);
+
+impl Tally {
+    pub fn of(&self, seen: Seen) -> u64 {
+        self.0.get(&seen).copied().unwrap_or(0)
+    }
+
+    pub fn never_seen(&self) -> Vec<Seen> {
+        Seen::iter().filter(|&seen| self.of(seen) == 0).collect()
+    }
+
+    pub(crate) fn note(&mut self, seen: Seen) {
+        *self.0.entry(seen).or_default() += 1;
+    }
+
+    pub(crate) fn note_if(&mut self, happened: bool, seen: Seen) {
+        if happened {
+            self.note(seen);
+        }
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&seen, count)| *self.0.entry(seen).or_default() += count);
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Seen::iter().try_for_each(|seen| {
+            writeln!(formatter, "{:>12}  {}", self.of(seen), seen.to_string().replace('_', " "))
+        })
+    }
+}

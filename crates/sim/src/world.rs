@@ -1,0 +1,252 @@
+//! The event loop. Whatever is due first happens next: a packet arrives, a client calls, a disk
+//! finishes a task, or a node takes a turn. Work takes no time, and waiting takes no CPU.
+
+use std::mem;
+use std::time::Duration;
+
+use ledger::{Image, PartitionId};
+use node::disk::{Done, Finding, Job};
+use node::{Effect, Input, Message, Node, Time, Work};
+use replication::{Applied, NodeId, Topology};
+
+use crate::audit::Audit;
+use crate::clients::Clients;
+use crate::clock::Clock;
+use crate::dice::{Dice, us};
+use crate::disk::{CheckpointFile, Contents, Disk};
+use crate::failure::fail;
+use crate::machine::Machine;
+use crate::network::{Envelope, Network};
+use crate::nodes::{self, name};
+use crate::setup::Setup;
+use crate::tally::Seen;
+use crate::trace::{Trace, say};
+
+/// How often `run_until` looks.
+const GLANCE: Duration = us(100);
+const IDLE_TURNS_MAX: u32 = 1000;
+
+pub struct World<'run> {
+    pub setup: Setup,
+    pub topology: Topology,
+    pub now: Time,
+    pub dice: Dice,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub clients: Clients,
+    pub audit: Audit,
+    pub trace: &'run mut Trace,
+    effects: Vec<Effect>,
+}
+
+#[derive(Clone, Copy)]
+enum Next {
+    Packet,
+    Client,
+    Disk(NodeId),
+    Turn(NodeId),
+}
+
+impl<'run> World<'run> {
+    /// A cluster with newly formatted disks, and no process running.
+    pub fn new(setup: Setup, mut dice: Dice, trace: &'run mut Trace) -> Self {
+        let machine = |id| {
+            let contents = Contents { founding: true, ..Contents::default() };
+            let (clock, disk) = (Clock::new(Time::ZERO, Time::ZERO), Disk::new(contents, setup.sync));
+            Machine { id, process: None, clock, disk, backup: Contents::default(), lost: Vec::new() }
+        };
+        Self {
+            machines: setup.nodes.iter().map(machine).collect(),
+            network: Network::new(&setup),
+            clients: Clients::new(&setup, &mut dice),
+            audit: Audit::new(&setup),
+            topology: setup.topology(),
+            now: Time::ZERO,
+            effects: Vec::new(),
+            setup,
+            dice,
+            trace,
+        }
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while let (due, next) = self.next()
+            && due <= end
+        {
+            self.now = self.now.max(due);
+            match next {
+                Next::Packet => self.deliver(),
+                Next::Client => self.clients_act(),
+                Next::Disk(node) => self.finish_disk_task(node),
+                Next::Turn(node) => self.turn(node),
+            }
+        }
+        self.now = end;
+    }
+
+    /// Runs until `done`, for at most `limit`. Returns whether it came true.
+    pub fn run_until(&mut self, limit: Duration, done: impl Fn(&Self) -> bool) -> bool {
+        let end = self.now + limit;
+        while !done(self) {
+            if self.now >= end {
+                return false;
+            }
+            self.run(self.next().0.min(end).saturating_sub(self.now).max(GLANCE));
+        }
+        true
+    }
+
+    pub fn machine(&self, node: NodeId) -> &Machine {
+        &self.machines[nodes::index(node)]
+    }
+
+    pub fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[nodes::index(node)]
+    }
+
+    pub fn node(&self, node: NodeId) -> Option<&Node> {
+        self.machine(node).node()
+    }
+
+    pub fn give(&mut self, node: NodeId, input: Input) {
+        let turn_by = self.now + self.dice.up_to(self.setup.reaction);
+        self.machine_mut(node).give(input, turn_by);
+    }
+
+    fn next(&self) -> (Time, Next) {
+        let mut first = (self.network.due(), Next::Packet);
+        let mut consider = |due, next| {
+            if due < first.0 {
+                first = (due, next);
+            }
+        };
+        consider(self.clients.due(), Next::Client);
+        for machine in &self.machines {
+            consider(machine.disk.due(), Next::Disk(machine.id));
+            consider(machine.turn_due(), Next::Turn(machine.id));
+        }
+        first
+    }
+
+    fn deliver(&mut self) {
+        if let Some(Envelope { from, to, message }) = self.network.arrive() {
+            say!(self, Everything, "{} hears from {}: {message:?}", name(to), name(from));
+            self.give(to, Input::Message(from, message));
+        }
+    }
+
+    fn turn(&mut self, node: NodeId) {
+        let mut effects = mem::take(&mut self.effects);
+        let Machine { process, clock, .. } = &mut self.machines[nodes::index(node)];
+        let process = process.as_mut().expect("only a process takes turns");
+        let (reading, had_input) = (clock.read(self.now), !process.inbox.is_empty());
+        for input in process.inbox.drain(..) {
+            if let Input::Call(call, ..) = input {
+                process.calls.insert(call, reading);
+            }
+            process.node.step(reading, input);
+        }
+        process.node.poll(reading, &mut effects);
+        process.turn_at = clock.when(process.node.wake_at()).max(self.now + us(1));
+        let spins = !had_input && effects.is_empty() && process.node.wake_at() <= reading;
+        process.idle_turns = if spins { process.idle_turns + 1 } else { 0 };
+        if process.idle_turns > IDLE_TURNS_MAX {
+            fail!(Stuck, "{} spins: it asks for turn after turn, and does nothing", name(node));
+        }
+        self.audit_turn(node);
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Reply(call, reply) => self.replied(node, call, reply),
+                Effect::Send(to, message) => self.send(Envelope { from: node, to, message }),
+                Effect::Disk(job) => self.begin_disk_job(node, job),
+                Effect::Discard(_) => {}
+            }
+        }
+        self.audit_waiting_calls(node);
+        self.effects = effects;
+    }
+
+    fn send(&mut self, mut envelope: Envelope) {
+        // Encoding every message would double the cost of a run.
+        if self.dice.percent(2) {
+            let bytes = postcard::to_stdvec(&envelope.message).expect("a message can be encoded");
+            envelope.message = postcard::from_bytes(&bytes).expect("a message can be decoded");
+        }
+        match envelope.message {
+            Message::Work(_, Work::ClaimAgain(_)) => self.trace.tally.note(Seen::ClaimChased),
+            Message::Work(_, Work::ReserveAgain(_)) => self.trace.tally.note(Seen::ReserveChased),
+            _ => {}
+        }
+        self.audit_message(&envelope);
+        self.network.send(self.now, envelope, &mut self.dice);
+    }
+
+    fn begin_disk_job(&mut self, node: NodeId, job: Job) {
+        say!(self, Everything, "{} asks its disk: {job:?}", name(node));
+        self.audit_disk_job(node, &job);
+        let offered = match job {
+            Job::Fetch { partition, from } if self.serves_copies(from, node) => {
+                self.machine(from).disk.contents.checkpoint(partition).cloned()
+            }
+            _ => None,
+        };
+        let Self { machines, dice, audit, now, .. } = self;
+        let disk = &mut machines[nodes::index(node)].disk;
+        match job {
+            Job::WriteLog(write) => disk.write_log(*now, write, dice),
+            Job::ReadLog(read) => disk.read_log(*now, read, dice),
+            Job::Archive(partition, batch) => disk.archive(*now, partition, [batch.start, batch.end()], dice),
+            Job::LookUp(lookups) => disk.look_up(*now, lookups, dice, |lookup, end| {
+                audit.truth(lookup.partition).find(lookup.id, end)
+            }),
+            Job::Checkpoint { partition, applied, image } => {
+                disk.checkpoint(*now, partition, checkpoint_file(audit, partition, applied, image), dice)
+            }
+            Job::Fetch { partition, from } => disk.fetch(*now, (partition, from), offered, dice),
+        }
+    }
+
+    fn finish_disk_task(&mut self, node: NodeId) {
+        let source = self.machine(node).disk.copying_from();
+        let source_serves = source.is_some_and(|source| self.serves_copies(source, node));
+        let Some(done) = self.machines[nodes::index(node)].disk.finish(&mut self.dice, source_serves) else {
+            return;
+        };
+        say!(self, Everything, "{} hears from its disk: {done:?}", name(node));
+        let tally = &mut self.trace.tally;
+        match &done {
+            Done::LogRead(..) => tally.note(Seen::LogReadBack),
+            Done::Checkpointed { .. } => tally.note(Seen::Checkpoint),
+            Done::FetchFailed(_) => tally.note(Seen::FetchFailed),
+            Done::Fetched(checkpoint) => {
+                tally.note(Seen::CheckpointFetched);
+                let (partition, index) = (checkpoint.ledger.id().0, checkpoint.applied.index);
+                say!(self, Story, "p{partition}: {} has copied the checkpoint at {index}", name(node));
+            }
+            Done::LookedUp(findings) => findings.iter().for_each(|(_, finding)| {
+                tally.note_if(matches!(finding, Finding::Decided(_)), Seen::DecisionFromArchive);
+                tally.note_if(*finding == Finding::Unreadable, Seen::ArchiveUnreadable);
+            }),
+            _ => {}
+        }
+        self.give(node, Input::Disk(done));
+    }
+
+    fn serves_copies(&self, source: NodeId, to: NodeId) -> bool {
+        let Machine { process, disk, .. } = self.machine(source);
+        process.as_ref().is_some_and(|process| process.paused_until.max(disk.hung_until) <= self.now)
+            && self.network.connects(source, to)
+    }
+}
+
+fn checkpoint_file(
+    audit: &mut Audit,
+    partition: PartitionId,
+    applied: Applied,
+    image: Image,
+) -> CheckpointFile {
+    let file = CheckpointFile::new(applied, image);
+    audit.checkpoint(partition, &file);
+    file
+}
