@@ -123,6 +123,14 @@ impl Start<'_> {
     fn load_log(&self, checkpoint_indexes: &BTreeMap<GroupId, Option<u64>>) -> io::Result<(Log, StoredLog)> {
         let file_len = if self.partitions.is_empty() { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
         let log = Log::open(&self.folder.log(), file_len, self.control.clone(), self.reaper.clone())?;
+        if let Some((group, _)) =
+            checkpoint_indexes.iter().find(|&(&group, &index)| !log.follows_on(group, index))
+        {
+            return Err(damage(format!(
+                "partition {} has a gap between its checkpoint and its log",
+                group.0
+            )));
+        }
         let stored = log.load(|group| checkpoint_indexes.get(&group).copied().flatten())?;
         Ok((log, stored))
     }

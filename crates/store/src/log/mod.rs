@@ -28,6 +28,7 @@ const FILES_BETWEEN_PURGES: u64 = 2;
 /// The node's own keys are those of a group that cannot exist.
 const NODE: u64 = u16::MAX as u64 + 1;
 const STATE: &[u8] = b"state";
+const COMPACTED_BELOW: &[u8] = b"compacted";
 /// It is kept in the log so that it is lost with the log.
 const FOUNDING: &[u8] = b"founding";
 
@@ -83,6 +84,7 @@ impl Log {
             batch.add_entries::<Entries>(group, &write.entries).map_err(to_io)?;
             if let Some(index) = write.compact_below {
                 batch.add_command(group, Command::Compact { index });
+                batch.put(group, COMPACTED_BELOW.to_vec(), index.to_le_bytes().into()).map_err(to_io)?;
             }
             batch.put(group, STATE.to_vec(), write.state).map_err(to_io)?;
         }
@@ -115,6 +117,17 @@ impl Log {
         groups.sort_by_key(|stored| stored.group);
         let founding = self.engine.get(NODE, FOUNDING).is_some();
         Ok(StoredLog { founding, node_state: self.engine.get(NODE, STATE), groups })
+    }
+
+    /// Whether the log takes up where this checkpoint leaves off. If not, a file has been lost.
+    pub fn follows_on(&self, group: GroupId, checkpoint_index: Option<u64>) -> bool {
+        let group = group.0.into();
+        let compacted_below = self.engine.get(group, COMPACTED_BELOW);
+        let compacted_below = compacted_below.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes);
+        match checkpoint_index {
+            Some(index) => self.engine.first_index(group).max(compacted_below) <= Some(index + 1),
+            None => compacted_below <= Some(1),
+        }
     }
 
     fn read_into(

@@ -1,0 +1,160 @@
+//! An ID that was decided is never said to be absent, whatever happens to the files.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ledger::ArchivePosition;
+use node::disk::{Done, Finding, Job};
+
+use crate::books::Settled;
+use crate::machine::{Machine, PARTITION, cut, files_in, flip, len_of, open_books, wait_until};
+
+const FIRST_SEGMENT: &str = "archive/0/000000000000.segment";
+/// Enough that some of the index is on disk.
+const MANY: usize = 100_000;
+
+fn sample(decisions: &[Settled], gap: usize) -> Vec<Settled> {
+    decisions.iter().step_by(gap).copied().collect()
+}
+
+/// The index begins with an empty list of tables, `v0`, and deletes it once there is a later one.
+fn wait_for_a_table(machine: &Machine) -> PathBuf {
+    wait_until("the index has a table", || !machine.path("index/0/v0").exists());
+    files_in(&machine.path("index/0/tables")).remove(0)
+}
+
+#[test]
+fn every_id_is_found_while_the_index_is_flushed_and_merged_and_after_a_crash() {
+    for counting_ids in [false, true] {
+        let (mut machine, mut books, mut decisions) = Machine::with_history(1);
+        books.counting_ids = counting_ids;
+        decisions.extend(sample(&machine.settle(&mut books, MANY), 97));
+        let first_table = wait_for_a_table(&machine);
+        while first_table.exists() {
+            assert!(decisions.len() < 50_000, "the first table is never merged");
+            decisions.extend(sample(&machine.settle(&mut books, 20_000), 97));
+            machine.expect_to_recall(&decisions);
+        }
+        machine.restart();
+        machine.expect_to_recall(&decisions);
+        machine.expect_archive_end(books.ledger.archive_end());
+    }
+}
+
+#[test]
+fn the_node_hears_how_far_the_archive_has_come() {
+    let (machine, mut books, _) = Machine::with_history(1);
+    let (batch, _) = books.settle(20_000);
+    machine.submit(Job::Archive(PARTITION, batch.clone()));
+    assert!(matches!(machine.next_or_progress(), Ok(Done::Archived(PARTITION, end)) if end == batch.end()));
+    assert_eq!(machine.look_up([books.fresh_id()]), [Finding::AbsentBelow(batch.end())]);
+}
+
+#[test]
+fn a_torn_tail_is_cut_off_and_the_replay_makes_the_same_bytes_again() {
+    let tears: [fn(&Path, u64); 2] = [cut, flip];
+    for tear in tears {
+        let (mut machine, mut books, kept) = Machine::with_history(50);
+        let (unsynced, replayed) = books.settle(50);
+        machine.submit(Job::Archive(PARTITION, unsynced.clone()));
+        machine.expect_archive_end(unsynced.end());
+        let whole = machine.archive_bytes();
+        machine.crash();
+        let (torn, torn_at) = replayed[20];
+        tear(&machine.path(FIRST_SEGMENT), torn_at.0 + 7);
+
+        machine.start();
+        assert_eq!(machine.look_up([torn.transfer.id]), [Finding::AbsentBelow(torn_at)]);
+        machine.submit(Job::Archive(PARTITION, unsynced));
+        machine.expect_to_recall(&[kept, replayed].concat());
+        assert!(machine.archive_bytes() == whole);
+    }
+}
+
+#[test]
+fn a_missing_index_is_rebuilt() {
+    let (mut machine, books, decisions) = Machine::with_history(3 * MANY);
+    machine.crash();
+    fs::remove_dir_all(machine.path("index")).unwrap();
+    machine.start();
+    machine.expect_to_recall(&decisions);
+    machine.expect_archive_end(books.ledger.archive_end());
+}
+
+#[test]
+fn no_flipped_bit_in_the_index_makes_an_id_absent() {
+    let (mut machine, _, decisions) = Machine::with_history(MANY);
+    wait_for_a_table(&machine);
+    machine.crash();
+    let index = machine.path("index");
+    let sound: Vec<_> = files_in(&index).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect();
+    for (bytes, path) in &sound {
+        // A table's data is at its start and all else at its end; a version's lists are at its start.
+        let len = bytes.len() as u64;
+        let offsets = (0..40).step_by(3).chain((0..18).map(|power| len.saturating_sub(1 << power)));
+        for offset in offsets.filter(|&offset| offset < len).collect::<BTreeSet<_>>() {
+            flip(path, offset);
+            machine.start();
+            machine.expect_to_recall(&sample(&decisions, 101));
+            machine.crash();
+            files_in(&index).iter().for_each(|path| fs::remove_file(path).unwrap());
+            fs::create_dir_all(index.join("0/tables")).unwrap();
+            sound.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_damaged_decision_is_unreadable_until_a_peer_repairs_it() {
+    let ((machine, _, decisions), (peer, ..)) = (Machine::with_history(5_000), Machine::with_history(5_000));
+    let (damaged, at) = decisions[4_000];
+    flip(&machine.path(FIRST_SEGMENT), at.0 + 20);
+    assert_eq!(machine.look_up([damaged.transfer.id]), [Finding::Unreadable]);
+
+    machine.connect_to(&peer);
+    machine.expect_to_recall(&decisions);
+    assert!(machine.archive_bytes() == peer.archive_bytes());
+}
+
+#[test]
+fn the_scrub_repairs_damage_that_nobody_has_read() {
+    let ((mut machine, ..), (peer, ..)) = (Machine::with_history(10_000), Machine::with_history(10_000));
+    machine.crash();
+    let segment = machine.path(FIRST_SEGMENT);
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[300_000..900_000].fill(0);
+    fs::write(&segment, bytes).unwrap();
+    flip(&segment, len_of(&segment) - 1);
+
+    machine.connect_to(&peer);
+    assert_eq!(machine.start().checkpoints.len(), 1);
+    wait_until("it is repaired", || machine.archive_bytes() == peer.archive_bytes());
+}
+
+#[test]
+fn an_index_is_not_rebuilt_past_damage_that_may_hide_an_id() {
+    let ((mut machine, _, decisions), (peer, ..)) = (Machine::with_history(500), Machine::with_history(500));
+    machine.crash();
+    let (hidden, at) = decisions[100];
+    flip(&machine.path(FIRST_SEGMENT), at.0 + 5);
+    fs::remove_dir_all(machine.path("index")).unwrap();
+
+    machine.start();
+    assert_eq!(machine.look_up([hidden.transfer.id]), [Finding::AbsentBelow(at)]);
+    machine.connect_to(&peer);
+    machine.expect_to_recall(&decisions);
+}
+
+#[test]
+fn an_index_that_knows_more_than_its_archive_is_thrown_away() {
+    let (mut machine, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
+    machine.submit(Job::Archive(PARTITION, opened));
+    let decisions = machine.settle(&mut books, MANY);
+    wait_for_a_table(&machine);
+    machine.crash();
+    fs::remove_dir_all(machine.path("archive")).unwrap();
+
+    machine.start();
+    assert_eq!(machine.look_up([decisions[0].0.transfer.id]), [Finding::AbsentBelow(ArchivePosition(0))]);
+}

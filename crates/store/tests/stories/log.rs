@@ -1,0 +1,111 @@
+//! What the log has acknowledged is there after a crash, and the log stays small.
+
+use node::disk::{Done, Job, Stored};
+use replication::GroupId;
+use replication::disk::{GroupWrite, LogRead, LogWrite};
+
+use crate::machine::{Machine, cut, entries, files_in, flip, len_of};
+
+/// The index and term of each of a group's entries.
+fn found(stored: &Stored, group: u16) -> Vec<(u64, u64)> {
+    let group = stored.log.groups.iter().find(|stored| stored.group == GroupId(group)).unwrap();
+    group.entries.iter().map(|entry| (entry.index, entry.term)).collect()
+}
+
+fn read(machine: &Machine, from: u64, to: u64, bytes_max: usize) -> Vec<u64> {
+    let read = LogRead { group: GroupId(0), from, to, bytes_max };
+    let Done::LogRead(_, entries) = machine.run(Job::ReadLog(read)) else { panic!("a read was asked for") };
+    entries.iter().map(|entry| entry.index).collect()
+}
+
+#[test]
+fn replacing_compacting_and_clearing_survive_a_crash() {
+    let mut machine = Machine::founder(&[]);
+    machine.run(Job::WriteLog(LogWrite { node_state: Some(b"grant".into()), groups: Vec::new() }));
+    machine.log([entries(0, 1..6, 1), entries(1, 1..6, 1), entries(2, 5..9, 1)]);
+    machine.log([entries(0, 3..5, 2), entries(0, 4..5, 3)]);
+    machine.log([GroupWrite { compact_below: Some(5), ..entries(1, 6..7, 2) }]);
+    machine.log([GroupWrite { clear: true, ..entries(2, 2..3, 4) }]);
+
+    let stored = machine.restart();
+    assert_eq!(stored.log.node_state.as_deref(), Some(&b"grant"[..]));
+    assert_eq!(found(&stored, 0), [(1, 1), (2, 1), (3, 2), (4, 3)]);
+    assert_eq!(found(&stored, 1), [(5, 1), (6, 2)]);
+    assert_eq!(found(&stored, 2), [(2, 4)]);
+    assert_eq!(stored.log.groups.iter().map(|group| group.state[0]).collect::<Vec<_>>(), [3, 2, 4]);
+}
+
+#[test]
+fn a_read_gives_at_least_one_entry_and_none_that_is_gone() {
+    let machine = Machine::founder(&[]);
+    machine.log([GroupWrite { compact_below: Some(3), ..entries(0, 1..9, 1) }]);
+    assert_eq!(read(&machine, 3, 6, usize::MAX), [3, 4, 5]);
+    assert_eq!(read(&machine, 3, 9, 2_500), [3, 4]);
+    assert_eq!(read(&machine, 3, 9, 0), [3]);
+    assert_eq!(read(&machine, 7, u64::MAX, usize::MAX), [7, 8]);
+    assert_eq!(read(&machine, 2, 9, usize::MAX), [0; 0]);
+    assert_eq!(read(&machine, 9, 10, usize::MAX), [0; 0]);
+}
+
+#[test]
+fn a_start_gives_the_entries_from_the_checkpoint_on() {
+    let (mut machine, ..) = Machine::with_history(1);
+    machine.log([entries(0, 1..12, 1)]);
+    assert_eq!(found(&machine.restart(), 0), [(10, 1), (11, 1)]);
+}
+
+#[test]
+fn a_torn_write_is_dropped_whole_and_the_log_goes_on() {
+    for (torn_by, is_cut) in [(1, true), (1_500, true), (3, false), (1_500, false)] {
+        let mut machine = Machine::founder(&[]);
+        machine.log([entries(0, 1..3, 1), entries(1, 1..2, 1)]);
+        machine.log([entries(0, 3..4, 2), entries(1, 2..3, 2)]);
+        machine.crash();
+        let file = &files_in(&machine.path("log"))[0];
+        (if is_cut { cut } else { flip })(file, len_of(file) - torn_by);
+
+        let stored = machine.start();
+        assert_eq!((found(&stored, 0), found(&stored, 1)), (vec![(1, 1), (2, 1)], vec![(1, 1)]));
+        machine.log([entries(0, 3..4, 3)]);
+        assert_eq!(found(&machine.restart(), 0), [(1, 1), (2, 1), (3, 3)]);
+    }
+}
+
+#[test]
+fn a_damaged_log_is_set_aside_and_the_node_starts_as_from_an_empty_disk() {
+    let mut machine = Machine::founder(&[]);
+    (0..8).for_each(|write| machine.log([entries(0, 1 + write * 100..101 + write * 100, 1)]));
+    machine.crash();
+    let file = &files_in(&machine.path("log"))[0];
+    flip(file, 50_000);
+    let damaged = std::fs::read(file).unwrap();
+
+    let stored = machine.start();
+    assert!(!stored.log.founding && stored.log.groups.is_empty());
+    assert_eq!(std::fs::read(&files_in(&machine.path("damaged/1/log"))[0]).unwrap(), damaged);
+}
+
+#[test]
+fn a_damaged_entry_is_never_sent_to_a_peer() {
+    let machine = Machine::founder(&[]);
+    machine.log([entries(0, 1..9, 1)]);
+    flip(&files_in(&machine.path("log"))[0], 4_000);
+    assert_eq!(read(&machine, 1, 9, usize::MAX), [0; 0]);
+}
+
+#[test]
+fn a_quiet_group_keeps_its_entries_but_does_not_keep_the_log_growing() {
+    let mut machine = Machine::founder(&[]);
+    machine.log([entries(1, 1..101, 1)]);
+    for first in (1..40_000).step_by(100) {
+        machine.log([GroupWrite { compact_below: Some(first), ..entries(0, first..first + 100, 1) }]);
+        // Reads share a thread with purges, so this also lets each purge finish.
+        assert_eq!(read(&machine, first, first + 1, 0), [first]);
+    }
+    let len: u64 = files_in(&machine.path("log")).iter().map(|file| len_of(file)).sum();
+    assert!(len < 10 << 20, "40 MB were logged, and {len} bytes are still there");
+
+    let stored = machine.restart();
+    assert!(stored.log.founding);
+    assert_eq!((found(&stored, 0).len(), found(&stored, 1).len()), (100, 100));
+}

@@ -1,0 +1,12 @@
+//! Stories of a store on real files. A crash is a dropped store, and a power loss is that and then
+//! what the story does to the bytes that were never synced.
+
+mod archive;
+mod books;
+mod checkpoints;
+mod failing_disk;
+mod fetching;
+mod folder;
+mod log;
+mod machine;
+mod wire;
