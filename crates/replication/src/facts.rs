@@ -18,7 +18,7 @@ pub struct Position {
 
 impl Position {
     /// Where every log starts.
-    pub(crate) const ORIGIN: Self = Self { term: 1, index: 1 };
+    pub const ORIGIN: Self = Self { term: 1, index: 1 };
 
     pub(crate) fn of(entry: &Entry) -> Self {
         Self { term: entry.term, index: entry.index }

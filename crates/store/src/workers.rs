@@ -112,14 +112,11 @@ impl Crew<'_> {
 
 fn write_log(shelves: &Shelves, writes: Receiver<LogWrite>, reader: &Sender<ReaderJob>) -> io::Result<()> {
     let mut batch = LogBatch::default();
-    // A node that keeps restarting must get to purge too.
-    let mut bytes_since_purge = shelves.log.bytes_between_purges;
     for write in writes {
         shelves.control.check()?;
-        bytes_since_purge += shelves.log.write(write, &mut batch)?;
+        shelves.log.write(write, &mut batch)?;
         shelves.control.done(Done::LogWritten);
-        if bytes_since_purge >= shelves.log.bytes_between_purges {
-            bytes_since_purge = 0;
+        if shelves.log.calls_for_purge() {
             pass(reader, ReaderJob::Purge);
         }
     }

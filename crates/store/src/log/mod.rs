@@ -9,10 +9,11 @@ mod files;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
-use replication::GroupId;
 use replication::disk::{Entry, LogRead, LogWrite, StoredGroup, StoredLog};
+use replication::{GroupId, Position};
 
 use crate::control::Control;
 use crate::error::{damage, is_damage};
@@ -21,9 +22,10 @@ use files::LogFiles;
 
 /// Below this many files nothing is purged. Purged files are reused, which makes their syncs cheaper.
 const FILES_KEPT: u64 = 16;
-/// The engine copies forward the entries of a group that has held up nine purges in a row. Counting
-/// purges in files, not in time, spares a busy group that is only waiting for its next checkpoint.
-const FILES_BETWEEN_PURGES: u64 = 2;
+/// The engine copies a group's old entries forward once it has held up this many purges in a row.
+const PURGES_TO_FORCE_A_COPY: usize = 10;
+/// A group is quiet if it holds less than this share of what was logged since the last purge.
+const QUIET_SHARE: u64 = 8;
 
 /// The node's own keys are those of a group that cannot exist.
 const NODE: u64 = u16::MAX as u64 + 1;
@@ -44,7 +46,9 @@ impl MessageExt for Entries {
 
 pub struct Log {
     engine: Engine<LogFiles>,
-    pub bytes_between_purges: u64,
+    kept_len: usize,
+    purge_at_len: AtomicUsize,
+    entries_since_purge: AtomicU64,
 }
 
 impl Log {
@@ -62,7 +66,9 @@ impl Log {
         let files = Arc::new(LogFiles { control, reaper });
         let engine = Engine::open_with_file_system(config, files).map_err(to_io)?;
         sync_dir(dir)?;
-        Ok(Self { engine, bytes_between_purges: file_len * FILES_BETWEEN_PURGES })
+        // The engine counts one file more than its threshold does: that of the copied entries.
+        let kept_len = (file_len * (FILES_KEPT + 1)) as usize;
+        Ok(Self { engine, kept_len, purge_at_len: kept_len.into(), entries_since_purge: 0.into() })
     }
 
     pub fn mark_founding(&self) -> io::Result<()> {
@@ -71,8 +77,8 @@ impl Log {
         self.engine.write(&mut batch, true).map(drop).map_err(to_io)
     }
 
-    /// Writes and syncs, and returns how many bytes that took. The batch is only a buffer to reuse.
-    pub fn write(&self, write: LogWrite, batch: &mut LogBatch) -> io::Result<u64> {
+    /// Writes and syncs. The batch is only a buffer to reuse.
+    pub fn write(&self, write: LogWrite, batch: &mut LogBatch) -> io::Result<()> {
         if let Some(state) = write.node_state {
             batch.put(NODE, STATE.to_vec(), state).map_err(to_io)?;
         }
@@ -82,13 +88,14 @@ impl Log {
                 batch.add_command(group, Command::Clean);
             }
             batch.add_entries::<Entries>(group, &write.entries).map_err(to_io)?;
+            self.entries_since_purge.fetch_add(write.entries.len() as u64, Relaxed);
             if let Some(index) = write.compact_below {
                 batch.add_command(group, Command::Compact { index });
                 batch.put(group, COMPACTED_BELOW.to_vec(), index.to_le_bytes().into()).map_err(to_io)?;
             }
             batch.put(group, STATE.to_vec(), write.state).map_err(to_io)?;
         }
-        Ok(self.engine.write(batch, true).map_err(to_io)? as u64)
+        self.engine.write(batch, true).map(drop).map_err(to_io)
     }
 
     /// A damaged entry counts as no longer stored, so that the peer is sent a checkpoint instead.
@@ -98,8 +105,36 @@ impl Log {
         pass_over_damage(read).map(|()| entries)
     }
 
+    /// Says so once, and then not again until the purge has run.
+    pub fn calls_for_purge(&self) -> bool {
+        let len = self.engine.get_used_size();
+        self.purge_at_len.fetch_update(Relaxed, Relaxed, |due| (len > due).then_some(usize::MAX)).is_ok()
+    }
+
+    /// Frees the files that hold nothing live, and copies forward the entries of quiet groups.
+    ///
+    /// To the engine, a group holds up a purge if it has entries in the oldest fifth of the files. A busy
+    /// group that keeps a long tail for an absent peer always would, and be copied over and over. So the
+    /// next purge waits until the log has grown by half, when such a group has left that fifth.
     pub fn purge(&self) -> io::Result<()> {
-        pass_over_damage(self.engine.purge_expired_files().map(drop).map_err(to_io))
+        let logged = self.entries_since_purge.swap(0, Relaxed);
+        let held = |&group: &u64| {
+            Some(self.engine.last_index(group)?.saturating_sub(self.engine.first_index(group)?))
+        };
+        let purge = || {
+            for _ in 0..PURGES_TO_FORCE_A_COPY {
+                let in_the_way = self.engine.purge_expired_files().map_err(to_io)?;
+                if in_the_way.is_empty()
+                    || in_the_way.iter().filter_map(held).sum::<u64>() > logged / QUIET_SHARE
+                {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        pass_over_damage(purge())?;
+        self.purge_at_len.store(self.kept_len.max(self.engine.get_used_size() * 3 / 2), Relaxed);
+        Ok(())
     }
 
     pub fn load(&self, checkpoint_index: impl Fn(GroupId) -> Option<u64>) -> io::Result<StoredLog> {
@@ -124,10 +159,8 @@ impl Log {
         let group = group.0.into();
         let compacted_below = self.engine.get(group, COMPACTED_BELOW);
         let compacted_below = compacted_below.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes);
-        match checkpoint_index {
-            Some(index) => self.engine.first_index(group).max(compacted_below) <= Some(index + 1),
-            None => compacted_below <= Some(1),
-        }
+        let first = self.engine.first_index(group).max(compacted_below);
+        first <= Some(checkpoint_index.unwrap_or(Position::ORIGIN.index) + 1)
     }
 
     fn read_into(

@@ -75,7 +75,7 @@ impl Books {
     pub fn checkpoint(&self, index: u64) -> Job {
         Job::Checkpoint {
             partition: self.ledger.id(),
-            applied: Applied { index },
+            applied: Applied::placeholder(index),
             image: self.ledger.image(),
         }
     }

@@ -109,3 +109,19 @@ fn a_quiet_group_keeps_its_entries_but_does_not_keep_the_log_growing() {
     assert!(stored.log.founding);
     assert_eq!((found(&stored, 0).len(), found(&stored, 1).len()), (100, 100));
 }
+
+#[test]
+fn a_long_tail_that_is_kept_for_an_absent_peer_is_not_written_twice() {
+    let machine = Machine::founder(&[]);
+    for first in (1..20_000_u64).step_by(50) {
+        let compact_below = first.checked_sub(3_000);
+        machine.log([0, 1].map(|group| GroupWrite { compact_below, ..entries(group, first..first + 50, 1) }));
+        assert_eq!(read(&machine, first, first + 1, 0), [first]);
+        let files = files_in(&machine.path("log"));
+        let len = |kind| {
+            files.iter().filter(|file| file.to_str().unwrap().ends_with(kind)).map(|file| len_of(file)).sum()
+        };
+        let [appended, copied]: [u64; 2] = ["raftlog", "rewrite"].map(len);
+        assert!(appended < 12 << 20 && copied < 1 << 20, "6 MB are live: {appended} and {copied} bytes");
+    }
+}
