@@ -4,7 +4,6 @@
 //! small steps and leave it in small steps.
 
 use std::io;
-use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -12,7 +11,6 @@ use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
 
 use fs_err::File;
-use rustix::fs::{Advice, fadvise};
 
 /// How much background work reads, writes or sends at a time.
 pub const STEP_LEN: usize = 256 << 10;
@@ -29,18 +27,10 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
     sync_dir(parent)
 }
 
-/// Starts writing out the whole steps that a write to this range has completed, so that a later sync
-/// has little left to do. Linux begins to write the dirty pages that it is advised to drop.
+/// Syncs a growing file if a write to this range has completed a step, so that no sync has much to do.
 pub fn push_out(file: &File, written: Range<u64>) -> io::Result<()> {
-    let [start, end] = [written.start, written.end].map(|offset| offset - offset % STEP_LEN as u64);
-    if let Some(len) = NonZeroU64::new(end - start) {
-        match std::env::var("PUSH").as_deref() {
-            Ok("none") => {}
-            Ok("sync") => file.sync_data()?,
-            _ => fadvise(file, start, Some(len), Advice::DontNeed)?,
-        }
-    }
-    Ok(())
+    let [first, last] = [written.start, written.end].map(|offset| offset / STEP_LEN as u64);
+    if first < last { file.sync_data() } else { Ok(()) }
 }
 
 /// Frees the space of dead files a little at a time.

@@ -1,6 +1,6 @@
 //! One partition's archive: its records in `segments`, and the index of its IDs in `ids`.
 //!
-//! The log and the checkpoint can make any unsynced part again, so appending never syncs.
+//! The log and the checkpoint can make any unsynced part again, so an append need not be durable.
 //! Invariant: the segments are durable as far as the stored checkpoint and the stored index reach. A
 //! start trusts that much, and keeps as much more as it can verify, which is how a fetch resumes.
 
