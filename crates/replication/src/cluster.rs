@@ -131,8 +131,13 @@ impl Cluster {
         if node == self.me { self.disk } else { reported() }
     }
 
-    /// The members that can take part: alive, admitted, and with a disk that works.
+    /// The members that commits can count on.
     pub fn up(&self, group: GroupId) -> NodeSet {
+        self.listening(group).those(|node| self.report(node, group).is_some_and(|report| !report.stranded))
+    }
+
+    /// The members that are alive, admitted, and have a disk that works.
+    pub fn listening(&self, group: GroupId) -> NodeSet {
         let reports = self.live_reports(self.topology.members(group).all(), group);
         reports
             .filter(|&(node, report)| report.admitted && !self.disk_of(node).hung)

@@ -13,7 +13,7 @@ use crate::cluster::Cluster;
 use crate::report::Report;
 use crate::topology::{GroupId, Site};
 
-const DOUBLINGS_MAX: u8 = 5;
+const DOUBLINGS_MAX: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Grant {

@@ -27,6 +27,8 @@ pub struct Report {
     pub backlog: Backlog,
     /// If it is fetching a checkpoint, an index that the checkpoint will reach. Otherwise 0.
     pub fetching: u64,
+    /// Whether it can acknowledge nothing until it has fetched one.
+    pub stranded: bool,
 
     pub voters: Voters,
     pub possible_voters: NodeSet,
@@ -34,7 +36,7 @@ pub struct Report {
     pub closing: u64,
     pub closed: u64,
 
-    /// The admitted members with a working disk that complete round trips with it.
+    /// The members that complete round trips with it, and could acknowledge an entry.
     pub up: NodeSet,
     /// The members that have completed one very lately.
     pub fresh: NodeSet,

@@ -200,3 +200,51 @@ impl Members {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn topology(in_a: usize, in_b: usize, witnesses: usize, groups: u16) -> Result<Topology, TopologyError> {
+        let counts = [
+            (Location::Site(Site::A), in_a),
+            (Location::Site(Site::B), in_b),
+            (Location::Witness, witnesses),
+        ];
+        let nodes = counts
+            .into_iter()
+            .flat_map(|(at, count)| (0..count).map(move |number| (format!("{at:?}{number}"), at)));
+        Topology::new(nodes.collect(), groups)
+    }
+
+    #[test]
+    fn a_cluster_that_could_not_keep_the_promises_is_refused() {
+        assert_eq!(topology(3, 2, 1, 6), Err(TopologyError::SmallSite(Site::B, 2)));
+        assert_eq!(topology(3, 3, 0, 6), Err(TopologyError::Witnesses(0)));
+        assert_eq!(topology(32, 32, 1, 6), Err(TopologyError::TooManyNodes(65)));
+        assert_eq!(topology(3, 3, 1, 0), Err(TopologyError::NoGroups));
+    }
+
+    #[test]
+    fn with_a_group_for_each_machine_every_machine_leads_one() {
+        for machines in 3..=24 {
+            let topology = topology(machines, machines, 1, 2 * machines as u16).unwrap();
+            let leaders: NodeSet =
+                topology.groups().filter_map(|group| topology.members(group).succession().next()).collect();
+            assert_eq!(leaders.len() as usize, 2 * machines);
+        }
+    }
+
+    #[test]
+    fn whoever_is_left_no_site_is_a_majority_by_itself() {
+        let topology = topology(3, 3, 1, 1).unwrap();
+        let members = topology.members(GroupId(0));
+        let subsets = (0..128).map(|bits| members.all().those(|node| bits >> (node.0 - 1) & 1 == 1));
+        for left in
+            subsets.filter(|&left| Site::BOTH.iter().all(|&site| !(left & members.site(site)).is_empty()))
+        {
+            let voters = crate::voters::Voters::simple(members.choose_voters(left, None, left, |_| ()));
+            assert!(Site::BOTH.iter().all(|&site| !voters.is_quorum(members.site(site))), "{voters:?}");
+        }
+    }
+}

@@ -84,8 +84,10 @@ impl Replica {
 
     /// Starts a fetch if one is needed and there is a source. Returns whether it did.
     pub fn start_fetch(&mut self, cluster: &mut Cluster) -> bool {
-        let needs = self.catch_up.needs.filter(|_| cluster.now >= self.catch_up.retry_at);
-        let Some((from, index)) = needs.and_then(|needs| self.choose_source(cluster, needs)) else {
+        let source = self.catch_up.needs.and_then(|needs| self.choose_source(cluster, needs));
+        // With no source, the leader that asked for it is gone. The next may ask for less.
+        self.catch_up.needs = source.and(self.catch_up.needs);
+        let Some((from, index)) = source.filter(|_| cluster.now >= self.catch_up.retry_at) else {
             return false;
         };
         tracing::info!(
@@ -102,7 +104,7 @@ impl Replica {
 
     /// Spares the link between the sites if it can, and then the leader.
     fn choose_source(&self, cluster: &Cluster, needs: u64) -> Option<(NodeId, u64)> {
-        let sources = cluster.live_reports(cluster.up(self.group).without(self.me), self.group);
+        let sources = cluster.live_reports(cluster.listening(self.group).without(self.me), self.group);
         let (source, report) =
             sources.filter(|(_, report)| report.checkpoint >= needs).min_by_key(|&(node, report)| {
                 let far = !self.members.site(self.site).has(node);

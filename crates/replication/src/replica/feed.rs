@@ -163,10 +163,10 @@ impl Replica {
             unreadable: self.catch_up.unreadable,
         };
         for feed in &mut leader.feeds {
-            if feed.next <= log.base().index || !leader.up.has(feed.node) {
+            if feed.next <= log.base().index || !leader.listening.has(feed.node) {
                 feed.probe_from(feed.next.max(log.base().index + 1));
             }
-            if !leader.up.has(feed.node) {
+            if !leader.listening.has(feed.node) {
                 continue;
             }
             let due = tick || leader.hurried || self.facts.voters.all().has(feed.node);

@@ -33,7 +33,11 @@ impl Gate {
 impl Replica {
     pub(super) fn feed_witness(&mut self, cluster: &mut Cluster, tick: bool) {
         let witness = self.members.witness;
-        if !self.leader.as_ref().is_some_and(|leader| leader.up.has(witness) && (tick || leader.hurried)) {
+        if !self
+            .leader
+            .as_ref()
+            .is_some_and(|leader| leader.listening.has(witness) && (tick || leader.hurried))
+        {
             return;
         }
         let opening = self.opening(cluster);

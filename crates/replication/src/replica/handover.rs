@@ -61,7 +61,7 @@ impl Replica {
         if leader
             .feeds
             .iter()
-            .any(|feed| Some(feed.next) == self.catch_up.unreadable && leader.up.has(feed.node))
+            .any(|feed| Some(feed.next) == self.catch_up.unreadable && leader.listening.has(feed.node))
         {
             return Some((first(heirs)?, "a follower needs an entry that is damaged here"));
         }

@@ -27,7 +27,7 @@ pub struct Leader {
     pub reads: Reads,
     /// One for each member, this one included.
     standings: Vec<Standing>,
-    pub up: NodeSet,
+    pub listening: NodeSet,
     /// The commit index at two moments of the recent past, and when the later one was.
     horizons: [u64; 2],
     horizon_at: Time,
@@ -65,7 +65,7 @@ impl Leader {
             gate: Gate::default(),
             reads: Reads::default(),
             standings: replica.members.all().iter().map(standing).collect(),
-            up: cluster.up(replica.group),
+            listening: cluster.listening(replica.group),
             horizons: [committed; 2],
             horizon_at: cluster.now,
             ticked: (committed, committed, log.appended_bytes()),
@@ -81,7 +81,7 @@ impl Leader {
     }
 
     pub fn forget(&mut self, node: NodeId, log: &Log) {
-        self.up = self.up.without(node);
+        self.listening = self.listening.without(node);
         match self.feed(node) {
             Some(feed) => *feed = Feed::new(node, log),
             None => self.gate = Gate::default(),
@@ -164,7 +164,7 @@ impl Replica {
             leader.horizons = [leader.horizons[1], self.raft.raft_log.committed];
             leader.horizon_at = cluster.now;
         }
-        leader.up = cluster.up(self.group);
+        leader.listening = cluster.listening(self.group);
         let keeps_up = |feed: &&Feed| {
             let report = cluster.report(feed.node, self.group);
             let applies = report.is_some_and(|report| {
@@ -174,7 +174,7 @@ impl Replica {
         };
         let witness = (leader.gate.acknowledged > 0).then_some(self.members.witness);
         let followers = leader.feeds.iter().filter(keeps_up).map(|feed| feed.node);
-        let level = followers.chain(witness).chain([self.me]).collect::<NodeSet>() & leader.up;
+        let level = followers.chain(witness).chain([self.me]).collect::<NodeSet>() & leader.listening;
         for standing in &mut leader.standings {
             standing.level_since =
                 level.has(standing.node).then(|| standing.level_since.unwrap_or(cluster.now));

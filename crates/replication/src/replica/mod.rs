@@ -161,6 +161,7 @@ impl Replica {
             checkpoint: self.catch_up.checkpoint,
             backlog: self.backlog(),
             fetching: self.catch_up.fetching.map_or(0, |(_, index)| index),
+            stranded: self.catch_up.needs.is_some(),
             voters: self.facts.voters,
             possible_voters,
             closing: self.logged_facts().closed,

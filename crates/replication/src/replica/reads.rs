@@ -89,7 +89,7 @@ impl Replica {
         });
         // The witness's word needs no gate and no grant, but it is far away and seldom needed.
         let asked = if leader.hurried || overdue { self.members.all() } else { self.members.data() };
-        for voter in (asked & self.facts.voters.all() & leader.up).without(self.me).iter() {
+        for voter in (asked & self.facts.voters.all() & leader.listening).without(self.me).iter() {
             cluster.send(voter, self.group, self.raft.term, Message::Confirm { round: self.read_round });
         }
     }

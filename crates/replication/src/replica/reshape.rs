@@ -11,7 +11,13 @@ use super::leader::Leader;
 use crate::cluster::Cluster;
 use crate::facts::Control;
 use crate::rules::Rule;
+use crate::topology::{Members, Site};
 use crate::voters::{NodeSet, Voters};
+
+/// Whether `nodes` has what it takes for `site` to vote again.
+fn is_back(nodes: NodeSet, members: &Members, site: Site) -> bool {
+    (nodes & members.site(site)).len() >= 2 && nodes.has(members.witness)
+}
 
 impl Replica {
     /// Logs that this site holds the grant, if that is news. This need not wait for the term's first
@@ -26,9 +32,9 @@ impl Replica {
 
     pub(super) fn reshape(&mut self, cluster: &mut Cluster) {
         let Some(leader) = &mut self.leader else { return };
-        let level = leader.level();
-        let back =
-            (level & self.members.site(self.site.other())).len() >= 2 && level.has(self.members.witness);
+        // A short lag does not start the hold-down again, or a busy cluster would never finish it.
+        let lately = leader.listening & leader.level_within(cluster.tuning.replace_after, cluster.now);
+        let back = is_back(lately, &self.members, self.site.other());
         leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now));
 
         let busy = self.log().controls_after(self.committed_here()).next().is_some();
@@ -49,7 +55,8 @@ impl Replica {
             return None;
         }
         let hold_down = cluster.grant.hold_down(cluster.tuning.hold_down);
-        let returned = leader.back_since.is_some_and(|since| cluster.now >= since + hold_down);
+        let returned = leader.back_since.is_some_and(|since| cluster.now >= since + hold_down)
+            && is_back(leader.level(), &self.members, self.site.other());
         let shrunk = (voters & self.members.site(self.site.other())).is_empty();
         let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
 
@@ -66,7 +73,7 @@ impl Replica {
         let tuning = &cluster.tuning;
         let recorded = |opening| opening <= leader.gate.acknowledged || !tuning.keeps(Rule::WaitForWitness);
         let away = self.members.site(self.site.other()) & self.facts.voters.all();
-        let gone = (away & leader.up & self.fit(cluster, leader)).is_empty();
+        let gone = (away & leader.listening & self.fit(cluster, leader)).is_empty();
         gone && self.opening(cluster).is_some_and(recorded)
             && !tuning.never_shrink
             && tuning.keeps(Rule::Grant)

@@ -320,3 +320,16 @@ fn a_damaged_entry_in_the_leaders_log_does_not_strand_a_follower() {
     world.proposing = true;
     assert_whole(&mut world);
 }
+
+#[test]
+fn a_site_that_comes_back_empty_from_a_power_loss_is_not_waited_for() {
+    let mut world = World::founded(short_logs());
+    world.fetch_time = SECOND;
+    world.kill(ALL);
+    SITE_B.iter().for_each(|&node| world.machine(node).disk = Disk::default());
+    world.start(ALL);
+    world.run(SECOND);
+    assert!(world.serves());
+    world.run(12 * SECOND);
+    assert_whole(&mut world);
+}

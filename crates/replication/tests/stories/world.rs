@@ -77,6 +77,7 @@ pub struct World {
     pub now: Time,
     pub tuning: Tuning,
     pub to_witness: Duration,
+    pub fetch_time: Duration,
     pub proposing: bool,
     topology: Topology,
     machines: Vec<Machine>,
@@ -107,6 +108,7 @@ impl World {
             now: Time::ZERO,
             tuning,
             to_witness: 5 * MS,
+            fetch_time: 100 * MS,
             proposing: true,
             topology: Topology::new(nodes.collect(), GROUPS).unwrap(),
             machines: ALL.iter().map(|_| Machine { sync_time: MS / 2, ..Machine::default() }).collect(),
@@ -255,7 +257,7 @@ impl World {
             }
             Effect::WriteLog(write) => (me, STEP, Event::Write(self.now, write)),
             Effect::ReadLog(read) => (me, MS, Event::Read(read)),
-            Effect::FetchCheckpoint { group, from } => (me, 100 * MS, Event::Fetch(group, from)),
+            Effect::FetchCheckpoint { group, from } => (me, self.fetch_time, Event::Fetch(group, from)),
             Effect::ReadsConfirmed { .. } => return,
         };
         self.schedule(at, delay, event);
