@@ -1,6 +1,6 @@
 //! Everything that happened to one account: its limit and the total (P3), and its declines (P6).
 
-use ledger::{AccountId, Opening, Transfer};
+use ledger::{AccountId, MemberId, Opening, Transfer};
 
 use super::reads::{self, Read};
 use super::shards::Shards;
@@ -33,8 +33,10 @@ impl Books {
         self.of(opening.account).openings.push(opening);
     }
 
-    pub fn openings_by_shard(&self) -> impl Iterator<Item = &[Opening]> {
-        self.0.iter().map(|book| &*book.openings)
+    pub fn owners_by_shard(&self) -> impl Iterator<Item = foldhash::HashMap<AccountId, MemberId>> {
+        self.0
+            .iter()
+            .map(|book| book.openings.iter().map(|opening| (opening.account, opening.member)).collect())
     }
 
     /// Enters a transfer that settled; or, if it was never acknowledged, one that may have.

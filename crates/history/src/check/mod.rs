@@ -14,8 +14,6 @@ mod reads;
 mod shards;
 mod timeline;
 
-use ledger::{AccountId, MemberId};
-
 use self::accounts::Books;
 use self::cuts::{Cuts, LinkChange};
 use self::ids::Submission;
@@ -23,10 +21,12 @@ use self::reads::Read;
 use self::shards::Shards;
 use crate::{Answer, Attempt, Event, Promise, Request, Time, Verdict};
 
+type Submissions = Shards<Vec<Submission>>;
+
 /// Takes a history's events in any order, cheaply, and judges them at the end.
 #[derive(Debug, Default)]
 pub struct Checker {
-    by_debit: Shards<Vec<Submission>>,
+    by_debit: Submissions,
     books: Books,
     link_changes: Vec<LinkChange>,
     verdict: Verdict,
@@ -43,29 +43,8 @@ impl Checker {
 
     pub fn verdict(self) -> Verdict {
         let Self { by_debit, mut books, link_changes, mut verdict } = self;
-        let mut by_credit = Shards::<Vec<Submission>>::default();
-        look_up_owners(
-            by_debit,
-            &books,
-            |submission| submission.transfer.debit,
-            |submission, debit_owner| {
-                by_credit.of(submission.transfer.credit.get()).push(Submission { debit_owner, ..submission });
-            },
-        );
-        let mut by_id = Shards::<Vec<Submission>>::default();
-        look_up_owners(
-            by_credit,
-            &books,
-            |submission| submission.transfer.credit,
-            |submission, owner| {
-                by_id
-                    .of(submission.transfer.id.0)
-                    .push(Submission { has_credit: owner.is_some(), ..submission });
-            },
-        );
-
         let mut cuts = Cuts::new(link_changes);
-        for mut shard in by_id {
+        for mut shard in look_up_accounts(by_debit, &books) {
             shard.sort_unstable_by_key(|submission| (submission.transfer.id, submission.sent));
             for same_id in shard.chunk_by(|one, next| one.transfer.id == next.transfer.id) {
                 ids::judge(same_id, &mut books, &mut verdict);
@@ -84,9 +63,8 @@ impl Checker {
         self.verdict.checked.inconclusive += u64::from(answer.is_none());
         match request {
             Request::Transfer(transfer) => {
-                self.by_debit
-                    .of(transfer.debit.get())
-                    .push(Submission::new(caller, site, transfer, sent, answer));
+                let submission = Submission::new(caller, site, transfer, sent, answer);
+                self.by_debit.of(transfer.debit.get()).push(submission);
             }
             Request::Balance(account) => {
                 if let Some(answer) = answer {
@@ -120,19 +98,20 @@ impl Checker {
     }
 }
 
-/// Hands on each submission with the owner of its `account`, by which it must be sharded.
-fn look_up_owners(
-    submissions: Shards<Vec<Submission>>,
-    books: &Books,
-    account: impl Fn(&Submission) -> AccountId,
-    mut found: impl FnMut(Submission, Option<MemberId>),
-) {
-    let mut owners = foldhash::HashMap::default();
-    for (shard, openings) in submissions.into_iter().zip(books.openings_by_shard()) {
-        owners.clear();
-        owners.extend(openings.iter().map(|opening| (opening.account, opening.member)));
-        for submission in shard {
-            found(submission, owners.get(&account(&submission)).copied());
+/// Passes each submission through the shards of its two accounts, and leaves it in that of its ID.
+fn look_up_accounts(by_debit: Submissions, books: &Books) -> Submissions {
+    let (mut by_credit, mut by_id) = (Submissions::default(), Submissions::default());
+    for (shard, owners) in by_debit.into_iter().zip(books.owners_by_shard()) {
+        for mut submission in shard {
+            submission.debit_owner = owners.get(&submission.transfer.debit).copied();
+            by_credit.of(submission.transfer.credit.get()).push(submission);
         }
     }
+    for (shard, owners) in by_credit.into_iter().zip(books.owners_by_shard()) {
+        for mut submission in shard {
+            submission.has_credit = owners.contains_key(&submission.transfer.credit);
+            by_id.of(submission.transfer.id.0).push(submission);
+        }
+    }
+    by_id
 }
