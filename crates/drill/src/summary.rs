@@ -69,6 +69,6 @@ impl Figures {
     }
 }
 
-pub(crate) fn millis(time: Option<f64>) -> String {
+fn millis(time: Option<f64>) -> String {
     time.map_or("-".to_owned(), |time| format!("{time:.1} ms"))
 }

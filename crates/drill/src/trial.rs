@@ -11,15 +11,11 @@ use anyhow::Result;
 use load::{Job, Pace, Stream};
 use service::Status;
 
-use crate::figures::{Figures, Mark, Observations, ms};
+use crate::figures::{Figures, Mark, Observations};
 use crate::stage::{GLANCE, Stage};
-use crate::summary::millis;
 
 /// A cluster keeps up if it answers this share of what is due, in the same span.
 const KEEPING_UP: f64 = 0.97;
-/// The latest transfers have no latency yet, so live figures look this far back.
-const LIVE_LAG: Duration = Duration::from_millis(200);
-const SECOND: Duration = Duration::from_secs(1);
 
 pub(crate) struct Trial {
     pub stage: Stage,
@@ -109,18 +105,11 @@ impl Trial {
     }
 
     fn describe(&self, status: Option<&Status>) -> String {
-        let end = self.now().saturating_sub(LIVE_LAG);
-        let span = end.saturating_sub(SECOND)..end;
-        let (rate, mut latencies) = {
-            let timeline = self.stream.timeline();
-            (timeline.final_rate(span.clone()), timeline.transfers(span))
-        };
-        let [p50, p99] = [0.5, 0.99].map(|share| millis(latencies.quantile(share).map(ms)));
         let state = status.map_or("no node answers".to_owned(), |status| {
             let mode = format!("{:?}", status.mode).to_lowercase();
             status.waiting_for.first().map_or(mode.clone(), |reason| format!("{mode}: {reason}"))
         });
-        format!("{:>4} s  {rate:>7.0}/s  p50 {p50:>8}  p99 {p99:>8}  {state}", self.now().as_secs())
+        format!("{:>4} s {}   {state}", self.now().as_secs(), self.stream.pulse())
     }
 
     /// Ends the load, waits for every answer, reads the accounts back, and judges it all.

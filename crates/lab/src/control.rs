@@ -60,6 +60,11 @@ impl Lab {
         Ok(State::load(&self.folder)?.delays)
     }
 
+    pub fn is_cut(&self, link: Link) -> Result<bool> {
+        let cuts = State::load(&self.folder)?.cuts;
+        Ok(link.pairs().all(|pair| cuts.contains(&pair)))
+    }
+
     /// The machines whose process exists, paused or not.
     pub fn running(&self) -> Result<Vec<Machine>> {
         let processes = State::load(&self.folder)?.processes.into_iter();

@@ -21,6 +21,14 @@ use crate::state::State;
 const ENDING_SIGNALS: [i32; 3] = [SIGHUP, SIGINT, SIGTERM];
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
+/// An owner's last act after a signal. It returns the exit status.
+pub type Farewell = fn(signal: i32) -> i32;
+
+/// Exits as a shell expects of a program that was interrupted.
+pub fn interrupted(signal: i32) -> i32 {
+    128 + signal
+}
+
 /// Dropping it returns once the lab is down.
 #[derive(Debug)]
 pub struct Keeper {
@@ -56,7 +64,7 @@ impl Keeper {
     }
 
     /// Makes Ctrl-C and its kin wait for the cleaning, so that nothing is left when the prompt returns.
-    pub fn clean_up_on_signal(&self) -> Result<()> {
+    pub fn clean_up_on_signal(&self, farewell: Farewell) -> Result<()> {
         let mut signals = Signals::new(ENDING_SIGNALS)?;
         let process = self.process.clone();
         thread::spawn(move || {
@@ -64,7 +72,7 @@ impl Keeper {
             // The lock is never given back: the owner must not go on to report a lab that vanished.
             let mut process = process.lock().expect("nothing panics under this lock");
             let _ = process.wait();
-            std::process::exit(128 + signal);
+            std::process::exit(farewell(signal));
         });
         Ok(())
     }

@@ -22,8 +22,6 @@ use crate::run::{Note, NoteSender, Shared};
 const TICK: Duration = Duration::from_millis(5);
 /// As long as a member's client waits for one attempt.
 const ATTEMPT_PATIENCE: Duration = Duration::from_secs(2);
-/// With no job ending for this long, the cluster is taken to be down for good.
-const OUTAGE_PATIENCE: Duration = Duration::from_secs(120);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// A lane that is behind sends this many, and then listens.
 const BURST_MAX: usize = 256;
@@ -104,7 +102,7 @@ impl Lane {
             let next_retry = self.send_rested(now);
             let next_due = self.send_due(&mut jobs, start, now);
             let is_done = self.in_hand == 0 && self.next_job(&mut jobs).is_none();
-            if is_done || self.in_hand > 0 && now > self.last_progress + OUTAGE_PATIENCE {
+            if is_done || self.in_hand > 0 && now - self.last_progress > self.shared.pace.patience {
                 break;
             }
             let wake = [next_retry, next_due].into_iter().flatten().fold(next_tick, Instant::min);

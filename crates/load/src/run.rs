@@ -28,6 +28,9 @@ const NOTE_BATCHES_MAX: usize = 16_384;
 const TRANSFERS_PER_LANE: u64 = 4_000;
 /// Lets every lane wake before its first job is due.
 const RUN_UP: Duration = Duration::from_millis(20);
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(180);
+/// The latest transfers have no latency yet, so live figures look this far back.
+const LIVE_LAG: Duration = Duration::from_millis(200);
 
 pub(crate) enum Note {
     Attempt(Attempt),
@@ -52,6 +55,8 @@ pub struct Pace {
     pub(crate) lanes: usize,
     /// The most jobs that one lane has in hand.
     pub(crate) window: usize,
+    /// With no job ending for this long, the cluster is taken to be down for good.
+    pub(crate) patience: Duration,
 }
 
 impl Pace {
@@ -59,7 +64,12 @@ impl Pace {
     pub fn open_loop(rate: u64) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let lanes = (rate.div_ceil(TRANSFERS_PER_LANE) as usize).min(cores * 3 / 8).max(1);
-        Self { lanes, window: (4 * rate as usize / lanes).clamp(1 << 12, 1 << 17) }
+        Self { lanes, window: (4 * rate as usize / lanes).clamp(1 << 12, 1 << 17), patience: OUTAGE_PATIENCE }
+    }
+
+    /// Outlasts any outage.
+    pub fn for_ever(self) -> Self {
+        Self { patience: Duration::MAX, ..self }
     }
 
     /// As fast as the cluster answers, without flooding it.
@@ -207,6 +217,20 @@ impl Stream {
     /// Whether every job has ended.
     pub fn is_finished(&self) -> bool {
         self.recorder.is_finished()
+    }
+
+    /// The last second in a line, for people.
+    pub fn pulse(&self) -> String {
+        let end = self.elapsed().saturating_sub(LIVE_LAG);
+        let span = end.saturating_sub(Duration::from_secs(1))..end;
+        let rate = self.timeline().final_rate(span.clone());
+        let mut latencies = self.timeline().transfers(span);
+        let [p50, p99] = [0.5, 0.99].map(|share| {
+            latencies
+                .quantile(share)
+                .map_or("-".to_owned(), |time| format!("{:.1}", time.as_secs_f64() * 1e3))
+        });
+        format!("{rate:>6.0} transfers/s   p50 {p50:>5} ms   p99 {p99:>5} ms")
     }
 
     /// As it stands. Do not hold it for long.

@@ -82,7 +82,7 @@ impl Run {
             None => {
                 let is_used = self.keep.as_ref().is_some_and(|folder| folder.join("lab.json").exists());
                 ensure!(!is_used, "there is a lab in that folder already; use --cluster, or another folder");
-                let keeper = bring_up(self.keep.as_deref(), &self.shape.plan(), &progress)?;
+                let keeper = bring_up(self.keep.as_deref(), &self.shape.plan(), &progress, lab::interrupted)?;
                 (keeper.lab().cluster()?, Some(keeper.lab().clone()), Some(keeper))
             }
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::AccountsFile;
-use lab::{Keeper, Lab, Link, Plan, Target};
+use lab::{Farewell, Keeper, Lab, Link, Plan, Target};
 use load::Population;
 use serde_json::json;
 
@@ -182,7 +182,12 @@ impl Folder {
 }
 
 /// A lab that lasts as long as its keeper: in `folder`, which stays, or else in one that does not.
-pub fn bring_up(folder: Option<&Path>, plan: &Plan, progress: &Progress) -> Result<Keeper> {
+pub fn bring_up(
+    folder: Option<&Path>,
+    plan: &Plan,
+    progress: &Progress,
+    farewell: Farewell,
+) -> Result<Keeper> {
     let keeper = match folder {
         Some(folder) => {
             // A plan that does not fit a running lab must be refused before there is a keeper to end it.
@@ -193,7 +198,7 @@ pub fn bring_up(folder: Option<&Path>, plan: &Plan, progress: &Progress) -> Resu
         }
         None => Keeper::of_temporary_lab(&current_exe()?)?,
     };
-    keeper.clean_up_on_signal()?;
+    keeper.clean_up_on_signal(farewell)?;
     keeper.lab().prepare(plan)?;
     keeper.lab().up(|trouble| progress.show(&format!("starting the lab: waiting for {trouble}")))?;
     Ok(keeper)
@@ -207,7 +212,7 @@ fn up(Up { folder, accounts, sample, shape }: Up) -> Result<Report> {
     let mut plan = shape.plan();
     plan.members.extend(file.iter().flat_map(AccountsFile::members));
 
-    let keeper = bring_up(Some(&folder.dir), &plan, &progress)?;
+    let keeper = bring_up(Some(&folder.dir), &plan, &progress, lab::interrupted)?;
     let cluster = keeper.lab().cluster()?;
     let show = |line: &str| progress.show(line);
     if let Some(file) = &file {

@@ -5,6 +5,7 @@ mod balance;
 mod bench;
 mod certs;
 mod check;
+mod demo;
 mod drill;
 mod init;
 mod lab;
@@ -17,6 +18,7 @@ use crate::report::Report;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::Args),
     Init(init::Args),
     Accounts(accounts::Args),
     Transfer(transfer::Args),
@@ -35,6 +37,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<Report> {
         match self {
+            Self::Demo(args) => demo::run(args),
             Self::Init(args) => init::run(args),
             Self::Accounts(args) => accounts::run(args),
             Self::Transfer(args) => transfer::run(args),

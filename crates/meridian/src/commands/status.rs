@@ -37,7 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     Ok(Report::new(&status, lines.join("\n")).answer(answered))
 }
 
-fn headline(status: &Status) -> String {
+pub(super) fn headline(status: &Status) -> String {
     let site = status.grant.as_ref().map_or("one site".into(), |site| format!("site {site}"));
     match status.mode {
         Mode::Normal => "normal: every transfer is saved in both sites".into(),
@@ -60,9 +60,16 @@ fn table(status: &Status) -> Vec<String> {
 }
 
 fn row(status: &Status, node: &NodeStatus) -> [String; 5] {
+    [node.name.clone(), node.site.clone(), state(node), node.entries_behind.to_string(), led_by(status, node)]
+}
+
+pub(super) fn led_by(status: &Status, node: &NodeStatus) -> String {
     let led = status.partitions.iter().filter(|partition| partition.leader.as_ref() == Some(&node.name));
-    let led: Vec<_> = led.map(|partition| partition.id.to_string()).collect();
-    let state = match (node.up, node.ready, node.catch_up) {
+    led.map(|partition| partition.id.to_string()).collect::<Vec<_>>().join(" ")
+}
+
+pub(super) fn state(node: &NodeStatus) -> String {
+    match (node.up, node.ready, node.catch_up) {
         (false, ..) => "down".into(),
         (true, true, _) => "ready".into(),
         (true, false, None) => "joining".into(),
@@ -70,6 +77,5 @@ fn row(status: &Status, node: &NodeStatus) -> [String; 5] {
             let left = seconds_left.map(|seconds| format!(", {seconds} s left")).unwrap_or_default();
             format!("catching up: {percent}%{left}")
         }
-    };
-    [node.name.clone(), node.site.clone(), state, node.entries_behind.to_string(), led.join(" ")]
+    }
 }

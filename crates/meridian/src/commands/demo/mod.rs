@@ -1,0 +1,140 @@
+//! `meridian demo`
+
+mod picture;
+mod screen;
+
+use std::io::{self, IsTerminal, Write};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use cluster::Cluster;
+use lab::{Lab, Link, Plan, Target, Watch};
+use ledger::TransferId;
+use load::{Load, Pace, Population, Recording, Stream, Workload};
+
+use self::picture::Picture;
+use self::screen::Screen;
+use super::lab::bring_up;
+use crate::progress::Progress;
+use crate::report::Report;
+
+const AFTER_HELP: &str = "Example:\n  meridian demo";
+const ACCOUNTS_UNDER_LOAD: u64 = 10_000;
+const ACCOUNTS_TO_TRY: usize = 100;
+const FRAME: Duration = Duration::from_millis(200);
+const LOG_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Watch a small cluster under gentle load, and try to break it
+///
+/// It lives in a temporary folder, and leaves nothing behind.
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// New transfers a second
+    #[arg(long, value_name = "N", default_value_t = 500, value_parser = clap::value_parser!(u64).range(1..=100_000))]
+    rate: u64,
+    /// End by itself after this long
+    #[arg(long, value_name = "N")]
+    seconds: Option<u64>,
+}
+
+struct Demo {
+    lab: Lab,
+    cluster: Cluster,
+    watch: Watch,
+    stream: Stream,
+    end: Duration,
+    /// For the transfer that the visitor is invited to send.
+    id: TransferId,
+}
+
+pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
+    let progress = Progress::start();
+    let plan = Plan { members: Population::members().collect(), ..Plan::default() };
+    // Ctrl-C is the usual way out of a demo, and no failure.
+    let keeper = bring_up(None, &plan, &progress, |_| {
+        screen::restore();
+        0
+    })?;
+    let (lab, cluster) = (keeper.lab().clone(), keeper.lab().cluster()?);
+    let population = Population::new(rand::random(), ACCOUNTS_UNDER_LOAD);
+    let openings = Population::sample().take(ACCOUNTS_TO_TRY).chain(population.openings());
+    drill::open_accounts(&cluster, openings, ACCOUNTS_TO_TRY as u64 + ACCOUNTS_UNDER_LOAD, &|line| {
+        progress.show(line)
+    })?;
+    let workload = Workload::new(population.clone(), rand::random(), rate);
+    let stream =
+        Load::new(&cluster, population, Recording::Off)?.offer(workload, Pace::open_loop(rate).for_ever())?;
+    drop(progress);
+
+    let end = seconds.map_or(Duration::MAX, Duration::from_secs);
+    let demo =
+        Demo { watch: Watch::start(&cluster)?, lab, cluster, stream, end, id: TransferId(rand::random()) };
+    if io::stdin().is_terminal() && io::stdout().is_terminal() && io::stderr().is_terminal() {
+        demo.show_live()?;
+    } else {
+        demo.log()?;
+    }
+    let requests = demo.stream.timeline().ended;
+    let text = format!("The demo answered {requests} requests, and has left nothing behind.");
+    Ok(Report::new(&serde_json::json!({ "requests": requests }), text))
+}
+
+impl Demo {
+    fn show_live(&self) -> Result<()> {
+        let mut screen = Screen::take()?;
+        let mut complaint = None;
+        while self.stream.elapsed() < self.end {
+            screen.draw(self.picture()?.lines(complaint.as_deref()))?;
+            match screen.key(FRAME)? {
+                Some('q') => break,
+                Some(key) => complaint = self.obey(key).err().map(|error| format!("{error:#}")),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn obey(&self, key: char) -> Result<()> {
+        match key {
+            'a' => self.toggle(Target::SiteA),
+            'b' => self.toggle(Target::SiteB),
+            'w' => self.toggle(Target::WITNESS),
+            'c' if self.lab.is_cut(Link::BETWEEN_SITES)? => self.lab.heal(Link::BETWEEN_SITES),
+            'c' => self.lab.cut(Link::BETWEEN_SITES),
+            _ => Ok(()),
+        }
+    }
+
+    fn toggle(&self, target: Target) -> Result<()> {
+        if self.lab.ensure_running(target).is_ok() { self.lab.kill(target) } else { self.lab.start(target) }
+    }
+
+    /// For a pipe or a log file. It ends when nobody reads it any more.
+    fn log(&self) -> Result<()> {
+        let folder = self.lab.folder().display();
+        let curl = self.picture()?.curl(&folder.to_string()).join(" ");
+        let mut text = format!(
+            "Meridian is running on this machine: two sites of three nodes, and a witness.\n\
+             Send a transfer; send it again, and the money still moves only once:\n{curl}\n\
+             Lose a site:   meridian lab kill b --dir {folder}    (`start b` brings it back)\n\
+             Cut the link:  meridian lab cut a:b --dir {folder}   (`heal` mends it)\n\
+             Ctrl-C ends the demo and removes everything."
+        );
+        while writeln!(io::stderr(), "{text}").is_ok() && self.stream.elapsed() < self.end {
+            thread::sleep(LOG_INTERVAL.min(self.end.saturating_sub(self.stream.elapsed())));
+            text = self.picture()?.one_line();
+        }
+        Ok(())
+    }
+
+    fn picture(&self) -> Result<Picture<'_>> {
+        Ok(Picture {
+            demo: self,
+            status: self.watch.status(),
+            running: self.lab.running()?,
+            link_is_cut: self.lab.is_cut(Link::BETWEEN_SITES)?,
+        })
+    }
+}
