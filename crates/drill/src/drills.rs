@@ -9,12 +9,14 @@ use service::{Mode, Status};
 
 use crate::faults::{BadDisk, NOTICE};
 use crate::figures::seconds;
+use crate::stage::GLANCE;
 use crate::trial::Trial;
 use crate::{Figures, LATENCY_LIMIT, Stage, chaos};
 
 const STORM: Duration = Duration::from_secs(5);
 /// By then a failover is over, and what is left of the cluster must carry the whole load.
 const FAILOVER: Duration = Duration::from_secs(3);
+const EFFECT_PATIENCE: Duration = Duration::from_secs(60);
 /// A backlog is built at up to this many times the run's rate.
 const BACKLOG_HASTE: u64 = 6;
 const CATCH_UP_MAX_S: f64 = 180.0;
@@ -75,7 +77,7 @@ impl Drill {
         };
         trial.wait_until(fault_at);
         if let Err(error) = self.script(&mut trial, options) {
-            trial.stage.missed.push(format!("{error:#}"));
+            trial.stage.failures.push(format!("{error:#}"));
             if self.needs_lab() {
                 let _ = trial.mend("gave up, and mended everything");
             }
@@ -110,18 +112,16 @@ impl Drill {
             _ => (None, None),
         };
         if let Some(limit) = outage_max.filter(|&limit| fault.outage_ms > limit) {
-            missed.push(format!("too slow: the outage took more than {limit} ms"));
+            missed.push(format!("the outage took more than {limit} ms"));
         }
         if let Some(limit) = recovered_max.filter(|&limit| fault.recovered_ms.is_none_or(|time| time > limit))
         {
-            missed.push(format!("too slow: p99 was not back under 20 ms within {limit} ms"));
+            missed.push(format!("p99 was not back under 20 ms within {limit} ms"));
         }
         if let (Self::Rejoin, [started, normal]) = (self, &fault.events[..]) {
             let time = *fault.catch_up_s.insert(seconds(normal.at - started.at));
-            missed.extend(
-                (time > CATCH_UP_MAX_S)
-                    .then(|| format!("too slow: catching up took over {CATCH_UP_MAX_S} s")),
-            );
+            missed
+                .extend((time > CATCH_UP_MAX_S).then(|| format!("catching up took over {CATCH_UP_MAX_S} s")));
             let too_big = figures.lab_disk_bytes_max > Some(REJOIN_DISK_BYTES_MAX);
             missed.extend(too_big.then(|| "the lab held more than 60 GB of disk".to_owned()));
         }
@@ -194,15 +194,18 @@ fn build_backlog(stage: &mut Stage, DrillOptions { site, behind }: DrillOptions)
         Workload::new(stage.population.clone(), !stage.settings.seed, BACKLOG_HASTE * stage.settings.rate);
     let backlog = workload.filter(Job::is_new_transfer).take(behind as usize);
     let stream = stage.load.offer(backlog, Pace::closed_loop())?;
-    stage.see_through(stream, behind, &format!("leaving {site} behind")).map(drop)
+    stage.see_through(stream, behind, &format!("leaving {site} behind"))
 }
 
-/// Leaves the fault in place for the rest of the run's span, and checks that it has had its `effect`.
+/// Waits for the fault's `effect` to show, and leaves the fault in place for the rest of the run's span.
 fn hold(trial: &mut Trial, effect: &str, shows: impl Fn(&Status) -> bool) -> Result<()> {
-    let failed_over = trial.now() + FAILOVER;
-    trial.wait_until(trial.stage.settings.span.max(failed_over + FAILOVER));
-    trial.require_pace(failed_over..trial.now());
-    ensure!(shows(&trial.status()?), "status does not show {effect}");
+    let struck = trial.now();
+    while !trial.status().is_ok_and(|status| shows(&status)) {
+        ensure!(trial.now() < struck + EFFECT_PATIENCE, "status never showed {effect}");
+        trial.wait(GLANCE);
+    }
+    trial.wait_until(trial.stage.settings.span.max(struck + 2 * FAILOVER).max(trial.now() + NOTICE));
+    trial.require_pace(struck + FAILOVER..trial.now());
     Ok(())
 }
 

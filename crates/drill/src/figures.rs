@@ -47,7 +47,10 @@ pub struct Figures {
     #[serde(flatten)]
     pub fault: Option<FaultFigures>,
     pub violations: u64,
+    /// Targets of speed or size that were not met.
     pub missed: Vec<String>,
+    /// Whatever else went wrong: a crash, a request never answered, no return to normal.
+    pub failures: Vec<String>,
     pub verdict: Verdict,
     #[serde(skip)]
     pub plot: Plot,
@@ -83,6 +86,7 @@ pub(crate) struct Observations {
     pub grants: u64,
     pub marks: Vec<Mark>,
     pub missed: Vec<String>,
+    pub failures: Vec<String>,
     pub verdict: Verdict,
 }
 
@@ -127,12 +131,13 @@ impl Figures {
             fault: FaultFigures::new(&timeline, span, marks),
             violations: verdict.violations(),
             missed: seen.missed,
+            failures: seen.failures,
             verdict,
         }
     }
 
     pub fn passed(&self) -> bool {
-        self.violations == 0 && self.missed.is_empty()
+        self.violations == 0 && self.missed.is_empty() && self.failures.is_empty()
     }
 }
 

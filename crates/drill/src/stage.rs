@@ -9,7 +9,7 @@ use client::{Client, Tally};
 use cluster::Cluster;
 use lab::{Lab, Machine, Meter, Target, Watch};
 use ledger::Opening;
-use load::{Load, Population, Recording, Stream, Timeline, Workload};
+use load::{Load, Population, Recording, Stream, Workload};
 use service::Caller;
 use tokio::runtime::Runtime;
 
@@ -42,8 +42,8 @@ pub struct Stage {
     pub(crate) progress: Progress,
     /// The machines that should be running, as far as this run is responsible for them.
     pub(crate) expected: Vec<Machine>,
-    /// Each way in which the run has fallen short, other than by a wrong answer.
-    pub(crate) missed: Vec<String>,
+    /// What has gone wrong, other than wrong answers and slow ones.
+    pub(crate) failures: Vec<String>,
     last_metered: Instant,
 }
 
@@ -66,7 +66,7 @@ impl Stage {
             watch: Watch::start(cluster)?,
             meter: lab.clone().map(Meter::new),
             expected: Machine::all().filter(|_| settings.owns_lab).collect(),
-            missed: Vec::new(),
+            failures: Vec::new(),
             last_metered: Instant::now(),
             settings,
             population,
@@ -77,12 +77,6 @@ impl Stage {
 
     pub(crate) fn workload(&self) -> Workload {
         Workload::new(self.population.clone(), self.settings.seed, self.settings.rate)
-    }
-
-    pub(crate) fn require(&mut self, holds: bool, otherwise: impl Into<String>) {
-        if !holds {
-            self.missed.push(otherwise.into());
-        }
     }
 
     /// Call it before killing `target`, so that its counters are read and its death is no crash.
@@ -104,13 +98,13 @@ impl Stage {
         let Some(lab) = &self.lab else { return };
         self.expected.retain(|&machine| {
             let crash = lab.ensure_running(Target::One(machine)).err();
-            self.missed.extend(crash.as_ref().map(|crash| format!("nobody killed it, but {crash:#}")));
+            self.failures.extend(crash.as_ref().map(|crash| format!("nobody killed it, but {crash:#}")));
             crash.is_none()
         });
     }
 
     /// Waits for a stream of `len` jobs to finish.
-    pub(crate) fn see_through(&mut self, stream: Stream, len: u64, task: &str) -> Result<Timeline> {
+    pub(crate) fn see_through(&mut self, stream: Stream, len: u64, task: &str) -> Result<()> {
         while !stream.is_finished() {
             let ended = stream.timeline().ended;
             (self.progress)(&format!("{task}: {ended} of {len}"));
@@ -118,11 +112,8 @@ impl Stage {
             thread::sleep(GLANCE);
         }
         let timeline = stream.finish()?;
-        self.require(
-            timeline.unanswered == 0,
-            format!("{task}: {} were never answered", timeline.unanswered),
-        );
-        Ok(timeline)
+        ensure!(timeline.unanswered == 0, "{task}: {} requests were never answered", timeline.unanswered);
+        Ok(())
     }
 }
 

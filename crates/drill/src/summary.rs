@@ -15,7 +15,8 @@ impl Display for Figures {
             writeln!(out, "A run that breaks a promise has no speed: disregard the figures above.")?;
         }
         self.missed.iter().try_for_each(|words| writeln!(out, "MISSED   {words}"))?;
-        write!(out, "{}", if self.passed() { "Passed." } else { "FAILED." })
+        self.failures.iter().try_for_each(|words| writeln!(out, "FAILED   {words}"))?;
+        write!(out, "{}", if self.passed() { "Passed." } else { "Did not pass." })
     }
 }
 

@@ -7,15 +7,17 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::Result;
-use load::{Job, Pace, Stream};
+use anyhow::{Result, anyhow};
+use load::{Job, Pace, Stream, Timeline};
 use service::Status;
 
 use crate::figures::{Figures, Mark, Observations};
 use crate::stage::{GLANCE, Stage};
 
 /// A cluster keeps up if it answers this share of what is due, in the same span.
-const KEEPING_UP: f64 = 0.97;
+const KEEPING_UP_PERCENT: u64 = 97;
+/// So many may straddle the end of a span that has only a handful.
+const STRAGGLERS: u64 = 10;
 
 pub(crate) struct Trial {
     pub stage: Stage,
@@ -126,21 +128,15 @@ impl Trial {
         let floor = floor.map(|floor| floor.join().expect("the probe does not panic")).transpose()?;
         let (span, timeline) = (stream.end(), stream.finish()?);
 
-        for span in paced {
-            let due = timeline.transfers(span.clone()).count() as f64 / (span.end - span.start).as_secs_f64();
-            let answered = timeline.final_rate(span.clone());
-            let words = format!(
-                "too slow: from {:.1?} to {:.1?} it answered {answered:.0} a second, of {due:.0}",
-                span.start, span.end
-            );
-            stage.require(answered >= KEEPING_UP * due, words);
-        }
-        if timeline.unanswered == 0 {
-            let (audit, len) = stage.load.audit()?;
-            stage.see_through(audit, len, "reading the accounts back")?;
-        } else {
-            stage.missed.push(format!("{} requests were never answered", timeline.unanswered));
-        }
+        let missed = paced.into_iter().filter_map(|span| shortfall(&timeline, span)).collect();
+        let audited = match timeline.unanswered {
+            0 => stage
+                .load
+                .audit()
+                .and_then(|(audit, len)| stage.see_through(audit, len, "reading the accounts back")),
+            count => Err(anyhow!("{count} requests were never answered")),
+        };
+        stage.failures.extend(audited.err().map(|error| format!("{error:#}")));
         stage.look_now();
         (stage.progress)("checking the history");
         Ok(Figures::new(Observations {
@@ -153,8 +149,18 @@ impl Trial {
             elections: terms.values().map(|seen| seen.end - seen.start).sum(),
             grants: epochs.map_or(0, |seen| seen.end - seen.start),
             marks,
-            missed: stage.missed,
+            missed,
+            failures: stage.failures,
             verdict: stage.load.verdict()?,
         }))
     }
+}
+
+/// Says so if the cluster did not keep up during `span`.
+fn shortfall(timeline: &Timeline, span: Range<Duration>) -> Option<String> {
+    let [from, to] = [span.start, span.end].map(|time| time.as_secs_f64());
+    let (due, answered) = (timeline.transfers(span.clone()).count(), timeline.answers(span));
+    (answered + STRAGGLERS < due * KEEPING_UP_PERCENT / 100).then(|| {
+        format!("from {from:.1} s to {to:.1} s, {due} transfers were due and only {answered} were answered")
+    })
 }

@@ -18,17 +18,20 @@ const INTERVAL: Duration = Duration::from_millis(10);
 const PAGE: [u8; 4096] = [1; 4096];
 
 /// Probes a hundred times a second while `goes_on`. Like a transfer, a probe is timed from when it
-/// should have left, so one long stall counts against each probe that it held up.
+/// should have left, and those that a stall has held up share the next trip.
 pub fn probe_floor(lab: &Lab, goes_on: impl Fn() -> bool) -> Result<Vec<Duration>> {
     let mut near = far_side(lab)?;
     let mut times = Vec::new();
     let mut due = Instant::now();
     while goes_on() {
         thread::sleep(due.saturating_duration_since(Instant::now()));
+        let sent = Instant::now();
         near.write_all(&[0])?;
         near.read_exact(&mut [0])?;
-        times.push(due.elapsed());
-        due += INTERVAL;
+        while due <= sent {
+            times.push(due.elapsed());
+            due += INTERVAL;
+        }
     }
     Ok(times)
 }

@@ -111,9 +111,9 @@ pub fn run_keeper(folder: &Path, remove: bool) -> Result<()> {
     Ok(kill_current_process_group(Signal::KILL)?)
 }
 
-/// A sync in memory costs nothing, and would flatter every figure.
+/// A sync in memory costs nothing and would flatter every figure, so a disk is preferred.
 fn temporary_root() -> PathBuf {
-    let is_on_disk =
-        |path: &PathBuf| rustix::fs::statfs(path).is_ok_and(|info| info.f_type as u32 != TMPFS_MAGIC);
-    [env::temp_dir(), "/var/tmp".into()].into_iter().find(is_on_disk).unwrap_or_else(env::temp_dir)
+    let is_in_memory =
+        rustix::fs::statfs(env::temp_dir()).is_ok_and(|info| info.f_type as u32 == TMPFS_MAGIC);
+    if is_in_memory && env::var_os("TMPDIR").is_none() { "/var/tmp".into() } else { env::temp_dir() }
 }

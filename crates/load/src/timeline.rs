@@ -96,10 +96,15 @@ impl Timeline {
         self.gather(span, |slice| &slice.repeats)
     }
 
-    /// New transfers that had their final answer in `span`, by the second.
+    /// How many new transfers had their final answer in `span`.
+    pub fn answers(&self, span: Range<Duration>) -> u64 {
+        self.within(&span).map(|slice| slice.answers).sum()
+    }
+
+    /// The same, by the second.
     pub fn final_rate(&self, span: Range<Duration>) -> f64 {
-        let answers: u64 = self.within(&span).map(|slice| slice.answers).sum();
-        answers as f64 / span.end.saturating_sub(span.start).max(SLICE).as_secs_f64()
+        let slices = slice_of(span.end).saturating_sub(slice_of(span.start)).max(1);
+        self.answers(span) as f64 / (slices as f64 * SLICE.as_secs_f64())
     }
 
     /// The highest p99 of any `window` that starts on a whole second.

@@ -102,7 +102,7 @@ impl Picture<'_> {
         }
         lines.push(format!(" ╰{rule}┬{rule}─╯{gap}╰─{rule}┬{rule}╯"));
         let witness = self.machine(Machine::WITNESS, 26);
-        lines.push(format!("{:16}╰╌ 5 ms ╌{witness}╌ 5 ms ╌╌╯", ""));
+        lines.push(format!("{:16}╰╌ 5 ms ╌{witness}╌ 5 ms ╌╌╌╯", ""));
         lines
     }
 

@@ -1,0 +1,62 @@
+//! Each drill in a small form. A drill itself fails unless its fault showed and normal service returned.
+
+use serde_json::Value;
+
+use crate::harness::{LIGHT_LOAD, Room};
+
+fn drill(words: &str) -> Value {
+    let room = Room::new();
+    let report = room.spawn(&format!("drill {words} --keep . {LIGHT_LOAD}")).keeps_the_promises();
+    assert!(report["outage_ms"].is_u64());
+    report
+}
+
+#[test]
+fn a_killed_leader_is_replaced() {
+    assert_ne!(drill("leader-kill --seconds 1")["elections"], 0);
+}
+
+#[test]
+fn a_leader_that_wakes_from_a_pause_gives_no_stale_answer() {
+    assert_ne!(drill("leader-pause --seconds 1")["elections"], 0);
+}
+
+#[test]
+fn one_site_serves_alone_when_the_other_is_lost() {
+    assert_ne!(drill("site-loss --site a --seconds 1")["grants"], 0);
+}
+
+#[test]
+fn only_one_site_accepts_transfers_during_a_cut() {
+    assert_ne!(drill("link-cut --seconds 1")["verdict"]["checked"]["answers_in_cuts"], 0);
+}
+
+#[test]
+fn both_sites_serve_without_the_witness() {
+    drill("witness-loss --seconds 1");
+}
+
+#[test]
+fn a_storm_of_retries_moves_no_money_twice() {
+    assert!(drill("retry-storm --seconds 1")["resubmissions"].as_u64().unwrap() > 1_500);
+}
+
+#[test]
+fn a_site_that_is_far_behind_catches_up_under_load() {
+    assert!(drill("rejoin --behind 5000 --seconds 1")["catch_up_s"].is_f64());
+}
+
+#[test]
+fn old_and_empty_disks_cost_no_right_answer() {
+    drill("old-disk --seconds 1");
+}
+
+#[test]
+fn service_returns_by_itself_after_a_power_loss() {
+    assert!(drill("power-loss --seconds 1")["outage_ms"].as_u64().unwrap() > 1_000, "the outage went unseen");
+}
+
+#[test]
+fn service_returns_by_itself_after_chaos() {
+    drill("chaos --seed 1 --seconds 15");
+}

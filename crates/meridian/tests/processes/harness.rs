@@ -1,0 +1,159 @@
+//! Runs `meridian` as a script would, in a folder that is cleaned up however the test ends.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use std::{fs, thread};
+
+use cluster::Cluster;
+use lab::{Keeper, Lab, Machine};
+use rustls::{ClientConnection, StreamOwned};
+use serde_json::Value;
+use service::Caller;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_meridian");
+pub const LIGHT_LOAD: &str = "--rate 400 --accounts 1000";
+/// For what takes a moment on any machine, so that a hang fails the test.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A folder for a lab. Commands run inside it, so the lab is `--dir .`.
+pub struct Room {
+    keeper: Keeper,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Room {
+    /// Waits for the room before it to go: one cluster at a time is enough for two cores and one disk.
+    pub fn new() -> Self {
+        static TURN: Mutex<()> = Mutex::new(());
+        let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        Self { keeper: Keeper::of_temporary_lab(PROGRAM.as_ref()).unwrap(), _turn: turn }
+    }
+
+    pub fn with_lab() -> Self {
+        let room = Self::new();
+        room.succeed("lab up --dir . --sample 10");
+        room
+    }
+
+    pub fn lab(&self) -> &Lab {
+        self.keeper.lab()
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.lab().folder()
+    }
+
+    pub fn cluster(&self) -> Cluster {
+        self.lab().cluster().unwrap()
+    }
+
+    pub fn spawn(&self, words: &str) -> Running {
+        let mut command = Command::new(PROGRAM);
+        command.args(words.split_whitespace()).arg("--json").current_dir(self.folder());
+        command.env("TMPDIR", self.folder()).env_remove("MERIDIAN_CLUSTER");
+        Running(command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    #[track_caller]
+    pub fn succeed(&self, words: &str) -> Value {
+        let (status, report) = self.spawn(words).finish();
+        assert_eq!(status, Some(0), "{words}: {report}");
+        report
+    }
+
+    #[track_caller]
+    pub fn refuse(&self, words: &str, complaint: &str) {
+        let (status, report) = self.spawn(words).finish();
+        assert_eq!(status, Some(2), "{words}: {report}");
+        assert!(report["message"].as_str().unwrap().contains(complaint), "{words}: {report}");
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        for machine in Machine::all().filter(|_| thread::panicking()) {
+            let log = fs::read_to_string(self.lab().log_file(machine.name())).unwrap_or_default();
+            println!("---- {machine} ----\n{log}");
+        }
+    }
+}
+
+/// Dropping it kills it.
+pub struct Running(pub Child);
+
+impl Running {
+    /// Returns once its progress shows that the load is flowing.
+    pub fn under_way(mut self) -> Self {
+        let mut lines = BufReader::new(self.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+        let mut seen = lines.by_ref().inspect(|line| println!("{line}"));
+        assert!(seen.any(|line| line.contains("transfers/s") && !line.contains(" 0 transfers/s")));
+        self
+    }
+
+    /// The exit status, and the one JSON value on stdout if there is one.
+    pub fn finish(mut self) -> (Option<i32>, Value) {
+        let (progress, report) = (self.0.stderr.take().unwrap(), self.0.stdout.take().unwrap());
+        let progress = thread::spawn(|| io::read_to_string(progress).unwrap());
+        let report = io::read_to_string(report).unwrap();
+        print!("{}", progress.join().unwrap());
+        let report = if report.is_empty() { Value::Null } else { serde_json::from_str(&report).unwrap() };
+        (self.0.wait().unwrap().code(), report)
+    }
+
+    /// Every request had a final answer, every answer kept the promises, and nothing crashed.
+    #[track_caller]
+    pub fn keeps_the_promises(self) -> Value {
+        let (status, report) = self.finish();
+        assert_eq!(report["violations"], 0, "{report:#}");
+        assert_eq!(report["failures"], Value::Array(Vec::new()), "{report:#}");
+        let checked = &report["verdict"]["checked"];
+        assert_eq!(checked["unresolved"], 0, "{report:#}");
+        assert_eq!(checked["accounts_reconciled"], checked["accounts_moved"], "{report:#}");
+        assert!(
+            ["settled", "declined", "repeats", "reads"].iter().all(|kind| checked[kind] != 0),
+            "{report:#}"
+        );
+        let met_its_targets = report["missed"].as_array().unwrap().is_empty();
+        assert_eq!(status, Some(if met_its_targets { 0 } else { 1 }), "{report:#}");
+        report
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// What `curl --cacert --cert --key https://ADDRESS/PATH` does, sent again while the answer is 503.
+pub fn https(
+    cluster: &Cluster,
+    caller: Caller,
+    node: &str,
+    request: &str,
+    body: &Value,
+) -> io::Result<(u16, Value)> {
+    let address: SocketAddr = cluster.node(node).unwrap().api.parse().unwrap();
+    let mut config = (*cluster.api_client_tls(caller).unwrap()).clone();
+    config.alpn_protocols.clear();
+    let body = if body.is_null() { String::new() } else { body.to_string() };
+    let headers = format!("host: {address}\r\nconnection: close\r\ncontent-type: application/json");
+    for _ in 0..PATIENCE.as_secs() {
+        let tls = ClientConnection::new(config.clone().into(), address.ip().into()).unwrap();
+        let mut stream = StreamOwned::new(tls, TcpStream::connect(address)?);
+        stream.sock.set_read_timeout(Some(PATIENCE))?;
+        write!(stream, "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
+        let mut response = String::new();
+        stream.read_to_string(&mut response)?;
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        match head.split(' ').nth(1).unwrap().parse().unwrap() {
+            503 => thread::sleep(Duration::from_secs(1)),
+            status => return Ok((status, serde_json::from_str(body)?)),
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}

@@ -1,0 +1,48 @@
+//! Processes killed from outside, while a benchmark that knows nothing of it records every answer.
+
+use lab::Machine;
+use load::Population;
+
+use crate::harness::{LIGHT_LOAD, Room, Running};
+
+fn bench(room: &Room) -> Running {
+    room.spawn(&format!("bench --cluster lab.json --seconds 3 {LIGHT_LOAD}")).under_way()
+}
+
+#[test]
+fn killing_any_one_machine_under_load_loses_and_doubles_nothing() {
+    let room = Room::with_lab();
+    for machine in Machine::all() {
+        let load = bench(&room);
+        room.succeed(&format!("lab kill {machine} --dir ."));
+        load.keeps_the_promises();
+        room.succeed("lab up --dir .");
+    }
+}
+
+#[test]
+fn killing_all_seven_under_load_loses_and_doubles_nothing() {
+    let room = Room::with_lab();
+    let load = bench(&room);
+    room.succeed("lab kill all --dir .");
+    room.succeed("lab start all --dir .");
+    load.keeps_the_promises();
+}
+
+/// The other tests mean nothing unless this one holds.
+#[test]
+fn money_that_moves_behind_the_clients_backs_fails_the_run_and_its_history() {
+    let room = Room::new();
+    let load =
+        room.spawn(&format!("bench --keep . --seed 5 --seconds 5 --history seen {LIGHT_LOAD}")).under_way();
+    let busiest: Vec<_> = Population::new(5, 1000).openings().take(2).map(|terms| terms.account).collect();
+    room.succeed(&format!(
+        "transfer --cluster lab.json --debit {} --credit {} --amount 1",
+        busiest[0], busiest[1]
+    ));
+
+    let (status, report) = load.finish();
+    assert_eq!(status, Some(1), "{report:#}");
+    assert!(report["violations"].as_u64().unwrap() > 0);
+    assert_eq!(room.spawn("check seen").finish().0, Some(1));
+}

@@ -1,0 +1,10 @@
+//! The real program: seven processes, with sockets, TLS and synced disks, driven from outside.
+//!
+//! These tests judge answers and the return of service, never speed, so they hold on a small machine.
+
+mod drills;
+mod harness;
+mod kills;
+mod mistakes;
+mod payments;
+mod tidiness;
