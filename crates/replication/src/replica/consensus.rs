@@ -130,6 +130,8 @@ impl Replica {
             return;
         }
         self.facts.note(position.index, control);
+        // Or an idle group would wake from a power loss still waiting for its former voters.
+        self.storage.commit_matters |= matches!(control, Control::Settled | Control::Declared { .. });
         self.has_news = true;
         match control {
             Control::Marker { node, boot } => drop(self.markers.insert(node, (boot, position))),

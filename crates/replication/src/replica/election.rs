@@ -26,6 +26,10 @@ pub struct Election {
 }
 
 impl Election {
+    pub fn has_cause(&self) -> bool {
+        self.leaderless.is_some()
+    }
+
     pub fn wait(&mut self, until: Time) {
         self.quiet_until = until;
     }
@@ -43,8 +47,7 @@ impl Replica {
             self.election.wait(cluster.now + turn);
         }
         let Some(ahead) = self.place_in_line(cluster, &own) else {
-            self.election.leaderless = None;
-            if self.raft.state == StateRole::PreCandidate {
+            if self.election.leaderless.take().is_some() && self.raft.state == StateRole::PreCandidate {
                 self.raft.become_follower(self.raft.term, raft::INVALID_ID);
             }
             return;

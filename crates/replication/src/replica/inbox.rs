@@ -113,7 +113,10 @@ impl Replica {
 
     fn take_append(&mut self, cluster: &mut Cluster, append: Append, blank: eraftpb::Message) {
         // A leader that can send but not commit would otherwise cancel every campaign against it.
-        if blank.term == self.raft.term && self.raft.state == StateRole::PreCandidate {
+        if blank.term == self.raft.term
+            && self.raft.state == StateRole::PreCandidate
+            && self.election.has_cause()
+        {
             return;
         }
         let Append { previous, oldest, entries, committed } = append;

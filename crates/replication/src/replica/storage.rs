@@ -38,7 +38,9 @@ pub struct Storage {
     written: Position,
     written_vote: (u64, u64),
     unwritten_from: Option<u64>,
-    pub clear: bool,
+    clear: bool,
+    /// Whether the commit index has passed an entry that a census must know to be committed.
+    pub commit_matters: bool,
     pub compact_below: Option<u64>,
 }
 
@@ -71,6 +73,7 @@ pub fn recover(applied: Applied, stored: Option<StoredGroup>) -> (Log, GroupStat
         written_vote: (state.term, state.vote),
         unwritten_from: None,
         clear: last == log.base(),
+        commit_matters: false,
         compact_below: None,
     };
     (log, state, storage)
@@ -81,12 +84,13 @@ impl Replica {
         GroupState { term: self.raft.term, vote: self.raft.vote, committed: self.raft.raft_log.committed }
     }
 
-    /// A new commit index alone is not worth a sync. It goes with the next entries.
+    /// A new commit index alone is seldom worth a sync. It goes with the next entries.
     pub fn cut_write(&mut self) -> Option<GroupWrite> {
         self.promises.seal();
         let (state, log, storage) = (self.group_state(), self.raft.store(), &mut self.storage);
         let voted = (state.term, state.vote) != storage.written_vote;
-        if !voted && storage.unwritten_from.is_none() && storage.compact_below.is_none() {
+        let grown = storage.unwritten_from.is_some();
+        if !take(&mut storage.commit_matters) && !voted && !grown && storage.compact_below.is_none() {
             return None;
         }
         (storage.written, storage.written_vote) = (log.last(), (state.term, state.vote));
