@@ -1,6 +1,7 @@
 //! How every run begins and ends. At the end all faults are healed, and the cluster must then put
 //! itself right with no help, and have nothing to hide.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use crate::audit::group;
 use crate::dice::ms;
 use crate::disk::bytes_of;
 use crate::failure::{check, fail};
+use crate::machine::Machine;
 use crate::nodes::{A, ALL, B, Nodes, name};
 use crate::trace::say;
 use crate::world::World;
@@ -42,13 +44,14 @@ impl World<'_> {
         self.retries_write_nothing();
         self.read_accounts();
         self.await_quiet();
+        self.await_that("the logs are short", Self::logs_are_short);
         self.compare_replicas();
         self.audit.books();
         let verdict = self.clients.verdict();
         check!(verdict.violations() == 0, "the history breaks a promise\n{verdict}");
     }
 
-    fn await_that(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
+    pub fn await_that(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
         let end = self.now + PATIENCE;
         while !done(self) {
             if self.now > end {
@@ -84,12 +87,14 @@ impl World<'_> {
 
     /// Every call has its reply, nothing is in flight, and every replica has applied and archived it all.
     pub fn await_quiet(&mut self) {
+        // A leader may hold a command for a few milliseconds where nobody sees it, so look twice.
+        let was_quiet = Cell::new(false);
         self.await_that("nothing is in flight", |world| {
-            let no_calls = world.machines.iter().flat_map(|it| &it.process).all(|it| it.calls.is_empty());
-            no_calls
-                && world.clients.are_done()
+            let quiet = world.clients.are_done()
                 && !world.network.has_stragglers(world.now)
-                && world.partitions().all(|it| world.is_at_rest(it))
+                && world.machines.iter().all(Machine::is_idle)
+                && world.partitions().all(|partition| world.is_at_rest(partition));
+            was_quiet.replace(quiet) && quiet
         });
     }
 
@@ -103,6 +108,17 @@ impl World<'_> {
                 && archived == Some(truth.ledger.archive_end())
         };
         truth.ledger.work_in_flight() == 0 && self.holders(partition).iter().all(is_level)
+    }
+
+    /// A log reaches back to a checkpoint, and some way beyond for the sake of others.
+    fn logs_are_short(&self) -> bool {
+        let tuning = &self.setup.tuning;
+        self.partitions().all(|partition| {
+            let image = bytes_of(self.audit.truth(partition).ledger.image()).len() as u64;
+            let bound = 2 * (tuning.checkpoint_after_bytes + image) + tuning.replication.retain_bytes_max;
+            let bytes = |node| self.machine(node).disk.contents.log_bytes(group(partition));
+            self.holders(partition).iter().all(|node| bytes(node) <= bound)
+        })
     }
 
     fn resolve_transfers(&mut self) {

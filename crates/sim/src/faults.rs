@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledger::PartitionId;
 use node::{Node, Time};
-use replication::NodeId;
+use replication::{LossRefused, NodeId};
 
 use crate::audit::group;
 use crate::clock::Clock;
@@ -113,11 +113,28 @@ impl World<'_> {
         machine.process.iter_mut().for_each(|process| process.turn_at = now);
     }
 
+    /// Tells one of the nodes that run that the others will not return.
+    pub fn declare_lost(&mut self, lost: Nodes) -> Result<(), LossRefused> {
+        let (lost, now) = (lost & self.setup.nodes, self.now);
+        let asked = self.dice.pick(&(self.running() - lost).iter().collect::<Vec<_>>());
+        let process = self.machine_mut(asked).process.as_mut().expect("it runs");
+        process.node.replicator_mut().declare_lost(&lost.iter().collect::<Vec<_>>())?;
+        process.turn_at = now;
+        say!(self, Story, "an operator at {} DECLARES {lost} lost", name(asked));
+        self.trace.tally.note(Seen::Override);
+        self.audit.declare_lost(lost);
+        Ok(())
+    }
+
     /// Ends every fault. Bad disks stay as they are.
     pub fn heal(&mut self) {
         say!(self, Story, "HEAL everything");
+        self.heal_but_for(Nodes::default());
+    }
+
+    pub fn heal_but_for(&mut self, dead: Nodes) {
         self.mend();
-        self.start(ALL);
+        self.start(ALL - dead);
         for machine in &mut self.machines {
             let disk = &mut machine.disk;
             (disk.sync, disk.hung_until, disk.unreadable_percent) = (self.setup.sync, self.now, 0);

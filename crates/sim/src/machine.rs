@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use node::disk::Done;
 use node::{CallId, Input, Node, Time};
 use replication::NodeId;
 
 use crate::clock::Clock;
-use crate::disk::{Contents, Disk};
+use crate::disk::{Contents, Disk, Task};
 
 pub struct Machine {
     pub id: NodeId,
@@ -45,6 +46,12 @@ impl Machine {
 
     pub fn turn_due(&self) -> Time {
         self.process.as_ref().map_or(Time::MAX, |process| process.turn_at.max(process.paused_until))
+    }
+
+    /// Whether no call and no lookup waits for its answer.
+    pub fn is_idle(&self) -> bool {
+        self.process.iter().all(|process| process.calls.is_empty())
+            && !self.disk.any(|task| matches!(task, Task::Report(Done::LookedUp(_))))
     }
 
     pub fn disks(&self) -> impl Iterator<Item = &Contents> {

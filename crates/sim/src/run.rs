@@ -34,7 +34,7 @@ pub struct Outcome {
 impl Plan {
     /// Tracing changes nothing in the run.
     pub fn run(&self, seed: u64, detail: Detail) -> Outcome {
-        let (mut dice, mut trace) = (Dice::new(seed), Trace { detail, ..Trace::default() });
+        let (mut dice, (mut trace, _logging)) = (Dice::new(seed), Trace::begin(detail));
         let mut setup =
             if self.script.is_some() { Setup::standard(&mut dice) } else { Setup::random(&mut dice) };
         setup.tuning.replication.removed = self.removed;

@@ -12,6 +12,7 @@ use strum::{EnumIter, IntoEnumIterator};
 
 use crate::dice::{ms, us};
 use crate::disk::Task;
+use crate::faults::BadDisk;
 use crate::network::Link;
 use crate::nodes::{A, ALL, B, DATA, Nodes, W};
 use crate::world::World;
@@ -74,6 +75,29 @@ pub fn random_faults(world: &mut World) {
             let longest = world.dice.pick(&[2, 20, 100, 500]);
             world.wait(0..=longest);
         }
+    }
+    if world.dice.percent(10) {
+        give_up_on_some(world);
+    }
+}
+
+/// Some machines never return as they were. If every commit has a surviving copy, an operator says so.
+fn give_up_on_some(world: &mut World) {
+    let Aim { node, site, .. } = aim(world);
+    let lost = world.dice.pick(&[node.into(), site, site | node.into(), site | W]) & world.setup.nodes;
+    world.kill(lost);
+    let survives = |partition| !(world.copies_of_last_commit(partition) - lost).is_empty();
+    if !world.bad_disks().is_empty() || !world.partitions().all(survives) {
+        return;
+    }
+    world.heal_but_for(lost);
+    world.wait(300..=400);
+    if world.declare_lost(lost).is_ok() {
+        let knows = |world: &World, node| !world.replicator(node).overview().declared_lost.is_empty();
+        world.await_that("the survivors serve", |world| {
+            world.running().iter().all(|node| knows(world, node) && world.serves(node))
+        });
+        lost.iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
     }
 }
 

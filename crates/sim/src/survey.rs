@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use ledger::PartitionId;
 use replication::simulation::Inspection;
-use replication::{NodeId, Replicator};
+use replication::{NodeId, Replicator, Route};
 
 use crate::audit::{group, voters};
 use crate::nodes::{Nodes, W, name};
@@ -50,6 +50,17 @@ impl World<'_> {
     /// In its leader's eyes, unless they are changing.
     pub fn voters(&self, partition: PartitionId) -> Option<Nodes> {
         self.replica(self.leader(partition)?, partition).filter(|leader| !leader.joint).map(voters)
+    }
+
+    /// Whether the node knows of a leader for every partition.
+    pub fn serves(&self, node: NodeId) -> bool {
+        self.partitions().all(|it| matches!(self.replicator(node).route(group(it)), Route::Leader { .. }))
+    }
+
+    pub fn copies_of_last_commit(&self, partition: PartitionId) -> Nodes {
+        let last = self.audit.truth(partition).last_committed_by(u64::MAX).unwrap_or_default();
+        let holds = |node| self.machine(node).disk.contents.holds(group(partition), last.index, last.term);
+        self.holders(partition).those(holds)
     }
 
     /// Whether any node or disk knows of a grant that is held.

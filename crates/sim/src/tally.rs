@@ -49,6 +49,7 @@ pub enum Seen {
     BadDisk,
     BadWitnessDisk,
     TwoBadDisks,
+    Override,
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]

@@ -20,7 +20,7 @@ use crate::network::{Envelope, Network};
 use crate::nodes::{self, name};
 use crate::setup::Setup;
 use crate::tally::Seen;
-use crate::trace::{Trace, say};
+use crate::trace::{Detail, Trace, say};
 
 /// How often `run_until` looks.
 const GLANCE: Duration = us(100);
@@ -153,6 +153,12 @@ impl<'run> World<'run> {
         process.idle_turns = if spins { process.idle_turns + 1 } else { 0 };
         if process.idle_turns > IDLE_TURNS_MAX {
             fail!(Stuck, "{} spins: it asks for turn after turn, and does nothing", name(node));
+        }
+        if self.trace.detail >= Detail::Calls {
+            self.trace
+                .take_node_log()
+                .lines()
+                .for_each(|line| say!(self, Calls, "{} logs {line}", name(node)));
         }
         self.audit_turn(node);
         for effect in effects.drain(..) {

@@ -37,7 +37,10 @@ impl World<'_> {
         let holds = |node| self.machine(node).disks().any(|disk| disk.holds(group(partition), index, term));
         let holders = (self.setup.nodes & DATA).those(holds);
         let within = |site| (holders & Nodes::of_site(site)).count();
-        let granted = |site| self.machine(W.id()).disks().any(|disk| disk.grant().holder() == Some(site));
+        // An operator who declares the witness lost decides in its place, and the survivors keep the record.
+        let recorders = if self.audit.declared_lost.has(W.id()) { holders | W } else { W };
+        let records = || recorders.iter().flat_map(|node| self.machine(node).disks());
+        let granted = |site| records().any(|disk| disk.grant().holder() == Some(site));
         let sites = [Site::A, Site::B];
         let in_both_sites = holders.count() >= 3 && sites.iter().all(|&site| within(site) > 0);
         check!(

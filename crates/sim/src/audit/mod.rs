@@ -21,12 +21,13 @@ pub use self::truth::Truth;
 use crate::disk::CheckpointFile;
 use crate::failure::{check, fail};
 use crate::network::Envelope;
-use crate::nodes::{W, name};
+use crate::nodes::{Nodes, W, name};
 use crate::setup::Setup;
 use crate::tally::Seen;
 use crate::world::World;
 
 pub struct Audit {
+    declared_lost: Nodes,
     truths: Vec<Truth>,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// What each node looked like after its last turn.
@@ -40,6 +41,7 @@ impl Audit {
         let empty = |id| Partition::with_recall(id, setup.placement, setup.tuning.recall);
         Self {
             truths: setup.placement.all().map(|id| Truth::new(empty(id))).collect(),
+            declared_lost: Nodes::default(),
             leaders: BTreeMap::new(),
             views: setup.nodes.iter().map(|_| View::default()).collect(),
             images: BTreeMap::new(),
@@ -58,6 +60,12 @@ impl Audit {
         let index = file.applied.index;
         let first = self.images.entry((partition, index)).or_insert_with(|| file.image.clone());
         check!(*first == file.image, "p{}: two replicas' images at {index} differ", partition.0);
+    }
+
+    /// The survivors cannot know of every term that the lost nodes won, and may use it again.
+    pub fn declare_lost(&mut self, lost: Nodes) {
+        self.declared_lost = lost;
+        self.leaders.retain(|_, leader| !lost.has(*leader));
     }
 
     pub fn books(&self) {

@@ -109,6 +109,11 @@ impl Contents {
         last.map_or(self.checkpoint_index(group), |entry| entry.index)
     }
 
+    pub fn log_bytes(&self, group: GroupId) -> u64 {
+        let entries = self.logs.get(&group).into_iter().flat_map(|log| &log.entries);
+        entries.map(|entry| entry.data.len() as u64).sum()
+    }
+
     pub fn checkpoint_index(&self, group: GroupId) -> u64 {
         self.checkpoint(PartitionId(group.0)).map_or(0, |file| file.applied.index)
     }

@@ -8,6 +8,7 @@
 mod degraded;
 mod disks;
 mod outages;
+mod overrides;
 mod races;
 mod stage;
 
@@ -21,7 +22,9 @@ pub struct Script {
 
 impl Script {
     pub fn all() -> impl Iterator<Item = &'static Self> {
-        [outages::SCRIPTS, degraded::SCRIPTS, disks::SCRIPTS, races::SCRIPTS].into_iter().flatten()
+        [outages::SCRIPTS, degraded::SCRIPTS, disks::SCRIPTS, races::SCRIPTS, overrides::SCRIPTS]
+            .into_iter()
+            .flatten()
     }
 
     pub fn named(name: &str) -> Option<&'static Self> {

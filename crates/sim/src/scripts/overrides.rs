@@ -1,0 +1,84 @@
+//! The cluster must wait for nodes that will not return, and an operator declares them lost.
+//! In these stories every acknowledged transfer has a surviving copy, so none may be lost.
+
+use super::degraded::lose_site_b;
+use super::scripts;
+use crate::faults::BadDisk;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    voter_is_declared_lost_after_a_power_failure,
+    site_and_another_machine_are_declared_lost,
+    site_and_witness_are_declared_lost,
+    holder_that_never_used_its_grant_is_declared_lost,
+    machine_of_the_only_site_is_declared_lost,
+    lost_site_returns_with_its_disks,
+];
+
+fn voter_is_declared_lost_after_a_power_failure(world: &mut World) {
+    world.kill(ALL);
+    world.start(ALL - A1);
+    world.expect_served(DATA, 1);
+    give_up_on(world, A1);
+}
+
+fn site_and_another_machine_are_declared_lost(world: &mut World) {
+    world.kill(B | A3);
+    world.expect_refusal_at(A);
+    give_up_on(world, B | A3);
+}
+
+fn site_and_witness_are_declared_lost(world: &mut World) {
+    world.kill(A | W);
+    world.expect_refusal_at(B);
+    give_up_on(world, A | W);
+}
+
+fn holder_that_never_used_its_grant_is_declared_lost(world: &mut World) {
+    world.cut(A, B);
+    world.reach("the grant is on the witness's disk", |world| world.holder().is_some());
+    world.kill(A);
+    world.mend();
+    world.expect_refusal_at(B);
+    give_up_on(world, A);
+}
+
+fn machine_of_the_only_site_is_declared_lost(world: &mut World) {
+    lose_site_b(world);
+    world.kill(A);
+    world.start(A1 | A2);
+    world.expect_refusal_at(A);
+    give_up_on(world, B | A3);
+}
+
+/// It answers nothing, not even a retry from its archive, until its disks are emptied.
+fn lost_site_returns_with_its_disks(world: &mut World) {
+    world.kill(A | W);
+    world.settle();
+    declare(world, A | W);
+    world.expect_service();
+    world.start(A | W);
+    world.expect_refusal_at(A);
+    world.expect_service_at(B);
+    world.expect("the lost nodes know that they are fenced", |world| {
+        (world.running() - B).iter().all(|node| world.replicator(node).is_fenced())
+    });
+    replace(world, A | W);
+}
+
+fn give_up_on(world: &mut World, lost: Nodes) {
+    declare(world, lost);
+    world.expect_service();
+    replace(world, lost);
+}
+
+fn declare(world: &mut World, lost: Nodes) {
+    if let Err(refusal) = world.declare_lost(lost) {
+        crate::failure::fail!(MissedAim, "the declaration is refused: {refusal}");
+    }
+}
+
+fn replace(world: &mut World, lost: Nodes) {
+    (lost & world.setup.nodes).iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
+}
