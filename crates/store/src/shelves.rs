@@ -64,6 +64,7 @@ impl Shelves {
             loaded => loaded?,
         };
         control.check()?;
+        log.remove_forgotten_files()?;
         Ok((Self { control, peers, log, by_partition, _folder: folder }, stored))
     }
 

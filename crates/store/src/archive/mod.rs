@@ -3,6 +3,9 @@
 //! The log and the checkpoint can make any unsynced part again, so an append need not be durable.
 //! Invariant: the segments are durable as far as the stored checkpoint and the stored index reach. A
 //! start trusts that much, and keeps as much more as it can verify, which is how a fetch resumes.
+//!
+//! What it keeps could be from a history that an operator has since declared lost. So lookups speak
+//! only for the part that a checkpoint or the node has confirmed, and the rest is compared before then.
 
 mod ids;
 mod lsm;
@@ -36,6 +39,7 @@ pub struct Archive {
     /// The node's batches and a fetch may append at the same time.
     appending: Mutex<()>,
     end: AtomicU64,
+    confirmed: AtomicU64,
     synced: AtomicU64,
     /// Where records begin that are in need of repair.
     damage: Mutex<BTreeSet<ArchivePosition>>,
@@ -65,8 +69,8 @@ impl Archive {
         }
         let trusted = checkpointed.max(ids.through());
         let (appending, damage) = Default::default();
-        let archive =
-            Self { partition, segments, ids, appending, end: len.into(), synced: trusted.0.into(), damage };
+        let [end, confirmed, synced] = [len, checkpointed.0, trusted.0].map(AtomicU64::new);
+        let archive = Self { partition, segments, ids, appending, end, confirmed, synced, damage };
         archive.cut_torn_tail(trusted)?;
         archive.index_from_segments()?;
         Ok(archive)
@@ -86,17 +90,48 @@ impl Archive {
         ArchivePosition(self.end.load(Ordering::SeqCst))
     }
 
-    /// Skips the bytes that are here already.
+    /// Bytes that are here already are compared, and not written again.
     pub fn append(&self, batch: &ArchiveBatch) -> io::Result<()> {
         let _appending = self.appending.lock();
         let end = self.end();
         assert!(batch.start <= end, "a batch leaves a gap in the archive");
+        self.compare(batch)?;
         if batch.end() > end {
             self.segments.write(end.0, &batch.bytes[(end.0 - batch.start.0) as usize..])?;
             self.ids.add(batch);
             self.end.store(batch.end().0, Ordering::SeqCst);
         }
         Ok(())
+    }
+
+    fn compare(&self, batch: &ArchiveBatch) -> io::Result<()> {
+        let (start, end) = (batch.start.0, self.end().0);
+        let held = self.segments.read(start..end.min(batch.end().0 + Record::LEN_MAX as u64));
+        let sound = sound_records(batch.start, held.unwrap_or_default());
+        if !(sound.bytes.starts_with(&batch.bytes) || batch.bytes.starts_with(&sound.bytes)) {
+            return Err(self.other_history());
+        }
+        if sound.end() < batch.end().min(self.end()) {
+            self.note_damage(sound.end());
+        }
+        Ok(())
+    }
+
+    /// The last bytes before a position. They hold checksums and links, so two histories differ in them.
+    pub fn fingerprint(&self, at: ArchivePosition) -> Vec<u8> {
+        self.segments.read(at.0.saturating_sub(Record::LEN_MAX as u64)..at.0).unwrap_or_default()
+    }
+
+    pub fn other_history(&self) -> io::Error {
+        let partition = self.partition.0;
+        io::Error::other(format!(
+            "the archive of partition {partition} is not of the cluster's history; if this node was \
+             declared lost, empty its data folder"
+        ))
+    }
+
+    pub fn confirm(&self, through: ArchivePosition) {
+        self.confirmed.fetch_max(through.0, Ordering::SeqCst);
     }
 
     pub fn sync(&self, through: ArchivePosition) -> io::Result<()> {
@@ -110,16 +145,17 @@ impl Archive {
 
     /// Reads no segment: if the ID is there, `recall` does that.
     pub fn find(&self, id: TransferId) -> Place {
-        let end = self.end();
+        let confirmed = ArchivePosition(self.confirmed.load(Ordering::SeqCst));
         match self.ids.find(id) {
-            Place::NotBelow(through) if through.0 + INDEX_LAG_MAX < end.0 => Place::Unknown,
+            Place::At(position) if position >= confirmed => Place::NotBelow(confirmed),
+            Place::NotBelow(through) if through.0 + INDEX_LAG_MAX < confirmed.0 => Place::Unknown,
+            Place::NotBelow(through) => Place::NotBelow(through.min(confirmed)),
             place => place,
         }
     }
 
     pub fn recall(&self, id: TransferId, at: ArchivePosition) -> Finding {
-        // The index learns of a batch just before `end` moves.
-        let end = self.end().max(self.ids.through()).0.clamp(at.0, at.0 + Record::LEN_MAX as u64);
+        let end = self.end().0.min(at.0 + Record::LEN_MAX as u64);
         let bytes = self.segments.read(at.0..end).unwrap_or_default();
         match Record::decode(&bytes, at) {
             Ok((Record::Decided(decision), _)) if decision.transfer.id == id => {
@@ -139,6 +175,7 @@ impl Archive {
         if batch.bytes.is_empty() && from < end {
             self.note_damage(from);
         }
+        self.damage.lock().retain(|at| !(from..batch.end()).contains(at));
         Ok(batch)
     }
 

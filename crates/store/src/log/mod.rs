@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use raft_engine::internals::{FileId, FileNameExt};
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use replication::disk::{Entry, LogRead, LogWrite, StoredGroup, StoredLog};
 use replication::{GroupId, Position};
@@ -161,6 +162,18 @@ impl Log {
         let compacted_below = compacted_below.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes);
         let first = self.engine.first_index(group).max(compacted_below);
         first <= Some(checkpoint_index.unwrap_or(Position::ORIGIN.index) + 1)
+    }
+
+    /// Deletes the files that were waiting for reuse at a crash, if a gap has made the engine pass over them.
+    pub fn remove_forgotten_files(&self) -> io::Result<()> {
+        for entry in fs_err::read_dir(self.engine.path())? {
+            let entry = entry?;
+            let file = entry.file_name().to_str().and_then(FileId::parse_file_name);
+            if file.is_some_and(|file| file.seq < self.engine.file_span(file.queue).0) {
+                fs_err::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
     }
 
     fn read_into(

@@ -73,6 +73,7 @@ impl Fetch<'_> {
         let blame = |error| if is_damage(&error) { Peer(error) } else { Disk(error) };
         let checkpoint = draft.load(archive.partition).map_err(blame)?;
         let installed = checkpoints.install(draft, archive).map_err(Disk)?;
+        archive.confirm(checkpoint.ledger.archive_end());
         if installed { Ok(checkpoint) } else { Err(Peer(outdated())) }
     }
 
@@ -94,6 +95,7 @@ impl Fetch<'_> {
     fn copy_archive(&mut self, to: ArchivePosition) -> Result<(), Failure> {
         let archive = &self.shelf.archive;
         let (partition, mut from) = (archive.partition, archive.end());
+        self.check_history(from.min(to)).map_err(Peer)?;
         frame::write_value(&mut self.stream, &Request::Archive { partition, from, to }).map_err(Peer)?;
         while from < to {
             let batch = receive_records(&mut self.stream, from).map_err(Peer)?;
@@ -103,6 +105,13 @@ impl Fetch<'_> {
             self.wait_for_index().map_err(Disk)?;
         }
         Ok(())
+    }
+
+    fn check_history(&mut self, at: ArchivePosition) -> io::Result<()> {
+        let archive = &self.shelf.archive;
+        frame::write_value(&mut self.stream, &Request::Fingerprint(archive.partition, at))?;
+        let is_same = frame::read_bytes(&mut self.stream)? == archive.fingerprint(at);
+        if is_same { Ok(()) } else { Err(archive.other_history()) }
     }
 
     /// Keeps the copy from outrunning the index, unless that is itself waiting for a repair.

@@ -30,6 +30,9 @@ pub fn serve(shelves: &Shelves, mut stream: impl Read + Write) -> io::Result<()>
             Request::Archive { partition, from, to } => {
                 send_records(&mut stream, &shelf(partition)?.archive, from..to, &mut pacer)?;
             }
+            Request::Fingerprint(partition, at) => {
+                frame::write_bytes(&mut stream, &shelf(partition)?.archive.fingerprint(at))?;
+            }
             Request::Close => return Ok(()),
         }
     }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use ledger::ArchivePosition;
 use node::disk::{Done, Finding, Job};
 
 use crate::books::Settled;
@@ -36,6 +35,7 @@ fn every_id_is_found_while_the_index_is_flushed_and_merged_and_after_a_crash() {
             decisions.extend(sample(&machine.settle(&mut books, 20_000), 97));
             machine.expect_to_recall(&decisions);
         }
+        machine.checkpoint(&books, 20);
         machine.restart();
         machine.expect_to_recall(&decisions);
         machine.expect_archive_end(books.ledger.archive_end());
@@ -65,7 +65,8 @@ fn a_torn_tail_is_cut_off_and_the_replay_makes_the_same_bytes_again() {
         tear(&machine.path(FIRST_SEGMENT), torn_at.0 + 7);
 
         machine.start();
-        assert_eq!(machine.look_up([torn.transfer.id]), [Finding::AbsentBelow(torn_at)]);
+        assert_eq!(machine.look_up([torn.transfer.id]), [Finding::AbsentBelow(unsynced.start)]);
+        assert_eq!(len_of(&machine.path(FIRST_SEGMENT)), torn_at.0);
         machine.submit(Job::Archive(PARTITION, unsynced));
         machine.expect_to_recall(&[kept, replayed].concat());
         assert!(machine.archive_bytes() == whole);
@@ -156,5 +157,13 @@ fn an_index_that_knows_more_than_its_archive_is_thrown_away() {
     fs::remove_dir_all(machine.path("archive")).unwrap();
 
     machine.start();
-    assert_eq!(machine.look_up([decisions[0].0.transfer.id]), [Finding::AbsentBelow(ArchivePosition(0))]);
+    let (mut books, opened) = open_books();
+    books.counting_ids = true;
+    machine.submit(Job::Archive(PARTITION, opened));
+    machine.expect_to_recall(&machine.settle(&mut books, 10));
+    machine.expect_archive_end(books.ledger.archive_end());
+    assert_eq!(
+        machine.look_up([decisions[0].0.transfer.id]),
+        [Finding::AbsentBelow(books.ledger.archive_end())]
+    );
 }

@@ -125,3 +125,20 @@ fn a_long_tail_that_is_kept_for_an_absent_peer_is_not_written_twice() {
         assert!(appended < 12 << 20 && copied < 1 << 20, "6 MB are live: {appended} and {copied} bytes");
     }
 }
+
+#[test]
+fn files_that_were_waiting_for_reuse_at_a_crash_are_not_left_behind() {
+    let mut machine = Machine::founder(&[]);
+    for first in (1..1_500).step_by(300) {
+        machine.log([GroupWrite { compact_below: Some(first), ..entries(0, first..first + 300, 1) }]);
+    }
+    machine.crash();
+    // As a purge leaves them: the oldest kept under its name for reuse, and the next deleted.
+    let files = files_in(&machine.path("log"));
+    let [kept, deleted] = [1, 2].map(|number| machine.path(&format!("log/{number:016}.raftlog")));
+    assert!(files.contains(&kept));
+    std::fs::remove_file(deleted).unwrap();
+
+    assert_eq!(found(&machine.start(), 0).len(), 300);
+    assert!(!kept.exists());
+}
