@@ -304,10 +304,10 @@ impl Node {
         self.gateway.sweep(&self.config, &mut self.mail);
         self.copies.announce(&self.config.topology, &mut self.mail);
         self.replicas.values_mut().for_each(|replica| replica.sweep(&self.config, &mut self.mail));
-        let most_urgent =
-            self.replicas.values_mut().max_by_key(|replica| replica.checkpoint_urgency(&self.config));
+        let urgency = |replica: &Replica| replica.checkpoint_urgency(&self.replicator, &self.config);
+        let most_urgent = self.replicas.values_mut().max_by_key(|replica| urgency(replica));
         if let Some(replica) = most_urgent
-            && replica.checkpoint_urgency(&self.config) >= self.checkpoint_at
+            && urgency(replica) >= self.checkpoint_at
             && !self.checkpointing
         {
             self.checkpointing = true;

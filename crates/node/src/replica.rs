@@ -208,7 +208,10 @@ impl Replica {
 
     /// How much there would be to replay, in hundredths of what calls for a checkpoint. That is about the
     /// checkpoint's own size, so checkpoints write no more than the log does.
-    pub fn checkpoint_urgency(&self, config: &Config) -> u64 {
+    pub fn checkpoint_urgency(&self, replicator: &Replicator, config: &Config) -> u64 {
+        if replicator.wants_checkpoint(group(self.id())) {
+            return u64::MAX;
+        }
         let opened = self.ledger.account_count() as u64 - self.accounts_checkpointed;
         let worth = config.tuning.checkpoint_after_bytes.max(self.accounts_checkpointed * ACCOUNT_BYTES);
         100 * (self.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth

@@ -27,7 +27,7 @@ pub struct CatchUp {
     pub needs: Option<u64>,
     /// The source of the checkpoint that is being fetched, and its index as far as is known.
     pub fetching: Option<(NodeId, u64)>,
-    /// An entry that the disk could not give back.
+    /// The newest entry that the disk could not give back.
     pub unreadable: Option<u64>,
     /// The sources that have been asked since the last success.
     tried: NodeSet,
@@ -52,6 +52,10 @@ impl CatchUp {
 impl Replica {
     pub fn checkpointed(&mut self, index: u64) {
         self.catch_up.checkpoint = self.catch_up.checkpoint.max(index);
+    }
+
+    pub fn wants_checkpoint(&self) -> bool {
+        self.catch_up.unreadable > Some(self.catch_up.checkpoint)
     }
 
     pub(super) fn trim_log(&mut self, cluster: &Cluster) {

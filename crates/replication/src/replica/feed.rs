@@ -26,7 +26,7 @@ const IN_FLIGHT_BYTES_MAX: u64 = 4 << 20;
 pub struct Feed {
     pub node: NodeId,
     pub matched: u64,
-    pub next: u64,
+    next: u64,
     /// Whether it is unknown where the two logs part, so that only empty appends are sent.
     probing: bool,
     /// The last index and the weight of each unanswered append, and their sum.
@@ -107,7 +107,7 @@ impl Feed {
         if self.next < log.window_start()
             && self.read.is_empty()
             && !self.reading
-            && source.unreadable != Some(self.next)
+            && Some(self.next) > source.unreadable
         {
             let bytes_max = APPEND_BYTES_MAX as usize;
             let read = LogRead { group: source.group, from: self.next, to: log.window_start(), bytes_max };
@@ -213,7 +213,12 @@ impl Replica {
     /// Only applied entries are read, and those never change, so any answer that fits will do.
     pub fn log_read(&mut self, read: LogRead, entries: &[Entry]) {
         if entries.is_empty() && read.from > self.log().base().index {
-            self.catch_up.unreadable = Some(read.from);
+            tracing::error!(
+                group = self.group.0,
+                index = read.from,
+                "an entry of the log is damaged: a checkpoint will replace it"
+            );
+            self.catch_up.unreadable = self.catch_up.unreadable.max(Some(read.from));
         }
         for feed in self.leader.iter_mut().flat_map(|leader| &mut leader.feeds) {
             if feed.next == read.from && feed.read.is_empty() {

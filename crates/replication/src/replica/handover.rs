@@ -58,13 +58,6 @@ impl Replica {
         if !proper.has(self.me) {
             return Some((first(heirs)?, "this replica does not vote, or its site lacks the grant"));
         }
-        if leader
-            .feeds
-            .iter()
-            .any(|feed| Some(feed.next) == self.catch_up.unreadable && leader.listening.has(feed.node))
-        {
-            return Some((first(heirs)?, "a follower needs an entry that is damaged here"));
-        }
         if sync_time(self.me) > tuning.slow_disk {
             return Some((
                 first(heirs.those(|node| 4 * sync_time(node) < sync_time(self.me)))?,

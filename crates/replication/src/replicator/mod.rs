@@ -128,6 +128,11 @@ impl Replicator {
         }
     }
 
+    /// Whether the log is damaged since the last checkpoint, so that a new one is needed out of turn.
+    pub fn wants_checkpoint(&self, group: GroupId) -> bool {
+        self.replicas.get(group).is_some_and(Replica::wants_checkpoint)
+    }
+
     /// A peer's checkpoint is durable here. If this returns true, the caller must replace its state
     /// with the checkpoint's before it next calls `next_committed`.
     pub fn checkpoint_fetched(&mut self, now: Time, group: GroupId, applied: Applied) -> bool {

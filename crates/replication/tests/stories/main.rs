@@ -308,13 +308,15 @@ fn a_lost_holder_is_fenced_until_its_disks_are_emptied() {
 }
 
 #[test]
-fn a_damaged_entry_in_the_leaders_log_does_not_strand_a_follower() {
+fn damage_in_every_other_log_does_not_strand_a_follower() {
     let mut world = World::founded(short_logs());
     world.kill(&[6]);
     world.run(SECOND / 2);
     world.proposing = false;
     world.run(SECOND);
-    world.machine(1).disk.logs.values_mut().for_each(|(_, entries)| entries.clear());
+    for node in 1..=5 {
+        world.machine(node).disk.logs.values_mut().for_each(|(_, entries)| entries.clear());
+    }
     world.start(&[6]);
     world.run(4 * SECOND);
     world.proposing = true;

@@ -222,7 +222,7 @@ impl World {
     fn apply(&mut self, me: NodeId, replicator: &mut Replicator, group: GroupId) {
         let (machine, ledger) =
             (&mut self.machines[usize::from(me.0) - 1], self.ledgers.get_mut(&group).unwrap());
-        while let Some((index, payload)) = replicator.next_committed(group) {
+        while let Some((_, payload)) = replicator.next_committed(group) {
             if machine.disk.given_up {
                 continue;
             }
@@ -234,13 +234,16 @@ impl World {
                 None => ledger.push((payload, self.now)),
             }
             *count += 1;
-            if index
-                >= machine.disk.checkpoints.get(&group).map_or(0, |(applied, _)| applied.index)
-                    + CHECKPOINT_EVERY
-            {
-                machine.disk.checkpoints.insert(group, (replicator.applied(group), *count));
-                replicator.checkpointed(group, index);
-            }
+        }
+        let (applied, last) = (replicator.applied(group), machine.disk.checkpoints.get(&group));
+        if replicator.wants_checkpoint(group)
+            || applied.index >= last.map_or(0, |(last, _)| last.index) + CHECKPOINT_EVERY
+        {
+            replicator.checkpointed(group, applied.index);
+            machine
+                .disk
+                .checkpoints
+                .insert(group, (applied, machine.applied.get(&group).copied().unwrap_or(0)));
         }
     }
 
