@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,9 +18,11 @@ use hyper::server::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::ServerConfig;
 use service::Caller;
+use tokio::io::{self, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tower::ServiceExt;
@@ -39,6 +40,11 @@ const REQUESTS_PER_CONNECTION_MAX: u32 = 128;
 const IDLE: Duration = Duration::from_secs(120);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+const PLAIN_HTTP_REFUSAL: &str = concat!(
+    "HTTP/1.1 400 Bad Request\r\ncontent-type: application/json\r\nconnection: close\r\n\r\n",
+    r#"{"reason":"tls_required","message":"use https, with a member's or the operator's certificate"}"#,
+);
+
 /// Serves until it is dropped, which closes every connection. `tls` is the cluster's `api_server_tls`.
 pub async fn serve(listener: TcpListener, tls: Arc<ServerConfig>, backend: Arc<dyn Backend>) -> Infallible {
     let router = http::router();
@@ -48,10 +54,10 @@ pub async fn serve(listener: TcpListener, tls: Arc<ServerConfig>, backend: Arc<d
         let has_room = handshakes.len() < HANDSHAKES_MAX && connections.len() < CONNECTIONS_MAX;
         tokio::select! {
             socket = accept(&listener), if has_room => {
-                handshakes.spawn(handshake(socket, tls.clone().into()));
+                handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, handshake(socket, tls.clone().into())));
             }
             Some(finished) = handshakes.join_next() => {
-                let Ok(Some((caller, stream))) = finished else { continue };
+                let Ok(Ok(Some((caller, stream)))) = finished else { continue };
                 let own = places.entry(caller).or_insert_with(|| Arc::new(Semaphore::new(CALLER_CONNECTIONS_MAX)));
                 match own.clone().try_acquire_owned() {
                     Ok(place) => {
@@ -73,18 +79,35 @@ async fn accept(listener: &TcpListener) -> TcpStream {
             Ok((socket, _)) => return socket,
             Err(error) => warn!(%error, "cannot accept a connection"),
         }
-        tokio::time::sleep(ACCEPT_PAUSE).await;
+        sleep(ACCEPT_PAUSE).await;
     }
 }
 
 async fn handshake(socket: TcpStream, acceptor: TlsAcceptor) -> Option<(Caller, TlsStream<TcpStream>)> {
     let address = socket.peer_addr().ok()?;
     socket.set_nodelay(true).ok()?;
-    let finished = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await;
-    let stream = finished.map_err(io::Error::from).flatten();
-    let stream = stream.inspect_err(|error| debug!(%address, %error, "a handshake failed")).ok()?;
+    let mut first = [0];
+    if socket.peek(&mut first).await.is_ok() && first[0].is_ascii_uppercase() {
+        let _ = turn_away(socket, PLAIN_HTTP_REFUSAL).await;
+        return None;
+    }
+    let stream = match acceptor.accept(socket).into_fallible().await {
+        Ok(stream) => stream,
+        Err((error, socket)) => {
+            debug!(%address, %error, "a handshake failed");
+            let _ = turn_away(socket, "").await;
+            return None;
+        }
+    };
     let caller = Identity::of(stream.get_ref().1.peer_certificates()?.first()?)?.caller()?;
     Some((caller, stream))
+}
+
+/// Closing with bytes unread would send a reset, and the client would never learn why it was refused.
+async fn turn_away(mut socket: TcpStream, last_words: &str) -> io::Result<u64> {
+    socket.write_all(last_words.as_bytes()).await?;
+    socket.shutdown().await?;
+    io::copy(&mut socket, &mut io::sink()).await
 }
 
 async fn converse(stream: TlsStream<TcpStream>, session: Session, router: axum::Router) {

@@ -55,7 +55,7 @@ fn knowledge(view: &Status) -> impl Ord + use<> {
 
 fn nobody_answers(cluster: &Cluster, mut troubles: Vec<String>) -> Status {
     troubles.sort();
-    troubles.insert(0, "any node to answer".into());
+    troubles.insert(0, "no node answers".into());
     let node = |node: &cluster::Node| NodeStatus {
         name: node.name.clone(),
         site: node.site.to_string(),

@@ -50,9 +50,15 @@ pub(crate) fn router() -> Router {
         .route("/livez", get(Json(json!({ "live": true }))))
         .route("/readyz", get(ready))
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI)))
-        .method_not_allowed_fallback(no_method)
-        .fallback(no_path)
+        .method_not_allowed_fallback(|request| refuse(request, no_method))
+        .fallback(|request| refuse(request, no_path))
         .with_state(())
+}
+
+/// HTTP/1.1 can keep its connection only if the body is read.
+async fn refuse(request: Request, problem: Problem) -> Problem {
+    let _ = request::body(request, 0).await;
+    problem
 }
 
 async fn transfer(session: Caller, request: Request) -> TransferResult {

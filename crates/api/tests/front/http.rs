@@ -1,9 +1,10 @@
 use std::process::Command;
 
 use axum::body::Body;
+use hyper::client::conn::http1;
 use serde_json::{Value, json};
 use service::{Caller, RetryReason};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::fake::{Behaviour, World, member};
@@ -178,6 +179,32 @@ async fn strangers_who_stall_or_babble_keep_nobody_out() {
         strangers.push(stranger);
     }
     assert_eq!(Connection::open(&world, member(7)).await.get("/livez").await.0, 200);
+}
+
+#[tokio::test]
+async fn plain_http_is_told_to_use_tls() {
+    let world = World::start();
+    let mut socket = TcpStream::connect(&world.cluster.nodes[0].api).await.unwrap();
+    socket.write_all(b"GET /livez HTTP/1.1\r\n\r\n").await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 400") && response.contains("tls_required"), "{response}");
+}
+
+#[tokio::test]
+async fn an_http1_connection_outlives_a_refused_body() {
+    let world = World::start();
+    let (mut requests, connection) =
+        http1::handshake(crate::secure(&world, member(7), b"http/1.1").await).await.unwrap();
+    tokio::spawn(connection);
+    for (path, status) in [("/nowhere", 404), ("/livez", 405), ("/v1/transfers", 400), ("/nowhere", 404)] {
+        requests.ready().await.unwrap();
+        let response =
+            requests.send_request(request("POST", path).body(Body::from(vec![0; 3_000_000])).unwrap());
+        let response = response.await.unwrap();
+        assert_eq!(response.status(), status);
+        axum::body::to_bytes(Body::new(response.into_body()), usize::MAX).await.unwrap();
+    }
 }
 
 #[test]

@@ -5,6 +5,8 @@ mod fake;
 mod grpc;
 mod http;
 
+use std::sync::Arc;
+
 use axum::body::Body;
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -13,6 +15,7 @@ use serde_json::{Value, json};
 use service::Caller;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 use crate::fake::World;
 
@@ -22,11 +25,7 @@ struct Connection(SendRequest<Body>);
 
 impl Connection {
     async fn open(world: &World, caller: Caller) -> Self {
-        let node = &world.cluster.nodes[0];
-        let tls = TlsConnector::from(world.cluster.api_client_tls(caller).unwrap());
-        let socket = TcpStream::connect(&node.api).await.unwrap();
-        socket.set_nodelay(true).unwrap();
-        let stream = TokioIo::new(tls.connect(node.server_name(), socket).await.unwrap());
+        let stream = secure(world, caller, b"h2").await;
         let (requests, connection) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
         tokio::spawn(connection);
         Self(requests)
@@ -52,6 +51,15 @@ impl Connection {
     async fn post(&self, path: &str, body: impl ToString) -> (u16, Value) {
         self.send(request("POST", path).body(body.to_string().into()).unwrap()).await
     }
+}
+
+async fn secure(world: &World, caller: Caller, protocol: &[u8]) -> TokioIo<TlsStream<TcpStream>> {
+    let node = &world.cluster.nodes[0];
+    let mut tls = Arc::unwrap_or_clone(world.cluster.api_client_tls(caller).unwrap());
+    tls.alpn_protocols = vec![protocol.to_vec()];
+    let socket = TcpStream::connect(&node.api).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    TokioIo::new(TlsConnector::from(Arc::new(tls)).connect(node.server_name(), socket).await.unwrap())
 }
 
 fn request(method: &str, path: &str) -> hyper::http::request::Builder {

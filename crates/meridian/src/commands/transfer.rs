@@ -56,12 +56,12 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     })
 }
 
-fn describe(result: &TransferResult, Transfer { debit, credit, amount, .. }: Transfer) -> String {
+fn describe(result: &TransferResult, Transfer { id, debit, credit, amount, .. }: Transfer) -> String {
     let detail = match (&result.message, result.reason) {
         (Some(message), _) => message.clone(),
         (None, Some(reason)) => format!("{}; nothing moved", reason.replace('_', " ")),
         (None, None) => format!("{} from account {debit} to account {credit}", amount.get()),
     };
     let earlier = if result.replayed { " (decided by an earlier attempt)" } else { "" };
-    format!("{}: {detail}{earlier}", result.outcome)
+    format!("{}: {detail}{earlier}\nID: {}", result.outcome, text::of_id(id))
 }
