@@ -18,4 +18,6 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [09 raft-rs](09-raft-rs.md): why that library, and its traps.
 - [10 Screen before logging](10-screen-before-logging.md): a final `forbidden` that could still settle, and the simpler ledger that closed it.
 - [11 One thread and one cure](11-one-thread-and-one-cure.md): who owns the sockets, what happens to a lost message, and checkpoints that share pages.
+- [23 The port](23-the-port.md): batches in order, slow readers, and three refusals that never arrived.
+- [24 The client](24-the-client.md): telling a paused node from a slow one, and importing 30 million accounts.
 - [25 The checker](25-the-checker.md): judging 40 million attempts from outside, without a false alarm.

@@ -5,45 +5,47 @@
 
 use std::time::Duration;
 
-use cluster::Cluster;
+use cluster::{Cluster, Node};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use service::{Call, Caller, Mode, NodeStatus, PartitionStatus, Reply, Status};
 use tokio::time::{Instant, timeout_at};
 
+use crate::link::silent;
 use crate::{Broken, Endpoint};
 
-const FIRST_VIEW_TIMEOUT: Duration = Duration::from_secs(2);
-const OTHER_VIEWS_TIMEOUT: Duration = Duration::from_millis(200);
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// Once a node that serves has answered, the others have little to add.
+const BETTER_VIEW_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// If no node answers, the mode is `unavailable` and `seen_by` is empty.
 pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, cluster::Error> {
     let endpoints = Endpoint::all(cluster, caller)?;
-    let mut asked: FuturesUnordered<_> = endpoints.iter().map(ask).collect();
-    let (mut views, mut troubles) = (Vec::new(), Vec::new());
-    let mut deadline = Instant::now() + FIRST_VIEW_TIMEOUT;
-    while let Ok(Some(answer)) = timeout_at(deadline, asked.next()).await {
+    let mut asked: FuturesUnordered<_> =
+        endpoints.iter().enumerate().map(async |(place, endpoint)| (place, ask(endpoint).await)).collect();
+    let (mut views, mut troubles) = (Vec::new(), vec![silent(); endpoints.len()]);
+    let mut deadline = Instant::now() + TIMEOUT;
+    while let Ok(Some((place, answer))) = timeout_at(deadline, asked.next()).await {
         match answer {
             Ok(view) => {
+                if view.mode != Mode::Unavailable {
+                    deadline = deadline.min(Instant::now() + BETTER_VIEW_TIMEOUT);
+                }
                 views.push(view);
-                deadline = deadline.min(Instant::now() + OTHER_VIEWS_TIMEOUT);
             }
-            Err(trouble) => troubles.push(trouble),
+            Err(trouble) => troubles[place] = trouble,
         }
     }
     Ok(views.into_iter().max_by_key(knowledge).unwrap_or_else(|| nobody_answers(cluster, troubles)))
 }
 
-async fn ask(endpoint: &Endpoint) -> Result<Status, String> {
-    let view = async {
-        let (calls, mut replies) = endpoint.open();
-        calls.send(0, Call::Status)?;
-        match replies.next().await?.pop() {
-            Some((_, Reply::Status(status))) => Ok(*status),
-            _ => Err(Broken("it cannot give a status yet".into())),
-        }
-    };
-    view.await.map_err(|broken| format!("{} at {}: {broken}", endpoint.name, endpoint.address))
+async fn ask(endpoint: &Endpoint) -> Result<Status, Broken> {
+    let (calls, mut replies) = endpoint.open();
+    calls.send(0, Call::Status)?;
+    match replies.next().await?.pop() {
+        Some((_, Reply::Status(status))) => Ok(*status),
+        _ => Err(Broken("it cannot give a status yet".into())),
+    }
 }
 
 /// Grants and terms only grow, so the greater are the later.
@@ -53,10 +55,9 @@ fn knowledge(view: &Status) -> impl Ord + use<> {
     (view.grant_epoch, view.mode != Mode::Unavailable, in_touch, terms)
 }
 
-fn nobody_answers(cluster: &Cluster, mut troubles: Vec<String>) -> Status {
-    troubles.sort();
-    troubles.insert(0, "no node answers".into());
-    let node = |node: &cluster::Node| NodeStatus {
+fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
+    let awaited = |(node, trouble): (&Node, _)| format!("{} at {}: {trouble}", node.name, node.api);
+    let node = |node: &Node| NodeStatus {
         name: node.name.clone(),
         site: node.site.to_string(),
         up: false,
@@ -70,7 +71,7 @@ fn nobody_answers(cluster: &Cluster, mut troubles: Vec<String>) -> Status {
         mode: Mode::Unavailable,
         grant: None,
         grant_epoch: 0,
-        waiting_for: troubles,
+        waiting_for: cluster.data_nodes().zip(troubles).map(awaited).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         partitions: (0..cluster.partitions.get()).map(partition).collect(),
     }

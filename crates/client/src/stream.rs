@@ -16,7 +16,7 @@ use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use service::{Call, Caller, Reply};
+use service::{Call, Caller, OPENINGS_MAX, Reply};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, error::TrySendError};
@@ -55,6 +55,8 @@ pub enum NotSent {
     Full,
     #[error("the stream is broken")]
     Broken,
+    #[error("one call opens at most {OPENINGS_MAX} accounts")]
+    TooLarge,
 }
 
 #[derive(Debug)]
@@ -158,6 +160,9 @@ impl Stream for Messages {
 impl Calls {
     /// Never blocks, and works on any thread. The reply will carry `tag`.
     pub fn send(&self, tag: u64, call: Call) -> Result<(), NotSent> {
+        if matches!(&call, Call::OpenAccounts(openings) if openings.len() > OPENINGS_MAX) {
+            return Err(NotSent::TooLarge);
+        }
         let call = proto::Call { tag, kind: Some(wire::encode_call(&call)) };
         self.0.try_send(Outgoing::Call(call)).map_err(|error| match error {
             TrySendError::Full(_) => NotSent::Full,

@@ -40,7 +40,7 @@ impl Cluster {
     /// The nodes' data folders are named, and left for the caller to found.
     pub fn create(file: &Path, partitions: NonZeroU16, nodes: Vec<NodePlan>) -> Result<Self, Error> {
         let cluster = Self::lay_out(&path::absolute(file).of_file("create", file)?, partitions, nodes);
-        check_layout(&cluster.nodes)?;
+        check_layout(&cluster)?;
         let own =
             [&cluster.file, &cluster.ca, &cluster.ca_key, &cluster.placement_key, &cluster.operator.key];
         let of_nodes = cluster.nodes.iter().flat_map(|node| [&node.key, &node.data]);

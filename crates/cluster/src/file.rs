@@ -54,7 +54,7 @@ impl Cluster {
         const ACTION: &str = "read the cluster file";
         let text = fs::read(file).of_file(ACTION, file)?;
         let mut cluster: Self = serde_json::from_slice(&text).of_file(ACTION, file)?;
-        check_layout(&cluster.nodes).of_file(ACTION, file)?;
+        check_layout(&cluster).of_file(ACTION, file)?;
         cluster.file = path::absolute(file).of_file(ACTION, file)?;
         let folder = cluster.folder().to_owned();
         cluster.paths().for_each(|path| *path = folder.join(&path));

@@ -8,10 +8,12 @@ use std::str::FromStr;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Cluster, Error};
 
 const SITE_MACHINES_MIN: usize = 3;
 const NODES_MAX: usize = 63;
+/// Each pair of partitions has a channel, so a slip of the finger here would not be survived.
+const PARTITIONS_MAX: u16 = 256;
 const NAME_LENGTH_MAX: usize = 32;
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -85,7 +87,10 @@ impl FromStr for Site {
     }
 }
 
-pub(crate) fn check_layout(nodes: &[Node]) -> Result<(), Error> {
+pub(crate) fn check_layout(Cluster { nodes, partitions, .. }: &Cluster) -> Result<(), Error> {
+    if partitions.get() > PARTITIONS_MAX {
+        return Err(Error::Layout(format!("a cluster has at most {PARTITIONS_MAX} partitions")));
+    }
     check_sites(nodes).and(check_names(nodes)).and(check_addresses(nodes)).map_err(Error::Layout)
 }
 

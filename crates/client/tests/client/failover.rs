@@ -45,11 +45,13 @@ async fn each_of_many_calls_at_once_gets_its_own_answer() {
 #[tokio::test]
 async fn a_transfer_whose_reply_is_lost_moves_money_once() {
     let world = World::start();
-    behave(&world.nodes[..3], Behaviour::LoseReplies);
-    let answer = client(&world, member(7)).transfer(transfer(1, 1, 2, 600)).await.unwrap();
-    assert!(matches!(answer, TransferAnswer::Settled { .. }));
-    assert_eq!(world.balance(2), 600);
-    assert!(received(&world.nodes) > 1);
+    behave(&world.nodes, Behaviour::LoseReplies);
+    let bank = client(&world, member(7));
+    let answer = tokio::spawn(async move { bank.transfer(transfer(1, 1, 2, 300)).await });
+    until(async || world.balance(2) > 0).await;
+    behave(&world.nodes[3..], Behaviour::Serve);
+    assert_eq!(answer.await.unwrap().unwrap(), TransferAnswer::Settled { replayed: true });
+    assert_eq!(world.balance(2), 300);
 }
 
 #[tokio::test]

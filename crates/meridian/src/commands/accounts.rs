@@ -1,7 +1,7 @@
 //! `meridian accounts`
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::anyhow;
 use client::{AccountsFile, Client, Options, Tally};
@@ -10,6 +10,7 @@ use service::{Call, Caller};
 
 use super::block_on;
 use crate::arguments::ClusterArgs;
+use crate::progress::Progress;
 use crate::report::Report;
 
 const EXAMPLE: &str = "\
@@ -44,17 +45,14 @@ enum Action {
 
 pub fn run(Args { action: Action::Import { file, cluster } }: Args) -> anyhow::Result<Report> {
     let client = Client::new(&cluster.load()?, Caller::Operator, Options::default())?;
-    let mut progress = Progress::start();
-    let file = AccountsFile::check(&file, |rows| progress.show(|_| format!("checked {rows} rows")))?;
-    eprintln!("all {} rows are good; opening the accounts", file.rows());
+    let progress = Progress::start();
+    let file = AccountsFile::check(&file, |rows| progress.show(&format!("checked {rows} rows")))?;
 
-    let mut progress = Progress::start();
+    let started = Instant::now();
     let show = |tally: &Tally| {
-        progress.show(|elapsed| {
-            let (done, all) = (tally.done(), file.rows().max(tally.done()));
-            let left = elapsed.as_secs_f64() * (all - done) as f64 / done as f64;
-            format!("{done} of {all} accounts ({}%), about {left:.0} s left", done * 100 / all)
-        });
+        let (done, all) = (tally.done(), file.rows().max(tally.done()));
+        let left = started.elapsed().as_secs_f64() * (all - done) as f64 / done as f64;
+        progress.show(&format!("{done} of {all} accounts ({}%), about {left:.0} s left", done * 100 / all));
     };
     let tally = block_on(async {
         // An import is patient with a failover. It need not be with a cluster that is not there.
@@ -78,23 +76,4 @@ fn report(Tally { opened, already_open, conflicts, conflicting }: &Tally) -> Rep
         "opened": opened, "already_open": already_open, "conflicts": conflicts, "conflicting": conflicting,
     });
     Report::new(&json, text).answer(*conflicts == 0)
-}
-
-/// A plain line on stderr once a second, which suits a log as well as a terminal.
-struct Progress {
-    started: Instant,
-    shown: Instant,
-}
-
-impl Progress {
-    fn start() -> Self {
-        Self { started: Instant::now(), shown: Instant::now() }
-    }
-
-    fn show(&mut self, line: impl FnOnce(Duration) -> String) {
-        if self.shown.elapsed() >= Duration::from_secs(1) {
-            self.shown = Instant::now();
-            eprintln!("{}", line(self.started.elapsed()));
-        }
-    }
 }

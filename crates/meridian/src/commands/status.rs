@@ -28,7 +28,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let status = block_on(client::status(&args.cluster.load()?, args.caller.caller()))??;
     let answered = !status.seen_by.is_empty();
     let mut lines = vec![headline(&status)];
-    lines.extend(status.waiting_for.iter().map(|what| format!("  {what}")));
+    lines.extend(status.waiting_for.iter().map(|what| format!("  waiting for {what}")));
     if answered {
         lines.push(String::new());
         lines.extend(table(&status));
