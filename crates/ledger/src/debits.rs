@@ -46,8 +46,8 @@ struct Parked {
 /// The reservations that were open on one account at some instant, and have yet to end.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(crate) struct Found {
-    numbers_below: u64,
-    left: u32,
+    pub numbers_below: u64,
+    pub left: u32,
 }
 
 /// A reservation that has been posted or released.
@@ -55,20 +55,7 @@ pub(crate) struct Found {
 pub struct EndedDebit {
     pub(crate) account: AccountId,
     pub(crate) posted: Option<Amount>,
-    number: u64,
-}
-
-impl Found {
-    /// Returns whether the reservation, on the same account, was one of these.
-    pub fn cross_off(&mut self, ended: &EndedDebit) -> bool {
-        let among = ended.number < self.numbers_below;
-        self.left -= u32::from(among);
-        among
-    }
-
-    pub fn all_ended(&self) -> bool {
-        self.left == 0
-    }
+    pub(crate) number: u64,
 }
 
 impl Debits {
@@ -106,7 +93,7 @@ impl Debits {
         line.reserved -= transfer.amount.wide();
         line.reservations -= 1;
         for parked in &mut line.parked {
-            parked.found.cross_off(&ended);
+            parked.found.left -= u32::from(number < parked.found.numbers_below);
         }
         ended
     }
@@ -128,7 +115,7 @@ impl Debits {
                 DebitVote::Declined(DeclineReason::InsufficientFunds)
             } else {
                 // Once only newcomers stand in its way, it lets no more pass, or it could starve.
-                barred |= found.all_ended();
+                barred |= found.left == 0;
                 return true;
             };
             if verdict == DebitVote::Reserved {

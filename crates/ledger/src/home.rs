@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::join::HomeVote;
-use crate::{ArchivePosition, Decision, Map, Outcome, Prior, Request, Ruling, TransferId};
+use crate::{ArchivePosition, Decision, Map, Outcome, Prior, Request, Ruling, Transfer, TransferId};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Home {
@@ -31,8 +31,8 @@ struct Generation {
 /// What a home knows of an ID without asking its archive.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum IdState {
-    /// A transfer holds the ID, and is sure to be decided.
-    Claimed,
+    /// This transfer holds the ID, and is sure to be decided.
+    Claimed(Transfer),
     Ruled(Ruling),
     NotRecent,
 }
@@ -53,8 +53,8 @@ impl Home {
     }
 
     pub fn state(&self, id: TransferId) -> IdState {
-        if self.claims.contains_key(&id) {
-            return IdState::Claimed;
+        if let Some(claim) = self.claims.get(&id) {
+            return IdState::Claimed(claim.transfer);
         }
         let ruling = self.newer.rulings.get(&id).or_else(|| self.older.rulings.get(&id));
         ruling.map_or(IdState::NotRecent, |&ruling| IdState::Ruled(ruling))
@@ -64,7 +64,7 @@ impl Home {
     pub fn claim(&mut self, request: Request, prior: Prior) -> Option<HomeVote> {
         let id = request.transfer.id;
         match (self.state(id), prior) {
-            (IdState::Claimed, _) if self.claims[&id].transfer == request.transfer => None,
+            (IdState::Claimed(holder), _) if holder == request.transfer => None,
             (IdState::NotRecent, Prior::AbsentBelow(searched)) if searched < self.older.since => None,
             (IdState::NotRecent, Prior::AbsentBelow(_)) => {
                 self.claims.insert(id, request);

@@ -115,7 +115,9 @@ impl Partition {
     fn claim(&mut self, request: Request, prior: Prior, events: &mut Vec<Event>) {
         let Some(vote) = self.state.home.claim(request, prior) else { return };
         self.state.post.send(Message::HomeVote(request, vote));
-        if let IdState::Ruled(ruling) = self.id_state(request.transfer.id) {
+        if vote == HomeVote::Denied
+            && let IdState::Ruled(ruling) = self.id_state(request.transfer.id)
+        {
             events.push(Event::Ruled { ruling, tell: Some(request.origin) });
         }
     }

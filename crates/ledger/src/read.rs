@@ -5,26 +5,45 @@
 //! at the end of the wait instead would mix in later credits without the debits that came before them.
 //! Reads are not logged: they follow one replica's events, and are lost with it.
 
-use crate::debits::Found;
-use crate::{Account, AccountId, EndedDebit, Map, Partition};
+use std::collections::VecDeque;
+
+use crate::{Account, AccountId, Balance, EndedDebit, Map, Partition};
 
 /// The reads that wait, each for a reader of type `R`.
 #[derive(Debug)]
 pub struct Reads<R> {
-    waiting: Map<AccountId, Vec<Read<R>>>,
+    queues: Map<AccountId, Queue<R>>,
     count: usize,
+}
+
+/// A read finds all that earlier reads still wait for. So they finish in order, and each reservation is
+/// charged to the first read that found it. Visiting every read at every ending instead would be
+/// quadratic on a hot account, just when it has fallen behind.
+#[derive(Debug)]
+struct Queue<R> {
+    reads: VecDeque<Read<R>>,
+    /// The sum of the reads' `left`.
+    left: u32,
+    /// The sum of `posted` over all reads since the queue formed, and over the finished ones.
+    posted: i128,
+    posted_for_finished: i128,
 }
 
 #[derive(Debug)]
 struct Read<R> {
     reader: R,
     account: Account,
-    found: Found,
+    numbers_below: u64,
+    /// The queue's `posted` on arrival, which the balance had already lost.
+    posted_before: i128,
+    /// Of the reservations charged to this read: how many are open, and the sum of those posted.
+    left: u32,
+    posted: i128,
 }
 
 impl<R> Default for Reads<R> {
     fn default() -> Self {
-        Self { waiting: Map::default(), count: 0 }
+        Self { queues: Map::default(), count: 0 }
     }
 }
 
@@ -43,30 +62,43 @@ impl<R> Reads<R> {
         answer: impl FnOnce(R, Option<Account>),
     ) {
         let found = partition.state.debits.found(id);
-        match partition.account(id) {
-            Some(account) if !found.all_ended() => {
-                self.waiting.entry(id).or_default().push(Read { reader, account, found });
-                self.count += 1;
-            }
-            account => answer(reader, account),
-        }
+        let account = match partition.account(id) {
+            Some(account) if found.left > 0 => account,
+            account => return answer(reader, account),
+        };
+        let empty = || Queue { reads: VecDeque::new(), left: 0, posted: 0, posted_for_finished: 0 };
+        let queue = self.queues.entry(id).or_insert_with(empty);
+        let (numbers_below, left) = (found.numbers_below, found.left - queue.left);
+        queue.reads.push_back(Read {
+            reader,
+            account,
+            numbers_below,
+            posted_before: queue.posted,
+            left,
+            posted: 0,
+        });
+        queue.left = found.left;
+        self.count += 1;
     }
 
     pub fn follow(&mut self, ended: &EndedDebit, mut answer: impl FnMut(R, Option<Account>)) {
-        let Some(reads) = self.waiting.get_mut(&ended.account) else { return };
-        for Read { account, found, .. } in reads.iter_mut() {
-            if found.cross_off(ended)
-                && let Some(amount) = ended.posted
-            {
-                account.balance = account.balance.debit(amount, account.limit).expect("it was reserved");
-            }
-        }
-        for read in reads.extract_if(.., |read| read.found.all_ended()) {
+        let Some(queue) = self.queues.get_mut(&ended.account) else { return };
+        let first_finder = queue.reads.partition_point(|read| read.numbers_below <= ended.number);
+        let Some(read) = queue.reads.get_mut(first_finder) else { return };
+        let amount = ended.posted.map_or(0, |amount| amount.wide());
+        (read.left, read.posted) = (read.left - 1, read.posted + amount);
+        (queue.left, queue.posted) = (queue.left - 1, queue.posted + amount);
+
+        while let Some(read) = queue.reads.pop_front_if(|read| read.left == 0) {
+            queue.posted_for_finished += read.posted;
+            let balance =
+                i128::from(read.account.balance.0) - (queue.posted_for_finished - read.posted_before);
+            let balance = Balance(balance.try_into().expect("reservations stay within the limit"));
+            answer(read.reader, Some(Account { balance, ..read.account }));
             self.count -= 1;
-            answer(read.reader, Some(read.account));
         }
-        if reads.is_empty() {
-            self.waiting.swap_remove(&ended.account);
+        if queue.reads.is_empty() {
+            self.queues.swap_remove(&ended.account);
         }
     }
 }

@@ -6,7 +6,20 @@ use crate::{AccountId, Amount};
 
 /// Any 128 bits, chosen by the client and remembered for ever.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct TransferId(#[serde(with = "postcard::fixint::le")] pub u128);
+pub struct TransferId(#[serde(with = "id_bytes")] pub u128);
+
+/// As one string of bytes, which is copied whole. A number or an array would go a byte at a time.
+mod id_bytes {
+    use serde::{Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(id: &u128, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&id.to_le_bytes())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u128, D::Error> {
+        serde_bytes::deserialize(deserializer).map(u128::from_le_bytes)
+    }
+}
 
 /// An order to move money. Its two accounts differ.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]

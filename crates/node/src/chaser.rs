@@ -5,51 +5,47 @@
 
 use std::collections::VecDeque;
 
-use ledger::{MissingHalf, Partition, Placement, Transfer};
+use ledger::{MissingHalf, Partition, Transfer};
 
 use crate::mail::Mail;
 use crate::message::Work;
-use crate::{Time, Tuning};
+use crate::{Config, Time};
 
-/// Bounds the burst when a partition comes back to thousands of lone votes.
-const CHASES_A_SWEEP_MAX: usize = 2048;
+/// Votes also stay lone when the other partition is merely behind, and chasing them all would bury it.
+const CHASES_A_SWEEP_MAX: usize = 64;
 
-/// Both queues are in order of time. Most of what they hold has met its partner long before it is due.
 #[derive(Debug)]
 pub(crate) struct Chaser {
+    /// In the order in which they are due. Most have met their partner long before that.
     watched: VecDeque<(Time, Transfer)>,
-    chased: VecDeque<(Time, Transfer)>,
 }
 
 impl Chaser {
-    pub fn new(ledger: &Partition, now: Time) -> Self {
-        Self {
-            watched: ledger.lone_votes().map(|transfer| (now, transfer)).collect(),
-            chased: VecDeque::new(),
-        }
+    /// After a change of leaders, any half may have been lost.
+    pub fn at_once(ledger: &Partition, now: Time) -> Self {
+        Self { watched: ledger.lone_votes().map(|transfer| (now, transfer)).collect() }
     }
 
-    pub fn watch(&mut self, transfer: Transfer, now: Time) {
-        self.watched.push_back((now, transfer));
+    pub fn watch(&mut self, transfer: Transfer, due: Time) {
+        self.watched.push_back((due, transfer));
     }
 
-    pub fn sweep(&mut self, ledger: &Partition, placement: &Placement, tuning: &Tuning, mail: &mut Mail) {
+    pub fn sweep(&mut self, ledger: &Partition, Config { placement, tuning, .. }: &Config, mail: &mut Mail) {
         let (now, mut chases) = (mail.now, 0);
         while chases < CHASES_A_SWEEP_MAX
-            && let Some((_, transfer)) =
-                (self.watched.pop_front_if(|(since, _)| *since + tuning.chase_after <= now))
-                    .or_else(|| self.chased.pop_front_if(|(last, _)| *last + tuning.resend_after <= now))
+            && let Some((_, transfer)) = self.watched.pop_front_if(|(due, _)| *due <= now)
         {
-            match ledger.missing_half(transfer) {
+            let (partition, work) = match ledger.missing_half(transfer) {
                 None => continue,
                 Some(MissingHalf::Claim(request)) => {
-                    mail.work(placement.of_id(transfer.id), Work::ClaimAgain(request))
+                    (placement.of_id(transfer.id), Work::ClaimAgain(request))
                 }
                 Some(MissingHalf::Reserve(request)) => {
-                    mail.work(placement.of_account(transfer.debit), Work::ReserveAgain(request));
+                    (placement.of_account(transfer.debit), Work::ReserveAgain(request))
                 }
-            }
-            self.chased.push_back((now, transfer));
+            };
+            mail.work(partition, work);
+            self.watch(transfer, now + tuning.chase_after);
             chases += 1;
         }
     }

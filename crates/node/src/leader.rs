@@ -44,7 +44,7 @@ impl Leader {
             backlog: Backlog::default(),
             next_entry_at: now,
             courier: Courier::new(ledger, config.placement.all().count(), now),
-            chaser: Chaser::new(ledger, now),
+            chaser: Chaser::at_once(ledger, now),
             unconfirmed: VecDeque::new(),
             reads: Reads::default(),
             reserves: Default::default(),
@@ -124,11 +124,11 @@ impl Leader {
     }
 
     /// Every replica sees the events; only the leader acts on them.
-    pub fn act_on(&mut self, event: Event, partition: PartitionId, mail: &mut Mail) {
+    pub fn act_on(&mut self, event: Event, partition: PartitionId, config: &Config, mail: &mut Mail) {
         match event {
             Event::Ruled { ruling, tell: Some(origin) } => mail.answer(origin, Answer::Ruled(ruling)),
             Event::Ruled { tell: None, .. } => {}
-            Event::Lone(transfer) => self.chaser.watch(transfer, mail.now),
+            Event::Lone(transfer) => self.chaser.watch(transfer, mail.now + config.tuning.chase_after),
             Event::DebitEnded(ended) => {
                 self.reads.follow(&ended, |origin, account| mail.answer(origin, Answer::Account(account)));
             }
@@ -143,11 +143,11 @@ impl Leader {
     pub fn routes_changed(&mut self, changed: &[PartitionId], ledger: &Partition, mail: &mut Mail) {
         changed.iter().for_each(|&other| self.courier.start_again(other, mail.now));
         self.courier.send(ledger, mail);
-        self.chaser = Chaser::new(ledger, mail.now);
+        self.chaser = Chaser::at_once(ledger, mail.now);
     }
 
     pub fn sweep(&mut self, ledger: &Partition, config: &Config, mail: &mut Mail) {
         self.courier.sweep(ledger, &config.tuning, mail);
-        self.chaser.sweep(ledger, &config.placement, &config.tuning, mail);
+        self.chaser.sweep(ledger, config, mail);
     }
 }

@@ -2,7 +2,7 @@
 
 use ledger::{
     Account, AccountId, ArchivePosition, Delivery, MemberId, Opening, OpeningResult, Origin, PartitionId,
-    Prior, Request, Ruling, TransferId,
+    Prior, Request, Ruling, Transfer, TransferId,
 };
 use replication::{NodeId, Packet};
 use serde::{Deserialize, Serialize};
@@ -47,16 +47,17 @@ pub enum Answer {
     Owner(Option<MemberId>),
     /// The replica found no decision. Its archive says so up to this position, if it could be read.
     Undecided(Option<ArchivePosition>),
+    /// This transfer holds the ID, and is sure to be decided.
+    Claimed(Transfer),
     Ruled(Ruling),
     /// As of some instant since the read was sent.
     Account(Option<Account>),
     Opened(PartitionId, Vec<OpeningResult>),
 }
 
-/// An origin is the gateway's node in the top byte, and a count of its calls below that. The count
-/// starts at random, so that an answer meant for an earlier boot matches no call.
-pub(crate) fn origin(gateway: NodeId, count: u64) -> Origin {
-    Origin(u64::from(gateway.0) << 56 | count & u64::MAX >> 8)
+/// An origin is the gateway's node in the top byte, and the call's number below that.
+pub(crate) fn origin(gateway: NodeId, number: u64) -> Origin {
+    Origin(u64::from(gateway.0) << 56 | number)
 }
 
 pub(crate) fn gateway_of(origin: Origin) -> NodeId {

@@ -93,7 +93,7 @@ impl Node {
         Self {
             replicator: Replicator::start(config.me, topology, tuning, boot, stored.log, checkpoints, now),
             replicas,
-            gateway: Gateway::new(boot),
+            gateway: Gateway::new(config.me, boot),
             copies: Copies::default(),
             mail: Mail::new(config.me, config.placement.all().count(), now),
             replication_effects: Vec::new(),
@@ -266,7 +266,8 @@ impl Node {
         let Self { replicator, gateway, config, mail, .. } = self;
         for replica in self.replicas.values_mut() {
             replica.follow_role(replicator, config, mail);
-            self.unfinished |= replica.apply(replicator, mail, |ruling, mail| gateway.ruled(ruling, mail));
+            self.unfinished |=
+                replica.apply(replicator, config, mail, |ruling, mail| gateway.ruled(ruling, mail));
         }
     }
 
@@ -287,7 +288,7 @@ impl Node {
                 leader.routes_changed(&changed, &replica.ledger, &mut self.mail);
             }
         }
-        self.gateway.routes_changed(&changed, &mut self.mail);
+        self.gateway.routes_changed(&changed);
     }
 
     fn find_nearest(&mut self) {
@@ -316,7 +317,9 @@ impl Node {
     }
 
     fn deliver_local(&mut self) {
-        while let Some(message) = self.mail.local.pop_front() {
+        loop {
+            self.gateway.start_waiting_calls(&self.config, &mut self.mail);
+            let Some(message) = self.mail.local.pop_front() else { return };
             self.receive(self.config.me, message);
         }
     }

@@ -112,8 +112,7 @@ impl Replica {
                 );
             }
             Question::Decision(id) => match self.ledger.id_state(id) {
-                // It is sure to be decided, so sending anything more would only be waste.
-                IdState::Claimed => {}
+                IdState::Claimed(holder) => mail.answer(origin, Answer::Claimed(holder)),
                 IdState::Ruled(ruling) => mail.answer(origin, Answer::Ruled(ruling)),
                 IdState::NotRecent => self.look_up(id, Asker::Gateway(origin), mail),
             },
@@ -160,6 +159,7 @@ impl Replica {
     pub fn apply(
         &mut self,
         replicator: &mut Replicator,
+        config: &Config,
         mail: &mut Mail,
         mut ruled: impl FnMut(Ruling, &mut Mail),
     ) -> bool {
@@ -177,7 +177,7 @@ impl Replica {
                 ruled(ruling, mail);
             }
             if let Some(leader) = &mut self.leader {
-                leader.act_on(event, id, mail);
+                leader.act_on(event, id, config, mail);
             }
         }
         if bytes > 0

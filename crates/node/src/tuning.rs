@@ -17,6 +17,8 @@ pub struct Tuning {
     pub call_deadline: Duration,
     /// The most calls that a gateway holds.
     pub calls_max: usize,
+    /// How many of them it lets into the cluster at a time.
+    pub calls_running_max: usize,
     /// A partition with this much in flight takes no new transfers. It always finishes old ones.
     pub work_in_flight_max: usize,
     /// The most log that a small partition applies between two checkpoints.
@@ -31,10 +33,11 @@ impl Default for Tuning {
             replication: replication::Tuning::default(),
             entry_gap: Duration::from_micros(500),
             sweep: Duration::from_millis(10),
-            chase_after: Duration::from_millis(20),
-            resend_after: Duration::from_millis(100),
+            chase_after: Duration::from_millis(100),
+            resend_after: Duration::from_millis(200),
             call_deadline: Duration::from_millis(1500),
             calls_max: 16_384,
+            calls_running_max: 1024,
             work_in_flight_max: 200_000,
             checkpoint_after_bytes: 64 << 20,
             recall: ledger::Partition::RECALL,

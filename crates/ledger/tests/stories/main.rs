@@ -117,6 +117,25 @@ fn p4_a_read_waits_for_the_debits_it_found_and_leaves_out_later_credits() {
 }
 
 #[test]
+fn p4_reads_that_overlap_each_count_just_the_debits_they_found() {
+    let mut bank = Bank::with(&[(1000, 0), (0, 0)]);
+    let debits = [(1, 100), (2, 20), (3, 3), (4, 400)].map(|(id, amount)| transfer(id, 1, 2, amount));
+    bank.reserve(debits[0]);
+    bank.begin_read("first", 1);
+    bank.reserve(debits[1]);
+    bank.begin_read("second", 1);
+    bank.submit(debits[1]);
+    bank.begin_read("third", 1);
+    bank.submit(debits[2]);
+    bank.reserve(debits[3]);
+    bank.begin_read("fourth", 1);
+    bank.submit(debits[0]);
+    assert_eq!(bank.balances_read, [("first", 900), ("second", 880), ("third", 880)]);
+    bank.finish();
+    assert_eq!(bank.balances_read[3..], [("fourth", 477)]);
+}
+
+#[test]
 fn p6_a_debit_is_not_declined_for_a_reservation_that_is_then_released() {
     let mut bank = Bank::with(&[(100, 0), (0, 0)]);
     bank.reserve(transfer(1, 1, 99, 100));

@@ -2,73 +2,95 @@
 //!
 //! Every step of a call is safe to repeat, so there is one cure for every loss: start the call again,
 //! when one of its routes changes or it has been quiet for a while. The steps are in `task`.
-//! Invariant: every call in `calls` is in `quiet_since` once, so none outlives its deadline.
+//!
+//! Only so many calls run at a time, and the rest wait here, where waiting costs nothing. Let into the
+//! cluster, they would slow it until every call looked lost, and the repeats would keep it slow for good.
 
+mod calls;
 mod task;
 
-use std::collections::VecDeque;
-
 use ledger::{Origin, PartitionId, Ruling, TransferId};
-use replication::Route;
+use replication::{NodeId, Route};
 use service::{Call, Caller, Reply, RetryReason};
 
+use self::calls::Calls;
 use self::task::{Step, Task};
 use crate::mail::Mail;
-use crate::message::{self, Answer};
+use crate::message::Answer;
 use crate::{CallId, Config, Effect, Map, Time};
 
 pub(crate) struct Gateway {
-    calls: Map<Origin, Pending>,
+    calls: Calls<Pending>,
+    /// Any call before this that still waits does so for a leader, and not for its turn.
+    next_to_start: Origin,
     /// The calls that may hear a transfer's ruling, whoever brought it about.
     listeners: Map<TransferId, Vec<Origin>>,
-    quiet_since: VecDeque<(Time, Origin)>,
-    count: u64,
-    weight: usize,
+    /// The weight of all the calls, and of the running ones.
+    held: usize,
+    running: usize,
 }
 
 struct Pending {
     call: CallId,
     caller: Caller,
     arrived: Time,
+    stage: Stage,
     weight: usize,
     task: Task,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Waiting,
+    Running {
+        since: Time,
+    },
+    /// It has been repeated. It no longer counts as running, or one stuck partition could stop them all.
+    Overdue {
+        since: Time,
+    },
+}
+
 impl Gateway {
-    pub fn new(boot: u64) -> Self {
-        Self {
-            calls: Map::default(),
-            listeners: Map::default(),
-            quiet_since: VecDeque::new(),
-            count: boot,
-            weight: 0,
-        }
+    pub fn new(me: NodeId, boot: u64) -> Self {
+        let calls = Calls::new(me, boot);
+        Self { next_to_start: calls.oldest(), calls, listeners: Map::default(), held: 0, running: 0 }
     }
 
     pub fn call(&mut self, id: CallId, caller: Caller, call: Call, config: &Config, mail: &mut Mail) {
-        let task = match Task::new(call, caller, &config.placement) {
-            Ok(task) if self.weight < config.tuning.calls_max => task,
-            Ok(_) => return mail.effects.push(Effect::Reply(id, Reply::Retry(RetryReason::Overloaded))),
-            Err(reply) => return mail.effects.push(Effect::Reply(id, reply)),
+        let reply = match Task::new(call, caller, &config.placement) {
+            Ok(task) if self.held < config.tuning.calls_max => {
+                let weight = task.weight();
+                self.held += weight;
+                return self.calls.push(Pending {
+                    call: id,
+                    caller,
+                    arrived: mail.now,
+                    stage: Stage::Waiting,
+                    weight,
+                    task,
+                });
+            }
+            Ok(_) => Reply::Retry(RetryReason::Overloaded),
+            Err(reply) => reply,
         };
-        self.count = self.count.wrapping_add(1);
-        let (origin, weight) = (message::origin(mail.me, self.count), task.weight());
-        self.weight += weight;
-        self.calls.insert(origin, Pending { call: id, caller, arrived: mail.now, weight, task });
-        self.quiet_since.push_back((mail.now, origin));
-        self.start(origin, mail);
+        mail.effects.push(Effect::Reply(id, reply));
     }
 
-    /// A call is held until all its partitions have leaders, so that an outage leaves no half-done work.
-    fn start(&mut self, origin: Origin, mail: &mut Mail) {
-        let Pending { task, .. } = &self.calls[&origin];
-        let any = |route| task.involves(|partition| mail.routes[partition.index()] == route);
-        if any(Route::OtherSiteServes) {
-            self.finish(origin, Reply::Retry(RetryReason::OtherSiteServes), mail);
-        } else if any(Route::NoQuorum) {
-            self.finish(origin, Reply::Retry(RetryReason::NoQuorum), mail);
-        } else if !any(Route::Pending) {
-            task.start(origin, mail);
+    /// A call waits until all its partitions have leaders, so that an outage leaves no half-done work.
+    pub fn start_waiting_calls(&mut self, config: &Config, mail: &mut Mail) {
+        while self.running < config.tuning.calls_running_max
+            && let Some((origin, pending)) = self.calls.next_from(&mut self.next_to_start)
+        {
+            let any = |route| pending.task.involves(|partition| mail.routes[partition.index()] == route);
+            if any(Route::OtherSiteServes) {
+                self.finish(origin, Reply::Retry(RetryReason::OtherSiteServes), mail);
+            } else if any(Route::NoQuorum) {
+                self.finish(origin, Reply::Retry(RetryReason::NoQuorum), mail);
+            } else if pending.stage == Stage::Waiting && !any(Route::Pending) {
+                pending.enter(Stage::Running { since: mail.now }, &mut self.running);
+                pending.task.start(origin, mail);
+            }
         }
     }
 
@@ -76,22 +98,23 @@ impl Gateway {
         if let Answer::Ruled(ruling) = answer {
             return self.ruled(ruling, mail);
         }
-        let Some(Pending { task, caller, .. }) = self.calls.get_mut(&origin) else { return };
+        let Some(Pending { task, caller, .. }) = self.calls.get(origin) else { return };
         match task.hear(answer, origin, *caller, mail) {
             Step::Wait => {}
             Step::Permitted(id) => {
                 self.listeners.entry(id).or_default().push(origin);
-                self.start(origin, mail);
+                task.start(origin, mail);
             }
             Step::Reply(reply) => self.finish(origin, reply, mail),
         }
     }
 
     /// A ruling is final wherever it comes from: a leader, a replica here, or an archive.
-    pub fn ruled(&mut self, ruling: Ruling, mail: &mut Mail) {
-        for origin in self.listeners.swap_remove(&ruling.decision.transfer.id).unwrap_or_default() {
-            let reply = if self.calls[&origin].task.transfer() == Some(ruling.decision.transfer) {
-                Reply::Decided { outcome: ruling.decision.outcome, replayed: ruling.origin != Some(origin) }
+    pub fn ruled(&mut self, Ruling { decision, origin: cause }: Ruling, mail: &mut Mail) {
+        for origin in self.listeners.swap_remove(&decision.transfer.id).unwrap_or_default() {
+            let asked = self.calls.get(origin).and_then(|pending| pending.task.transfer());
+            let reply = if asked == Some(decision.transfer) {
+                Reply::Decided { outcome: decision.outcome, replayed: cause != Some(origin) }
             } else {
                 Reply::Conflict
             };
@@ -99,37 +122,38 @@ impl Gateway {
         }
     }
 
-    pub fn routes_changed(&mut self, changed: &[PartitionId], mail: &mut Mail) {
-        let affected =
-            self.calls.iter().filter(|(_, pending)| pending.task.involves(|it| changed.contains(&it)));
-        let mut affected: Vec<_> = affected.map(|(&origin, pending)| (pending.arrived, origin)).collect();
-        affected.sort_by_key(|&(arrived, _)| arrived);
-        for (_, origin) in affected {
-            self.start(origin, mail);
+    pub fn routes_changed(&mut self, changed: &[PartitionId]) {
+        let mut cursor = self.calls.oldest();
+        self.next_to_start = cursor;
+        while let Some((_, pending)) = self.calls.next_from(&mut cursor) {
+            if pending.task.involves(|partition| changed.contains(&partition)) {
+                pending.enter(Stage::Waiting, &mut self.running);
+            }
         }
     }
 
-    pub fn sweep(&mut self, config: &Config, mail: &mut Mail) {
-        let now = mail.now;
-        while let Some((_, origin)) =
-            self.quiet_since.pop_front_if(|(since, _)| *since + config.tuning.resend_after <= now)
+    pub fn sweep(&mut self, Config { tuning, .. }: &Config, mail: &mut Mail) {
+        let (now, mut cursor) = (mail.now, self.calls.oldest());
+        while let Some((origin, pending)) = self.calls.next_from(&mut cursor)
+            && now >= pending.arrived + tuning.resend_after.min(tuning.call_deadline)
         {
-            let Some(pending) = self.calls.get(&origin) else { continue };
-            if now >= pending.arrived + config.tuning.call_deadline {
+            if now >= pending.arrived + tuning.call_deadline {
                 self.finish(origin, Reply::Retry(RetryReason::OutcomeUnknown), mail);
-                continue;
-            }
-            self.quiet_since.push_back((now, origin));
-            if pending.task.is_cheap_to_repeat() {
-                self.start(origin, mail);
+            } else if let Stage::Running { since } | Stage::Overdue { since } = pending.stage
+                && now >= since + tuning.resend_after
+                && pending.task.is_cheap_to_repeat()
+            {
+                pending.enter(Stage::Overdue { since: now }, &mut self.running);
+                pending.task.start(origin, mail);
             }
         }
     }
 
     fn finish(&mut self, origin: Origin, reply: Reply, mail: &mut Mail) {
-        let Pending { call, weight, task, .. } = self.calls.swap_remove(&origin).expect("a call ends once");
-        self.weight -= weight;
-        if let Some(transfer) = task.transfer()
+        let mut pending = self.calls.remove(origin);
+        pending.enter(Stage::Waiting, &mut self.running);
+        self.held -= pending.weight;
+        if let Some(transfer) = pending.task.transfer()
             && let indexmap::map::Entry::Occupied(mut listeners) = self.listeners.entry(transfer.id)
         {
             listeners.get_mut().retain(|&listener| listener != origin);
@@ -137,6 +161,14 @@ impl Gateway {
                 listeners.swap_remove();
             }
         }
-        mail.effects.push(Effect::Reply(call, reply));
+        mail.effects.push(Effect::Reply(pending.call, reply));
+    }
+}
+
+impl Pending {
+    fn enter(&mut self, stage: Stage, running: &mut usize) {
+        let weight_in = |stage| if matches!(stage, Stage::Running { .. }) { self.weight } else { 0 };
+        *running = *running + weight_in(stage) - weight_in(self.stage);
+        self.stage = stage;
     }
 }

@@ -144,6 +144,10 @@ impl Task {
                 mail.work(debit, Work::Reserve(request));
                 Step::Wait
             }
+            (&mut Self::Transfer { transfer, debit, .. }, Answer::Claimed(holder)) if holder == transfer => {
+                mail.work(debit, Work::Reserve(Request { transfer, origin }));
+                Step::Wait
+            }
             (Self::Balance { .. }, Answer::Account(account)) => Step::Reply(match account {
                 Some(account) if caller.acts_for(account.member) => Reply::Account(account),
                 Some(_) => Reply::Forbidden,
@@ -159,7 +163,7 @@ impl Task {
                     Step::Wait
                 }
             }
-            // A late answer to an earlier step.
+            // A late answer to an earlier step, or a rival's claim, whose ruling will come.
             _ => Step::Wait,
         }
     }
