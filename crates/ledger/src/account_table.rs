@@ -73,6 +73,10 @@ impl AccountTable {
         Some(&mut Arc::make_mut(&mut self.pages[number / PAGE_ROWS])[number % PAGE_ROWS])
     }
 
+    pub fn prefetch(&self, ids: &[AccountId]) {
+        ids.iter().for_each(|&id| _ = std::hint::black_box(self.find(id)));
+    }
+
     /// The account must be new.
     pub fn push(&mut self, row: Row) {
         let number = self.len();

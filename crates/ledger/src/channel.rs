@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::PartitionId;
 use crate::command::Message;
+use crate::{AccountId, PartitionId};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Channel {
@@ -73,6 +73,13 @@ impl Delivery {
 
     pub fn message_count(&self) -> u64 {
         self.messages.len() as u64
+    }
+
+    pub(crate) fn accounts_credited(&self) -> impl Iterator<Item = AccountId> {
+        self.messages.iter().filter_map(|message| match message {
+            Message::DebitVote(request, _) => Some(request.transfer.credit),
+            _ => None,
+        })
     }
 
     /// Drops the messages before number `next`, or all if there would be a gap. Returns how many remain.

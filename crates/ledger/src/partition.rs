@@ -92,6 +92,21 @@ impl Partition {
         Self { accounts: AccountTable::from_pages(Vec::new()), state, records: ArchiveBatch::default() }
     }
 
+    /// Changes nothing. Fetching the accounts that many commands will need in one tight loop lets their
+    /// cache misses overlap, where `apply` would take them one after another.
+    pub fn prefetch(&self, commands: &[Command]) {
+        let mut accounts = Vec::new();
+        for command in commands {
+            match command {
+                Command::Reserve(request) => accounts.push(request.transfer.debit),
+                Command::Deliver(delivery) => accounts.extend(delivery.accounts_credited()),
+                Command::Open(_, openings) => accounts.extend(openings.iter().map(|opening| opening.account)),
+                Command::Claim(..) => {}
+            }
+        }
+        self.accounts.prefetch(&accounts);
+    }
+
     pub fn apply(&mut self, command: Command, events: &mut Vec<Event>) {
         match command {
             Command::Claim(request, prior) => self.claim(request, prior, events),

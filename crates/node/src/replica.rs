@@ -37,6 +37,8 @@ pub(crate) struct Replica {
     /// The log applied since the last checkpoint, and the accounts that were in that one.
     bytes_since_checkpoint: u64,
     accounts_checkpointed: u64,
+    /// Both are empty between turns, and kept for their room.
+    commands: Vec<Command>,
     events: Vec<Event>,
 }
 
@@ -57,6 +59,7 @@ impl Replica {
             archived: ledger.archive_end(),
             bytes_since_checkpoint: 0,
             accounts_checkpointed: ledger.account_count() as u64,
+            commands: Vec::new(),
             events: Vec::new(),
             ledger,
         }
@@ -170,8 +173,10 @@ impl Replica {
         {
             bytes += payload.len();
             self.bytes_since_checkpoint += payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
-            entry::commands(&payload).for_each(|command| self.ledger.apply(command, &mut self.events));
+            self.commands.extend(entry::commands(&payload));
         }
+        self.ledger.prefetch(&self.commands);
+        self.commands.drain(..).for_each(|command| self.ledger.apply(command, &mut self.events));
         for event in self.events.drain(..) {
             if let Event::Ruled { ruling, .. } = event {
                 ruled(ruling, mail);
