@@ -30,6 +30,17 @@ before a fake ledger, so the cluster's own failover is not included. Twenty runs
 | paused | 203 ms | 207 ms | 223 ms |
 | killed | 3 ms | 5 ms | 13 ms |
 
+## The one call that was not safe to repeat
+The client may send any call twice, to two nodes. Declaring nodes lost broke that rule: each declaration takes the next number,
+and a survivor that misses a number counts itself among the lost. A lost reply could have fenced a healthy node. We saw this by
+reading, before building the command.
+
+So a declaration quotes the grant epoch at which its risk was assessed. Every declaration raises the epoch, so a repeat is
+refused. So does every grant, so an operator cannot confirm a warning that a new grant has made untrue.
+
+The survivors cannot tell a dead node from one that is cut off and still serving, but the operator's machine may reach both.
+`meridian declare-lost` therefore calls the named nodes first, and refuses if one answers.
+
 ## Importing accounts
 An opening cannot be undone, so the file is checked whole before anything is sent. That includes finding an account that is
 listed twice, for 8 bytes of memory a row. An opening is safe to repeat, so the import keeps no record of its progress: to

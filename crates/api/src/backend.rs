@@ -95,8 +95,8 @@ impl Session {
         let weight = match call {
             Call::Transfer(_) | Call::Balance(_) => 1,
             Call::Status => 64,
-            Call::OpenAccounts(_) if self.caller == Caller::Operator => 256,
-            Call::OpenAccounts(_) => return Err(Reply::Forbidden),
+            Call::OpenAccounts(_) | Call::DeclareLost(_) if self.caller == Caller::Operator => 256,
+            Call::OpenAccounts(_) | Call::DeclareLost(_) => return Err(Reply::Forbidden),
         };
         let allowance = self.allowance.clone().try_acquire_many_owned(weight);
         allowance.map_err(|_| Reply::Retry(RetryReason::Overloaded))

@@ -47,6 +47,10 @@ impl Ledger for Session {
         unary(self, call::Kind::Openings(request.into_inner())).await
     }
 
+    async fn declare_lost(&self, request: Request<proto::Loss>) -> Unary {
+        unary(self, call::Kind::Loss(request.into_inner())).await
+    }
+
     async fn get_status(&self, request: Request<proto::StatusQuery>) -> Unary {
         unary(self, call::Kind::Status(request.into_inner())).await
     }

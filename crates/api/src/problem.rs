@@ -53,6 +53,10 @@ impl Problem {
         Self::new(Class::NotFound, "unknown_account", "there is no such account")
     }
 
+    pub fn loss_refused(why: String) -> Self {
+        Self::new(Class::Conflict, "loss_refused", why)
+    }
+
     /// Says which part of the request is meant.
     pub fn within(self, part: impl std::fmt::Display) -> Self {
         Self { message: format!("{part}: {}", self.message), ..self }
@@ -81,6 +85,7 @@ impl From<RetryReason> for Problem {
             RetryReason::NoQuorum => "no_quorum",
             RetryReason::OutcomeUnknown => "outcome_unknown",
             RetryReason::Witness => "witness",
+            RetryReason::DeclaredLost => "declared_lost",
         };
         Self::new(Class::Retry, reason, retry.message())
     }

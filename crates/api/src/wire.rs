@@ -5,7 +5,7 @@ use ledger::{
     Account, AccountStatus, Balance, DeclineReason, Invalid, Opening, OpeningResult, Outcome, Transfer,
     TransferId,
 };
-use service::{Call, OPENINGS_MAX, Reply, RetryReason};
+use service::{Call, Loss, LossAnswer, OPENINGS_MAX, Reply, RetryReason};
 
 use crate::Problem;
 use crate::proto::{self, account, call, declined, opened, reply, retry};
@@ -23,6 +23,9 @@ pub fn encode_call(call: &Call) -> call::Kind {
             call::Kind::Openings(proto::Openings { openings: openings.iter().map(encode_opening).collect() })
         }
         Call::Status => call::Kind::Status(proto::StatusQuery {}),
+        Call::DeclareLost(loss) => {
+            call::Kind::Loss(proto::Loss { nodes: loss.nodes.clone(), confirmed_epoch: loss.confirmed_epoch })
+        }
     }
 }
 
@@ -38,6 +41,9 @@ pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
             call::Kind::Openings(proto::Openings { openings }) => open_accounts(openings, decode_opening)?,
             call::Kind::Status(_) => Call::Status,
+            call::Kind::Loss(proto::Loss { nodes, confirmed_epoch }) => {
+                Call::DeclareLost(Loss { nodes, confirmed_epoch })
+            }
         },
     )
 }
@@ -95,6 +101,13 @@ pub(crate) fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::Status(status) => {
             reply::Kind::StatusJson(serde_json::to_string(&status).expect("a status is plain data"))
         }
+        Reply::Loss(answer) => match *answer {
+            LossAnswer::Assessed { stakes, grant_epoch } => {
+                reply::Kind::LossAssessed(proto::LossAssessed { stakes, grant_epoch })
+            }
+            LossAnswer::Declared => reply::Kind::LossDeclared(proto::LossDeclared {}),
+            LossAnswer::Refused(why) => reply::Kind::LossRefused(Problem::loss_refused(why).into()),
+        },
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
         Reply::Retry(reason) => reply::Kind::Retry(proto::Retry { reason: reason.number() }),
     }
@@ -122,6 +135,11 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
             Reply::Opened(opened.effects.into_iter().map(Numbered::of).collect::<Option<_>>()?)
         }
         reply::Kind::StatusJson(json) => Reply::Status(serde_json::from_str(&json).ok()?),
+        reply::Kind::LossAssessed(proto::LossAssessed { stakes, grant_epoch }) => {
+            Reply::Loss(LossAnswer::Assessed { stakes, grant_epoch }.into())
+        }
+        reply::Kind::LossDeclared(_) => Reply::Loss(LossAnswer::Declared.into()),
+        reply::Kind::LossRefused(why) => Reply::Loss(LossAnswer::Refused(why.message).into()),
         reply::Kind::Forbidden(_) => Reply::Forbidden,
         // A reason from a newer version still means "send it again".
         reply::Kind::Retry(retry) => {
@@ -160,4 +178,4 @@ macro_rules! numbered {
 numbered!(AccountStatus, account::Status: Open, Blocked, Closed);
 numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict);
-numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, DeclaredLost);

@@ -40,10 +40,8 @@ pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, cluster
 }
 
 async fn ask(endpoint: &Endpoint) -> Result<Status, Broken> {
-    let (calls, mut replies) = endpoint.open();
-    calls.send(0, Call::Status)?;
-    match replies.next().await?.pop() {
-        Some((_, Reply::Status(status))) => Ok(*status),
+    match endpoint.ask(Call::Status, TIMEOUT).await? {
+        Reply::Status(status) => Ok(*status),
         _ => Err(Broken("it cannot give a status yet".into())),
     }
 }
@@ -71,6 +69,7 @@ fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
         mode: Mode::Unavailable,
         grant: None,
         grant_epoch: 0,
+        declared_lost: Vec::new(),
         waiting_for: cluster.data_nodes().zip(troubles).map(awaited).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         partitions: (0..cluster.partitions.get()).map(partition).collect(),

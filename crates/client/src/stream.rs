@@ -1,10 +1,11 @@
-//! One stream to one node: tagged calls in, tagged replies out. It never retries and never times out.
+//! One stream to one node: tagged calls in, tagged replies out. It never retries.
 
 use std::collections::VecDeque;
 use std::error::Error;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use api::proto::ledger_client::LedgerClient;
 use api::{BATCH_MAX, proto, wire};
@@ -22,6 +23,8 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio_rustls::TlsConnector;
 use tonic::Streaming;
+
+use crate::link::silent;
 
 /// How many calls may wait to be written.
 const UNSENT_MAX: usize = 65_536;
@@ -87,6 +90,14 @@ impl Endpoint {
         calls.ping();
         replies.next().await?;
         Ok((calls, replies))
+    }
+
+    /// One call on a connection of its own, sent once.
+    pub async fn ask(&self, call: Call, patience: Duration) -> Result<Reply, Broken> {
+        let (calls, mut replies) = self.open();
+        calls.send(0, call)?;
+        let mut heard = tokio::time::timeout(patience, replies.next()).await.map_err(|_| silent())??;
+        heard.pop().map(|(_, reply)| reply).ok_or_else(silent)
     }
 
     /// Returns at once. The connection is made while the first replies are awaited.

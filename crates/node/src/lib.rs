@@ -14,6 +14,7 @@ pub mod disk;
 mod entry;
 mod gateway;
 mod leader;
+mod loss;
 mod mail;
 mod message;
 mod node;

@@ -14,7 +14,7 @@ use crate::gateway::Gateway;
 use crate::mail::Mail;
 use crate::replica::Replica;
 use crate::status::{self, Copies};
-use crate::{Message, Time, Tuning, group};
+use crate::{Message, Time, Tuning, group, loss};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -139,6 +139,9 @@ impl Node {
             let lookups = mem::take(&mut self.mail.lookups);
             self.mail.disk(Job::LookUp(lookups));
         }
+        if self.replicator.is_fenced() {
+            loss::withhold_answers(&mut self.mail.effects);
+        }
         effects.append(&mut self.mail.effects);
     }
 
@@ -178,6 +181,11 @@ impl Node {
     fn call(&mut self, id: CallId, caller: Caller, call: Call) {
         let reply = match call {
             Call::Status => Reply::Status(Box::new(self.status())),
+            Call::DeclareLost(_) if caller != Caller::Operator => Reply::Forbidden,
+            Call::DeclareLost(loss) => {
+                Reply::Loss(Box::new(loss::answer(&loss, &mut self.replicator, &self.config.topology)))
+            }
+            _ if self.replicator.is_fenced() => Reply::Retry(RetryReason::DeclaredLost),
             _ if self.config.topology.location(self.config.me) == Location::Witness => {
                 Reply::Retry(RetryReason::Witness)
             }
@@ -190,6 +198,7 @@ impl Node {
         let Self { replicator, replicas, config, mail, .. } = self;
         match message {
             Message::Replication(packet) => replicator.receive(mail.now, from, packet),
+            _ if replicator.is_fenced() => {}
             Message::Ask(partition, origin, question) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.ask(origin, question, mail);

@@ -111,6 +111,7 @@ pub(crate) fn status(
         grant_epoch: overview.grant_epoch,
         nodes: nodes.collect(),
         partitions: partitions.collect(),
+        declared_lost: overview.declared_lost.iter().copied().map(name).collect(),
         waiting_for: overview.waiting_for,
     }
 }

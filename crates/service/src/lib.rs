@@ -3,11 +3,13 @@
 //! The front, the client, the gateway and the history all speak these types. Their wire forms live
 //! in `api`, so that either can change without the other.
 
+mod loss;
 mod status;
 
 use ledger::{Account, AccountId, MemberId, Opening, OpeningResult, Outcome, Transfer};
 use serde::{Deserialize, Serialize};
 
+pub use loss::{Loss, LossAnswer};
 pub use status::{CatchUp, Mode, NodeStatus, PartitionStatus, Status};
 
 /// The most accounts that one call may open.
@@ -34,6 +36,8 @@ pub enum Call {
     /// For operators. Safe to repeat.
     OpenAccounts(Vec<Opening>),
     Status,
+    /// For operators.
+    DeclareLost(Loss),
 }
 
 /// Every call gets exactly one reply, within a bounded time.
@@ -53,6 +57,7 @@ pub enum Reply {
     /// One result for each opening, in order.
     Opened(Vec<OpeningResult>),
     Status(Box<Status>),
+    Loss(Box<LossAnswer>),
     /// Not the caller's account, or not a call for members. A transfer's ID is not used up.
     Forbidden,
     /// Not final: the call was refused, or its outcome is not known here. Send it again, at either site.
@@ -72,6 +77,8 @@ pub enum RetryReason {
     OutcomeUnknown,
     /// The witness holds no accounts.
     Witness,
+    /// An operator has declared this node lost, so its data may be no part of the ledger.
+    DeclaredLost,
 }
 
 impl RetryReason {
@@ -87,6 +94,7 @@ impl RetryReason {
             Self::OutcomeUnknown => {
                 "the outcome is not known here yet; send the same request again, at either site"
             }
+            Self::DeclaredLost => "this node was declared lost; send the same request to another",
             Self::Witness => "the witness holds no accounts; send the request to a node of either site",
         }
     }

@@ -15,7 +15,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use ledger::Invalid;
 use serde_json::{Value, json};
-use service::{Call, Mode, Reply, Status};
+use service::{Call, LossAnswer, Mode, Reply, Status};
 
 use self::request::Order;
 pub use self::response::{AccountJson, TransferResult};
@@ -26,7 +26,7 @@ use crate::{Problem, text};
 
 const OPENAPI: &str = include_str!("../../../../proto/openapi.json");
 
-const TRANSFER_BYTES_MAX: usize = 16 * 1024;
+const SMALL_BYTES_MAX: usize = 16 * 1024;
 const BATCH_BYTES_MAX: usize = 512 * 1024;
 const OPENINGS_BYTES_MAX: usize = 2 * 1024 * 1024;
 
@@ -47,6 +47,7 @@ pub(crate) fn router() -> Router {
         .route("/v1/accounts", post(open_accounts))
         .route("/v1/accounts/{account}", get(account))
         .route("/v1/status", get(|session| async { status(session).await.map(Json) }))
+        .route("/v1/losses", post(declare_lost))
         .route("/livez", get(Json(json!({ "live": true }))))
         .route("/readyz", get(ready))
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI)))
@@ -62,7 +63,7 @@ async fn refuse(request: Request, problem: Problem) -> Problem {
 }
 
 async fn transfer(session: Caller, request: Request) -> TransferResult {
-    let Order { id, transfer } = match request::body(request, TRANSFER_BYTES_MAX).await {
+    let Order { id, transfer } = match request::body(request, SMALL_BYTES_MAX).await {
         Ok(body) => request::order(&body),
         Err(problem) => Order::unreadable(problem),
     };
@@ -94,6 +95,21 @@ async fn open_accounts(session: Caller, request: Request) -> Result<Json<Value>,
     match session.call(call).await {
         Reply::Opened(results) => Ok(Json(response::opened(results))),
         other => Err(refusal(other)),
+    }
+}
+
+async fn declare_lost(session: Caller, request: Request) -> Result<Json<Value>, Problem> {
+    let loss = request::loss(&request::body(request, SMALL_BYTES_MAX).await?)?;
+    let answer = match session.call(Call::DeclareLost(loss)).await {
+        Reply::Loss(answer) => *answer,
+        other => return Err(refusal(other)),
+    };
+    match answer {
+        LossAnswer::Assessed { stakes, grant_epoch } => {
+            Ok(Json(json!({ "declared": false, "stakes": stakes, "grant_epoch": grant_epoch })))
+        }
+        LossAnswer::Declared => Ok(Json(json!({ "declared": true }))),
+        LossAnswer::Refused(why) => Err(Problem::loss_refused(why)),
     }
 }
 

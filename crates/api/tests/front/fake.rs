@@ -157,6 +157,7 @@ impl State {
             grant: None,
             grant_epoch: 0,
             waiting_for: Vec::new(),
+            declared_lost: Vec::new(),
             nodes: vec![NodeStatus { name, site, up: true, ready: true, entries_behind: 0, catch_up: None }],
             partitions: Vec::new(),
         }))
@@ -181,7 +182,7 @@ impl Book {
             Call::OpenAccounts(openings) => {
                 Reply::Opened(openings.into_iter().map(|new| self.open(new)).collect())
             }
-            Call::Status => unreachable!("each node has its own"),
+            Call::Status | Call::DeclareLost(_) => unreachable!("these are not about the book"),
         }
     }
 

@@ -91,13 +91,14 @@ async fn the_largest_numbers_keep_every_digit() {
 }
 
 #[tokio::test]
-async fn a_member_reads_its_own_accounts_and_opens_none() {
+async fn a_member_reads_its_own_accounts_and_does_nothing_that_is_for_operators() {
     let world = World::start();
     let bank = Connection::open(&world, member(7)).await;
     assert_eq!(bank.get("/v1/accounts/1").await.0, 200);
     assert_eq!(bank.get("/v1/accounts/2").await.0, 403);
     let opening = json!({ "account": "50", "member": 7, "opening_balance": "999", "overdraft_limit": "0" });
     assert_eq!(bank.post("/v1/accounts", json!({ "accounts": [opening] })).await.0, 403);
+    assert_eq!(bank.post("/v1/losses", json!({ "nodes": ["b1"], "confirmed_epoch": 0 })).await.0, 403);
 }
 
 #[tokio::test]

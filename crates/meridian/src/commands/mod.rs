@@ -5,6 +5,7 @@ mod balance;
 mod bench;
 mod certs;
 mod check;
+mod declare_lost;
 mod demo;
 mod drill;
 mod init;
@@ -25,6 +26,7 @@ pub enum Command {
     Balance(balance::Args),
     Status(status::Args),
     Certs(certs::Args),
+    DeclareLost(declare_lost::Args),
     Lab(lab::Args),
     Bench(bench::Args),
     Drill(drill::Args),
@@ -44,6 +46,7 @@ impl Command {
             Self::Balance(args) => balance::run(args),
             Self::Status(args) => status::run(args),
             Self::Certs(args) => certs::run(args),
+            Self::DeclareLost(args) => declare_lost::run(args),
             Self::Lab(args) => lab::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Drill(args) => drill::run(args),

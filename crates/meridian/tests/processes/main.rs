@@ -6,5 +6,6 @@ mod drills;
 mod harness;
 mod kills;
 mod mistakes;
+mod overrides;
 mod payments;
 mod tidiness;

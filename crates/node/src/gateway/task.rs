@@ -74,7 +74,7 @@ impl Task {
                 shares.retain(|share| !share.openings.is_empty());
                 Ok(Self::Open { shares, results: vec![OpeningResult::Conflict; openings.len()] })
             }
-            Call::Status => unreachable!("the node answers this itself"),
+            Call::Status | Call::DeclareLost(_) => unreachable!("the node answers these itself"),
         }
     }
 
