@@ -7,6 +7,7 @@
 
 mod degraded;
 mod disks;
+mod grants;
 mod outages;
 mod overrides;
 mod races;
@@ -22,7 +23,7 @@ pub struct Script {
 
 impl Script {
     pub fn all() -> impl Iterator<Item = &'static Self> {
-        [outages::SCRIPTS, degraded::SCRIPTS, disks::SCRIPTS, races::SCRIPTS, overrides::SCRIPTS]
+        [outages::SCRIPTS, degraded::SCRIPTS, disks::SCRIPTS, races::SCRIPTS, grants::SCRIPTS, overrides::SCRIPTS]
             .into_iter()
             .flatten()
     }

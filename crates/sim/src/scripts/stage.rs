@@ -5,12 +5,13 @@ use std::time::Duration;
 use ledger::PartitionId;
 use node::CallId;
 use replication::Site;
-use replication::simulation::{Grant, Inspection};
+use replication::simulation::{Grant, Inspection, PacketKind};
 use service::{Call, Caller, Reply};
 
 use crate::dice::ms;
 use crate::disk::Contents;
 use crate::failure::{check, fail};
+use crate::network::Envelope;
 use crate::nodes::{A1, DATA, Nodes, W};
 use crate::trace::say;
 use crate::world::World;
@@ -54,6 +55,21 @@ impl World<'_> {
             fail!(MissedAim, "it never comes about that {state}");
         }
         say!(self, Story, "{state}");
+    }
+
+    /// Like `reach`, for what must be so already.
+    pub(super) fn require(&mut self, state: &str, is_so: bool) {
+        if !is_so {
+            self.describe();
+            fail!(MissedAim, "it is not so that {state}");
+        }
+    }
+
+    /// Lets go of every packet and repairs every link, and expects service.
+    pub(super) fn resume(&mut self) {
+        self.mend();
+        self.start_load();
+        self.expect_service();
     }
 
     /// Sends a transfer that involves partition 0 alone.
@@ -169,3 +185,13 @@ impl World<'_> {
         });
     }
 }
+
+/// A packet of some group's, as opposed to the pings by which nodes know that others are alive.
+pub fn raft(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
+    packet.goes(from, to) && packet.kind().is_some_and(|kind| kind != PacketKind::Ping)
+}
+
+pub fn append(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
+    packet.goes(from, to) && packet.kind() == Some(PacketKind::Append)
+}
+

@@ -1,0 +1,95 @@
+//! Races with a grant that the witness has issued and then forgotten, and that turns up later.
+
+use replication::Site;
+
+use super::scripts;
+use super::stage::raft;
+use crate::faults::BadDisk;
+use crate::network::Envelope;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![commit_on_a_forgotten_grant, shrink_on_a_forgotten_grant, forgotten_grant_returns];
+
+/// Only b3 will take the old boot's word, since it does not meet the new one.
+fn wipe_witness_unseen_by_b3(world: &mut World) {
+    world.hold(|packet| packet.goes(W, B3));
+    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.join(ALL, ALL);
+    world.cut(B3, DATA);
+    world.start(W);
+    world.reach("the witness has caught up", |world| world.view(W.id()).has_caught_up());
+}
+
+fn hold_grants(packet: &Envelope) -> bool {
+    raft(packet, ALL, W) || packet.goes(W, ALL) && packet.epoch() > 0
+}
+
+/// The news of it is still on its way to b3.
+fn witness_decides_for_b_and_forgets(world: &mut World) {
+    world.cut(A, B | W);
+    world.hold(hold_grants);
+    world.reach("the witness decides for B", |world| world.holder() == Some(Site::B));
+    world.wait(1..=2);
+    wipe_witness_unseen_by_b3(world);
+}
+
+fn b3_hears_the_forgotten_grant(world: &mut World) {
+    world.release(|packet| packet.goes(W, B3) && packet.holder() == Some(Site::B));
+    world.reach("b3 hears that B holds the grant", |world| world.grant(B3).holder() == Some(Site::B));
+}
+
+/// A leader in B asks the witness to acknowledge what only B has, under a grant that is on no disk.
+fn commit_on_a_forgotten_grant(world: &mut World) {
+    witness_decides_for_b_and_forgets(world);
+    world.join(B, B);
+    world.wait(60..=80);
+    world.cut(A, B);
+    b3_hears_the_forgotten_grant(world);
+    world.wait(100..=200);
+    world.resume();
+}
+
+/// The witness decides for A instead. B then hears of the old grant.
+fn shrink_on_a_forgotten_grant(world: &mut World) {
+    witness_decides_for_b_and_forgets(world);
+    world.cut(B, A | W);
+    world.hold(hold_grants);
+    world.reach("the witness decides for A", |world| world.holder() == Some(Site::A));
+    world.cut(A, W);
+    world.join(W, B3);
+    b3_hears_the_forgotten_grant(world);
+    // The link comes and goes, so that B could commit a shrink with A's help and without the witness's.
+    for _ in 0..3 {
+        world.join(DATA, DATA);
+        world.wait(100..=150);
+        world.cut(A, B);
+        world.wait(250..=300);
+    }
+    world.settle();
+    world.resume();
+}
+
+/// The witness gives B a second epoch and forgets it, and then gives A the same one. b3 brings up the
+/// old one after A has shrunk.
+fn forgotten_grant_returns(world: &mut World) {
+    world.cut(A, B | W);
+    world.expect_voters(B);
+    world.mend();
+    world.hold(|packet| {
+        packet.goes(ALL, A) && packet.packet().and_then(|it| it.group()).is_some_and(|it| it.0 == 2)
+    });
+    world.reach("one partition has closed the epoch", |world| world.member(B2).closed == 1);
+    world.cut(A, B | W);
+    world.hold(|packet| packet.goes(W, ALL) && packet.epoch() > 1);
+    world.reach("the witness gives B a second epoch", |world| world.disk(W).grant().epoch == 2);
+    world.wait(1..=2);
+    wipe_witness_unseen_by_b3(world);
+    world.reach("the first epoch is released", |world| world.grant(W).released && world.grant(W).epoch == 1);
+    world.cut(B, A | W);
+    world.expect_voters(A);
+    world.join(B | W, B | W);
+    world.release(|packet| packet.goes(W, B3) && packet.holder() == Some(Site::B));
+    world.reach("b3 hears of the forgotten grant", |world| world.grant(B3).epoch >= 2);
+    world.expect_service_at(A);
+}
