@@ -122,7 +122,7 @@ impl World<'_> {
         process.turn_at = now;
         say!(self, Story, "an operator at {} DECLARES {lost} lost", name(asked));
         self.trace.tally.note(Seen::Override);
-        self.audit.declare_lost(lost);
+        self.audit_override(lost);
         Ok(())
     }
 

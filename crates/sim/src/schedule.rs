@@ -15,6 +15,7 @@ use crate::disk::Task;
 use crate::faults::BadDisk;
 use crate::network::Link;
 use crate::nodes::{A, ALL, B, DATA, Nodes, W};
+use crate::trace::say;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, EnumIter)]
@@ -35,14 +36,17 @@ enum Move {
     ClockRate,
     CutSites,
     CutSitesOneWay,
+    CutNodeFromAll,
     CutNodeFromSite,
     CutNodeFromNode,
     CutSiteFromWitness,
+    CutSiteFromAll,
     Flap,
     Lag,
     Loss,
     Echo,
-    HoldAndRelease,
+    Hold,
+    Release,
     Campaign,
     RetryStorm,
     AwaitDelicateMoment,
@@ -61,33 +65,35 @@ struct Aim {
 }
 
 pub fn random_faults(world: &mut World) {
+    let variety = world.dice.pick(&[15, 30, 60]);
     let weigh = |kind| match kind {
-        Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(2..=6), kind),
-        Move::BackUp | Move::AwaitDelicateMoment => (world.dice.within(1..=4), kind),
-        _ => (world.dice.pick(&[0, 0, 1, 3]), kind),
+        Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(1..=3), kind),
+        Move::BackUp | Move::AwaitDelicateMoment => (world.dice.within(1..=2), kind),
+        _ if world.dice.percent(variety) => (world.dice.pick(&[1, 2, 6]), kind),
+        _ => (0, kind),
     };
     let mix: Vec<_> = Move::iter().map(weigh).collect();
-    let end = world.now + world.dice.millis(1000..=3000);
+    let gaps: &[u64] = world.dice.pick(&[&[1, 10, 60][..], &[2, 20, 100, 500], &[5, 200, 600]]);
+    let end = world.now + world.dice.millis(1500..=4000);
     while world.now < end {
         let (kind, aim) = (world.dice.weighted(&mix), aim(world));
         make(world, kind, aim);
         if !matches!(kind, Move::AwaitDelicateMoment) {
-            let longest = world.dice.pick(&[2, 20, 100, 500]);
+            let longest = world.dice.pick(gaps);
             world.wait(0..=longest);
         }
     }
-    if world.dice.percent(10) {
+    if world.dice.percent(15) {
         give_up_on_some(world);
     }
 }
 
-/// Some machines never return as they were. If every commit has a surviving copy, an operator says so.
+/// Some machines never return as they were. An operator says so, whatever that may cost.
 fn give_up_on_some(world: &mut World) {
     let Aim { node, site, .. } = aim(world);
     let lost = world.dice.pick(&[node.into(), site, site | node.into(), site | W]) & world.setup.nodes;
     world.kill(lost);
-    let survives = |partition| !(world.copies_of_last_commit(partition) - lost).is_empty();
-    if !world.bad_disks().is_empty() || !world.partitions().all(survives) {
+    if !world.bad_disks().is_empty() {
         return;
     }
     world.heal_but_for(lost);
@@ -132,20 +138,19 @@ fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span 
         }
         Move::CutSites => world.cut(A, B),
         Move::CutSitesOneWay => world.cut_one_way(site, DATA - site),
+        Move::CutNodeFromAll => world.cut(one, ALL),
         Move::CutNodeFromSite => world.cut(one, site),
         Move::CutNodeFromNode => world.cut(one, other.into()),
         Move::CutSiteFromWitness => world.cut(site, W),
+        Move::CutSiteFromAll => world.cut(site, ALL - site),
         Move::Flap => flap(world, site, span),
         Move::Lag => world.disturb(some, ALL, Link { lag: span / 2, ..healthy }),
         Move::Loss => {
             world.disturb(some, ALL, Link { loss_percent: 1 + span.subsec_millis() / 10, ..healthy })
         }
         Move::Echo => world.disturb(some, ALL, Link { echo_percent: 10, ..healthy }),
-        Move::HoldAndRelease => {
-            world.release(|_| true);
-            let to = world.dice.pick(&[other.into(), site, ALL]);
-            world.hold(move |packet| packet.goes(one, to) && packet.kind() != Some(PacketKind::Ping));
-        }
+        Move::Hold => hold(world, some),
+        Move::Release => _ = world.release(|packet| packet.goes(ALL, some)),
         Move::Campaign => world.campaign(one, partition),
         Move::RetryStorm => world.retry_storm(40),
         Move::AwaitDelicateMoment => _ = world.run_until(span, is_delicate),
@@ -161,6 +166,18 @@ fn spoil_if_survivable(world: &mut World, node: Nodes) {
     if others.is_empty() || others.count() == 1 && !world.any_grant_is_held() {
         world.restart_on_bad_disk(node);
     }
+}
+
+/// Holds back some of what these nodes send to some others, until it is released or the links are mended.
+fn hold(world: &mut World, from: Nodes) {
+    use PacketKind::*;
+    let to = Nodes(world.dice.nonce() | world.dice.nonce()) & world.setup.nodes;
+    let kinds =
+        [Some(Append), Some(Acknowledgement), Some(Read), Some(Canvass), Some(Vote), Some(TakeOver), None];
+    let mut kinds: Vec<_> = kinds.into_iter().filter(|_| world.dice.percent(60)).collect();
+    kinds.extend(world.dice.percent(25).then_some(Some(Ping)));
+    say!(world, Story, "HOLD {kinds:?} from {} to {to}", from & world.setup.nodes);
+    world.hold(move |packet| packet.goes(from, to) && kinds.contains(&packet.kind()));
 }
 
 fn flap(world: &mut World, site: Nodes, span: Duration) {

@@ -6,7 +6,7 @@
 use std::num::NonZeroU16;
 use std::time::Duration;
 
-use ledger::Placement;
+use ledger::{Partition, PartitionId, Placement};
 use node::{Config, Tuning};
 use replication::{NodeId, Topology};
 
@@ -57,6 +57,10 @@ impl Setup {
 
     pub fn config(&self, me: NodeId) -> Config {
         Config { me, topology: self.topology(), placement: self.placement, tuning: self.tuning.clone() }
+    }
+
+    pub fn empty_ledger(&self, partition: PartitionId) -> Partition {
+        Partition::with_recall(partition, self.placement, self.tuning.recall)
     }
 
     pub fn topology(&self) -> Topology {

@@ -57,12 +57,6 @@ impl World<'_> {
         self.partitions().all(|it| matches!(self.replicator(node).route(group(it)), Route::Leader { .. }))
     }
 
-    pub fn copies_of_last_commit(&self, partition: PartitionId) -> Nodes {
-        let last = self.audit.truth(partition).last_committed_by(u64::MAX).unwrap_or_default();
-        let holds = |node| self.machine(node).disk.contents.holds(group(partition), last.index, last.term);
-        self.holders(partition).those(holds)
-    }
-
     /// Whether any node or disk knows of a grant that is held.
     pub fn any_grant_is_held(&self) -> bool {
         self.machines.iter().any(|machine| {

@@ -50,6 +50,7 @@ pub enum Seen {
     BadWitnessDisk,
     TwoBadDisks,
     Override,
+    OverrideGaveUpCommits,
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]

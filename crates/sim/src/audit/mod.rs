@@ -11,7 +11,7 @@ mod truth;
 
 use std::collections::BTreeMap;
 
-use ledger::{Partition, PartitionId};
+use ledger::PartitionId;
 use node::Message;
 use node::disk::Job;
 use replication::NodeId;
@@ -24,10 +24,13 @@ use crate::network::Envelope;
 use crate::nodes::{Nodes, W, name};
 use crate::setup::Setup;
 use crate::tally::Seen;
+use crate::trace::say;
 use crate::world::World;
 
 pub struct Audit {
     declared_lost: Nodes,
+    /// If so, clients were told things that are no longer true, and their history cannot be judged.
+    pub gave_up_commits: bool,
     truths: Vec<Truth>,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// What each node looked like after its last turn.
@@ -38,10 +41,10 @@ pub struct Audit {
 
 impl Audit {
     pub fn new(setup: &Setup) -> Self {
-        let empty = |id| Partition::with_recall(id, setup.placement, setup.tuning.recall);
         Self {
-            truths: setup.placement.all().map(|id| Truth::new(empty(id))).collect(),
+            truths: setup.placement.all().map(|id| Truth::new(setup.empty_ledger(id))).collect(),
             declared_lost: Nodes::default(),
+            gave_up_commits: false,
             leaders: BTreeMap::new(),
             views: setup.nodes.iter().map(|_| View::default()).collect(),
             images: BTreeMap::new(),
@@ -62,18 +65,36 @@ impl Audit {
         check!(*first == file.image, "p{}: two replicas' images at {index} differ", partition.0);
     }
 
-    /// The survivors cannot know of every term that the lost nodes won, and may use it again.
-    pub fn declare_lost(&mut self, lost: Nodes) {
-        self.declared_lost = lost;
-        self.leaders.retain(|_, leader| !lost.has(*leader));
-    }
-
     pub fn books(&self) {
         books::audit(&self.truths);
     }
 }
 
 impl World<'_> {
+    /// An override gives up what only the lost nodes knew: terms that they won, and perhaps commits.
+    /// The books must add up even so.
+    pub fn audit_override(&mut self, lost: Nodes) {
+        self.audit.declared_lost = lost;
+        self.audit.leaders.retain(|_, leader| !lost.has(*leader));
+        for partition in self.partitions() {
+            let truth = self.audit.truth(partition);
+            let survives = |index| {
+                let holds =
+                    |node, term| self.machine(node).disk.contents.holds(group(partition), index, term);
+                let survivors = self.holders(partition) - lost;
+                truth.entry(index).is_none_or(|entry| survivors.iter().any(|node| holds(node, entry.term)))
+            };
+            let kept = (0..=truth.last_index()).rfind(|&index| survives(index)).unwrap_or(0);
+            if kept < truth.last_index() {
+                say!(self, Story, "p{}: the entries after {kept} are given up", partition.0);
+                self.trace.tally.note_if(!self.audit.gave_up_commits, Seen::OverrideGaveUpCommits);
+                self.audit.gave_up_commits = true;
+                self.audit.truths[partition.index()].rewind(self.setup.empty_ledger(partition), kept);
+                self.audit.images.retain(|&(of, index), _| of != partition || index <= kept);
+            }
+        }
+    }
+
     /// The witness learns nothing of accounts or amounts.
     pub fn audit_message(&self, Envelope { from, to, message }: &Envelope) {
         match message {

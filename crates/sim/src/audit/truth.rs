@@ -2,6 +2,7 @@
 //! ledger and archive that follow from them. Replicas are compared with this, and so with each other.
 
 use std::collections::HashMap;
+use std::mem;
 
 use ledger::{
     AccountId, ArchiveBatch, ArchivePosition, Command, Decision, Event, Partition, Record, TransferId,
@@ -74,6 +75,13 @@ impl Truth {
             }
         }
         self.entries.push((entry, in_term));
+    }
+
+    /// Forgets the entries above an index.
+    pub fn rewind(&mut self, empty: Partition, index: u64) {
+        let entries = mem::replace(self, Self::new(empty)).entries;
+        let kept = entries.into_iter().take_while(|(entry, _)| entry.index <= index);
+        kept.for_each(|(entry, in_term)| self.commit(entry, in_term));
     }
 
     pub fn ruling(&self, id: TransferId) -> Option<(u64, Decision)> {

@@ -23,9 +23,16 @@ pub struct Script {
 
 impl Script {
     pub fn all() -> impl Iterator<Item = &'static Self> {
-        [outages::SCRIPTS, degraded::SCRIPTS, disks::SCRIPTS, races::SCRIPTS, grants::SCRIPTS, overrides::SCRIPTS]
-            .into_iter()
-            .flatten()
+        [
+            outages::SCRIPTS,
+            degraded::SCRIPTS,
+            disks::SCRIPTS,
+            races::SCRIPTS,
+            grants::SCRIPTS,
+            overrides::SCRIPTS,
+        ]
+        .into_iter()
+        .flatten()
     }
 
     pub fn named(name: &str) -> Option<&'static Self> {

@@ -135,7 +135,9 @@ fn a2_acknowledges_and_forgets(world: &mut World, hold: fn(&Envelope) -> bool) {
     world.require("its floor is below the entry", world.member(A2).floor.index == before);
     world.hang_disk(A1.id(), ms(0));
     world.release(|packet| packet.goes(A1, B1));
-    world.reach("a1 and b1 have the entry", |world| last_on_disk(world, A1).min(last_on_disk(world, B1)) > before);
+    world.reach("a1 and b1 have the entry", |world| {
+        last_on_disk(world, A1).min(last_on_disk(world, B1)) > before
+    });
     world.wait(5..=10);
 }
 
@@ -187,4 +189,3 @@ fn read_confirmed_by_a_witness_that_forgot(world: &mut World) {
     }
     world.resume();
 }
-

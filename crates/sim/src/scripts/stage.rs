@@ -194,4 +194,3 @@ pub fn raft(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
 pub fn append(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
     packet.goes(from, to) && packet.kind() == Some(PacketKind::Append)
 }
-

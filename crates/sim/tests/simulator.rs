@@ -1,0 +1,62 @@
+//! The random runs, and the evidence that the simulator itself can be believed.
+
+use meridian_sim::{Detail, Kind, Plan, Rule, Script, Summary, cores};
+
+const SEEDS_A_CORE: u64 = 200;
+
+#[test]
+fn random_faults_break_no_promise_and_reach_every_rare_path() {
+    let mut summary = Summary::default();
+    summary.soak(&Plan::default(), 0..SEEDS_A_CORE * cores().get().max(2) as u64, cores(), |_| {});
+    assert_eq!(summary.failed, 0, "{summary}");
+    assert_eq!(summary.seen.never_seen(), [], "no run took these paths");
+}
+
+#[test]
+fn the_same_seed_gives_the_same_run_down_to_every_message() {
+    for seed in 0..4 {
+        let [first, second] = [(); 2].map(|()| Plan::default().run(seed, Detail::Everything));
+        let parting = first.trace.iter().zip(&second.trace).find(|(one, other)| one != other);
+        assert!(first == second, "seed {seed} parts at {parting:?}");
+    }
+}
+
+#[test]
+fn watching_a_run_does_not_change_it() {
+    for seed in 0..10 {
+        let [blind, watched] =
+            [Detail::Nothing, Detail::Calls].map(|detail| Plan::default().run(seed, detail));
+        assert_eq!((blind.simulated, blind.tally), (watched.simulated, watched.tally));
+    }
+}
+
+/// Where the lack of each rule shows soonest. `None` is random faults.
+fn script_that_needs(rule: Rule) -> Option<&'static str> {
+    match rule {
+        Rule::Gate => Some("link_is_cut"),
+        Rule::Grant => None,
+        Rule::WitnessFilter => Some("commit_on_a_forgotten_grant"),
+        Rule::WaitForWitness => Some("shrink_on_a_forgotten_grant"),
+        Rule::Mute => Some("read_confirmed_by_a_witness_that_forgot"),
+        Rule::Floor => Some("voter_that_lost_an_entry_is_asked_to_vote"),
+        Rule::Forget => Some("acknowledgement_is_forgotten_before_the_commit"),
+        Rule::Confirm => Some("spare_commits_with_a_forgotten_acknowledgement"),
+        Rule::BootOrder => Some("acknowledgement_of_an_old_boot_arrives_late"),
+        Rule::Outbid => Some("forgotten_grant_returns"),
+        Rule::ReadQuorum => Some("read_at_a_leader_that_slept"),
+    }
+}
+
+/// A run that is merely stuck, or a script that misses its aim, does not count.
+#[test]
+fn without_any_one_safety_rule_a_promise_is_seen_to_break() {
+    for rule in Rule::ALL {
+        let script = script_that_needs(rule).map(|name| Script::named(name).expect("there is such a script"));
+        let plan = Plan { script, removed: Some(rule) };
+        let mut failures = (0..50).filter_map(|seed| plan.run(seed, Detail::Nothing).failure);
+        assert!(
+            failures.any(|failure| failure.kind == Kind::Unsafe),
+            "nothing notices that {rule:?} is gone"
+        );
+    }
+}
