@@ -82,9 +82,10 @@ impl Facts {
                 self.possible_voters = self.possible_voters | incoming;
             }
             Control::Settled => self.possible_voters = self.voters.all(),
-            Control::Declared { number, voters } => {
-                (self.declaration, self.voters, self.possible_voters) =
-                    (number, Voters::simple(voters), voters);
+            // It starts afresh, since survivors differ in which of the entries before it they have noted.
+            Control::Declared { number: declaration, voters: possible_voters } => {
+                let voters = Voters::simple(possible_voters);
+                *self = Self { voters, possible_voters, opened: None, closed: 0, declaration };
             }
         }
     }

@@ -3,6 +3,7 @@
 
 use super::degraded::lose_site_b;
 use super::scripts;
+use super::stage::append;
 use crate::faults::BadDisk;
 use crate::nodes::*;
 use crate::world::World;
@@ -14,6 +15,7 @@ scripts![
     holder_that_never_used_its_grant_is_declared_lost,
     machine_of_the_only_site_is_declared_lost,
     lost_site_returns_with_its_disks,
+    witness_is_declared_lost_as_an_epoch_opens,
 ];
 
 fn voter_is_declared_lost_after_a_power_failure(world: &mut World) {
@@ -65,6 +67,23 @@ fn lost_site_returns_with_its_disks(world: &mut World) {
         (world.running() - B).iter().all(|node| world.replicator(node).is_fenced())
     });
     replace(world, A | W);
+}
+
+/// The opening commits only after the declaration, and must not keep the leaders from spreading out.
+fn witness_is_declared_lost_as_an_epoch_opens(world: &mut World) {
+    world.level_out();
+    world.cut(A, B);
+    world.hold(|packet| append(packet, A, W));
+    world.reach("site A leads every partition", |world| {
+        world.partitions().all(|partition| world.leader(partition).is_some_and(|leader| A.has(leader)))
+    });
+    world.wait(20..=30);
+    world.kill(ALL);
+    world.mend();
+    world.start(DATA);
+    world.expect_refusal_at(DATA);
+    give_up_on(world, W);
+    world.start_load();
 }
 
 fn give_up_on(world: &mut World, lost: Nodes) {
