@@ -171,7 +171,7 @@ impl World<'_> {
 
     pub fn clients_act(&mut self) {
         if self.clients.next_request <= self.now {
-            let count = self.dice.weighted(&[(6, 1), (2, 3), (1, 8)]);
+            let count = self.dice.weighted(&[(6, 1), (2, 3), (1, 12)]);
             self.request(count);
             self.clients.next_request = self.now + self.dice.up_to(2 * self.setup.request_gap * count as u32);
         }

@@ -15,6 +15,8 @@ const UNKNOWN_ACCOUNT: u64 = u64::MAX;
 pub struct Workload {
     placement: Placement,
     contended: Vec<Opening>,
+    /// How often the first of them is chosen outright.
+    hot_percent: u32,
     /// For each partition, two rich accounts with which to ask whether it serves.
     probes: Vec<[Opening; 2]>,
     transfers: Vec<Transfer>,
@@ -48,7 +50,16 @@ impl Workload {
             [(); 2].map(|()| opening(here.next().expect("numbers never run out"), 1 << 32, 0))
         });
         let probes = probes.collect();
-        Self { placement, contended, probes, transfers: Vec::new(), ids: 0, late_accounts: LATE_ACCOUNTS }
+        let hot_percent = dice.pick(&[0, 50]);
+        Self {
+            placement,
+            contended,
+            hot_percent,
+            probes,
+            transfers: Vec::new(),
+            ids: 0,
+            late_accounts: LATE_ACCOUNTS,
+        }
     }
 
     /// The accounts that exist before the first transfer.
@@ -127,7 +138,13 @@ impl Workload {
     }
 
     fn any_account(&self, dice: &mut Dice) -> AccountId {
-        if dice.percent(2) { account(UNKNOWN_ACCOUNT) } else { dice.pick(&self.contended).account }
+        if dice.percent(2) {
+            account(UNKNOWN_ACCOUNT)
+        } else if dice.percent(self.hot_percent) {
+            self.contended[0].account
+        } else {
+            dice.pick(&self.contended).account
+        }
     }
 
     fn caller(&self, account: AccountId, dice: &mut Dice) -> Caller {
