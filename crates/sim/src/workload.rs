@@ -17,6 +17,8 @@ pub struct Workload {
     contended: Vec<Opening>,
     /// How often the first of them is chosen outright.
     hot_percent: u32,
+    /// How often a credit is sure to be declined, so that its reservation is released.
+    doomed_percent: u32,
     /// For each partition, two rich accounts with which to ask whether it serves.
     probes: Vec<[Opening; 2]>,
     transfers: Vec<Transfer>,
@@ -50,11 +52,12 @@ impl Workload {
             [(); 2].map(|()| opening(here.next().expect("numbers never run out"), 1 << 32, 0))
         });
         let probes = probes.collect();
-        let hot_percent = dice.pick(&[0, 50]);
+        let (hot_percent, doomed_percent) = (dice.pick(&[0, 50]), dice.pick(&[0, 0, 60]));
         Self {
             placement,
             contended,
             hot_percent,
+            doomed_percent,
             probes,
             transfers: Vec::new(),
             ids: 0,
@@ -124,7 +127,9 @@ impl Workload {
         let most = if dice.percent(2) { Amount::MAX.get() } else { AMOUNT_MAX };
         let amount = amount(dice.within(1..=most));
         loop {
-            if let Ok(transfer) = Transfer::new(id, self.any_account(dice), self.any_account(dice), amount) {
+            let doomed = dice.percent(self.doomed_percent);
+            let credit = if doomed { account(UNKNOWN_ACCOUNT) } else { self.any_account(dice) };
+            if let Ok(transfer) = Transfer::new(id, self.any_account(dice), credit, amount) {
                 self.transfers.push(transfer);
                 return transfer;
             }
