@@ -4,6 +4,7 @@
 //! It starts again from the last acknowledgement when the other leader changes or stays silent.
 
 use ledger::{Delivery, Partition, PartitionId};
+use replication::Cause;
 
 use crate::mail::Mail;
 use crate::message::Work;
@@ -15,6 +16,8 @@ const UNACKNOWLEDGED_MAX: u64 = 16 * DELIVERY_MESSAGES_MAX;
 #[derive(Debug)]
 pub(crate) struct Courier {
     lanes: Vec<Lane>,
+    /// The state of the log from which the channels come.
+    pub cause: Cause,
 }
 
 #[derive(Debug)]
@@ -30,7 +33,7 @@ struct Lane {
 }
 
 impl Courier {
-    pub fn new(ledger: &Partition, partitions: usize, now: Time) -> Self {
+    pub fn new(ledger: &Partition, partitions: usize, cause: Cause, now: Time) -> Self {
         let lane = |other| {
             let channel = ledger.channel(other);
             let acknowledged = channel.acknowledged();
@@ -42,7 +45,7 @@ impl Courier {
                 told: None,
             }
         };
-        Self { lanes: (0..partitions as u16).map(PartitionId).map(lane).collect() }
+        Self { lanes: (0..partitions as u16).map(PartitionId).map(lane).collect(), cause }
     }
 
     /// Sends the messages that have been posted since the last call.
@@ -52,7 +55,7 @@ impl Courier {
             let end = channel.posted().min(channel.acknowledged() + UNACKNOWLEDGED_MAX);
             lane.sent = lane.sent.max(channel.acknowledged());
             while lane.sent < end && mail.leader(lane.other).is_some() {
-                lane.deliver(end.min(lane.sent + DELIVERY_MESSAGES_MAX), ledger, mail);
+                lane.deliver(end.min(lane.sent + DELIVERY_MESSAGES_MAX), self.cause, ledger, mail);
             }
         }
     }
@@ -86,16 +89,16 @@ impl Courier {
         self.send(ledger, mail);
         for lane in self.lanes.iter_mut().filter(|lane| lane.other != ledger.id()) {
             if lane.told != Some(ledger.channel(lane.other).received()) && mail.leader(lane.other).is_some() {
-                lane.deliver(lane.sent, ledger, mail);
+                lane.deliver(lane.sent, self.cause, ledger, mail);
             }
         }
     }
 }
 
 impl Lane {
-    fn deliver(&mut self, end: u64, ledger: &Partition, mail: &mut Mail) {
+    fn deliver(&mut self, end: u64, cause: Cause, ledger: &Partition, mail: &mut Mail) {
         let channel = ledger.channel(self.other);
-        mail.work(self.other, Work::Deliver(channel.delivery(ledger.id(), self.sent..end)));
+        mail.work(self.other, Work::Deliver(channel.delivery(ledger.id(), self.sent..end), cause));
         (self.sent, self.told) = (end, Some(channel.received()));
     }
 }

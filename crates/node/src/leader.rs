@@ -8,7 +8,7 @@ use std::mem;
 
 use indexmap::IndexSet;
 use ledger::{AccountId, Command, Event, Origin, Partition, PartitionId, Reads, Transfer};
-use replication::Replicator;
+use replication::{Cause, Replicator};
 
 use crate::chaser::Chaser;
 use crate::courier::Courier;
@@ -38,12 +38,12 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(term: u64, ledger: &Partition, config: &Config, now: Time) -> Self {
+    pub fn new(term: u64, cause: Cause, ledger: &Partition, config: &Config, now: Time) -> Self {
         Self {
             term,
             backlog: Backlog::default(),
             next_entry_at: now,
-            courier: Courier::new(ledger, config.placement.all().count(), now),
+            courier: Courier::new(ledger, config.placement.all().count(), cause, now),
             chaser: Chaser::at_once(ledger, now),
             unconfirmed: VecDeque::new(),
             reads: Reads::default(),
@@ -136,7 +136,8 @@ impl Leader {
         }
     }
 
-    pub fn applied(&mut self, ledger: &Partition, mail: &mut Mail) {
+    pub fn applied(&mut self, cause: Cause, ledger: &Partition, mail: &mut Mail) {
+        self.courier.cause = cause;
         self.courier.send(ledger, mail);
     }
 

@@ -4,7 +4,7 @@ use ledger::{
     Account, AccountId, ArchivePosition, Delivery, MemberId, Opening, OpeningResult, Origin, PartitionId,
     Prior, Request, Ruling, Transfer, TransferId,
 };
-use replication::{NodeId, Packet};
+use replication::{Cause, NodeId, Packet};
 use serde::{Deserialize, Serialize};
 use service::CatchUp;
 
@@ -36,7 +36,7 @@ pub enum Work {
     ClaimAgain(Request),
     /// Likewise, and it is never dropped as a repeat.
     ReserveAgain(Request),
-    Deliver(Delivery),
+    Deliver(Delivery, Cause),
     Open(Origin, Vec<Opening>),
     Read(Origin, AccountId),
 }

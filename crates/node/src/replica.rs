@@ -79,7 +79,8 @@ impl Replica {
     pub fn follow_role(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
         let term = replicator.leading(group(self.id()));
         if term != self.leader.as_ref().map(|leader| leader.term) {
-            self.leader = term.map(|term| Leader::new(term, &self.ledger, config, mail.now));
+            let cause = replicator.cause(group(self.id()));
+            self.leader = term.map(|term| Leader::new(term, cause, &self.ledger, config, mail.now));
             for (_, work) in mem::take(&mut self.early) {
                 self.work(work, replicator, config, mail);
             }
@@ -100,7 +101,11 @@ impl Replica {
             Work::Reserve(request) if !leader.is_new_reserve(request.transfer) => {}
             Work::Reserve(request) | Work::ReserveAgain(request) => leader.log(Command::Reserve(request)),
             Work::ClaimAgain(request) => self.look_up(request.transfer.id, Asker::Claim(request), mail),
-            Work::Deliver(delivery) => leader.log(Command::Deliver(delivery)),
+            Work::Deliver(delivery, cause) => {
+                if replicator.rely_on(cause) {
+                    leader.log(Command::Deliver(delivery));
+                }
+            }
             Work::Open(origin, openings) => leader.log(Command::Open(origin, openings)),
             Work::Read(origin, account) => leader.read(origin, account, self.ledger.id(), replicator),
         }
@@ -188,7 +193,7 @@ impl Replica {
         if bytes > 0
             && let Some(leader) = &mut self.leader
         {
-            leader.applied(&self.ledger, mail);
+            leader.applied(replicator.cause(group(id)), &self.ledger, mail);
         }
         bytes >= APPLY_BYTES_A_TURN
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::causes::Causes;
 use crate::clock::{TICK, Time};
 use crate::facts::Position;
 use crate::grant::Grant;
@@ -29,6 +30,7 @@ pub struct Cluster {
     pub declaration: Declaration,
     /// Whether this disk has been declared lost.
     pub fenced: bool,
+    pub causes: Causes,
     pub disk: DiskHealth,
     /// This node's own reports, by group.
     pub reports: Vec<Option<Report>>,
@@ -56,6 +58,7 @@ impl Cluster {
             grant_told: grant,
             declaration,
             fenced,
+            causes: Causes::default(),
             disk: DiskHealth::default(),
             reports: topology.groups().map(|_| None).collect(),
             alive: NodeSet::EMPTY.with(me),
@@ -186,6 +189,7 @@ impl Cluster {
                 disk: self.disk,
                 reports: Arc::clone(&reports),
                 markers: markers(to, self.peer(to).boot),
+                causes: self.causes.clone(),
             };
             self.send_body(to, Body::Ping(Box::new(ping)));
         }

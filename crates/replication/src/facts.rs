@@ -5,6 +5,7 @@
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
+use crate::causes::Causes;
 use crate::grant::Grant;
 use crate::topology::{Members, NodeId, Site};
 use crate::voters::{NodeSet, Voters};
@@ -103,6 +104,7 @@ pub struct Applied {
     pub index: u64,
     pub(crate) term: u64,
     pub(crate) facts: Facts,
+    pub(crate) causes: Causes,
 }
 
 impl Applied {
@@ -111,12 +113,17 @@ impl Applied {
             Position::ORIGIN,
             Voters::simple(members.choose_voters(members.all(), None, members.all(), |_| ())),
         );
-        Self { index, term, facts: Facts { voters, possible_voters: voters.all(), ..Facts::default() } }
+        Self {
+            index,
+            term,
+            facts: Facts { voters, possible_voters: voters.all(), ..Facts::default() },
+            causes: Causes::default(),
+        }
     }
 
     /// One that knows nothing but an index, for testing code that only stores it.
     pub fn placeholder(index: u64) -> Self {
-        Self { index, term: 0, facts: Facts::default() }
+        Self { index, term: 0, facts: Facts::default(), causes: Causes::default() }
     }
 
     pub fn position(&self) -> Position {

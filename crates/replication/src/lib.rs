@@ -14,10 +14,11 @@
 //! | `grant`, `witness` | the one decision that lets a site go on alone |
 //! | `facts`, `log` | what a log says of its own group, and how much of it is kept |
 //! | `replica` | raft-rs, and around it elections, feeding, the gate, reads and changes of voters |
-//! | `loss` | the operator's override, for when the cluster must otherwise wait |
+//! | `loss`, `causes` | the operator's override, for when the cluster must otherwise wait |
 //! | `routes`, `overview` | where work should go, and what an operator is told |
 
 mod admission;
+mod causes;
 mod clock;
 mod cluster;
 pub mod disk;
@@ -41,6 +42,7 @@ mod voters;
 mod witness;
 mod writer;
 
+pub use causes::Cause;
 pub use clock::Time;
 pub use facts::{Applied, Position};
 pub use loss::LossRefused;

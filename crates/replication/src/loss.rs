@@ -8,8 +8,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
+use crate::facts::Position;
 use crate::grant::Grant;
-use crate::topology::{GroupId, NodeId, Site, Topology};
+use crate::routes::serving_leader;
+use crate::topology::{GroupId, Members, NodeId, Site};
 use crate::voters::NodeSet;
 
 /// Puts a declaration's grants above any that came before it.
@@ -20,6 +22,8 @@ const EPOCHS_PER_DECLARATION: u64 = 1_000_000;
 pub struct Declaration {
     pub number: u64,
     pub lost: NodeSet,
+    /// The site that goes on alone.
+    holder: Option<Site>,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -34,6 +38,13 @@ pub enum LossRefused {
     OthersSilent(String),
     #[error("partition {0} would be left with fewer than two copies to serve from: restore a backup instead")]
     TooFewLeft(u16),
+    #[error("{0} is still copying a checkpoint: try again when that has ended")]
+    StillCopying(String),
+    #[error(
+        "{node} holds the effects of transfers that no surviving copy of partition {group} has, so money would \
+         not add up: bring back one of the absent nodes, or restore a backup"
+    )]
+    WouldNotAddUp { node: String, group: u16 },
 }
 
 impl Declaration {
@@ -46,17 +57,43 @@ impl Declaration {
         if nodes.is_empty() || !nodes.iter().all(|&node| all.has(node)) {
             return Err(LossRefused::NoSuchNodes);
         }
-        let (lost, silent) = (nodes.iter().copied().collect::<NodeSet>(), all - cluster.alive);
-        if !silent.covers(lost) {
-            return Err(LossRefused::StillAnswering(topology.names(lost - silent)));
+        let lost: NodeSet = nodes.iter().copied().collect();
+        let reports = topology.groups().flat_map(|group| cluster.data_reports(group));
+        let answering = reports.fold(cluster.alive, |answering, (_, report)| answering | report.up);
+        if !(lost & answering).is_empty() {
+            return Err(LossRefused::StillAnswering(topology.names(lost & answering)));
         }
-        if !lost.covers(silent) {
-            return Err(LossRefused::OthersSilent(topology.names(silent - lost)));
+        if !lost.covers(all - cluster.alive) {
+            return Err(LossRefused::OthersSilent(topology.names(all - cluster.alive - lost)));
         }
-        let next = Self { number: cluster.declaration.number + 1, lost };
-        let too_few =
-            |&group: &GroupId| (next.voters(topology, group) & topology.members(group).data()).len() < 2;
-        topology.groups().find(too_few).map_or(Ok(next), |group| Err(LossRefused::TooFewLeft(group.0)))
+        let next =
+            Self { number: cluster.declaration.number + 1, lost, holder: holder_without(cluster, lost) };
+        topology.groups().try_for_each(|group| next.check(cluster, group))?;
+        Ok(next)
+    }
+
+    fn check(self, cluster: &Cluster, group: GroupId) -> Result<(), LossRefused> {
+        let (members, name) =
+            (cluster.topology.members(group), |node| cluster.topology.name(node).to_owned());
+        if (self.voters(members) & members.data()).len() < 2 {
+            return Err(LossRefused::TooFewLeft(group.0));
+        }
+        let leader = serving_leader(cluster, group).map(|(_, report)| report.term);
+        // It may come from a lost node, and nobody knows yet what it depends on.
+        if let Some((node, _)) =
+            cluster.data_reports(group).find(|(_, report)| report.fetching > 0 && leader.is_none())
+        {
+            return Err(LossRefused::StillCopying(name(node)));
+        }
+        // A leader has all of its own term, however old its last report is.
+        let longest =
+            || cluster.data_reports(group).map(|(_, report)| report.durable).max().unwrap_or_default();
+        let survives = leader.map_or_else(longest, |term| Position { term, index: u64::MAX });
+        let lacks_cause = |&node: &NodeId| {
+            cluster.peer(node).ping.as_ref().map_or(&cluster.causes, |ping| &ping.causes).of(group) > survives
+        };
+        let orphaned = cluster.alive.iter().find(lacks_cause);
+        orphaned.map_or(Ok(()), |node| Err(LossRefused::WouldNotAddUp { node: name(node), group: group.0 }))
     }
 
     /// Whether a node that last knew `earlier` is one of this declaration's survivors.
@@ -64,24 +101,14 @@ impl Declaration {
         self.number == earlier.number + 1 && !self.lost.has(node)
     }
 
-    /// A site goes on alone if some group has nothing left in the other.
-    pub fn grant(self, topology: &Topology) -> Grant {
-        let is_left_alone = |site: &Site| {
-            topology.groups().any(|group| self.lost.covers(topology.members(group).site(site.other())))
-        };
-        let holder = Site::BOTH.into_iter().find(is_left_alone);
-        Grant {
-            epoch: self.number * EPOCHS_PER_DECLARATION,
-            released: holder.is_none(),
-            site: holder.unwrap_or(Site::A),
-            flaps: 0,
-        }
+    pub fn grant(self) -> Grant {
+        let (released, site) = (self.holder.is_none(), self.holder.unwrap_or(Site::A));
+        Grant { epoch: self.number * EPOCHS_PER_DECLARATION, released, site, flaps: 0 }
     }
 
-    pub fn voters(self, topology: &Topology, group: GroupId) -> NodeSet {
-        let members = topology.members(group);
+    pub fn voters(self, members: &Members) -> NodeSet {
         let survivors = members.all() - self.lost;
-        members.choose_voters(survivors, self.grant(topology).holder(), survivors, |_| ())
+        members.choose_voters(survivors, self.holder, survivors, |_| ())
     }
 
     /// What an operator gives up by making this declaration.
@@ -92,8 +119,7 @@ impl Declaration {
         let risk = match cluster.grant.holder().filter(|&holder| copies_lost(holder)) {
             Some(holder) => format!(
                 "Site {holder:?} holds the grant, so transfers that it acknowledged since then may exist only on {names}. \
-                 They will be LOST, and balances will go back. Partitions may go back by different amounts: \
-                 reconcile with the members before they send more."
+                 They will be LOST, and balances will go back: reconcile with the members before they send more."
             ),
             None => format!(
                 "An acknowledged transfer is lost if its only copies are on {names}. That can be so only if a site \
@@ -105,4 +131,13 @@ impl Declaration {
             "{risk} Make sure that no member can still reach {names}. Their data is never used again: empty it to let them rejoin."
         )
     }
+}
+
+/// A site goes on alone if some group has nothing left in the other, or if it does so now and still can.
+fn holder_without(cluster: &Cluster, lost: NodeSet) -> Option<Site> {
+    let topology = &cluster.topology;
+    let fewest_left =
+        |site| topology.groups().map(|group| (topology.members(group).site(site) - lost).len()).min();
+    let left_alone = Site::BOTH.into_iter().find(|site| fewest_left(site.other()) == Some(0));
+    left_alone.or(cluster.grant.holder().filter(|&site| fewest_left(site) >= Some(2)))
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
+use crate::causes::Causes;
 use crate::facts::{Control, Position};
 use crate::grant::Grant;
 use crate::loss::Declaration;
@@ -45,6 +46,7 @@ pub struct Ping {
     pub reports: Arc<[Option<Report>]>,
     /// The committed markers that admit the receiver's boot.
     pub markers: Vec<(GroupId, Position)>,
+    pub causes: Causes,
 }
 
 /// The last ping that came the other way, and how long ago.
@@ -102,6 +104,8 @@ pub struct Append {
     /// Whether the leader has no entry before these. Who cannot match it needs a checkpoint.
     pub oldest: bool,
     pub entries: Vec<WireEntry>,
+    /// Of those entries.
+    pub causes: Causes,
     pub committed: u64,
 }
 

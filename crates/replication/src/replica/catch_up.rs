@@ -25,8 +25,8 @@ pub struct CatchUp {
     pub checkpoint: u64,
     /// The index that a checkpoint must reach for the leader's log to continue it.
     pub needs: Option<u64>,
-    /// The source of the checkpoint that is being fetched, and its index as far as is known.
-    pub fetching: Option<(NodeId, u64)>,
+    /// The index of the checkpoint that is being fetched, as far as is known.
+    pub fetching: Option<u64>,
     /// The newest entry that the disk could not give back.
     pub unreadable: Option<u64>,
     /// The sources that have been asked since the last success.
@@ -101,7 +101,7 @@ impl Replica {
         );
         let tried = self.catch_up.tried;
         self.catch_up.tried = if tried.has(from) { NodeSet::EMPTY } else { tried }.with(from);
-        self.catch_up.fetching = Some((from, index));
+        self.catch_up.fetching = Some(index);
         cluster.effects.push(Effect::FetchCheckpoint { group: self.group, from });
         true
     }
@@ -127,6 +127,7 @@ impl Replica {
     pub fn checkpoint_fetched(&mut self, cluster: &mut Cluster, applied: Applied) -> bool {
         let position = applied.position();
         self.checkpointed(position.index);
+        cluster.causes.merge(&applied.causes);
         (self.catch_up.needs, self.catch_up.fetching, self.catch_up.tried) = (None, None, NodeSet::EMPTY);
         if position.index <= self.committed_here() || self.log().holds(position) {
             return false;

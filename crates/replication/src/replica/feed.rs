@@ -11,6 +11,7 @@ use raft::eraftpb::Entry;
 
 use super::Replica;
 use crate::Effect;
+use crate::causes::Causes;
 use crate::clock::{TICK, Time};
 use crate::cluster::Cluster;
 use crate::disk::LogRead;
@@ -132,8 +133,14 @@ impl Feed {
         let previous = source.log.position(self.next - 1).expect("a feed stays within the log");
         self.next += entries.len() as u64;
         (self.commit_sent, self.sent_at) = (source.committed.min(self.next - 1), Some(cluster.now));
-        let append =
-            Append { previous, oldest: previous == source.log.base(), entries, committed: source.committed };
+        let causes = if entries.is_empty() { Causes::default() } else { cluster.causes.clone() };
+        let append = Append {
+            previous,
+            oldest: previous == source.log.base(),
+            entries,
+            causes,
+            committed: source.committed,
+        };
         cluster.send(self.node, source.group, source.term, Message::Append(append));
     }
 }

@@ -119,7 +119,8 @@ impl Replica {
         {
             return;
         }
-        let Append { previous, oldest, entries, committed } = append;
+        let Append { previous, oldest, entries, causes, committed } = append;
+        cluster.causes.merge(&causes);
         if blank.term >= self.raft.term {
             let out_of_reach =
                 oldest && previous.index >= self.raft.raft_log.committed && !self.log().holds(previous);

@@ -78,7 +78,7 @@ impl Replica {
         let applied = checkpoint.unwrap_or_else(|| Applied::origin(&members));
         let (facts, catch_up) =
             (refound::overrule(applied.facts, cluster, group), CatchUp::new(applied.index));
-        let (log, state, storage) = storage::recover(applied, stored);
+        let (log, state, storage) = storage::recover(cluster, applied, stored);
         let mut replica = Self {
             group,
             me: cluster.me,
@@ -160,7 +160,7 @@ impl Replica {
             applied: self.log().applied().index,
             checkpoint: self.catch_up.checkpoint,
             backlog: self.backlog(),
-            fetching: self.catch_up.fetching.map_or(0, |(_, index)| index),
+            fetching: self.catch_up.fetching.unwrap_or(0),
             stranded: self.catch_up.needs.is_some(),
             voters: self.facts.voters,
             possible_voters,

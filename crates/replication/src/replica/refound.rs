@@ -13,7 +13,7 @@ use crate::voters::Voters;
 pub fn overrule(facts: Facts, cluster: &Cluster, group: GroupId) -> Facts {
     let mut overruled = facts;
     if facts.declaration < cluster.declaration.number {
-        overruled.voters = Voters::simple(cluster.declaration.voters(&cluster.topology, group));
+        overruled.voters = Voters::simple(cluster.declaration.voters(cluster.topology.members(group)));
         overruled.possible_voters = cluster.topology.members(group).all() - cluster.declaration.lost;
     }
     overruled
@@ -38,13 +38,6 @@ impl Replica {
         self.facts = overrule(self.facts, cluster, self.group);
         consensus::force_voters(&mut self.raft, before, self.facts.voters.incoming);
         self.absorb(cluster);
-    }
-
-    /// A checkpoint that is on its way from a lost node could outdo whatever this replica told a census.
-    pub fn may_report(&self, cluster: &Cluster) -> bool {
-        let from_lost =
-            self.catch_up.fetching.is_some_and(|(source, _)| cluster.declaration.lost.has(source));
-        !(from_lost && self.is_refounding(cluster))
     }
 
     /// A new leader's first duty, since no other control entry counts before it.

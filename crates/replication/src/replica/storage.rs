@@ -8,6 +8,7 @@ use std::mem::take;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use crate::causes::Causes;
 use crate::cluster::Cluster;
 use crate::disk::{GroupWrite, StoredGroup};
 use crate::facts::{Applied, Position};
@@ -58,8 +59,14 @@ impl Storage {
 
 /// Keeps the stored entries only if they continue the checkpoint. They may not, after a crash between
 /// fetching a checkpoint and clearing the log.
-pub fn recover(applied: Applied, stored: Option<StoredGroup>) -> (Log, GroupState, Storage) {
-    let state: GroupState = decode(stored.as_ref().map(|stored| &stored.state[..]));
+pub fn recover(
+    cluster: &mut Cluster,
+    applied: Applied,
+    stored: Option<StoredGroup>,
+) -> (Log, GroupState, Storage) {
+    let (state, causes): (GroupState, Causes) = decode(stored.as_ref().map(|stored| &stored.state[..]));
+    cluster.causes.merge(&causes);
+    cluster.causes.merge(&applied.causes);
     let mut log = Log::after(applied);
     let mut entries = stored.into_iter().flat_map(|stored| stored.entries).peekable();
     entries.next_if(|entry| Position::of(entry) == log.base());
@@ -74,7 +81,8 @@ pub fn recover(applied: Applied, stored: Option<StoredGroup>) -> (Log, GroupStat
         unwritten_from: None,
         clear: last == log.base(),
         commit_matters: false,
-        compact_below: None,
+        // What was kept for others before the checkpoint is not loaded, so it is of no more use.
+        compact_below: (log.base() > Position::ORIGIN).then_some(log.base().index),
     };
     (log, state, storage)
 }
@@ -85,7 +93,7 @@ impl Replica {
     }
 
     /// A new commit index alone is seldom worth a sync. It goes with the next entries.
-    pub fn cut_write(&mut self) -> Option<GroupWrite> {
+    pub fn cut_write(&mut self, causes: &Causes) -> Option<GroupWrite> {
         self.promises.seal();
         let (state, log, storage) = (self.group_state(), self.raft.store(), &mut self.storage);
         let voted = (state.term, state.vote) != storage.written_vote;
@@ -103,7 +111,7 @@ impl Replica {
                 .map(|from| log.entries_from(from).cloned().collect())
                 .unwrap_or_default(),
             compact_below: storage.compact_below.take(),
-            state: encode(&state),
+            state: encode(&(state, causes)),
         })
     }
 

@@ -181,7 +181,8 @@ impl Replicator {
     /// The position after the last call of `next_committed`.
     pub fn applied(&self, group: GroupId) -> Applied {
         let origin = || Applied::origin(self.cluster.topology.members(group));
-        self.replicas.get(group).map_or_else(origin, |replica| replica.log().applied().clone())
+        let applied = self.replicas.get(group).map_or_else(origin, |replica| replica.log().applied().clone());
+        Applied { causes: self.cluster.causes.clone(), ..applied }
     }
 
     /// Cheap: it is asked for every group on every turn.

@@ -1,12 +1,32 @@
 //! Making and hearing a declaration of loss. `loss` says why it works.
 
 use super::Replicator;
+use crate::causes::Cause;
+use crate::facts::Position;
 use crate::loss::{Declaration, LossRefused};
 use crate::replica::Replica;
-use crate::topology::NodeId;
+use crate::topology::{GroupId, NodeId};
 use crate::witness::Witness;
 
 impl Replicator {
+    /// To be sent with every message by which this group's applied state is to change another group.
+    pub fn cause(&self, group: GroupId) -> Cause {
+        let position =
+            self.replicas.get(group).map_or(Position::ORIGIN, |replica| replica.log().applied().position());
+        Cause { node: self.cluster.me, declaration: self.cluster.declaration.number, group, position }
+    }
+
+    /// Call this before proposing such a message. If it returns false, drop the message: its sender may
+    /// be about to be declared lost.
+    pub fn rely_on(&mut self, cause: Cause) -> bool {
+        let cluster = &mut self.cluster;
+        let sound = cause.declaration == cluster.declaration.number && cluster.alive.has(cause.node);
+        if sound {
+            cluster.causes.note(cause.group, cause.position);
+        }
+        sound
+    }
+
     /// Whether `declare_lost` would be accepted now, and if so what it puts at stake, in words for an
     /// operator to confirm. Changes nothing.
     pub fn assess_loss(&self, nodes: &[NodeId]) -> Result<String, LossRefused> {
@@ -19,11 +39,12 @@ impl Replicator {
     ///
     /// **Whatever only the lost nodes hold is lost, even if it was acknowledged.** That is nothing,
     /// unless one of these is so:
-    /// - Two of a group's replicas in the site that holds the grant are lost. What that site committed
-    ///   alone may be gone. If the other site was catching up, each group goes back to its own point,
-    ///   and one group may remember a message that another has forgotten sending.
+    /// - Two of a group's replicas in the site that holds the grant are lost, and it committed alone.
     /// - Three of a group's replicas are lost, and not all in one site.
     /// - A survivor has an old or emptied disk that has not caught up.
+    ///
+    /// What remains is always a state that the groups could have been in together. If some survivor
+    /// holds the effect of a commit that is lost, the declaration is refused.
     ///
     /// The survivors never hear the lost disks again, and a lost node that hears a survivor stops for
     /// good. Until it does, it may go on serving whoever reaches it, so it must be off or cut off from
@@ -47,7 +68,7 @@ impl Replicator {
         let blank = self.replicas.iter().all(Replica::is_blank) && self.witness.iter().all(Witness::is_blank);
         if blank || declaration.spares(cluster.me, cluster.declaration) {
             tracing::warn!("an operator has declared {} lost", cluster.topology.names(declaration.lost));
-            (cluster.declaration, cluster.grant) = (declaration, declaration.grant(&cluster.topology));
+            (cluster.declaration, cluster.grant) = (declaration, declaration.grant());
         } else {
             tracing::error!(
                 "this node was declared lost, and takes no part until its data folder is emptied"

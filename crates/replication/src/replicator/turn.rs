@@ -68,8 +68,7 @@ impl Replicator {
     fn renew_reports(&mut self) {
         for group in self.cluster.topology.groups() {
             let seat = || Some(self.witness.as_ref()?.seats[usize::from(group.0)].report());
-            let replica = self.replicas.get(group).filter(|replica| replica.may_report(&self.cluster));
-            let report = replica.map(|replica| replica.report(&self.cluster)).or_else(seat);
+            let report = self.replicas.get(group).map(|replica| replica.report(&self.cluster)).or_else(seat);
             let before = std::mem::replace(&mut self.cluster.reports[usize::from(group.0)], report);
             self.should_ping |= before.as_ref().map(Report::news) != report.as_ref().map(Report::news);
         }
@@ -106,7 +105,7 @@ impl Replicator {
     fn begin_write(&mut self) {
         let state = self.cluster.state();
         let seats = self.witness.iter_mut().flat_map(|witness| &mut witness.seats);
-        let groups = self.replicas.iter_mut().filter_map(Replica::cut_write);
+        let groups = self.replicas.iter_mut().filter_map(|replica| replica.cut_write(&self.cluster.causes));
         let write = LogWrite {
             node_state: (state != self.writer.durable).then(|| encode(&state)),
             groups: groups.chain(seats.filter_map(|seat| seat.cut_write())).collect(),
