@@ -118,7 +118,7 @@ impl Declaration {
             |site| topology.groups().any(|group| (topology.members(group).site(site) & self.lost).len() >= 2);
         let risk = match cluster.grant.holder().filter(|&holder| copies_lost(holder)) {
             Some(holder) => format!(
-                "Site {holder:?} holds the grant, so transfers that it acknowledged since then may exist only on {names}. \
+                "Site {holder} holds the grant, so transfers that it acknowledged since then may exist only on {names}. \
                  They will be LOST, and balances will go back: reconcile with the members before they send more."
             ),
             None => format!(

@@ -150,7 +150,7 @@ fn obstacle(cluster: &Cluster, group: GroupId) -> String {
         cluster.grant.holder().filter(|&holder| (members.site(holder) & cluster.alive).is_empty())
     {
         return format!(
-            "site {holder:?}, which holds the grant: {} cannot be reached",
+            "site {holder}, which holds the grant: {} cannot be reached",
             names(members.site(holder))
         );
     }
@@ -207,7 +207,7 @@ fn absentees(cluster: &Cluster, nodes: &[NodeOverview], mode: Mode) -> Vec<Strin
     if mode == Mode::Recovering {
         let (site, hold_down) =
             (cluster.grant.site.other(), cluster.grant.hold_down(cluster.tuning.hold_down));
-        lines.push(format!("site {site:?} to stay level for {hold_down:?} before it votes again"));
+        lines.push(format!("site {site} to stay level for {hold_down:?} before it votes again"));
     }
     lines
 }

@@ -1,5 +1,7 @@
 //! Which machines there are, and which of them hold each group.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::voters::NodeSet;
@@ -32,6 +34,12 @@ impl Site {
     }
 }
 
+impl fmt::Display for Site {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(["a", "b"][*self as usize])
+    }
+}
+
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub enum Location {
     Site(Site),
@@ -40,7 +48,7 @@ pub enum Location {
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum TopologyError {
-    #[error("site {0:?} has {1} machines, and needs at least {REPLICAS_PER_SITE}")]
+    #[error("site {0} has {1} machines, and needs at least {REPLICAS_PER_SITE}")]
     SmallSite(Site, usize),
     #[error("a cluster needs exactly one witness, and this one has {0}")]
     Witnesses(usize),

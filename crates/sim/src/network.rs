@@ -35,6 +35,10 @@ impl Envelope {
         self.packet().map(Packet::kind)
     }
 
+    pub fn group(&self) -> Option<replication::GroupId> {
+        self.packet()?.group()
+    }
+
     pub fn goes(&self, from: Nodes, to: Nodes) -> bool {
         from.has(self.from) && to.has(self.to)
     }

@@ -67,7 +67,7 @@ impl Replica {
         let [usual, ..] = self.members.ranked(cluster.grant.holder().unwrap_or(self.members.leading_site));
         let steady = leader.level_for(tuning.settle, cluster.now);
         let ready = (heirs & steady).has(usual) && sync_time(usual) <= tuning.slow_disk / 2;
-        let calm = self.facts.possible_voters == voters.incoming && self.facts == self.logged_facts();
+        let calm = self.facts.possible_voters == voters.incoming && !self.awaits_control();
         (ready && calm).then_some((usual, "it is the usual leader"))
     }
 }

@@ -37,10 +37,14 @@ impl Replica {
         let back = is_back(lately, &self.members, self.site.other());
         leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now));
 
-        let busy = self.log().controls_after(self.committed_here()).next().is_some();
+        let busy = self.awaits_control();
         if let Some(step) = self.next_step(cluster).filter(|_| !busy && self.raft.apply_to_current_term()) {
             self.append(cluster, step.into_entry());
         }
+    }
+
+    pub(super) fn awaits_control(&self) -> bool {
+        self.log().controls_after(self.committed_here()).next().is_some()
     }
 
     fn next_step(&self, cluster: &Cluster) -> Option<Control> {

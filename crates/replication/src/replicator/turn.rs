@@ -80,7 +80,7 @@ impl Replicator {
             self.should_ping = true;
             match grant.holder() {
                 Some(site) => {
-                    tracing::warn!(epoch = grant.epoch, "site {site:?} holds the grant, and may commit alone")
+                    tracing::warn!(epoch = grant.epoch, "site {site} holds the grant, and may commit alone")
                 }
                 None => tracing::info!(epoch = grant.epoch, "the grant is released: both sites serve"),
             }

@@ -163,7 +163,7 @@ fn the_other_site_waits_when_the_holder_dies() {
     world.kill(SITE_A);
     world.heal();
     assert_eq!(world.run(2 * SECOND), 2 * SECOND);
-    assert!(world.node(4).overview().waiting_for[0].starts_with("site A, which holds the grant"));
+    assert!(world.node(4).overview().waiting_for[0].starts_with("site a, which holds the grant"));
     world.start(SITE_A);
     world.run(5 * SECOND);
     assert_whole(&mut world);

@@ -1,9 +1,12 @@
 //! The cluster must wait for nodes that will not return, and an operator declares them lost.
-//! In these stories every acknowledged transfer has a surviving copy, so none may be lost.
+//! Unless a story says otherwise, every acknowledged transfer has a surviving copy, so none may be lost.
 
-use super::degraded::lose_site_b;
+use replication::{GroupId, LossRefused};
+
+use super::degraded::{cut_off_site_b, lose_site_b};
 use super::scripts;
 use super::stage::append;
+use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::nodes::*;
 use crate::world::World;
@@ -16,6 +19,8 @@ scripts![
     machine_of_the_only_site_is_declared_lost,
     lost_site_returns_with_its_disks,
     witness_is_declared_lost_as_an_epoch_opens,
+    holder_is_declared_lost_with_its_commits,
+    holder_dies_while_the_other_site_catches_up,
 ];
 
 fn voter_is_declared_lost_after_a_power_failure(world: &mut World) {
@@ -84,6 +89,29 @@ fn witness_is_declared_lost_as_an_epoch_opens(world: &mut World) {
     world.expect_refusal_at(DATA);
     give_up_on(world, W);
     world.start_load();
+}
+
+/// What A settled alone is gone, and the books must still balance.
+fn holder_is_declared_lost_with_its_commits(world: &mut World) {
+    cut_off_site_b(world);
+    world.wait(200..=300);
+    world.kill(A);
+    world.mend();
+    world.settle();
+    give_up_on(world, A);
+}
+
+/// B has caught up in the other partitions, with the effects of entries that it lacks in the first.
+fn holder_dies_while_the_other_site_catches_up(world: &mut World) {
+    cut_off_site_b(world);
+    world.wait(500..=600);
+    world.mend();
+    world.hold(|packet| packet.goes(A, B) && packet.group() == Some(GroupId(0)));
+    world.wait(500..=600);
+    world.kill(A);
+    world.settle();
+    let answer = world.declare_lost(A);
+    check!(matches!(answer, Err(LossRefused::WouldNotAddUp { .. })), "the override is answered {answer:?}");
 }
 
 fn give_up_on(world: &mut World, lost: Nodes) {
