@@ -37,18 +37,24 @@ impl World<'_> {
         let holds = |node| self.machine(node).disks().any(|disk| disk.holds(group(partition), index, term));
         let holders = (self.setup.nodes & DATA).those(holds);
         let within = |site| (holders & Nodes::of_site(site)).count();
-        // An operator who declares the witness lost decides in its place, and the survivors keep the record.
-        let recorders = if self.audit.declared_lost.has(W.id()) { holders | W } else { W };
-        let records = || recorders.iter().flat_map(|node| self.machine(node).disks());
-        let granted = |site| records().any(|disk| disk.grant().holder() == Some(site));
         let sites = [Site::A, Site::B];
         let in_both_sites = holders.count() >= 3 && sites.iter().all(|&site| within(site) > 0);
         check!(
-            in_both_sites || sites.iter().any(|&site| within(site) >= 2 && granted(site)),
+            in_both_sites || sites.iter().any(|&site| within(site) >= 2 && self.is_granted(site, holders)),
             "P1: entry {index} of p{} is committed, but only on {holders}, and the witness has stored {:?}",
             partition.0,
             self.machine(W.id()).disk.contents.grant(),
         );
         in_both_sites
+    }
+
+    /// An operator's declaration takes the place of the witness's record: of the grant that it overrules
+    /// until the survivors have started over, and of the witness itself if that is among the lost.
+    fn is_granted(&self, site: Site, holders: Nodes) -> bool {
+        let lost = self.audit.declared_lost;
+        let recorders = if lost.has(W.id()) { holders | W } else { W };
+        let mut records = recorders.iter().flat_map(|node| self.machine(node).disks());
+        records.any(|disk| disk.grant().holder() == Some(site))
+            || self.audit.overruled == Some(site) && (lost & self.running()).is_empty()
     }
 }
