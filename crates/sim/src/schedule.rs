@@ -8,8 +8,10 @@ use std::time::Duration;
 use ledger::PartitionId;
 use replication::NodeId;
 use replication::simulation::PacketKind;
+use service::Reply;
 use strum::{EnumIter, IntoEnumIterator};
 
+use crate::clients::Sent;
 use crate::dice::{ms, us};
 use crate::disk::Task;
 use crate::faults::BadDisk;
@@ -86,6 +88,28 @@ pub fn random_faults(world: &mut World) {
     if world.dice.percent(15) {
         give_up_on_some(world);
     }
+    if world.dice.percent(25) {
+        lose_a_site_after_healing(world);
+    }
+}
+
+/// Whatever it has been through, a cluster that calls itself normal must survive that.
+fn lose_a_site_after_healing(world: &mut World) {
+    world.heal();
+    world.await_that("the last late packet is in", |world| !world.network.has_stragglers(world.now));
+    world.wait(200..=300);
+    world.await_that("the cluster is back to normal", World::is_normal);
+    let site = world.dice.pick(&[A, B]);
+    world.kill(site);
+    let serves_alone = |world: &World, node| world.view(node).grant.holder().is_some() && world.serves(node);
+    world.await_that("the other site serves", |world| {
+        world.running().iter().all(|it| serves_alone(world, it))
+    });
+    let first = world.clients.calls.len();
+    world.await_that("it settles or declines a new transfer", |world| {
+        let is_new = |sent: &Sent| matches!(sent.reply, Some((_, Reply::Decided { replayed: false, .. })));
+        world.clients.calls[first..].iter().any(is_new)
+    });
 }
 
 /// Some machines never return as they were. An operator says so, whatever that may cost.

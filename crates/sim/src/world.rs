@@ -174,7 +174,7 @@ impl<'run> World<'run> {
     }
 
     fn send(&mut self, mut envelope: Envelope) {
-        // Encoding every message would double the cost of a run.
+        // A sample is enough to show that every kind of message survives the wire.
         if self.dice.percent(2) {
             let bytes = postcard::to_stdvec(&envelope.message).expect("a message can be encoded");
             envelope.message = postcard::from_bytes(&bytes).expect("a message can be decoded");
