@@ -41,6 +41,10 @@ pub struct Figures {
     pub lab_disk_bytes_max: Option<u64>,
     pub floor_p50_ms: Option<f64>,
     pub floor_p999_ms: Option<f64>,
+    /// How long after their time requests left. It is part of every latency, and is the generator's fault
+    /// unless an outage has filled its window.
+    pub sent_late_p99_ms: Option<f64>,
+    pub sent_late_p999_ms: Option<f64>,
     /// Planned changes of leader count too.
     pub elections: u64,
     pub grants: u64,
@@ -92,7 +96,7 @@ pub(crate) struct Observations {
 
 impl Figures {
     pub(crate) fn new(seen: Observations) -> Self {
-        let Observations { settings, span, timeline, mut floor, usage, marks, verdict, .. } = seen;
+        let Observations { settings, span, mut timeline, mut floor, usage, marks, verdict, .. } = seen;
         let all = Duration::ZERO..Duration::MAX;
         let [mut transfers, mut reads, mut repeats] =
             [Timeline::transfers, Timeline::reads, Timeline::repeats]
@@ -125,6 +129,8 @@ impl Figures {
             lab_disk_bytes_max: usage.map(|usage| usage.disk_bytes_held_max),
             floor_p50_ms: floor.quantile(0.5).map(ms),
             floor_p999_ms: floor.quantile(0.999).map(ms),
+            sent_late_p99_ms: timeline.lateness.quantile(0.99).map(ms),
+            sent_late_p999_ms: timeline.lateness.quantile(0.999).map(ms),
             elections: seen.elections,
             grants: seen.grants,
             plot: Plot::new(&timeline, span, &marks),

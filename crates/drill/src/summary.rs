@@ -39,6 +39,14 @@ impl Figures {
             ),
             ("Reads", format!("p99 {}, p99.9 {}", millis(self.read_p99_ms), millis(self.read_p999_ms))),
             ("Repeats", format!("{resubmissions} resubmitted, p99 {}", millis(self.resubmission_p99_ms))),
+            (
+                "Sent late",
+                format!(
+                    "p99 {}, p99.9 {}, counted in the above",
+                    millis(self.sent_late_p99_ms),
+                    millis(self.sent_late_p999_ms)
+                ),
+            ),
             ("Unrest", format!("elections {elections}, grants {grants}, attempts retried {retries}")),
         ];
         rows.extend(self.costs().into_iter().flatten());

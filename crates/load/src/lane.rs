@@ -145,6 +145,7 @@ impl Lane {
                 self.last_progress = now;
             }
             self.in_hand += 1;
+            self.notes.push(Note::Drawn(now - (start + job.due)));
             self.send(Errand { job, bank, failures: 0, failed_at: None }, now);
         }
         Some(now)

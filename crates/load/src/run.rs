@@ -33,6 +33,8 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(180);
 const LIVE_LAG: Duration = Duration::from_millis(200);
 
 pub(crate) enum Note {
+    /// A job has been drawn this long after it was due.
+    Drawn(Duration),
     Attempt(Attempt),
     /// A job has its final answer, or has been given up.
     Ended(Job, Instant, Option<Answer>),
@@ -258,6 +260,7 @@ fn take_notes(
         let (mut book, mut timeline) = (lock(book), lock(timeline));
         for note in notes {
             match note {
+                Note::Drawn(lateness) => timeline.lateness.push(lateness),
                 Note::Attempt(attempt) => {
                     timeline.note_attempt(&attempt);
                     book.iter_mut().for_each(|book| book.record_attempt(attempt));

@@ -21,6 +21,8 @@ pub struct Timeline {
     slices: Vec<Slice>,
     /// For each partition, whether it committed a transfer in each millisecond.
     commits: Vec<Vec<bool>>,
+    /// How long after it was due each job left: the generator's own part in every latency.
+    pub lateness: Latencies,
     /// Jobs of every kind.
     pub ended: u64,
     /// Jobs that were given up. Each counts as having taken until then.
@@ -34,10 +36,10 @@ pub struct Timeline {
 
 #[derive(Debug, Default)]
 struct Slice {
-    /// Latencies in µs of the jobs that were due in this slice.
-    transfers: Vec<u32>,
-    reads: Vec<u32>,
-    repeats: Vec<u32>,
+    /// Of the jobs that were due in this slice.
+    transfers: Latencies,
+    reads: Latencies,
+    repeats: Latencies,
     /// New transfers that were answered in this slice.
     answers: u64,
 }
@@ -64,7 +66,7 @@ impl Timeline {
             Request::Transfer(_) if job.is_repeat => &mut slice.repeats,
             Request::Transfer(_) => &mut slice.transfers,
         };
-        latencies.push(at.saturating_sub(job.due).as_micros().try_into().unwrap_or(u32::MAX));
+        latencies.push(at.saturating_sub(job.due));
 
         let (Request::Transfer(transfer), Some(Answer::Decided { outcome, replayed })) =
             (job.request, answer)
@@ -139,8 +141,8 @@ impl Timeline {
         seconds.windows(5).position(|five| five.iter().all(|&good| good)).map(|first| SECOND * first as u32)
     }
 
-    fn gather(&self, span: Range<Duration>, kind: fn(&Slice) -> &Vec<u32>) -> Latencies {
-        Latencies(self.within(&span).flat_map(kind).copied().collect())
+    fn gather(&self, span: Range<Duration>, kind: fn(&Slice) -> &Latencies) -> Latencies {
+        Latencies(self.within(&span).flat_map(|slice| &kind(slice).0).copied().collect())
     }
 
     /// Both ends are rounded down to a slice.
@@ -150,10 +152,14 @@ impl Timeline {
 }
 
 /// In µs, in no order.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Latencies(Vec<u32>);
 
 impl Latencies {
+    pub fn push(&mut self, time: Duration) {
+        self.0.push(time.as_micros().try_into().unwrap_or(u32::MAX));
+    }
+
     pub fn count(&self) -> u64 {
         self.0.len() as u64
     }
@@ -168,7 +174,9 @@ impl Latencies {
 
 impl FromIterator<Duration> for Latencies {
     fn from_iter<T: IntoIterator<Item = Duration>>(times: T) -> Self {
-        Self(times.into_iter().map(|time| time.as_micros().try_into().unwrap_or(u32::MAX)).collect())
+        let mut latencies = Self::default();
+        times.into_iter().for_each(|time| latencies.push(time));
+        latencies
     }
 }
 
