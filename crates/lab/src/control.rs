@@ -109,7 +109,13 @@ impl Lab {
     }
 
     pub fn pause(&self, target: Target) -> Result<()> {
-        self.signal(target, Signal::STOP)
+        self.signal(target, Signal::STOP)?;
+        let processes = State::load(&self.folder)?.processes_of(target);
+        // One that is slower than this is waiting for the disk, and stops before it does anything else.
+        wait_until(START_WATCH, || {
+            processes.iter().all(|process| process.is_paused() || !process.is_running())
+        });
+        Ok(())
     }
 
     pub fn resume(&self, target: Target) -> Result<()> {

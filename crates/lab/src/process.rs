@@ -40,13 +40,17 @@ impl Process {
     }
 
     fn identify(pid: u32) -> Option<Self> {
-        let started = procfs::process::Process::new(pid as i32).ok()?.stat().ok()?.starttime;
+        let started = stat(pid)?.starttime;
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
         Some(Self { pid, started, boot: boot.trim().to_owned() })
     }
 
     pub fn is_running(&self) -> bool {
         self.handle().is_some() && !self.exits_within(Duration::ZERO)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        stat(self.pid).is_some_and(|stat| stat.state == 'T')
     }
 
     /// Does nothing to a process that has gone.
@@ -73,6 +77,10 @@ impl Process {
         let handle = pidfd_open(Pid::from_raw(self.pid.try_into().ok()?)?, PidfdFlags::empty()).ok()?;
         (Self::identify(self.pid)? == *self).then_some(handle)
     }
+}
+
+fn stat(pid: u32) -> Option<procfs::process::Stat> {
+    procfs::process::Process::new(pid as i32).ok()?.stat().ok()
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use history::{Attempt, Checker, Event, Request, Verdict, Writer};
+use history::{Answer, Attempt, Checker, Event, Request, Verdict, Writer};
 
 use crate::{Job, Population};
 
@@ -42,7 +42,8 @@ impl Book {
     pub fn record_attempt(&mut self, attempt: Attempt) {
         let accounts = match attempt.request {
             Request::Transfer(transfer) => {
-                if transfer.id.0 >> 64 & (ASKED_AGAIN_ONE_IN - 1) == 0 {
+                let is_decided = matches!(attempt.answer, Some((_, Answer::Decided { .. })));
+                if is_decided && transfer.id.0.is_multiple_of(ASKED_AGAIN_ONE_IN) {
                     self.to_ask_again.push(attempt.request);
                 }
                 [transfer.debit, transfer.credit]

@@ -4,7 +4,7 @@
 //! ended exactly once; and no more than `window` jobs are in hand. When that many are, the lane stops
 //! drawing. The jobs that it holds up are still timed from when they were due.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,23 +17,17 @@ use tokio::sync::mpsc;
 use crate::Job;
 use crate::alarm::Alarm;
 use crate::lines::{Lines, News};
+use crate::retries::{Errand, Retries};
 use crate::run::{Note, NoteSender, Shared};
 
 const TICK: Duration = Duration::from_millis(5);
 /// As long as a member's client waits for one attempt.
 const ATTEMPT_PATIENCE: Duration = Duration::from_secs(2);
-const BACKOFF_MAX: Duration = Duration::from_millis(250);
+/// Keeps a few retries going when no answer earns any.
+const RETRIES_PER_TICK: usize = 10;
 /// A lane that is behind sends this many, and then listens.
 const BURST_MAX: usize = 256;
 const NEWS_MAX: usize = 1024;
-
-/// A job that has no final answer yet.
-struct Errand {
-    job: Job,
-    bank: usize,
-    failures: u32,
-    failed_at: Option<usize>,
-}
 
 /// A call that a node owes an answer to.
 struct Flight {
@@ -52,9 +46,7 @@ pub(crate) struct Lane {
     /// In the order sent. The first has the tag `first_tag`.
     flights: VecDeque<Option<Flight>>,
     first_tag: u64,
-    /// By when each may be sent, and a serial number.
-    resting: BTreeMap<(Instant, u64), Errand>,
-    serial: u64,
+    retries: Retries,
     in_hand: usize,
     last_progress: Instant,
     notes: Vec<Note>,
@@ -71,8 +63,7 @@ impl Lane {
             news,
             flights: VecDeque::with_capacity(2 * shared.pace.window),
             first_tag: 0,
-            resting: BTreeMap::new(),
-            serial: 0,
+            retries: Retries::new(shared.pace.window),
             in_hand: 0,
             last_progress: Instant::now(),
             notes: Vec::new(),
@@ -99,7 +90,7 @@ impl Lane {
                 self.tick(now);
                 next_tick = now + TICK;
             }
-            let next_retry = self.send_rested(now);
+            let next_retry = self.send_retries(now);
             let next_due = self.send_due(&mut jobs, start, now);
             let is_done = self.in_hand == 0 && self.next_job(&mut jobs).is_none();
             if is_done || self.in_hand > 0 && now - self.last_progress > self.shared.pace.patience {
@@ -151,13 +142,13 @@ impl Lane {
         Some(now)
     }
 
-    fn send_rested(&mut self, now: Instant) -> Option<Instant> {
+    fn send_retries(&mut self, now: Instant) -> Option<Instant> {
         for _ in 0..BURST_MAX {
-            let first = self.resting.first_entry().filter(|_| !self.lines.all_shunned())?;
-            if first.key().0 > now {
-                return Some(first.key().0);
+            let time = self.retries.next_time().filter(|_| !self.lines.all_shunned())?;
+            if time > now {
+                return Some(time);
             }
-            let errand = first.remove();
+            let errand = self.retries.pop()?;
             self.send(errand, now);
         }
         Some(now)
@@ -165,34 +156,19 @@ impl Lane {
 
     fn send(&mut self, errand: Errand, now: Instant) {
         let Errand { job, bank, failed_at, .. } = errand;
-        match self.lines.route(bank, job.site, failed_at) {
-            Some(node) => self.launch(Flight {
-                node,
-                caller: bank,
-                request: job.request,
-                sent: now,
-                errand: Some(errand),
-            }),
-            None => self.rest(errand, now + TICK),
+        let Some(node) = self.lines.route(bank, job.site, failed_at) else {
+            return self.retries.push(errand, now + TICK);
+        };
+        if failed_at.is_some() {
+            self.retries.spend();
         }
+        self.launch(Flight { node, caller: bank, request: job.request, sent: now, errand: Some(errand) });
     }
 
     fn launch(&mut self, flight: Flight) {
         let tag = self.first_tag + self.flights.len() as u64;
         self.lines.send(flight.node, flight.caller, tag, flight.request.into(), flight.sent);
         self.flights.push_back(Some(flight));
-    }
-
-    fn rest(&mut self, errand: Errand, until: Instant) {
-        self.serial += 1;
-        self.resting.insert((until, self.serial), errand);
-    }
-
-    /// The first retry goes at once, and later ones wait longer and longer.
-    fn retry(&mut self, errand: Errand, node: usize) {
-        let backoff = Duration::from_millis((1 << errand.failures.min(10)) * 2 - 2).min(BACKOFF_MAX);
-        let errand = Errand { failures: errand.failures + 1, failed_at: Some(node), ..errand };
-        self.rest(errand, Instant::now() + backoff);
     }
 
     fn hear(&mut self, news: News) {
@@ -213,9 +189,9 @@ impl Lane {
         let Some(flight) = place.and_then(Option::take) else { return };
         let answer = Answer::from(reply);
         match answer {
-            Answer::Retry(RetryReason::NoQuorum | RetryReason::OtherSiteServes) => {
-                self.lines.shun(flight.node)
-            }
+            Answer::Retry(
+                RetryReason::NoQuorum | RetryReason::OtherSiteServes | RetryReason::DeclaredLost,
+            ) => self.lines.shun(flight.node),
             Answer::Decided { replayed: false, .. } | Answer::Account(_) => self.lines.trust(flight.node, at),
             _ => {}
         }
@@ -234,20 +210,24 @@ impl Lane {
         }));
         match (errand, answer) {
             (None, _) => {}
-            (Some(errand), None | Some((_, Answer::Retry(_)))) => self.retry(errand, node),
+            (Some(errand), None | Some((_, Answer::Retry(_)))) => {
+                self.retries.push_failed(errand, node, Instant::now())
+            }
             (Some(errand), Some((at, answer))) => {
                 self.notes.push(Note::Ended(errand.job, at, Some(answer)));
                 self.in_hand -= 1;
+                self.retries.earn(1);
                 self.last_progress = at;
             }
         }
     }
 
     fn tick(&mut self, now: Instant) {
+        self.retries.earn(RETRIES_PER_TICK);
         self.time_out(now);
         for node in 0..self.shared.directory.sites.len() {
             if self.lines.has_fallen_silent(node) {
-                self.turn_from(node);
+                self.turn_from(node, now);
             }
             if self.lines.wants_probe(node, now) {
                 self.probe(node, now);
@@ -274,11 +254,12 @@ impl Lane {
     }
 
     /// Sends a silent node's errands elsewhere, and still listens for its answers.
-    fn turn_from(&mut self, node: usize) {
+    fn turn_from(&mut self, node: usize, now: Instant) {
         self.lines.shun(node);
         let flights = self.flights.iter_mut().flatten().filter(|flight| flight.node == node);
-        let stranded: Vec<_> = flights.filter_map(|flight| flight.errand.take()).collect();
-        stranded.into_iter().for_each(|errand| self.retry(errand, node));
+        for errand in flights.filter_map(|flight| flight.errand.take()) {
+            self.retries.push_failed(errand, node, now);
+        }
     }
 
     fn hang_up(&mut self, node: usize) {
@@ -313,9 +294,11 @@ impl Lane {
     fn give_up(mut self, mut jobs: Peekable<impl Iterator<Item = Job>>) {
         (0..self.shared.directory.sites.len()).for_each(|node| self.hang_up(node));
         let now = Instant::now();
-        self.notes.extend(self.resting.values().map(|errand| Note::Ended(errand.job, now, None)));
-        if !self.resting.is_empty() {
+        if self.in_hand > 0 {
             self.shared.stop();
+        }
+        while let Some(errand) = self.retries.pop() {
+            self.notes.push(Note::Ended(errand.job, now, None));
         }
         while let Some((job, _)) = self.next_job(&mut jobs) {
             jobs.next();

@@ -13,6 +13,7 @@ mod book;
 mod lane;
 mod lines;
 mod population;
+mod retries;
 mod run;
 mod storm;
 mod timeline;
