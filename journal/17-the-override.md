@@ -25,5 +25,19 @@ the same way.
 - A lost node that has not heard can still serve whoever reaches it. No protocol can prevent that; the command says so.
 - Raft's order of logs finds every committed entry only within a quorum. Among mere survivors, an uncommitted tail from
   a later term can outrank a log with a committed entry that it lacks. Such a log is ranked by its commit index.
-- If the holder is lost while the other site is part-way through catching up, each partition goes back to its own point.
-  Replication cannot make those points agree, and one partition may remember a message that another has forgotten.
+
+## The partitions must still add up
+Our first version let each partition go back to its own point, and said so in a warning. That is money made or
+destroyed: a credit survives and its debit does not. The simulator showed it once it was allowed to give up commits,
+as a ledger that stopped on a channel number which the sender had forgotten. The survivors cannot go back to a common
+point, since they have applied and archived what they have. So such a declaration must be refused. But which?
+
+1. **Refuse whenever a commit may be lost.** That refuses the dead holder, which is the reason for the command.
+2. **Allow it if no survivor has logged the opening of the epoch.** That passes a clean cut. It cannot judge a site and
+   one more machine, where a commit may be lost in principle and almost never is, so it would have to refuse that too.
+3. **Know.** Each message between partitions names the log position that it came from. A node keeps the newest such
+   position for each partition, passes that on with entries and checkpoints, and stores it with them. A declaration is
+   refused exactly when some survivor depends on a position beyond the longest surviving log.
+
+We chose 3. It costs a position for each partition in every append and log write, and the check is one comparison. In
+6,000 random runs, 639 declarations were accepted, 35 of them gave up commits, and the books balanced after all of them.

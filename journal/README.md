@@ -18,6 +18,10 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [09 raft-rs](09-raft-rs.md): why that library, and its traps.
 - [10 Screen before logging](10-screen-before-logging.md): a final `forbidden` that could still settle, and the simpler ledger that closed it.
 - [11 One thread and one cure](11-one-thread-and-one-cure.md): who owns the sockets, what happens to a lost message, and checkpoints that share pages.
+- [15 How much of raft-rs to use](15-driving-raft.md): it elects and commits; we feed, read and witness.
+- [16 Noticing a failure, and catching up](16-detection-and-catching-up.md): a clock that stops with the process, and how much log to keep.
+- [17 The override](17-the-override.md): start over among the survivors, and refuse if the money would not add up.
+- [18 What the simulator found in replication](18-what-the-simulator-found.md): six bugs, all in what we added.
 - [23 The port](23-the-port.md): batches in order, slow readers, and three refusals that never arrived.
 - [24 The client](24-the-client.md): telling a paused node from a slow one, and importing 30 million accounts.
 - [25 The checker](25-the-checker.md): judging 40 million attempts from outside, without a false alarm.
