@@ -41,8 +41,8 @@ pub enum LossRefused {
     #[error("{0} is still copying a checkpoint: try again when that has ended")]
     StillCopying(String),
     #[error(
-        "{node} holds the effects of transfers that no surviving copy of partition {group} has, so money would \
-         not add up: bring back one of the absent nodes, or restore a backup"
+        "{node} holds the effects of transfers that no surviving copy of partition {group} has, so money \
+         would not add up: bring back one of the absent nodes, or restore a backup"
     )]
     WouldNotAddUp { node: String, group: u16 },
 }
@@ -118,17 +118,20 @@ impl Declaration {
             |site| topology.groups().any(|group| (topology.members(group).site(site) & self.lost).len() >= 2);
         let risk = match cluster.grant.holder().filter(|&holder| copies_lost(holder)) {
             Some(holder) => format!(
-                "Site {holder} holds the grant, so transfers that it acknowledged since then may exist only on {names}. \
-                 They will be LOST, and balances will go back: reconcile with the members before they send more."
+                "Site {holder} holds the grant, so transfers that it acknowledged since then may exist \
+                 only on {names}. They will be LOST, and balances will go back: reconcile with the \
+                 members before they send more."
             ),
             None => format!(
-                "An acknowledged transfer is lost if its only copies are on {names}. That can be so only if a site \
-                 went on alone without this node hearing of it, if the nodes named include three copies of one \
-                 partition, or if a surviving disk is not the one that was last in use."
+                "An acknowledged transfer is lost if its only copies are on {names}. That can be so only \
+                 if a site went on alone without this node hearing of it, if the nodes named include \
+                 three copies of one partition, or if a surviving disk is not the one that was last in \
+                 use."
             ),
         };
         format!(
-            "{risk} Make sure that no member can still reach {names}. Their data is never used again: empty it to let them rejoin."
+            "{risk} Make sure that no member can still reach {names}. \
+             Their data is never used again: empty it to let them rejoin."
         )
     }
 }

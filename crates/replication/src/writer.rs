@@ -17,9 +17,11 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes")
 }
 
-/// State that cannot be read is as good as lost, which admission allows for.
+/// The disk has checked these bytes. Guessing at them could pair a log with the wrong voters.
 pub fn decode<State: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> State {
-    bytes.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
+    let parse =
+        |bytes| postcard::from_bytes(bytes).expect("this log was written by another version of the program");
+    bytes.map(parse).unwrap_or_default()
 }
 
 /// What a node stores that belongs to no group.

@@ -79,7 +79,7 @@ impl Replica {
         if able().any(leads) || own.durable < self.admission.floor() {
             return None;
         }
-        // Learners and the site without the grant come last, but they do come: they may hold the only full log.
+        // Learners and the site without the grant come last, but may hold the only full log.
         let claims = || {
             able().filter(|(_, report)| report.backlog == Backlog::Small).map(|(node, report)| {
                 let proper = report.voters.all().has(node) && !cluster.is_excluded(node);

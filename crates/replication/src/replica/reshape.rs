@@ -72,7 +72,7 @@ impl Replica {
             .then_some(Control::Close { epoch: cluster.grant.epoch })
     }
 
-    /// The grant may be one that the witness has forgotten. Its acknowledgement of `Open` shows that it is not.
+    /// The witness may have forgotten this grant. Its acknowledgement of `Open` shows that it has not.
     fn may_shrink(&self, cluster: &Cluster, leader: &Leader) -> bool {
         let tuning = &cluster.tuning;
         let recorded = |opening| opening <= leader.gate.acknowledged || !tuning.keeps(Rule::WaitForWitness);

@@ -102,14 +102,11 @@ impl Replica {
             return None;
         }
         (storage.written, storage.written_vote) = (log.last(), (state.term, state.vote));
+        let from = storage.unwritten_from.take().unwrap_or(log.last().index + 1);
         Some(GroupWrite {
             group: self.group,
             clear: take(&mut storage.clear),
-            entries: storage
-                .unwritten_from
-                .take()
-                .map(|from| log.entries_from(from).cloned().collect())
-                .unwrap_or_default(),
+            entries: log.entries_from(from).cloned().collect(),
             compact_below: storage.compact_below.take(),
             state: encode(&(state, causes)),
         })

@@ -1,6 +1,6 @@
 //! Which packets count: those between the newest boots of two nodes that hold the same declaration.
 
-use super::Replicator;
+use super::{Replicator, seats};
 use crate::clock::Time;
 use crate::cluster::Cluster;
 use crate::grant::Grant;
@@ -35,9 +35,7 @@ impl Replicator {
             Body::Group { group, term, message } => {
                 if let Some(replica) = self.replicas.get_mut(group) {
                     replica.receive(cluster, from, term, message);
-                } else if let Some(seat) =
-                    self.witness.as_mut().and_then(|witness| witness.seats.get_mut(usize::from(group.0)))
-                {
+                } else if let Some(seat) = seats(&mut self.witness).nth(group.0.into()) {
                     seat.receive(cluster, from, term, message);
                 }
             }
@@ -62,10 +60,7 @@ impl Replicator {
             self.should_ping = true;
             if forgets {
                 self.replicas.iter_mut().for_each(|replica| replica.forget(from));
-                self.witness
-                    .iter_mut()
-                    .flat_map(|witness| &mut witness.seats)
-                    .for_each(|seat| seat.promises.forget(from));
+                seats(&mut self.witness).for_each(|seat| seat.promises.forget(from));
             }
         }
         Some(echoed)

@@ -18,7 +18,7 @@ use crate::replica::Replica;
 use crate::routes::{Route, Routes};
 use crate::topology::{GroupId, Location, NodeId, Topology};
 use crate::tuning::Tuning;
-use crate::witness::Witness;
+use crate::witness::{Seat, Witness};
 use crate::writer::{NodeState, Writer, decode};
 
 #[derive(Debug)]
@@ -76,6 +76,10 @@ impl Replicas {
     fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
         self.0.iter_mut().flatten()
     }
+}
+
+fn seats(witness: &mut Option<Witness>) -> impl Iterator<Item = &mut Seat> {
+    witness.iter_mut().flat_map(|witness| &mut witness.seats)
 }
 
 impl Replicator {

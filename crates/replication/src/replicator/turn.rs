@@ -4,11 +4,12 @@
 
 use std::mem::take;
 
-use super::{Effect, Replicator};
+use super::{Effect, Replicator, seats};
 use crate::clock::{TICK, Time};
 use crate::disk::LogWrite;
 use crate::replica::Replica;
 use crate::report::Report;
+use crate::witness::Seat;
 use crate::writer::encode;
 
 impl Replicator {
@@ -104,11 +105,10 @@ impl Replicator {
 
     fn begin_write(&mut self) {
         let state = self.cluster.state();
-        let seats = self.witness.iter_mut().flat_map(|witness| &mut witness.seats);
         let groups = self.replicas.iter_mut().filter_map(|replica| replica.cut_write(&self.cluster.causes));
         let write = LogWrite {
             node_state: (state != self.writer.durable).then(|| encode(&state)),
-            groups: groups.chain(seats.filter_map(|seat| seat.cut_write())).collect(),
+            groups: groups.chain(seats(&mut self.witness).filter_map(Seat::cut_write)).collect(),
         };
         if write.node_state.is_none() && write.groups.is_empty() {
             // All that was promised is on disk already.
@@ -121,9 +121,6 @@ impl Replicator {
     fn finish_write(&mut self) {
         self.announce_grant();
         self.replicas.iter_mut().for_each(|replica| replica.finish_write(&mut self.cluster));
-        self.witness
-            .iter_mut()
-            .flat_map(|witness| &mut witness.seats)
-            .for_each(|seat| seat.finish_write(&mut self.cluster));
+        seats(&mut self.witness).for_each(|seat| seat.finish_write(&mut self.cluster));
     }
 }
