@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+use ledger::PartitionId;
 use node::{Message, Time};
 use replication::simulation::PacketKind;
 use replication::{NodeId, Packet, Site};
@@ -27,7 +28,7 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    pub fn packet(&self) -> Option<&Packet> {
+    fn packet(&self) -> Option<&Packet> {
         if let Message::Replication(packet) = &self.message { Some(packet) } else { None }
     }
 
@@ -37,6 +38,10 @@ impl Envelope {
 
     pub fn group(&self) -> Option<replication::GroupId> {
         self.packet()?.group()
+    }
+
+    pub fn partition(&self) -> Option<PartitionId> {
+        Some(PartitionId(self.packet()?.group()?.0))
     }
 
     pub fn goes(&self, from: Nodes, to: Nodes) -> bool {

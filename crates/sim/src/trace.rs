@@ -1,10 +1,12 @@
 //! The account that a run gives of itself: a trace to read, and a tally to count.
 
+use std::cell::RefCell;
 use std::io::{self, Write};
 use std::mem;
-use std::sync::{Arc, Mutex};
+use std::sync::LazyLock;
 
-use tracing::subscriber::DefaultGuard;
+use tracing::Level;
+use tracing::dispatcher::{self, DefaultGuard, Dispatch};
 
 use crate::tally::Tally;
 
@@ -26,33 +28,37 @@ pub struct Trace {
     pub detail: Detail,
     pub lines: Vec<String>,
     pub tally: Tally,
-    node_log: NodeLog,
 }
 
-#[derive(Clone, Default)]
-struct NodeLog(Arc<Mutex<Vec<u8>>>);
+thread_local! {
+    /// What the nodes of this thread's run have logged, if anybody wants to know.
+    static NODE_LOG: RefCell<Option<Vec<u8>>> = const { RefCell::new(None) };
+}
+
+/// One for all runs. With one for each, `tracing` would cache for all threads what one of them ignores.
+static LOGGER: LazyLock<Dispatch> = LazyLock::new(|| {
+    let plain = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+    plain.with_max_level(Level::DEBUG).with_writer(|| NodeLog).finish().into()
+});
+
+struct NodeLog;
 
 impl Trace {
-    /// What nodes log on this thread is kept for as long as the guard lives.
-    pub fn begin(detail: Detail) -> (Self, Option<DefaultGuard>) {
-        let trace = Self { detail, ..Self::default() };
-        let log = trace.node_log.clone();
-        let subscriber = || {
-            let plain = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
-            plain.with_max_level(tracing::Level::DEBUG).with_writer(move || log.clone()).finish()
-        };
-        (trace, (detail >= Detail::Calls).then(|| tracing::subscriber::set_default(subscriber())))
+    /// What nodes log on this thread goes to the trace for as long as the guard lives.
+    pub fn begin(detail: Detail) -> (Self, DefaultGuard) {
+        NODE_LOG.set((detail >= Detail::Calls).then(Vec::new));
+        (Self { detail, ..Self::default() }, dispatcher::set_default(&LOGGER))
     }
+}
 
-    pub fn take_node_log(&self) -> String {
-        let bytes = mem::take(&mut *self.node_log.0.lock().expect("writing never panics"));
-        String::from_utf8_lossy(&bytes).into_owned()
-    }
+pub fn take_node_log() -> String {
+    let bytes = NODE_LOG.with_borrow_mut(|log| log.as_mut().map(mem::take));
+    String::from_utf8(bytes.unwrap_or_default()).expect("logs are text")
 }
 
 impl Write for NodeLog {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.lock().expect("writing never panics").write(bytes)
+        NODE_LOG.with_borrow_mut(|log| log.as_mut().map_or(Ok(bytes.len()), |log| log.write(bytes)))
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -20,7 +20,7 @@ use crate::network::{Envelope, Network};
 use crate::nodes::{self, name};
 use crate::setup::Setup;
 use crate::tally::Seen;
-use crate::trace::{Detail, Trace, say};
+use crate::trace::{Trace, say, take_node_log};
 
 /// How often `run_until` looks.
 const GLANCE: Duration = us(100);
@@ -154,12 +154,7 @@ impl<'run> World<'run> {
         if process.idle_turns > IDLE_TURNS_MAX {
             fail!(Stuck, "{} spins: it asks for turn after turn, and does nothing", name(node));
         }
-        if self.trace.detail >= Detail::Calls {
-            self.trace
-                .take_node_log()
-                .lines()
-                .for_each(|line| say!(self, Calls, "{} logs {line}", name(node)));
-        }
+        take_node_log().lines().for_each(|line| say!(self, Calls, "{} logs {line}", name(node)));
         self.audit_turn(node);
         for effect in effects.drain(..) {
             match effect {

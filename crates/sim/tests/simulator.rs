@@ -30,20 +30,24 @@ fn watching_a_run_does_not_change_it() {
     }
 }
 
-/// Where the lack of each rule shows soonest. `None` is random faults.
-fn script_that_needs(rule: Rule) -> Option<&'static str> {
+/// Where the lack of each rule shows. With no script, it is in random faults.
+fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
     match rule {
-        Rule::Gate => Some("link_is_cut"),
-        Rule::Grant => None,
-        Rule::WitnessFilter => Some("commit_on_a_forgotten_grant"),
-        Rule::WaitForWitness => Some("shrink_on_a_forgotten_grant"),
-        Rule::Mute => Some("read_confirmed_by_a_witness_that_forgot"),
-        Rule::Floor => Some("voter_that_lost_an_entry_is_asked_to_vote"),
-        Rule::Forget => Some("acknowledgement_is_forgotten_before_the_commit"),
-        Rule::Confirm => Some("spare_commits_with_a_forgotten_acknowledgement"),
-        Rule::BootOrder => Some("acknowledgement_of_an_old_boot_arrives_late"),
-        Rule::Outbid => Some("forgotten_grant_returns"),
-        Rule::ReadQuorum => Some("read_at_a_leader_that_slept"),
+        Rule::Gate => &["link_is_cut"],
+        Rule::Grant => &[],
+        Rule::WitnessFilter => &["commit_on_a_forgotten_grant"],
+        Rule::WaitForWitness => &["shrink_on_a_forgotten_grant"],
+        Rule::Mute => {
+            &["witness_forgets_the_grant_of_a_dead_holder", "read_confirmed_by_a_witness_that_forgot"]
+        }
+        Rule::Floor => &["voter_that_lost_an_entry_is_asked_to_vote"],
+        Rule::Forget => &["acknowledgement_is_forgotten_before_the_commit"],
+        Rule::Confirm => {
+            &["spare_wins_with_a_forgotten_vote", "spare_commits_with_a_forgotten_acknowledgement"]
+        }
+        Rule::BootOrder => &["acknowledgement_of_an_old_boot_arrives_late"],
+        Rule::Outbid => &["forgotten_grant_returns"],
+        Rule::ReadQuorum => &["read_at_a_leader_that_slept"],
     }
 }
 
@@ -51,12 +55,12 @@ fn script_that_needs(rule: Rule) -> Option<&'static str> {
 #[test]
 fn without_any_one_safety_rule_a_promise_is_seen_to_break() {
     for rule in Rule::ALL {
-        let script = script_that_needs(rule).map(|name| Script::named(name).expect("there is such a script"));
-        let plan = Plan { script, removed: Some(rule) };
-        let mut failures = (0..50).filter_map(|seed| plan.run(seed, Detail::Nothing).failure);
-        assert!(
-            failures.any(|failure| failure.kind == Kind::Unsafe),
-            "nothing notices that {rule:?} is gone"
-        );
+        let named = |name: &&str| Some(Script::named(name).expect("there is such a script"));
+        let scripts: Vec<_> = scripts_that_need(rule).iter().map(named).collect();
+        for script in if scripts.is_empty() { vec![None] } else { scripts } {
+            let plan = Plan { script, removed: Some(rule) };
+            let mut failures = (0..50).filter_map(|seed| plan.run(seed, Detail::Nothing).failure);
+            assert!(failures.any(|failure| failure.kind == Kind::Unsafe), "nothing goes wrong in {plan:?}");
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! One site serves alone, and then something else fails.
 
+use ledger::PartitionId;
+
 use super::scripts;
-use super::stage::P0;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -112,9 +113,9 @@ fn machine_flaps_in_the_only_site(world: &mut World) {
 fn link_is_cut_again_on_the_way_back(world: &mut World) {
     cut_off_site_b(world);
     world.mend();
-    world.reach("a partition has closed the epoch", |world| {
-        world.view(A1.id()).members().any(|it| it.closed > 0)
-    });
+    world.hold(|packet| packet.goes(ALL, B) && packet.partition() == Some(PartitionId(2)));
+    world.reach("one partition has closed the epoch", |world| world.member(A1).closed == 1);
+    world.require("the grant is still held", world.holder().is_some());
     world.cut(A, B);
     world.expect_service();
 }
@@ -223,11 +224,8 @@ fn power_fails_during_the_way_back(world: &mut World) {
 }
 
 fn fail_power_during_a_change_of_voters(world: &mut World) {
-    let witness_of_it = world.dice.pick(&[A1, A2]);
-    world.reach("the old and the new voters both count", |world| {
-        world.member(witness_of_it).joint || world.leader(P0).is_some_and(|it| world.member(it.into()).joint)
-    });
-    world.wait(0..=1);
+    let node = world.dice.pick(&[A1, A2]);
+    world.reach("the old and the new voters both count", |world| world.view(node.id()).is_changing_voters());
     world.restart(ALL);
     world.mend();
     world.expect_service();

@@ -3,10 +3,12 @@
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::scripts;
 use super::stage::P0;
+use crate::audit::group;
 use crate::dice::ms;
 use crate::disk::Task;
 use crate::faults::{BadDisk, FOR_EVER};
 use crate::nodes::*;
+use crate::tally::Seen;
 use crate::world::World;
 
 scripts![
@@ -40,6 +42,7 @@ fn witness_has_a_bad_disk(world: &mut World) {
 fn two_voters_have_bad_disks(world: &mut World) {
     world.cut(A1, A3 | B2 | B3);
     world.pay_until_settled(A1);
+    world.require("b2 lacks the transfer", world.member(B2).last.index < world.member(A1).committed);
     let two = world.dice.pick(&[A1 | A2, A1 | B1, A2 | B1]);
     world.restart_on_bad_disk(two);
     world.mend();
@@ -103,9 +106,9 @@ fn expect_recovery(world: &mut World) {
 fn node_crashes_while_it_copies_a_checkpoint(world: &mut World) {
     begin_copy_to_b1(world);
     for _ in 0..3 {
-        world.wait(0..=20);
         world.restart(B1);
         world.run_until(ms(500), is_b1_copying);
+        world.wait(0..=20);
     }
     expect_recovery(world);
 }
@@ -120,9 +123,7 @@ fn source_crashes_while_its_checkpoint_is_copied(world: &mut World) {
 
 fn begin_copy_to_b1(world: &mut World) {
     world.reach("the logs have lost their beginnings", |world| {
-        (world.holders(P0) - B1)
-            .iter()
-            .all(|node| world.disk(node.into()).entry(crate::audit::group(P0), 2).is_none())
+        (world.holders(P0) - B1).iter().all(|node| world.disk(node.into()).entry(group(P0), 2).is_none())
     });
     world.spoil_disk(B1.id(), BadDisk::Empty);
     world.start(B1);
@@ -157,4 +158,5 @@ fn unreadable_archive_doubles_nothing(world: &mut World) {
         world.retry_storm(30);
         world.wait(50..=150);
     }
+    world.require("a lookup has failed", world.trace.tally.of(Seen::ArchiveUnreadable) > 0);
 }

@@ -1,5 +1,6 @@
 //! Races with a grant that the witness has issued and then forgotten, and that turns up later.
 
+use ledger::PartitionId;
 use replication::Site;
 
 use super::scripts;
@@ -76,9 +77,7 @@ fn forgotten_grant_returns(world: &mut World) {
     world.cut(A, B | W);
     world.expect_voters(B);
     world.mend();
-    world.hold(|packet| {
-        packet.goes(ALL, A) && packet.packet().and_then(|it| it.group()).is_some_and(|it| it.0 == 2)
-    });
+    world.hold(|packet| packet.goes(ALL, A) && packet.partition() == Some(PartitionId(2)));
     world.reach("one partition has closed the epoch", |world| world.member(B2).closed == 1);
     world.cut(A, B | W);
     world.hold(|packet| packet.goes(W, ALL) && packet.epoch() > 1);

@@ -127,6 +127,7 @@ fn two_machines_die_in_one_site(world: &mut World) {
 fn site_dies_while_the_other_sites_voters_lag(world: &mut World) {
     world.cut(A, B1 | B2);
     world.pay(A1);
+    world.reach("b1 lags", |world| world.member(B1).last < world.member(A2).durable);
     world.wait(5..=50);
     world.kill(A);
     world.expect_service();

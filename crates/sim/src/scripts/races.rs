@@ -157,6 +157,7 @@ fn read_at_a_leader_that_slept(world: &mut World) {
     world.wait(1..=2);
     world.release(|_| true);
     world.pay_until_settled(B1);
+    world.require("a1 believes that it leads", world.member(A1).leads);
     world.read(A1);
     world.pause(A1, ms(0));
     world.wait(100..=150);
@@ -180,6 +181,7 @@ fn read_at_the_losing_site(world: &mut World) {
 fn read_confirmed_by_a_witness_that_forgot(world: &mut World) {
     world.cut(A, B | W);
     world.pay_until_settled(B1);
+    world.require("a1 believes that it leads", world.member(A1).leads);
     world.hold(|packet| packet.goes(B, W) || append(packet, A, W));
     world.restart_on_bad_disk(W);
     world.join(A, W);
