@@ -9,7 +9,7 @@ use std::thread;
 use serde::Serialize;
 
 use crate::failure::Failure;
-use crate::run::Plan;
+use crate::run::{Outcome, Plan};
 use crate::tally::Tally;
 use crate::trace::Detail;
 
@@ -38,13 +38,13 @@ pub fn cores() -> NonZeroUsize {
 }
 
 impl Summary {
-    /// Adds a run for each seed, and calls `progress` after each.
+    /// Adds a run for each seed, and calls `progress` after each, with its failure if it had one.
     pub fn soak(
         &mut self,
         plan: &Plan,
         seeds: Range<u64>,
         threads: NonZeroUsize,
-        mut progress: impl FnMut(&Self),
+        mut progress: impl FnMut(&Self, Option<&FailedRun>),
     ) {
         let seeds = Mutex::new(seeds);
         let next_seed = || seeds.lock().expect("nothing panics while it holds this").next();
@@ -56,29 +56,32 @@ impl Summary {
                         .try_for_each(|seed| sender.send((seed, plan.run(seed, Detail::Nothing))))
                 });
             }
-            for (seed, outcome) in outcomes {
+            for (seed, Outcome { failure, simulated, tally, .. }) in outcomes {
                 self.runs += 1;
-                self.simulated_seconds += outcome.simulated.as_secs_f64();
-                self.seen.add(&outcome.tally);
-                if let Some(failure) = outcome.failure {
-                    self.failed += 1;
-                    let place = self.failures.partition_point(|earlier| earlier.seed <= seed);
-                    self.failures
-                        .insert(place, FailedRun { seed, failure, replay: plan.replay_command(seed) });
-                    self.failures.truncate(FAILURES_KEPT);
-                }
-                progress(self);
+                self.failed += u64::from(failure.is_some());
+                self.simulated_seconds += simulated.as_secs_f64();
+                self.seen.add(&tally);
+                let failed =
+                    failure.map(|failure| FailedRun { seed, failure, replay: plan.replay_command(seed) });
+                progress(self, failed.as_ref());
+                self.failures.extend(failed);
+                self.failures.sort_by_key(|failed| failed.seed);
+                self.failures.truncate(FAILURES_KEPT);
             }
         });
+    }
+}
+
+impl fmt::Display for FailedRun {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}\n    {}", self.failure, self.replay)
     }
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { runs, failed, simulated_seconds, .. } = self;
-        for FailedRun { failure, replay, .. } in &self.failures {
-            writeln!(formatter, "{failure}\n    {replay}")?;
-        }
+        self.failures.iter().try_for_each(|failed| writeln!(formatter, "{failed}"))?;
         write!(formatter, "{failed} of {runs} runs failed, in {simulated_seconds:.0} simulated seconds.")
     }
 }

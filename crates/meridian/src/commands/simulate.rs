@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
-use sim::{Detail, Plan, Rule, Script, Summary, rule_name};
+use sim::{Detail, FailedRun, Plan, Rule, Script, Summary, rule_name};
 
 use crate::report::Report;
 
@@ -13,10 +13,11 @@ const EXAMPLE: &str = "\
 Examples:
   meridian simulate --seeds 100000                  soak, on all cores
   meridian simulate --seed 4711                     tell the story of one run
-  meridian simulate --script link_cut --seed 1 -v   the same for a script, with every call
+  meridian simulate --script link_is_cut --seed 1   the same for a script
   meridian simulate --without gate --seeds 100      see a missing safety rule caught";
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+const FAILURES_TOLD_AT_ONCE: u64 = 5;
 
 /// Run whole clusters over a fake network, clock and disk, under faults, and check the promises
 ///
@@ -33,7 +34,7 @@ pub struct Args {
     /// Run only this seed, and print its trace
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
-    /// Trace every call too; twice, every message and disk job
+    /// Trace calls and the nodes' logs too; twice, every message and disk job
     #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
     verbose: u8,
     /// Follow a script instead of drawing faults at random; `all` runs the seeds with each
@@ -86,19 +87,18 @@ fn soak(plans: &[Plan], args: &Args) -> Report {
     let total = args.seeds.saturating_mul(plans.len() as u64);
     let (mut summary, began) = (Summary::default(), Instant::now());
     let mut told = began;
+    let mut progress = |&Summary { runs, failed, .. }: &Summary, failure: Option<&FailedRun>| {
+        if let Some(failure) = failure.filter(|_| failed <= FAILURES_TOLD_AT_ONCE) {
+            eprintln!("{failure}");
+        }
+        if told.elapsed() >= PROGRESS_EVERY {
+            told = Instant::now();
+            let left = began.elapsed().as_secs_f64() * (total - runs) as f64 / runs as f64;
+            eprintln!("{runs} of {total} runs, {failed} failed, about {left:.0} s to go");
+        }
+    };
     for plan in plans {
-        summary.soak(
-            plan,
-            seeds.clone(),
-            args.threads.unwrap_or_else(sim::cores),
-            |Summary { runs, failed, .. }| {
-                if told.elapsed() >= PROGRESS_EVERY {
-                    told = Instant::now();
-                    let left = began.elapsed().as_secs_f64() * (total - runs) as f64 / *runs as f64;
-                    eprintln!("{runs} of {total} runs, {failed} failed, about {left:.0} s to go");
-                }
-            },
-        );
+        summary.soak(plan, seeds.clone(), args.threads.unwrap_or_else(sim::cores), &mut progress);
     }
     let text = format!("What the runs went through:\n{}\n{summary}", summary.seen);
     Report::new(&summary, text).answer(summary.failed == 0)
