@@ -24,7 +24,9 @@ pub(crate) fn run(trial: &mut Trial) -> Result<()> {
         }
         if trial.now() >= trial.stage.settings.span {
             trial.wait(NOTICE);
-            return trial.see_normal();
+            trial.await_normal()?;
+            trial.mark("the chaos is over, and service is normal");
+            return Ok(());
         }
         trial.wait(dice.millis(100..6_000));
     }

@@ -118,7 +118,9 @@ impl Drill {
         {
             missed.push(format!("p99 was not back under 20 ms within {limit} ms"));
         }
-        if let (Self::Rejoin, [started, normal]) = (self, &fault.events[..]) {
+        if let (Self::Rejoin, [started, normal]) = (self, &fault.events[..])
+            && figures.failures.is_empty()
+        {
             let time = *fault.catch_up_s.insert(seconds(normal.at - started.at));
             missed
                 .extend((time > CATCH_UP_MAX_S).then(|| format!("catching up took over {CATCH_UP_MAX_S} s")));

@@ -42,12 +42,12 @@ impl Series {
     fn new(timeline: &Timeline, span: Duration, points_max: u32) -> Self {
         let step = Duration::from_millis(100) * (span.as_millis() as u32).div_ceil(100 * points_max).max(1);
         let point = |index| {
-            let within = step * index..(step * (index + 1)).min(span);
+            let within = step * index..step * (index + 1);
             let mut latencies = timeline.transfers(within.clone());
             let latency = [0.5, 0.99, 1.0].map(|share| latencies.quantile(share).map_or(0.0, ms));
             Point { latency, rate: timeline.final_rate(within) }
         };
-        Self { step, points: (0..span.div_duration_f64(step).round() as u32).map(point).collect() }
+        Self { step, points: (0..(span.as_millis() / step.as_millis()) as u32).map(point).collect() }
     }
 
     fn slowest(&self) -> f64 {
