@@ -25,3 +25,6 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [23 The port](23-the-port.md): batches in order, slow readers, and three refusals that never arrived.
 - [24 The client](24-the-client.md): telling a paused node from a slow one, and importing 30 million accounts.
 - [25 The checker](25-the-checker.md): judging 40 million attempts from outside, without a false alarm.
+- [27 The lab](27-the-lab.md): ports that survive, processes that are never mistaken, and nothing left behind.
+- [28 The load generator](28-the-load-generator.md): a backlog that takes no memory, and the retries that took 53 GB.
+- [29 What a drill measures](29-what-a-drill-measures.md): the readings of an outage that flatter, and the one that cannot.
