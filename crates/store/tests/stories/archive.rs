@@ -85,16 +85,20 @@ fn a_missing_index_is_rebuilt() {
 
 #[test]
 fn no_flipped_bit_in_the_index_makes_an_id_absent() {
-    let (mut machine, _, decisions) = Machine::with_history(MANY);
+    let (mut machine, mut books, mut decisions) = Machine::with_history(MANY);
     wait_for_a_table(&machine);
+    decisions.extend(machine.settle(&mut books, MANY));
+    machine.checkpoint(&books, 20);
+    wait_until("it has a second", || files_in(&machine.path("index/0/tables")).len() > 1);
     machine.crash();
     let index = machine.path("index");
     let sound: Vec<_> = files_in(&index).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect();
     for (bytes, path) in &sound {
-        // A table's data is at its start and all else at its end; a version's lists are at its start.
-        let len = bytes.len() as u64;
-        let offsets = (0..40).step_by(3).chain((0..18).map(|power| len.saturating_sub(1 << power)));
-        for offset in offsets.filter(|&offset| offset < len).collect::<BTreeSet<_>>() {
+        // A list of tables begins with counts, which a flip can turn from one to none. A table ends
+        // with its filter, its block index and its description.
+        let counts = (0..bytes.len().min(64)).filter(|&offset| bytes[offset] == 1);
+        let ends = (0..22).step_by(2).map(|power| bytes.len().saturating_sub(1 << power));
+        for offset in counts.chain(ends).map(|offset| offset as u64).collect::<BTreeSet<_>>() {
             flip(path, offset);
             machine.start();
             machine.expect_to_recall(&sample(&decisions, 101));
