@@ -22,6 +22,9 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [16 Noticing a failure, and catching up](16-detection-and-catching-up.md): a clock that stops with the process, and how much log to keep.
 - [17 The override](17-the-override.md): start over among the survivors, and refuse if the money would not add up.
 - [18 What the simulator found in replication](18-what-the-simulator-found.md): six bugs, all in what we added.
+- [20 Sharing the disk with the log](20-sharing-the-disk.md): small syncs, and a purge that does not copy the log.
+- [21 Never a wrong "absent"](21-never-a-wrong-absent.md): lookups that wait for no lock, and a checksum that nobody checked.
+- [22 Fetching and damage](22-fetching-and-damage.md): the archive first, the checkpoint last, and one rule for a broken disk.
 - [23 The port](23-the-port.md): batches in order, slow readers, and three refusals that never arrived.
 - [24 The client](24-the-client.md): telling a paused node from a slow one, and importing 30 million accounts.
 - [25 The checker](25-the-checker.md): judging 40 million attempts from outside, without a false alarm.

@@ -4,8 +4,8 @@
 //! Invariant: the segments are durable as far as the stored checkpoint and the stored index reach. A
 //! start trusts that much, and keeps as much more as it can verify, which is how a fetch resumes.
 //!
-//! What it keeps could be from a history that an operator has since declared lost. So lookups speak
-//! only for the part that a checkpoint or the node has confirmed, and the rest is compared before then.
+//! What it keeps could be from a history that an operator has since declared lost. So lookups and
+//! peers get only the part that a checkpoint or the node has confirmed, and the rest is compared first.
 
 mod ids;
 mod lsm;
@@ -130,6 +130,10 @@ impl Archive {
         ))
     }
 
+    pub fn confirmed(&self) -> ArchivePosition {
+        ArchivePosition(self.confirmed.load(Ordering::SeqCst))
+    }
+
     pub fn confirm(&self, through: ArchivePosition) {
         self.confirmed.fetch_max(through.0, Ordering::SeqCst);
     }
@@ -145,7 +149,7 @@ impl Archive {
 
     /// Reads no segment: if the ID is there, `recall` does that.
     pub fn find(&self, id: TransferId) -> Place {
-        let confirmed = ArchivePosition(self.confirmed.load(Ordering::SeqCst));
+        let confirmed = self.confirmed();
         match self.ids.find(id) {
             Place::At(position) if position >= confirmed => Place::NotBelow(confirmed),
             Place::NotBelow(through) if through.0 + INDEX_LAG_MAX < confirmed.0 => Place::Unknown,

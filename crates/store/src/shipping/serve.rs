@@ -60,7 +60,8 @@ fn send_records(
     pacer: &mut Pacer,
 ) -> io::Result<()> {
     while !wanted.is_empty() {
-        let batch = archive.read(wanted.start)?;
+        let mut batch = archive.read(wanted.start)?;
+        batch.bytes.truncate(archive.confirmed().0.saturating_sub(wanted.start.0) as usize);
         frame::write_bytes(stream, &batch.bytes)?;
         if batch.bytes.is_empty() {
             break;

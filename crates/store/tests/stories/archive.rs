@@ -171,3 +171,16 @@ fn an_index_that_knows_more_than_its_archive_is_thrown_away() {
         [Finding::AbsentBelow(books.ledger.archive_end())]
     );
 }
+
+#[test]
+fn no_repair_is_taken_from_an_archive_that_nothing_has_confirmed() {
+    let ((machine, ..), (mut peer, ..)) = (Machine::with_history(100), Machine::with_history(100));
+    peer.crash();
+    fs::remove_file(peer.path("checkpoints/0")).unwrap();
+    peer.start();
+    flip(&machine.path(FIRST_SEGMENT), 0);
+    machine.connect_to(&peer);
+    // It asks a second time only if the first answer has not repaired it.
+    wait_until("it has asked twice", || machine.wire.connections() > 1);
+    assert!(machine.archive_bytes() != peer.archive_bytes());
+}

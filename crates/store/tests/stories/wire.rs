@@ -16,6 +16,7 @@ pub struct Wire(Arc<WireState>);
 #[derive(Default)]
 struct WireState {
     source: Mutex<Weak<Store>>,
+    connections: AtomicU64,
     received: AtomicU64,
     at: Mutex<Option<(u64, Mishap)>>,
 }
@@ -33,6 +34,10 @@ impl Wire {
         *self.0.at.lock() = Some((bytes, Box::new(mishap)));
     }
 
+    pub fn connections(&self) -> u64 {
+        self.0.connections.load(SeqCst)
+    }
+
     pub fn take_count(&self) -> u64 {
         self.0.received.swap(0, SeqCst)
     }
@@ -41,6 +46,7 @@ impl Wire {
 impl Peers for Wire {
     fn connect(&self, _: NodeId) -> io::Result<Box<dyn Stream>> {
         let source = self.0.source.lock().upgrade().ok_or(io::ErrorKind::ConnectionRefused)?;
+        self.0.connections.fetch_add(1, SeqCst);
         let (near, far) = UnixStream::pair()?;
         std::thread::spawn(move || source.serve(far));
         Ok(Box::new(Connection(near, self.clone())))
