@@ -23,8 +23,20 @@ between 4 and 60 on 32 cores, and wrote to the same disk. Trust only large diffe
 We expected the advice to win, as it adds no flushes. The plain sync was no worse in either pair, rests on no side effect
 of Linux, and slows its writer when the disk is slow. So we chose it.
 
-One longer run of the chosen code (135 s, long enough to purge the log) was far worse: 4.5 ms at the median, 43 at p99 and
-63 at p99.9. The load average was 24 to 41, but we have not shown that this was the cause. It needs repeating on a quiet machine.
+## A slow log that was not the disk
+Two longer runs of the chosen code (135 and 125 s) were far worse: 43 and 37 ms at p99. We first blamed the busy machine.
+But the second run's timeline showed a step soon after 75 s, when the load began to compact the log, as it then did with every write.
+raft-engine reallocates a group's whole list of entries at each compaction. Alone, on a disk in memory, with 150,000 entries kept:
+
+| A write to one group | Time |
+|---|---|
+| without compaction | 13 µs |
+| compacting one entry, every time | 172 µs |
+| compacting 30,000 entries, once | 0.8 to 2 ms, and 0.3 to 3.4 ms for the next write |
+
+Replication compacts only at checkpoints and in steps of 16 MB, so the load was unlike a node's, and now compacts as a node does.
+**We have not repeated the long run since,** so we have no good figure for the log while it purges. The few milliseconds at
+each step are real, fall on the sync thread, and are a place to look for the slowest 0.1%.
 
 ## Purging the log
 raft-engine copies a group's old entries forward when the group has been in the oldest fifth of the files for nine purges.

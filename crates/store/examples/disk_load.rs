@@ -27,6 +27,9 @@ use replication::disk::{Entry, GroupWrite, LogWrite};
 use replication::{GroupId, NodeId};
 
 const LOG_TICK: Duration = Duration::from_micros(500);
+/// Replication trims a group's log in steps of about 16 MB.
+const COMPACT_GAP_TICKS: u32 = 20_000;
+const RETAINED_TICKS: u32 = 150_000;
 const ARCHIVE_TICK: Duration = Duration::from_millis(3);
 /// A node checkpoints one partition this often, and so writes as much in checkpoints as in its log.
 const CHECKPOINT_GAP_SECONDS: u32 = 15;
@@ -98,13 +101,14 @@ impl Node {
             let due = next..=start.elapsed().div_duration_f64(LOG_TICK).max(next.into()) as u32;
             let entry =
                 |tick| Entry { index: u64::from(tick) + 1, data: vec![7; 830].into(), ..Entry::default() };
-            let (entries, compact_below) =
-                (Vec::from_iter(due.clone().map(entry)), next.checked_sub(150_000));
+            let entries = Vec::from_iter(due.clone().map(entry));
+            let compacts =
+                |group: u16| due.clone().any(|tick| tick % COMPACT_GAP_TICKS == u32::from(group) * 3_000);
             let groups = (0..6).map(|group| GroupWrite {
                 group: GroupId(group),
                 clear: false,
                 entries: entries.clone(),
-                compact_below: compact_below.map(u64::from),
+                compact_below: next.checked_sub(RETAINED_TICKS).filter(|_| compacts(group)).map(u64::from),
                 state: vec![7; 30],
             });
             self.store.submit(Job::WriteLog(LogWrite { node_state: None, groups: groups.collect() }));
