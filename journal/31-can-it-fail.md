@@ -11,7 +11,7 @@ does not count.
 | Rule removed | Random runs that fail | Script aimed at it | Its runs that fail, of 20 |
 |---|---|---|---|
 | gate | 791 of 1,000 | `link_is_cut` | 20 |
-| grant | 20 of 20, most of them stuck | | |
+| grant | 20 of 20, some merely stuck | | |
 | mute | 9 of 1,000 | `witness_forgets_the_grant_of_a_dead_holder` | 10 |
 | floor | 7 of 1,000 | `voter_that_lost_an_entry_is_asked_to_vote` | 20 |
 | read quorum | 1 of 1,000 | `read_at_a_leader_that_slept` | 20 |

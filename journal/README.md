@@ -31,3 +31,6 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [27 The lab](27-the-lab.md): ports that survive, processes that are never mistaken, and nothing left behind.
 - [28 The load generator](28-the-load-generator.md): a backlog that takes no memory, and the retries that took 53 GB.
 - [29 What a drill measures](29-what-a-drill-measures.md): the readings of an outage that flatter, and the one that cannot.
+- [30 The simulator](30-the-simulator.md): the real nodes under an event loop, held against one true log.
+- [31 Can it fail?](31-can-it-fail.md): 11 safety rules removed and 25 bugs planted, and which of them chance finds.
+- [32 What it found](32-what-the-simulator-found.md): four bugs in the system, seven in its own checks, and 100,000 seeds.

@@ -115,6 +115,9 @@ fn lose_a_site_after_healing(world: &mut World) {
 /// Some machines never return as they were. An operator says so, whatever that may cost.
 fn give_up_on_some(world: &mut World) {
     let Aim { node, site, .. } = aim(world);
+    // It is the holder of the grant that has commits which nobody else has.
+    let site =
+        world.view(W.id()).grant.holder().filter(|_| world.dice.percent(80)).map_or(site, Nodes::of_site);
     let lost = world.dice.pick(&[node.into(), site, site | node.into(), site | W]) & world.setup.nodes;
     world.kill(lost);
     if !world.bad_disks().is_empty() {

@@ -3,11 +3,13 @@
 use meridian_sim::{Detail, Kind, Plan, Rule, Script, Summary, cores};
 
 const SEEDS_A_CORE: u64 = 200;
+/// Enough for the rarest path to be all but sure to come up.
+const SEEDS_MIN: u64 = 1000;
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_rare_path() {
     let mut summary = Summary::default();
-    summary.soak(&Plan::default(), 0..SEEDS_A_CORE * cores().get().max(2) as u64, cores(), |_, _| {});
+    summary.soak(&Plan::default(), 0..SEEDS_MIN.max(SEEDS_A_CORE * cores().get() as u64), cores(), |_, _| {});
     assert_eq!(summary.failed, 0, "{summary}");
     assert_eq!(summary.seen.never_seen(), [], "no run took these paths");
 }
