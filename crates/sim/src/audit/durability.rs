@@ -48,13 +48,10 @@ impl World<'_> {
         in_both_sites
     }
 
-    /// An operator's declaration takes the place of the witness's record: of the grant that it overrules
-    /// until the survivors have started over, and of the witness itself if that is among the lost.
+    /// An operator who declares the witness lost decides in its place, and the survivors keep the record.
     fn is_granted(&self, site: Site, holders: Nodes) -> bool {
-        let lost = self.audit.declared_lost;
-        let recorders = if lost.has(W.id()) { holders | W } else { W };
+        let recorders = if self.audit.declared_lost.has(W.id()) { holders | W } else { W };
         let mut records = recorders.iter().flat_map(|node| self.machine(node).disks());
         records.any(|disk| disk.grant().holder() == Some(site))
-            || self.audit.overruled == Some(site) && (lost & self.running()).is_empty()
     }
 }

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use ledger::PartitionId;
 use node::Message;
 use node::disk::Job;
-use replication::{NodeId, Site};
+use replication::NodeId;
 
 pub use self::logs::{View, group, voters};
 pub use self::truth::Truth;
@@ -29,8 +29,6 @@ use crate::world::World;
 
 pub struct Audit {
     declared_lost: Nodes,
-    /// The site whose grant that declaration replaced.
-    overruled: Option<Site>,
     /// If so, clients were told things that are no longer true, and their history cannot be judged.
     pub gave_up_commits: bool,
     truths: Vec<Truth>,
@@ -46,7 +44,6 @@ impl Audit {
         Self {
             truths: setup.placement.all().map(|id| Truth::new(setup.empty_ledger(id))).collect(),
             declared_lost: Nodes::default(),
-            overruled: None,
             gave_up_commits: false,
             leaders: BTreeMap::new(),
             views: setup.nodes.iter().map(|_| View::default()).collect(),
@@ -77,7 +74,7 @@ impl World<'_> {
     /// An override gives up what only the lost nodes knew: terms that they won, and perhaps commits.
     /// The books must add up even so.
     pub fn audit_override(&mut self, lost: Nodes) {
-        (self.audit.declared_lost, self.audit.overruled) = (lost, self.view(W.id()).grant.holder());
+        self.audit.declared_lost = lost;
         self.audit.leaders.retain(|_, leader| !lost.has(*leader));
         for partition in self.partitions() {
             let truth = self.audit.truth(partition);

@@ -6,7 +6,7 @@ use replication::{GroupId, LossRefused};
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::scripts;
 use super::stage::append;
-use crate::failure::check;
+use crate::failure::{check, fail};
 use crate::faults::BadDisk;
 use crate::nodes::*;
 use crate::world::World;
@@ -98,7 +98,10 @@ fn holder_is_declared_lost_with_its_commits(world: &mut World) {
     world.kill(A);
     world.mend();
     world.settle();
-    give_up_on(world, A);
+    declare(world, A);
+    world.require("some commits were on A alone", world.audit.gave_up_commits);
+    world.expect_service();
+    replace(world, A);
 }
 
 /// B has caught up in the other partitions, with the effects of entries that it lacks in the first.
@@ -116,13 +119,14 @@ fn holder_dies_while_the_other_site_catches_up(world: &mut World) {
 
 fn give_up_on(world: &mut World, lost: Nodes) {
     declare(world, lost);
+    check!(!world.audit.gave_up_commits, "a commit is on none of the survivors");
     world.expect_service();
     replace(world, lost);
 }
 
 fn declare(world: &mut World, lost: Nodes) {
     if let Err(refusal) = world.declare_lost(lost) {
-        crate::failure::fail!(MissedAim, "the declaration is refused: {refusal}");
+        fail!(MissedAim, "the declaration is refused: {refusal}");
     }
 }
 
