@@ -1,8 +1,17 @@
 # 32 What the simulator found
 
 ## In the system
-Six bugs in replication, which [18](18-what-the-simulator-found.md) tells of, and none so far in the ledger or the
-gateway. The first showed only on an idle partition, so a test under heavy load would have hidden it.
+Six bugs in replication, which [18](18-what-the-simulator-found.md) tells of. The first showed only on an idle
+partition, so a test under heavy load would have hidden it. And one in the node, the only one that broke a promise to a client:
+
+**An ID was decided twice after an override** (1 of 4,000 runs that all ended in one). A claim carries the position up to
+which the archive was searched for its ID. An override gave up the end of that archive, and the survivors wrote other
+records in its place, among them the decision of the same transfer, sent again. Then the old claim arrived, most of a
+second late, and the home took its word that the ID was free. Replication's packets and the channels were fenced
+against an override; claims and answers were not. Now they carry the number of overrides that their sender knew of, and
+any other is dropped. `claim_from_a_history_that_was_given_up_arrives_late` failed in 12 of 12 runs before that.
+
+The 100,000 seeds below had passed this by: only 600 of them gave up commits. Rare paths need soaks of their own.
 
 ## In the simulator
 Each of these failed a run in which the system was right. We changed a check only after finding the cause in the trace.

@@ -33,4 +33,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [29 What a drill measures](29-what-a-drill-measures.md): the readings of an outage that flatter, and the one that cannot.
 - [30 The simulator](30-the-simulator.md): the real nodes under an event loop, held against one true log.
 - [31 Can it fail?](31-can-it-fail.md): 11 safety rules removed and 25 bugs planted, and which of them chance finds.
-- [32 What it found](32-what-the-simulator-found.md): the mistakes in its own checks, and 100,000 seeds.
+- [32 What it found](32-what-the-simulator-found.md): an ID decided twice, the mistakes in its own checks, and 100,000 seeds.

@@ -12,6 +12,7 @@ use service::{Call, Caller, Reply, RetryReason, Status};
 use crate::disk::{Checkpoint, Done, Job, Stored};
 use crate::gateway::Gateway;
 use crate::mail::Mail;
+use crate::message::Era;
 use crate::replica::Replica;
 use crate::status::{self, Copies};
 use crate::{Message, Time, Tuning, group, loss};
@@ -108,6 +109,7 @@ impl Node {
     /// Call [`Self::poll`] after any number of these.
     pub fn step(&mut self, now: Time, input: Input) {
         self.mail.now = now;
+        self.follow_era();
         match input {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),
@@ -119,6 +121,7 @@ impl Node {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         self.mail.now = now;
         self.unfinished = false;
+        self.follow_era();
         self.replicate();
         self.apply();
         self.follow_routes();
@@ -204,13 +207,14 @@ impl Node {
                     replica.ask(origin, question, mail);
                 }
             }
-            Message::Work(partition, work) => {
+            Message::Work(era, ..) | Message::Answer(era, ..) if era != mail.era => {}
+            Message::Work(_, partition, work) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.follow_role(replicator, config, mail);
                     replica.work(work, replicator, config, mail);
                 }
             }
-            Message::Answer(origin, answer) => self.gateway.answer(origin, answer, mail),
+            Message::Answer(_, origin, answer) => self.gateway.answer(origin, answer, mail),
             Message::Copying(progress) => self.copies.heard(from, progress, mail.now),
         }
     }
@@ -277,6 +281,13 @@ impl Node {
             replica.follow_role(replicator, config, mail);
             self.unfinished |=
                 replica.apply(replicator, config, mail, |ruling, mail| gateway.ruled(ruling, mail));
+        }
+    }
+
+    fn follow_era(&mut self) {
+        let era = Era(self.replicator.declarations());
+        if mem::replace(&mut self.mail.era, era) != era {
+            self.replicas.values_mut().for_each(Replica::drop_early_work);
         }
     }
 

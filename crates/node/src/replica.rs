@@ -111,6 +111,10 @@ impl Replica {
         }
     }
 
+    pub fn drop_early_work(&mut self) {
+        self.early.clear();
+    }
+
     pub fn ask(&mut self, origin: Origin, question: Question, mail: &mut Mail) {
         match question {
             Question::Owner(account) => {

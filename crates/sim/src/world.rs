@@ -175,8 +175,8 @@ impl<'run> World<'run> {
             envelope.message = postcard::from_bytes(&bytes).expect("a message can be decoded");
         }
         match envelope.message {
-            Message::Work(_, Work::ClaimAgain(_)) => self.trace.tally.note(Seen::ClaimChased),
-            Message::Work(_, Work::ReserveAgain(_)) => self.trace.tally.note(Seen::ReserveChased),
+            Message::Work(.., Work::ClaimAgain(_)) => self.trace.tally.note(Seen::ClaimChased),
+            Message::Work(.., Work::ReserveAgain(_)) => self.trace.tally.note(Seen::ReserveChased),
             _ => {}
         }
         self.audit_message(&envelope);

@@ -9,6 +9,11 @@ use crate::topology::{GroupId, NodeId};
 use crate::witness::Witness;
 
 impl Replicator {
+    /// How many declarations of loss this node knows of.
+    pub fn declarations(&self) -> u64 {
+        self.cluster.declaration.number
+    }
+
     /// To be sent with every message by which this group's applied state is to change another group.
     pub fn cause(&self, group: GroupId) -> Cause {
         let position =

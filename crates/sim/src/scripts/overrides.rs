@@ -2,6 +2,7 @@
 //! Unless a story says otherwise, every acknowledged transfer has a surviving copy, so none may be lost.
 
 use replication::{GroupId, LossRefused};
+use service::Caller;
 
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::scripts;
@@ -21,6 +22,7 @@ scripts![
     witness_is_declared_lost_as_an_epoch_opens,
     holder_is_declared_lost_with_its_commits,
     holder_dies_while_the_other_site_catches_up,
+    claim_from_a_history_that_was_given_up_arrives_late,
 ];
 
 fn voter_is_declared_lost_after_a_power_failure(world: &mut World) {
@@ -115,6 +117,33 @@ fn holder_dies_while_the_other_site_catches_up(world: &mut World) {
     world.settle();
     let answer = world.declare_lost(A);
     check!(matches!(answer, Err(LossRefused::WouldNotAddUp { .. })), "the override is answered {answer:?}");
+}
+
+/// It says how far an archive was searched for its ID, but of an archive that no longer exists.
+fn claim_from_a_history_that_was_given_up_arrives_late(world: &mut World) {
+    world.level_out();
+    cut_off_site_b(world);
+    (0..150).for_each(|_| world.pay_until_settled(A1));
+    world.wait(50..=60);
+    world.hold(|packet| packet.goes(A2, A1) && packet.kind().is_none());
+    let call = world.pay(A2);
+    world.wait(60..=70);
+    world.kill(A);
+    world.hold(|_| false);
+    world.join(A, B);
+    world.settle();
+    declare(world, A);
+    world.expect_service();
+    replace(world, A);
+    world.start(A);
+    let again = world.call(B1.id(), Caller::Operator, world.clients.calls[call.0 as usize].call.clone());
+    world.reach("the transfer is sent again, and settles", |world| world.is_answered(again));
+    // Enough for its home to remember it only in the archive.
+    (0..2 * world.setup.tuning.recall).for_each(|_| world.pay_until_settled(B1));
+    world.reach("a1 leads again", |world| world.member(A1).leads);
+    world.wait(50..=60);
+    let late = world.release(|_| true);
+    world.require("the old claim arrives", late > 0);
 }
 
 fn give_up_on(world: &mut World, lost: Nodes) {
