@@ -36,3 +36,5 @@ hours, 2.0 million crashes, 971,000 elections, 152,000 grants, 304,000 copied ch
 11,285 overrides. No promise was broken and no run was stuck. Two runs failed (46,528 and 96,815), both by the last
 mistake in the storm's check, and both pass with the corrected one. That commit had the looser check of P1 during
 overrides.
+
+After the last fix, 6,000 runs that all ended in an override passed, with the strict check.
