@@ -1,8 +1,8 @@
 //! A partition's millions of accounts, in memory.
 //!
-//! Neither a checkpoint nor growth may stop the partition. So rows live in shared pages that are
-//! copied on the first write after a checkpoint began, and the index is in many small shards that
-//! grow one at a time. Rows stay in the order of opening, which is the same on every replica.
+//! Neither a checkpoint nor growth may stop the partition. So rows live in pages that a checkpoint can
+//! share, a row that changes meanwhile is kept aside, and the index is in many small shards that grow
+//! one at a time. Rows stay in the order of opening, which is the same on every replica.
 
 use std::fmt;
 use std::hash::BuildHasher;
@@ -12,7 +12,7 @@ use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, AccountId, AccountStatus, ArchivePosition, Balance, MemberId, OverdraftLimit};
+use crate::{Account, AccountId, AccountStatus, ArchivePosition, Balance, Map, MemberId, OverdraftLimit};
 
 const PAGE_ROWS: usize = 1024;
 const SHARDS: usize = 256;
@@ -42,6 +42,8 @@ impl Row {
 
 pub(crate) struct AccountTable {
     pages: Vec<Page>,
+    /// By row number, the rows that changed while their page was shared. They outrank the page's.
+    aside: Map<usize, Row>,
     /// Row numbers, found by account.
     shards: Vec<HashTable<u32>>,
     hasher: RandomState,
@@ -51,13 +53,18 @@ impl AccountTable {
     pub fn from_pages(pages: Vec<Page>) -> Self {
         let capacity = pages.len() * PAGE_ROWS / SHARDS;
         let shards = (0..SHARDS).map(|_| HashTable::with_capacity(capacity)).collect();
-        let mut table = Self { pages, shards, hasher: RandomState::default() };
+        let mut table = Self { pages, aside: Map::default(), shards, hasher: RandomState::default() };
         (0..table.len()).for_each(|number| table.index(number));
         table
     }
 
-    pub fn pages(&self) -> &[Page] {
-        &self.pages
+    /// Every row as it is now. Later changes leave these pages alone.
+    pub fn share_pages(&self) -> Vec<Page> {
+        let mut pages = self.pages.clone();
+        for (&number, &row) in &self.aside {
+            Arc::make_mut(&mut pages[number / PAGE_ROWS])[number % PAGE_ROWS] = row;
+        }
+        pages
     }
 
     pub fn len(&self) -> usize {
@@ -65,12 +72,26 @@ impl AccountTable {
     }
 
     pub fn get(&self, id: AccountId) -> Option<&Row> {
-        self.find(id).map(|number| row(&self.pages, number))
+        self.find(id).map(|number| self.aside.get(&number).unwrap_or_else(|| row(&self.pages, number)))
     }
 
     pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Row> {
         let number = self.find(id)?;
-        Some(&mut Arc::make_mut(&mut self.pages[number / PAGE_ROWS])[number % PAGE_ROWS])
+        self.put_one_back();
+        let stored = *row(&self.pages, number);
+        Some(match Arc::get_mut(&mut self.pages[number / PAGE_ROWS]) {
+            Some(page) if !self.aside.contains_key(&number) => &mut page[number % PAGE_ROWS],
+            _ => self.aside.entry(number).or_insert(stored),
+        })
+    }
+
+    fn put_one_back(&mut self) {
+        if let Some((&number, &row)) = self.aside.last()
+            && let Some(page) = Arc::get_mut(&mut self.pages[number / PAGE_ROWS])
+        {
+            page[number % PAGE_ROWS] = row;
+            self.aside.pop();
+        }
     }
 
     pub fn prefetch(&self, ids: &[AccountId]) {

@@ -79,8 +79,10 @@ impl Home {
         let Request { transfer, origin } =
             self.claims.swap_remove(&id).expect("only a granted claim is ended");
         if self.newer.rulings.len() >= self.generation_len {
-            let rulings = Map::with_capacity_and_hasher(self.generation_len, Default::default());
-            self.older = Arc::new(mem::replace(&mut self.newer, Generation { since: position, rulings }));
+            // The oldest generation's room is used again: fresh memory is slow to come by.
+            let oldest = mem::replace(&mut self.older, Arc::new(mem::take(&mut self.newer)));
+            self.newer = Generation { since: position, ..Arc::into_inner(oldest).unwrap_or_default() };
+            self.newer.rulings.clear();
         }
         let ruling = Ruling { decision: Decision { transfer, outcome }, origin: Some(origin) };
         self.newer.rulings.insert(id, ruling);

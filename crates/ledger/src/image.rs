@@ -32,7 +32,7 @@ impl Image {
         self.head.archive_end
     }
 
-    /// Lets go of each page once it is written, so that the partition need not copy it any more.
+    /// Lets go of each page once it is written, so that the partition can change it in place again.
     pub fn write_to(self, writer: &mut impl Write) -> io::Result<()> {
         writer.write_all(&[VERSION])?;
         write_piece(writer, &self.head)?;
@@ -44,7 +44,7 @@ impl Partition {
     /// The records must have been taken, as the image counts on the archive to hold them.
     pub fn image(&self) -> Image {
         assert!(self.records.bytes.is_empty(), "an image would leave records out of the archive");
-        let pages = self.accounts.pages().to_vec();
+        let pages = self.accounts.share_pages();
         let head = Head { state: self.state.clone(), archive_end: self.archive_end(), pages: pages.len() };
         Image { head: Box::new(head), pages }
     }

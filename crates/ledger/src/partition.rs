@@ -265,7 +265,8 @@ impl Partition {
 
     /// The sum of all balances here, the issuer's included. It visits every account.
     pub fn net_position(&self) -> i128 {
-        let rows = self.accounts.pages().iter().flat_map(|page| page.iter());
+        let pages = self.accounts.share_pages();
+        let rows = pages.iter().flat_map(|page| page.iter());
         self.state.issuer + rows.map(|row| i128::from(row.balance.0)).sum::<i128>()
     }
 

@@ -1,9 +1,9 @@
 //! Four partitions with their channels carried by hand, so that a story can stop a transfer half way.
 
 use meridian_ledger::{
-    AccountId, ArchivePosition, Balance, Command, Decision, Event, MissingHalf, Opening, OpeningResult,
-    Origin, Outcome, Partition, PartitionId, Placement, Posting, Prior, Reads, Record, Request, Transfer,
-    TransferId,
+    AccountId, ArchivePosition, Balance, Command, Decision, Event, Image, MissingHalf, Opening,
+    OpeningResult, Origin, Outcome, Partition, PartitionId, Placement, Posting, Prior, Reads, Record,
+    Request, Transfer, TransferId,
 };
 
 /// Few enough that a story soon leaves a decision to the archive alone.
@@ -170,11 +170,15 @@ impl Bank {
         postings.collect()
     }
 
+    pub fn images(&self) -> Vec<Image> {
+        self.partitions.iter().map(Partition::image).collect()
+    }
+
     /// Replaces every partition with what its checkpoint holds.
-    pub fn restart(&mut self) {
-        for partition in &mut self.partitions {
+    pub fn restore(&mut self, images: Vec<Image>) {
+        for (partition, image) in self.partitions.iter_mut().zip(images) {
             let mut bytes = Vec::new();
-            partition.image().write_to(&mut bytes).unwrap();
+            image.write_to(&mut bytes).unwrap();
             *partition = Partition::read_from(&mut &bytes[..]).unwrap();
         }
     }

@@ -169,12 +169,29 @@ fn p7_transfers_in_flight_finish_after_a_restart_from_checkpoints() {
     bank.reserve(reserved);
     bank.submit(parked);
     bank.claim(reserved);
-    bank.restart();
+    bank.restore(bank.images());
     bank.finish();
     assert_eq!(
         (bank.outcome(reserved), bank.outcome(parked)),
         (Some(Settled), Some(Declined(InsufficientFunds)))
     );
+}
+
+#[test]
+fn p3_a_checkpoint_being_written_neither_sees_nor_hides_later_transfers() {
+    let mut bank = Bank::with(&[(100, 0), (0, 0), (0, 0)]);
+    let balances = |bank: &Bank| [1, 2, 3].map(|account| bank.balance(account));
+    let first = bank.images();
+    bank.submit(transfer(1, 1, 2, 30));
+    let second = bank.images();
+    bank.submit(transfer(2, 2, 3, 10));
+    assert_eq!(balances(&bank), [70, 20, 10]);
+    let (mut early, mut late) = (Bank::with(&[]), Bank::with(&[]));
+    early.restore(first);
+    late.restore(second);
+    bank.submit(transfer(3, 1, 3, 1));
+    bank.submit(transfer(4, 3, 2, 2));
+    assert_eq!([&early, &late, &bank].map(balances), [[100, 0, 0], [70, 30, 0], [69, 22, 9]]);
 }
 
 #[test]
