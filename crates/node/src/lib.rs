@@ -18,6 +18,7 @@ mod loss;
 mod mail;
 mod message;
 mod node;
+mod replay;
 mod replica;
 mod status;
 mod tuning;
@@ -25,6 +26,7 @@ mod tuning;
 pub use entry::commands;
 pub use message::{Message, Work};
 pub use node::{CallId, Config, Effect, Input, Node};
+pub use replay::Replay;
 pub use replication::Time;
 pub use tuning::Tuning;
 

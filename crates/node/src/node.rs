@@ -15,7 +15,7 @@ use crate::mail::Mail;
 use crate::message::Era;
 use crate::replica::Replica;
 use crate::status::{self, Copies};
-use crate::{Message, Time, Tuning, group, loss};
+use crate::{Message, Replay, Time, Tuning, group, loss};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -52,6 +52,7 @@ pub enum Input {
     Call(CallId, Caller, Call),
     Message(NodeId, Message),
     Disk(Done),
+    Replayed(Replay),
 }
 
 #[derive(Debug)]
@@ -59,6 +60,8 @@ pub enum Effect {
     Reply(CallId, Reply),
     Send(NodeId, Message),
     Disk(Job),
+    /// Run it, off the node's thread, and answer with [`Input::Replayed`].
+    Replay(Replay),
     /// A ledger that has been replaced. Freeing it takes long enough to be done elsewhere.
     Discard(Box<Partition>),
 }
@@ -114,6 +117,10 @@ impl Node {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),
             Input::Disk(done) => self.disk_done(done),
+            Input::Replayed(replay) => {
+                let rulings = held(&mut self.replicas, replay.partition()).take_back(replay, &mut self.mail);
+                rulings.for_each(|ruling| self.gateway.ruled(ruling, &mut self.mail));
+            }
         }
     }
 
@@ -132,10 +139,13 @@ impl Node {
         self.deliver_local();
         for replica in self.replicas.values_mut() {
             replica.follow_role(&mut self.replicator, &self.config, &mut self.mail);
-            if let Some(leader) = &mut replica.leader {
-                leader.propose(replica.ledger.id(), &mut self.replicator, &self.config, now);
+            if let Some((leader, ledger)) = replica.leading() {
+                leader.propose(ledger.id(), &mut self.replicator, &self.config, now);
             }
         }
+        self.checkpoint();
+        // Only now, so that this turn's questions have found the ledgers at home.
+        self.lend();
         self.replicate();
         self.deliver_local();
         if !self.mail.lookups.is_empty() {
@@ -153,9 +163,8 @@ impl Node {
         if self.unfinished {
             return self.mail.now;
         }
-        let entries =
-            self.replicas.iter().filter_map(|(&id, it)| it.leader.as_ref()?.entry_due(id, &self.replicator));
-        entries.fold(self.next_sweep.min(self.replicator.wake_at()), Time::min)
+        let replicas = self.replicas.values().filter_map(|it| it.wake_at(&self.replicator, self.mail.now));
+        replicas.fold(self.next_sweep.min(self.replicator.wake_at()), Time::min)
     }
 
     pub fn status(&self) -> Status {
@@ -168,8 +177,9 @@ impl Node {
         )
     }
 
+    /// `None` also while it is lent out.
     pub fn ledger(&self, partition: PartitionId) -> Option<&Partition> {
-        self.replicas.get(&partition).map(|replica| &replica.ledger)
+        self.replicas.get(&partition)?.ledger()
     }
 
     pub fn replicator(&self) -> &Replicator {
@@ -238,12 +248,13 @@ impl Node {
                 self.copies.progress(partition, bytes_done, bytes_total)
             }
             Done::Fetched(checkpoint) => {
-                let Checkpoint { applied, mut ledger } = *checkpoint;
+                let Checkpoint { applied, ledger } = *checkpoint;
                 self.copies.end(ledger.id());
                 if replicator.checkpoint_fetched(mail.now, group(ledger.id()), applied) {
-                    ledger = held(replicas, ledger.id()).install(ledger);
+                    held(replicas, ledger.id()).install(ledger, mail);
+                } else {
+                    mail.effects.push(Effect::Discard(Box::new(ledger)));
                 }
-                mail.effects.push(Effect::Discard(Box::new(ledger)));
             }
             Done::FetchFailed(partition) => {
                 self.copies.end(partition);
@@ -267,8 +278,8 @@ impl Node {
                 replication::Effect::ReadsConfirmed { group, through } => {
                     let replica = held(replicas, PartitionId(group.0));
                     replica.follow_role(replicator, config, mail);
-                    if let Some(leader) = &mut replica.leader {
-                        leader.reads_confirmed(through, &replica.ledger, mail);
+                    if let Some((leader, ledger)) = replica.leading() {
+                        leader.reads_confirmed(through, ledger, mail);
                     }
                 }
             }
@@ -281,6 +292,14 @@ impl Node {
             replica.follow_role(replicator, config, mail);
             self.unfinished |=
                 replica.apply(replicator, config, mail, |ruling, mail| gateway.ruled(ruling, mail));
+        }
+    }
+
+    fn lend(&mut self) {
+        for replica in self.replicas.values_mut() {
+            replica.lend(&mut self.replicator, &self.config, &mut self.mail);
+            // A new leader is ready once it has applied the entry that opened its term.
+            self.unfinished |= replica.is_due_to_lead(&self.replicator);
         }
     }
 
@@ -303,10 +322,8 @@ impl Node {
             return;
         }
         self.find_nearest();
-        for replica in self.replicas.values_mut() {
-            if let Some(leader) = &mut replica.leader {
-                leader.routes_changed(&changed, &replica.ledger, &mut self.mail);
-            }
+        for (leader, ledger) in self.replicas.values_mut().filter_map(Replica::leading) {
+            leader.routes_changed(&changed, ledger, &mut self.mail);
         }
         self.gateway.routes_changed(&changed);
     }
@@ -325,6 +342,9 @@ impl Node {
         self.gateway.sweep(&self.config, &mut self.mail);
         self.copies.announce(&self.config.topology, &mut self.mail);
         self.replicas.values_mut().for_each(|replica| replica.sweep(&self.config, &mut self.mail));
+    }
+
+    fn checkpoint(&mut self) {
         let urgency = |replica: &Replica| replica.checkpoint_urgency(&self.replicator, &self.config);
         let most_urgent = self.replicas.values_mut().max_by_key(|replica| urgency(replica));
         if let Some(replica) = most_urgent

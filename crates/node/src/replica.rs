@@ -1,9 +1,12 @@
 //! One partition on this node: it applies the log to the ledger, feeds the archive, takes checkpoints,
 //! answers the questions that any replica may, and passes work to its `leader` role when it has one.
+//!
+//! Invariant: while the ledger is lent out for a `replay` there is no leader, and no more is applied.
 
 use std::collections::VecDeque;
 use std::mem;
 
+use bytes::Bytes;
 use ledger::{
     ArchivePosition, Command, Event, IdState, Origin, Partition, PartitionId, Prior, Request, Ruling,
 };
@@ -13,10 +16,12 @@ use crate::disk::{Finding, Job, Lookup};
 use crate::leader::Leader;
 use crate::mail::Mail;
 use crate::message::{Answer, Question, Work};
-use crate::{Config, Map, Time, entry, group};
+use crate::replay::{self, Replay};
+use crate::{Config, Effect, Map, Time, group};
 
-/// How much is applied in one turn, so that a replay or an import does not starve the rest of the node.
-const APPLY_BYTES_A_TURN: usize = 32 << 10;
+/// How much is applied at a time, so that a backlog or an import holds up nothing else for long.
+const APPLY_BYTES_MAX: usize = 64 << 10;
+const QUESTIONS_MAX: usize = 1 << 15;
 /// Applying waits while the disk is this far behind.
 const UNARCHIVED_BYTES_MAX: u64 = 32 << 20;
 const LOOKUPS_MAX: usize = 1 << 15;
@@ -27,8 +32,11 @@ const ACCOUNT_BYTES: u64 = 32;
 
 #[derive(Debug)]
 pub(crate) struct Replica {
-    pub ledger: Partition,
-    pub leader: Option<Leader>,
+    pub id: PartitionId,
+    /// `None` while it is lent out.
+    ledger: Option<Box<Partition>>,
+    leader: Option<Leader>,
+    loan: Loan,
     /// Work for a leader that others have heard of before it was ready, with when it came.
     early: VecDeque<(Time, Work)>,
     lookups: Map<u64, Asker>,
@@ -37,9 +45,16 @@ pub(crate) struct Replica {
     /// The log applied since the last checkpoint, and the accounts that were in that one.
     bytes_since_checkpoint: u64,
     accounts_checkpointed: u64,
-    /// Both are empty between turns, and kept for their room.
-    commands: Vec<Command>,
-    events: Vec<Event>,
+}
+
+/// What waits for the ledger to come back, and when it may go again.
+#[derive(Debug, Default)]
+struct Loan {
+    questions: Vec<(Origin, Question)>,
+    /// A peer's checkpoint that is to take its place.
+    successor: Option<Box<Partition>>,
+    missed_sweep: bool,
+    next_at: Time,
 }
 
 #[derive(Debug)]
@@ -52,51 +67,64 @@ enum Asker {
 impl Replica {
     pub fn new(ledger: Partition) -> Self {
         Self {
+            id: ledger.id(),
             leader: None,
+            loan: Loan::default(),
             early: VecDeque::new(),
             lookups: Map::default(),
             next_lookup: 0,
             archived: ledger.archive_end(),
             bytes_since_checkpoint: 0,
             accounts_checkpointed: ledger.account_count() as u64,
-            commands: Vec::new(),
-            events: Vec::new(),
-            ledger,
+            ledger: Some(Box::new(ledger)),
         }
     }
 
-    /// Takes a peer's checkpoint in place of the present ledger, and returns that.
-    pub fn install(&mut self, ledger: Partition) -> Partition {
-        let (lookups, next_lookup) = (mem::take(&mut self.lookups), self.next_lookup);
-        mem::replace(self, Self { lookups, next_lookup, ..Self::new(ledger) }).ledger
+    pub fn ledger(&self) -> Option<&Partition> {
+        self.ledger.as_deref()
     }
 
-    pub fn id(&self) -> PartitionId {
-        self.ledger.id()
+    /// The leader's role, if this replica has it, with the ledger.
+    pub fn leading(&mut self) -> Option<(&mut Leader, &Partition)> {
+        self.leader.as_mut().zip(self.ledger.as_deref())
+    }
+
+    /// Takes a peer's checkpoint in place of the present ledger.
+    pub fn install(&mut self, ledger: Partition, mail: &mut Mail) {
+        self.archived(ledger.archive_end());
+        (self.bytes_since_checkpoint, self.accounts_checkpointed) = (0, ledger.account_count() as u64);
+        self.leader = None;
+        let place = if self.ledger.is_some() { &mut self.ledger } else { &mut self.loan.successor };
+        mail.effects.extend(place.replace(Box::new(ledger)).map(Effect::Discard));
     }
 
     /// Takes up or lays down the leader's role. Call it before anything else touches that role.
     pub fn follow_role(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
-        let term = replicator.leading(group(self.id()));
+        let Some(ledger) = &self.ledger else { return };
+        let term = replicator.leading(group(self.id));
         if term != self.leader.as_ref().map(|leader| leader.term) {
-            let cause = replicator.cause(group(self.id()));
-            self.leader = term.map(|term| Leader::new(term, cause, &self.ledger, config, mail.now));
+            let cause = replicator.cause(group(self.id));
+            self.leader = term.map(|term| Leader::new(term, cause, ledger, config, mail.now));
             for (_, work) in mem::take(&mut self.early) {
                 self.work(work, replicator, config, mail);
             }
         }
     }
 
+    pub fn is_due_to_lead(&self, replicator: &Replicator) -> bool {
+        self.ledger.is_some() && self.leader.is_none() && replicator.leading(group(self.id)).is_some()
+    }
+
     pub fn work(&mut self, work: Work, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
-        let Some(leader) = &mut self.leader else {
+        let Some((leader, ledger)) = self.leading() else {
             if self.early.len() < EARLY_WORK_MAX {
                 self.early.push_back((mail.now, work));
             }
             return;
         };
         match work {
-            Work::Claim(..) | Work::Reserve(_) | Work::Open(..)
-                if !leader.takes_new_work(&self.ledger, config) => {}
+            Work::Claim(..) | Work::Reserve(_) | Work::Open(..) if !leader.takes_new_work(ledger, config) => {
+            }
             Work::Claim(request, prior) => leader.log(Command::Claim(request, prior)),
             Work::Reserve(request) if !leader.is_new_reserve(request.transfer) => {}
             Work::Reserve(request) | Work::ReserveAgain(request) => leader.log(Command::Reserve(request)),
@@ -107,7 +135,7 @@ impl Replica {
                 }
             }
             Work::Open(origin, openings) => leader.log(Command::Open(origin, openings)),
-            Work::Read(origin, account) => leader.read(origin, account, self.ledger.id(), replicator),
+            Work::Read(origin, account) => leader.read(origin, account, ledger.id(), replicator),
         }
     }
 
@@ -116,14 +144,15 @@ impl Replica {
     }
 
     pub fn ask(&mut self, origin: Origin, question: Question, mail: &mut Mail) {
+        let Some(ledger) = &self.ledger else {
+            let has_room = self.loan.questions.len() < QUESTIONS_MAX;
+            return self.loan.questions.extend(has_room.then_some((origin, question)));
+        };
         match question {
             Question::Owner(account) => {
-                mail.answer(
-                    origin,
-                    Answer::Owner(self.ledger.account(account).map(|account| account.member)),
-                );
+                mail.answer(origin, Answer::Owner(ledger.account(account).map(|account| account.member)));
             }
-            Question::Decision(id) => match self.ledger.id_state(id) {
+            Question::Decision(id) => match ledger.id_state(id) {
                 IdState::Claimed(holder) => mail.answer(origin, Answer::Claimed(holder)),
                 IdState::Ruled(ruling) => mail.answer(origin, Answer::Ruled(ruling)),
                 IdState::NotRecent => self.look_up(id, Asker::Gateway(origin), mail),
@@ -135,7 +164,7 @@ impl Replica {
         if self.lookups.len() < LOOKUPS_MAX {
             self.next_lookup += 1;
             self.lookups.insert(self.next_lookup, asker);
-            mail.lookups.push(Lookup { partition: self.id(), id, token: self.next_lookup });
+            mail.lookups.push(Lookup { partition: self.id, id, token: self.next_lookup });
         }
     }
 
@@ -156,7 +185,8 @@ impl Replica {
                 (request, Prior::AbsentBelow(position))
             }
             (Asker::Claim(request), Finding::Decided(decision)) => {
-                if !matches!(self.ledger.id_state(decision.transfer.id), IdState::Ruled(_)) {
+                // A recent ruling is told when the claim is applied, and says which call brought it about.
+                if self.ledger().is_some_and(|it| it.id_state(decision.transfer.id) == IdState::NotRecent) {
                     mail.answer(request.origin, Answer::Ruled(Ruling { decision, origin: None }));
                 }
                 (request, Prior::Decided)
@@ -167,7 +197,7 @@ impl Replica {
         }
     }
 
-    /// Applies what has committed, and tells `ruled` of each ruling. Returns whether more may be waiting.
+    /// As leader, applies what has committed, and tells `ruled` of each ruling. Returns whether more may wait.
     pub fn apply(
         &mut self,
         replicator: &mut Replicator,
@@ -175,31 +205,82 @@ impl Replica {
         mail: &mut Mail,
         mut ruled: impl FnMut(Ruling, &mut Mail),
     ) -> bool {
-        let (id, mut bytes) = (self.id(), 0);
-        while bytes < APPLY_BYTES_A_TURN
-            && self.ledger.archive_end().0 < self.archived.0 + UNARCHIVED_BYTES_MAX
-            && let Some((_, payload)) = replicator.next_committed(group(id))
+        if self.leader.is_none() {
+            return false;
+        }
+        let (entries, more) = self.take_committed(replicator);
+        if let Some((leader, ledger)) = self.leader.as_mut().zip(self.ledger.as_mut())
+            && !entries.is_empty()
+        {
+            let mut events = Vec::new();
+            replay::apply(ledger, &entries, &mut events);
+            for event in events {
+                if let Event::Ruled { ruling, .. } = event {
+                    ruled(ruling, mail);
+                }
+                leader.act_on(event, self.id, config, mail);
+            }
+            leader.applied(replicator.cause(group(self.id)), ledger, mail);
+        }
+        more
+    }
+
+    /// As follower, lends the ledger out with what has committed.
+    pub fn lend(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+        let is_led_elsewhere = mail.leader(self.id).is_some_and(|leader| leader != mail.me);
+        if self.leader.is_some() || is_led_elsewhere && mail.now < self.loan.next_at {
+            return;
+        }
+        let (entries, more) = self.take_committed(replicator);
+        if let Some(ledger) = self.ledger.take_if(|_| !entries.is_empty()) {
+            self.loan.next_at = if more { mail.now } else { mail.now + config.tuning.replay_gap };
+            mail.effects.push(Effect::Replay(Replay { ledger, entries, events: Vec::new() }));
+        }
+    }
+
+    /// Returns the rulings that the replay came upon.
+    pub fn take_back(
+        &mut self,
+        Replay { mut ledger, events, .. }: Replay,
+        mail: &mut Mail,
+    ) -> impl Iterator<Item = Ruling> + use<> {
+        if let Some(successor) = self.loan.successor.take() {
+            mail.effects.push(Effect::Discard(mem::replace(&mut ledger, successor)));
+        }
+        self.ledger = Some(ledger);
+        if mem::take(&mut self.loan.missed_sweep) {
+            self.archive(mail);
+        }
+        for (origin, question) in mem::take(&mut self.loan.questions) {
+            self.ask(origin, question, mail);
+        }
+        events
+            .into_iter()
+            .filter_map(|event| if let Event::Ruled { ruling, .. } = event { Some(ruling) } else { None })
+    }
+
+    /// When the next entry or replay is due, if it waits for nothing but time.
+    pub fn wake_at(&self, replicator: &Replicator, now: Time) -> Option<Time> {
+        match &self.leader {
+            Some(leader) => leader.entry_due(self.id, replicator),
+            None => Some(self.loan.next_at).filter(|&due| due > now),
+        }
+    }
+
+    /// Also returns whether there may be more.
+    fn take_committed(&mut self, replicator: &mut Replicator) -> (Vec<Bytes>, bool) {
+        let has_room =
+            self.ledger().is_some_and(|it| it.archive_end().0 < self.archived.0 + UNARCHIVED_BYTES_MAX);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while has_room
+            && bytes < APPLY_BYTES_MAX
+            && let Some((_, payload)) = replicator.next_committed(group(self.id))
         {
             bytes += payload.len();
             self.bytes_since_checkpoint += payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
-            self.commands.extend(entry::commands(&payload));
+            entries.push(payload);
         }
-        self.ledger.prefetch(&self.commands);
-        self.commands.drain(..).for_each(|command| self.ledger.apply(command, &mut self.events));
-        for event in self.events.drain(..) {
-            if let Event::Ruled { ruling, .. } = event {
-                ruled(ruling, mail);
-            }
-            if let Some(leader) = &mut self.leader {
-                leader.act_on(event, id, config, mail);
-            }
-        }
-        if bytes > 0
-            && let Some(leader) = &mut self.leader
-        {
-            leader.applied(replicator.cause(group(id)), &self.ledger, mail);
-        }
-        bytes >= APPLY_BYTES_A_TURN
+        (entries, bytes >= APPLY_BYTES_MAX)
     }
 
     pub fn archived(&mut self, end: ArchivePosition) {
@@ -209,36 +290,38 @@ impl Replica {
     pub fn sweep(&mut self, config: &Config, mail: &mut Mail) {
         self.archive(mail);
         while self.early.pop_front_if(|(came, _)| *came + config.tuning.resend_after <= mail.now).is_some() {}
-        if let Some(leader) = &mut self.leader {
-            leader.sweep(&self.ledger, config, mail);
+        self.loan.missed_sweep = self.ledger.is_none();
+        if let Some((leader, ledger)) = self.leading() {
+            leader.sweep(ledger, config, mail);
         }
     }
 
     fn archive(&mut self, mail: &mut Mail) {
-        if let Some(records) = self.ledger.take_records() {
-            mail.disk(Job::Archive(self.id(), records));
+        if let Some(records) = self.ledger.as_mut().and_then(|ledger| ledger.take_records()) {
+            mail.disk(Job::Archive(self.id, records));
         }
     }
 
     /// How much there would be to replay, in hundredths of what calls for a checkpoint. That is about the
     /// checkpoint's own size, so checkpoints write no more than the log does.
     pub fn checkpoint_urgency(&self, replicator: &Replicator, config: &Config) -> u64 {
-        if replicator.wants_checkpoint(group(self.id())) {
+        let Some(ledger) = &self.ledger else { return 0 };
+        if replicator.wants_checkpoint(group(self.id)) {
             return u64::MAX;
         }
-        let opened = self.ledger.account_count() as u64 - self.accounts_checkpointed;
+        let opened = ledger.account_count() as u64 - self.accounts_checkpointed;
         let worth = config.tuning.checkpoint_after_bytes.max(self.accounts_checkpointed * ACCOUNT_BYTES);
         100 * (self.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
     }
 
     pub fn checkpoint(&mut self, replicator: &Replicator, mail: &mut Mail) {
         self.archive(mail);
-        let partition = self.id();
+        let (partition, Some(ledger)) = (self.id, &self.ledger) else { return };
         mail.disk(Job::Checkpoint {
             partition,
             applied: replicator.applied(group(partition)),
-            image: self.ledger.image(),
+            image: ledger.image(),
         });
-        (self.bytes_since_checkpoint, self.accounts_checkpointed) = (0, self.ledger.account_count() as u64);
+        (self.bytes_since_checkpoint, self.accounts_checkpointed) = (0, ledger.account_count() as u64);
     }
 }

@@ -7,6 +7,8 @@ pub struct Tuning {
     pub replication: replication::Tuning,
     /// The least time between two entries of a partition. Work that arrives sooner shares the next one.
     pub entry_gap: Duration,
+    /// The least time between two replays of a partition that is led elsewhere.
+    pub replay_gap: Duration,
     /// How often whatever was put off is done: acknowledgements, the archive, resends.
     pub sweep: Duration,
     /// How long a vote may be lone before its other half is sent again.
@@ -32,6 +34,7 @@ impl Default for Tuning {
         Self {
             replication: replication::Tuning::default(),
             entry_gap: Duration::from_micros(500),
+            replay_gap: Duration::from_millis(5),
             sweep: Duration::from_millis(10),
             chase_after: Duration::from_millis(100),
             resend_after: Duration::from_millis(200),

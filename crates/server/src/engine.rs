@@ -18,6 +18,7 @@ use store::Store;
 use crate::front::Replies;
 use crate::inbox::{Arrival, Inbox};
 use crate::link::Link;
+use crate::replayers::Replayers;
 
 const READ_BUFFER_LEN: usize = 256 << 10;
 
@@ -29,6 +30,7 @@ pub(crate) struct Engine {
     links: Links,
     responders: Slab<Responder>,
     replies: Replies,
+    replayers: Replayers,
 }
 
 /// Each peer's name, and its link while there is one, in the order of their IDs.
@@ -60,8 +62,18 @@ impl Engine {
     ) -> Self {
         let links = config.topology.nodes().map(|peer| (peer, config.topology.name(peer).to_owned(), None));
         let links = Links(links.collect());
+        let replayers = Replayers::start(config.partitions_held(), &inbox);
         let node = Node::start(config, rand::random(), stored, Time::ZERO);
-        Self { node, started: Instant::now(), inbox, store, links, responders: Slab::new(), replies }
+        Self {
+            node,
+            started: Instant::now(),
+            inbox,
+            store,
+            links,
+            responders: Slab::new(),
+            replies,
+            replayers,
+        }
     }
 
     pub fn run(mut self) -> Result<Infallible> {
@@ -115,7 +127,7 @@ impl Engine {
                     self.node.step(now, Input::Call(id, caller, call));
                 }
             }
-            Arrival::Disk(done) => self.node.step(now, Input::Disk(done)),
+            Arrival::Input(input) => self.node.step(now, input),
             Arrival::DiskFailed(error) => {
                 return Err(error).context("stopping, as the disk can no longer be trusted");
             }
@@ -135,6 +147,7 @@ impl Engine {
                     }
                 }
                 Effect::Disk(job) => self.store.submit(job),
+                Effect::Replay(replay) => self.replayers.submit(replay),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
             }
         }

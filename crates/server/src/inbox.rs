@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Mutex, MutexGuard};
 
 use api::Responder;
-use node::disk::Done;
+use node::Input;
 use replication::NodeId;
 use rustix::event::{EventfdFlags, eventfd};
 use service::{Call, Caller, Reply, RetryReason};
@@ -20,7 +20,7 @@ const CALLS_MAX: usize = 1 << 15;
 
 pub(crate) enum Arrival {
     Calls(Caller, Vec<(Call, Responder)>),
-    Disk(Done),
+    Input(Input),
     DiskFailed(store::Error),
     Link(NodeId, Box<Link>),
 }

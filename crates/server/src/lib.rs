@@ -15,6 +15,7 @@ mod hello;
 mod inbox;
 mod link;
 mod peers;
+mod replayers;
 mod setup;
 
 use std::collections::BTreeMap;
@@ -60,7 +61,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
         &setup::identity(cluster, me),
         &config.partitions_held().collect::<Vec<_>>(),
         peers.clone(),
-        move |job| done.push(Arrival::Disk(job)),
+        move |job| done.push(Arrival::Input(node::Input::Disk(job))),
         move |error| fatal.push(Arrival::DiskFailed(error)),
     )?;
     let store = Arc::new(store);

@@ -45,6 +45,13 @@ impl World<'_> {
         self.read_accounts();
         self.await_quiet();
         self.await_that("the logs are short", Self::logs_are_short);
+        self.await_that("no ledger is lent out", |world| {
+            world
+                .machines
+                .iter()
+                .flat_map(|machine| &machine.process)
+                .all(|process| process.replays.is_empty())
+        });
         self.compare_replicas();
         self.audit.books();
         let verdict = self.clients.verdict();

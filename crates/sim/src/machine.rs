@@ -23,6 +23,8 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub inbox: Vec<Input>,
+    /// The ledgers that are lent out, and when each comes back.
+    pub replays: Vec<(Time, node::Replay)>,
     pub turn_at: Time,
     pub paused_until: Time,
     /// The calls that await a reply, each with the time on this machine's clock when the node took it.
@@ -64,6 +66,7 @@ impl Process {
         Self {
             node,
             inbox: Vec::new(),
+            replays: Vec::new(),
             turn_at: now,
             paused_until: now,
             calls: BTreeMap::new(),

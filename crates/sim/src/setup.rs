@@ -79,6 +79,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
     Tuning {
         replication: replication_tuning(dice),
         entry_gap: dice.pick(&[Duration::ZERO, usual.entry_gap, ms(4)]),
+        replay_gap: dice.pick(&[Duration::ZERO, usual.replay_gap]),
         sweep: dice.pick(&[usual.sweep, ms(25)]),
         chase_after: dice.pick(&[ms(1), usual.chase_after, ms(80)]),
         resend_after: dice.pick(&[ms(25), usual.resend_after, usual.resend_after]),

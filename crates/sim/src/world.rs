@@ -24,6 +24,7 @@ use crate::trace::{Trace, say, take_node_log};
 
 /// How often `run_until` looks.
 const GLANCE: Duration = us(100);
+const SLOW_REPLAY: Duration = us(20_000);
 const IDLE_TURNS_MAX: u32 = 1000;
 
 pub struct World<'run> {
@@ -140,6 +141,8 @@ impl<'run> World<'run> {
         let mut effects = mem::take(&mut self.effects);
         let Machine { process, clock, .. } = &mut self.machines[nodes::index(node)];
         let process = process.as_mut().expect("only a process takes turns");
+        let replayed = process.replays.extract_if(.., |(due, _)| *due <= self.now);
+        process.inbox.extend(replayed.map(|(_, replay)| Input::Replayed(replay)));
         let (reading, had_input) = (clock.read(self.now), !process.inbox.is_empty());
         for input in process.inbox.drain(..) {
             if let Input::Call(call, ..) = input {
@@ -149,6 +152,13 @@ impl<'run> World<'run> {
         }
         process.node.poll(reading, &mut effects);
         process.turn_at = clock.when(process.node.wake_at()).max(self.now + us(1));
+        for effect in effects.extract_if(.., |effect| matches!(effect, Effect::Replay(_))) {
+            let Effect::Replay(mut replay) = effect else { unreachable!("it was picked out") };
+            replay.run();
+            let longest = if self.dice.percent(3) { SLOW_REPLAY } else { GLANCE };
+            process.replays.push((self.now + us(1) + self.dice.up_to(longest), replay));
+        }
+        process.turn_at = process.replays.iter().map(|(due, _)| *due).fold(process.turn_at, Time::min);
         let spins = !had_input && effects.is_empty() && process.node.wake_at() <= reading;
         process.idle_turns = if spins { process.idle_turns + 1 } else { 0 };
         if process.idle_turns > IDLE_TURNS_MAX {
@@ -161,7 +171,7 @@ impl<'run> World<'run> {
                 Effect::Reply(call, reply) => self.replied(node, call, reply),
                 Effect::Send(to, message) => self.send(Envelope { from: node, to, message }),
                 Effect::Disk(job) => self.begin_disk_job(node, job),
-                Effect::Discard(_) => {}
+                Effect::Replay(_) | Effect::Discard(_) => {}
             }
         }
         self.audit_waiting_calls(node);
