@@ -80,7 +80,6 @@ impl Engine {
         // By default Linux may stretch each wait by 50 µs, and a transfer meets several.
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
-        let pace = crate::setup::experiment("MERIDIAN_PACE_US").unwrap_or_default();
         loop {
             let mut readable = self.wait()?.into_iter();
             let instant = Instant::now();
@@ -96,7 +95,6 @@ impl Engine {
             self.node.poll(now, &mut effects);
             self.carry_out(&mut effects);
             self.links.each(|_, link| link.flush(instant));
-            std::thread::sleep(pace.saturating_sub(instant.elapsed()));
         }
     }
 

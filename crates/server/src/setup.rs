@@ -19,10 +19,7 @@ pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
         _ => cluster.placement()?,
     };
     let me = id_of(&topology, &me.name).expect("it came from the same list");
-    let mut tuning = Tuning::default();
-    tuning.entry_gap = experiment("MERIDIAN_GAP_US").unwrap_or(tuning.entry_gap);
-    tuning.replication.never_shrink = experiment("MERIDIAN_NEVER_SHRINK").is_some();
-    Ok(Config { me, topology, placement, tuning })
+    Ok(Config { me, topology, placement, tuning: Tuning::default() })
 }
 
 pub(crate) fn id_of(topology: &Topology, name: &str) -> Option<NodeId> {
@@ -31,8 +28,4 @@ pub(crate) fn id_of(topology: &Topology, name: &str) -> Option<NodeId> {
 
 pub(crate) fn identity(cluster: &Cluster, me: &cluster::Node) -> store::Identity {
     store::Identity { cluster: cluster.id.to_string(), node: me.name.clone() }
-}
-
-pub(crate) fn experiment(name: &str) -> Option<std::time::Duration> {
-    std::env::var(name).ok()?.parse().ok().map(std::time::Duration::from_micros)
 }
