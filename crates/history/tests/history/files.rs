@@ -42,10 +42,10 @@ fn both_forms_keep_every_event() {
 #[test]
 fn the_format_does_not_drift() {
     let file = write(&story::events(STORY));
-    let version_1 = "6d6572696469616e20686973746f7279014b0000006fea1942000107c801140002080000\
-                     00030780897a000205000100070000010000000000000000000000000000000102f4030a\
-                     010f0001000101010101011401190201070514000100070101011e00000000009be4a6e5";
-    assert_eq!(file.iter().map(|byte| format!("{byte:02x}")).collect::<String>(), version_1);
+    let version_2 = "6d6572696469616e20686973746f7279024c000000d0e6aba8000107c80114000208000000\
+                     030780897a00020500010007000010010000000000000000000000000000000102f4030a01\
+                     0f0001000101010101011401190201070514000100070101011e00000000006f84813f";
+    assert_eq!(file.iter().map(|byte| format!("{byte:02x}")).collect::<String>(), version_2);
 }
 
 #[test]
@@ -62,7 +62,7 @@ fn any_changed_missing_or_extra_byte_is_an_error() {
     assert!(matches!(read(&[&file[..], b"x"].concat()), Err(ReadError::Damaged(_))));
     assert!(matches!(read(&file[..file.len() - 8]), Err(ReadError::CutShort(_))));
     assert!(matches!(read(b"account,member,opening_balance"), Err(ReadError::NotAHistory)));
-    assert!(matches!(read(b"meridian history\x02"), Err(ReadError::Version(2))));
+    assert!(matches!(read(b"meridian history\x01"), Err(ReadError::Version(1))));
 }
 
 #[test]
