@@ -3,7 +3,7 @@
 //! Strangers and callers are counted apart, and each caller by itself. So neither half-open handshakes
 //! nor one member's leak can crowd out the connections of another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,8 +21,8 @@ use service::Caller;
 use tokio::io::{self, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tower::ServiceExt;
@@ -33,6 +33,8 @@ use crate::{Backend, CONNECTION_WINDOW, grpc, http};
 
 const HANDSHAKES_MAX: usize = 1_024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An older handshake gives way to a newcomer when there is no room, or strangers who stall could fill it.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(250);
 const CONNECTIONS_MAX: usize = 16_384;
 const CALLER_CONNECTIONS_MAX: usize = 1_024;
 const REQUESTS_PER_CONNECTION_MAX: u32 = 128;
@@ -50,11 +52,12 @@ pub async fn serve(listener: TcpListener, tls: Arc<ServerConfig>, backend: Arc<d
     let router = http::router();
     let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
     let mut places = BTreeMap::new();
+    let mut latest = VecDeque::new();
     loop {
-        let has_room = handshakes.len() < HANDSHAKES_MAX && connections.len() < CONNECTIONS_MAX;
         tokio::select! {
-            socket = accept(&listener), if has_room => {
-                handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, handshake(socket, tls.clone().into())));
+            socket = make_room(&mut latest).then(|()| accept(&listener)), if connections.len() < CONNECTIONS_MAX => {
+                let task = handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, handshake(socket, tls.clone().into())));
+                latest.push_back((Instant::now(), task));
             }
             Some(finished) = handshakes.join_next() => {
                 let Ok(Ok(Some((caller, stream)))) = finished else { continue };
@@ -69,6 +72,18 @@ pub async fn serve(listener: TcpListener, tls: Arc<ServerConfig>, backend: Arc<d
             }
             Some(_) = connections.join_next() => {}
         }
+    }
+}
+
+/// `latest` holds the handshakes that were begun last, finished or not, oldest first.
+async fn make_room(latest: &mut VecDeque<(Instant, AbortHandle)>) {
+    if latest.len() == HANDSHAKES_MAX {
+        let (began, oldest) = &latest[0];
+        if !oldest.is_finished() {
+            sleep_until(*began + HANDSHAKE_GRACE).await;
+            oldest.abort();
+        }
+        latest.pop_front();
     }
 }
 

@@ -212,6 +212,8 @@ impl Node {
         match message {
             Message::Replication(packet) => replicator.receive(mail.now, from, packet),
             _ if replicator.is_fenced() => {}
+            // The witness is in less trusted hands, and has no business with the ledger.
+            _ if config.topology.location(from) == Location::Witness => {}
             Message::Ask(partition, origin, question) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.ask(origin, question, mail);

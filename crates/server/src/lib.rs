@@ -65,6 +65,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
         move |error| fatal.push(Arrival::DiskFailed(error)),
     )?;
     let store = Arc::new(store);
+    stop_on_panic();
 
     // Only now, so that while the disk is being read, callers are refused at once and go elsewhere.
     let (api_port, peer_port) = (listen(&me.api, "members")?, listen(&me.peer, "peers")?);
@@ -73,6 +74,19 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     tracing::info!(name = me.name, api = me.api, peer = me.peer, "started");
 
     Engine::new(config, stored, inbox, store, replies).run()
+}
+
+/// A node with a dead thread would go on answering pings. Its peers cope far better with its death.
+///
+/// The store sees to its own panics, as it opens and on its threads: some mean damage that it can repair.
+fn stop_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if !std::thread::current().name().is_some_and(|name| name.starts_with("store-")) {
+            std::process::abort();
+        }
+    }));
 }
 
 /// The usual 1,024 would let members' connections leave the store without a file.

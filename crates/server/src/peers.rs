@@ -3,10 +3,10 @@
 //! Each pair of nodes has one link for messages, dialled by the one with the lower ID and then handed to
 //! the engine. A copy of a checkpoint gets a connection of its own, so that it holds up no message.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::net::{TcpListener, TcpStream, ToSocketAddrs};
-use std::sync::{Arc, mpsc};
+use std::net::{Shutdown, TcpListener, TcpStream, ToSocketAddrs};
+use std::sync::{Arc, Weak, mpsc};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use anyhow::Result;
 use cluster::{Cluster, Identity};
 use ledger::PartitionId;
 use node::Config;
-use replication::NodeId;
+use replication::{Location, NodeId};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection, StreamOwned};
 use store::Store;
@@ -27,8 +27,10 @@ use crate::{setup, spawn};
 const DIAL_EVERY: Duration = Duration::from_millis(50);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
-/// Handshakes and copies that peers, or strangers, may have under way here.
-const GUESTS_MAX: usize = 256;
+/// A handshake is cut off once this many others have begun, so that strangers who stall keep no peer out.
+const HANDSHAKES_MAX: usize = 256;
+/// With the above, it leaves a peer time enough for its handshake however fast strangers come.
+const ACCEPT_GAP: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
 pub(crate) struct Peers(Arc<Directory>);
@@ -63,14 +65,19 @@ impl Peers {
         }
         let host = Arc::new((self.0, inbox, store));
         spawn("accept", move || {
-            for socket in port.incoming() {
-                match socket {
-                    Ok(socket) if Arc::strong_count(&host) <= GUESTS_MAX => {
-                        let host = host.clone();
-                        spawn("guest", move || host.0.welcome(socket, &host.1, &host.2));
-                    }
-                    _ => sleep(DIAL_EVERY),
+            let mut handshakes = VecDeque::<Weak<TcpStream>>::new();
+            loop {
+                sleep(ACCEPT_GAP);
+                let Ok((socket, _)) = port.accept() else { continue };
+                let Ok(handshake) = socket.try_clone().map(Arc::new) else { continue };
+                handshakes.push_back(Arc::downgrade(&handshake));
+                if handshakes.len() > HANDSHAKES_MAX
+                    && let Some(stalled) = handshakes.pop_front().and_then(|oldest| oldest.upgrade())
+                {
+                    let _ = stalled.shutdown(Shutdown::Both);
                 }
+                let host = host.clone();
+                spawn("guest", move || host.0.welcome(socket, handshake, &host.1, &host.2));
             }
         });
     }
@@ -113,7 +120,8 @@ impl Directory {
         Ok(stream)
     }
 
-    fn welcome(&self, socket: TcpStream, inbox: &Inbox, store: &Store) {
+    /// For as long as `handshake` is held, the socket can be closed through it.
+    fn welcome(&self, socket: TcpStream, handshake: Arc<TcpStream>, inbox: &Inbox, store: &Store) {
         let from = socket.peer_addr();
         let serve = || {
             set_timeout(&socket, HANDSHAKE_TIMEOUT)?;
@@ -122,6 +130,7 @@ impl Directory {
                 socket,
             );
             let purpose = self.hello.exchange(&mut stream, None)?;
+            drop(handshake);
             match (self.identify(&stream.conn), purpose) {
                 (Some(peer), Some(Purpose::Messages)) => {
                     inbox.push(Arrival::Link(
@@ -130,7 +139,9 @@ impl Directory {
                     ));
                     Ok(())
                 }
-                (Some(_), Some(Purpose::Copy)) => {
+                (Some(peer), Some(Purpose::Copy))
+                    if self.config.topology.location(peer) != Location::Witness =>
+                {
                     set_timeout(&stream.sock, COPY_TIMEOUT).and_then(|()| store.serve(stream))
                 }
                 _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not one of this node's peers")),

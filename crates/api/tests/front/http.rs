@@ -182,6 +182,24 @@ async fn strangers_who_stall_or_babble_keep_nobody_out() {
     assert_eq!(Connection::open(&world, member(7)).await.get("/livez").await.0, 200);
 }
 
+/// The alternative is to wait until the strangers time out, which they would simply outlast by coming again.
+#[tokio::test]
+async fn a_stranger_who_stalls_gives_way_when_the_port_is_crowded() {
+    let world = World::start();
+    let address = &world.cluster.nodes[0].api;
+    let mut first = TcpStream::connect(address).await.unwrap();
+    for _ in 0..1_024 {
+        drop(TcpStream::connect(address).await.unwrap());
+    }
+    assert_eq!(Connection::open(&world, member(7)).await.get("/livez").await.0, 200);
+
+    // Had it kept its place, it would be told to use TLS.
+    let mut answer = Vec::new();
+    let _ = first.write_all(b"GET / HTTP/1.1\r\n\r\n").await;
+    let _ = first.read_to_end(&mut answer).await;
+    assert_eq!(answer, b"");
+}
+
 #[tokio::test]
 async fn plain_http_is_told_to_use_tls() {
     let world = World::start();

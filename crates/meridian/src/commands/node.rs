@@ -86,15 +86,5 @@ fn run(name: Option<String>, as_witness: bool, Common { cluster, data, via }: Co
         .with_ansi(on_terminal)
         .with_target(false)
         .init();
-    stop_on_any_panic();
     match server::run(&cluster, &server::Options { name, data, via: via.into_iter().collect() })? {}
-}
-
-/// A node with a dead thread would go on answering pings. Its peers cope far better with its death.
-fn stop_on_any_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
 }

@@ -8,4 +8,5 @@ mod kills;
 mod mistakes;
 mod overrides;
 mod payments;
+mod strangers;
 mod tidiness;

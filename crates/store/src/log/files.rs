@@ -1,8 +1,8 @@
-//! The files under raft-engine, changed in three ways from its own.
+//! The files under raft-engine, changed in four ways from its own.
 //!
-//! A failed sync halts the store, where the engine would panic. Dead files go to the reaper. And a
-//! file is synced when it is opened, since a killed process may have left its last write in the page
-//! cache, and replication takes whatever a start finds to be durable.
+//! A failed sync halts the store, where the engine would panic. Dead files go to the reaper. A
+//! file's header is checked. And a file is synced when it is opened, since a killed process may have left
+//! its last write in the page cache, and replication takes whatever a start finds to be durable.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
@@ -14,7 +14,11 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::control::Control;
+use crate::error::damage;
 use crate::files::{Reaper, sync_dir};
+
+/// Where a file's header holds the alignment of its batches, which for us is always zero.
+const ALIGNMENT_AT: u64 = 61;
 
 pub struct LogFiles {
     pub control: Arc<Control>,
@@ -41,6 +45,7 @@ impl FileSystem for LogFiles {
 
     fn open<P: AsRef<Path>>(&self, path: P, _: Permission) -> io::Result<LogFile> {
         let opened = self.open_file(path.as_ref(), false)?;
+        opened.check_header()?;
         opened.file.sync_data()?;
         Ok(opened)
     }
@@ -72,6 +77,17 @@ impl FileSystem for LogFiles {
 pub struct LogFile {
     file: File,
     control: Arc<Control>,
+}
+
+impl LogFile {
+    /// The header has no checksum, and the engine allocates by the alignment. One flipped bit there would
+    /// abort every start.
+    fn check_header(&self) -> io::Result<()> {
+        let mut alignment = [0; 8];
+        self.file.read_at(&mut alignment, ALIGNMENT_AT)?;
+        let damaged = || damage(format!("{} has a damaged header", self.file.path().display()));
+        (alignment == [0; 8]).then_some(()).ok_or_else(damaged)
+    }
 }
 
 impl Handle for LogFile {

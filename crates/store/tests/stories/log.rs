@@ -86,6 +86,20 @@ fn a_damaged_log_is_set_aside_and_the_node_starts_as_from_an_empty_disk() {
 }
 
 #[test]
+fn no_damage_to_the_headers_of_a_log_file_keeps_the_node_from_starting() {
+    for offset in 50..90 {
+        let mut machine = Machine::founder(&[]);
+        machine.log([entries(0, 1..9, 1)]);
+        machine.crash();
+        let file = &files_in(&machine.path("log"))[0];
+        // A real crash leaves the room that the engine had allocated ahead.
+        cut(file, len_of(file) + 4096);
+        flip(file, offset);
+        machine.start();
+    }
+}
+
+#[test]
 fn a_damaged_entry_is_never_sent_to_a_peer() {
     let machine = Machine::founder(&[]);
     machine.log([entries(0, 1..9, 1)]);

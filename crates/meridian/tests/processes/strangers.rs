@@ -1,0 +1,56 @@
+//! Those who can reach a port, and have no right to what is behind it.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use rustls::{ClientConnection, StreamOwned};
+
+use crate::harness::{PATIENCE, Room};
+
+/// Connects to a1 as a peer, asks for its store, and returns whether it is listened to.
+fn may_copy(room: &Room, name: &str) -> bool {
+    const COPY: u8 = 2;
+    let cluster = room.cluster();
+    let (a1, tls) = (cluster.node("a1").unwrap(), cluster.peer_client_tls(cluster.node(name).unwrap()));
+    let tls = ClientConnection::new(tls.unwrap(), a1.server_name()).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(&a1.peer).unwrap());
+    let mut hello = [0; 10];
+    stream.read_exact(&mut hello).unwrap();
+    hello[1] = COPY;
+    stream.write_all(&hello).and_then(|()| stream.flush()).unwrap();
+    // A refusal closes the connection. A store waits for a request, far longer than this.
+    stream.sock.set_read_timeout(Some(PATIENCE / 20)).unwrap();
+    stream.read(&mut hello).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+}
+
+#[test]
+fn the_witness_cannot_copy_the_ledger() {
+    let room = Room::with_lab();
+    assert!(may_copy(&room, "b1"));
+    assert!(!may_copy(&room, "witness"));
+}
+
+#[test]
+fn strangers_who_never_finish_a_handshake_keep_no_peer_out() {
+    let room = Room::with_lab();
+    let b3 = room.cluster().node("b3").unwrap().peer.clone();
+    let mut strangers: Vec<_> = (0..300).map(|_| TcpStream::connect(&b3).unwrap()).collect();
+    let (_until_the_end, ended) = mpsc::channel::<()>();
+    thread::spawn(move || {
+        // The start of a long TLS record, one byte at a time, so that no read times out.
+        for byte in [0x16, 3, 1, 0x10].into_iter().chain(std::iter::repeat(0)) {
+            strangers.retain_mut(|stranger| stranger.write_all(&[byte]).is_ok());
+            if ended.recv_timeout(Duration::from_millis(500)) != Err(RecvTimeoutError::Timeout) {
+                return;
+            }
+        }
+    });
+    // The others must all dial b3 anew, and `up` returns only when every node is ready.
+    for target in ["a", "b1", "b2"] {
+        room.succeed(&format!("lab kill {target} --dir ."));
+    }
+    room.succeed("lab up --dir .");
+}
