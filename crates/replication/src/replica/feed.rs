@@ -90,7 +90,7 @@ impl Feed {
             let rationed = rationed && self.next <= source.committed;
             let allowance =
                 if rationed { APPEND_BYTES_MAX.min(self.ration.max(0) as u64) } else { APPEND_BYTES_MAX };
-            let (entries, bytes) = if self.next >= log.window_start() {
+            let (entries, bytes) = if self.read.is_empty() && self.next >= log.window_start() {
                 batch(log.entries_from(self.next), allowance)
             } else {
                 let (entries, bytes) = batch(self.read.iter(), allowance);
@@ -110,8 +110,9 @@ impl Feed {
             && !self.reading
             && Some(self.next) > source.unreadable
         {
-            let bytes_max = APPEND_BYTES_MAX as usize;
-            let read = LogRead { group: source.group, from: self.next, to: log.window_start(), bytes_max };
+            // It reads on into the window. That moves meanwhile, so a read up to its start would never reach it.
+            let (to, bytes_max) = (log.applied().index + 1, APPEND_BYTES_MAX as usize);
+            let read = LogRead { group: source.group, from: self.next, to, bytes_max };
             cluster.effects.push(Effect::ReadLog(read));
             self.reading = true;
         }

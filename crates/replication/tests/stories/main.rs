@@ -214,6 +214,18 @@ fn a_briefly_absent_replica_catches_up_from_the_log_on_disk() {
 }
 
 #[test]
+fn a_replica_that_is_fed_from_the_disk_reaches_the_log_in_memory_although_that_moves_on() {
+    // Memory holds the last two seconds or so, which is far more than a level replica may lag.
+    let mut world = World::founded(Tuning { window_bytes: 32 << 10, ..Tuning::default() });
+    world.kill(&[6]);
+    world.run(5 * SECOND);
+    world.start(&[6]);
+    world.run(3 * SECOND);
+    assert_whole(&mut world);
+    assert!(world.log_reads > 0 && world.fetches.is_empty());
+}
+
+#[test]
 fn logs_stay_bounded_while_a_replica_is_away_and_it_fetches_from_its_own_site() {
     let mut world = World::founded(short_logs());
     world.kill(&[6]);
