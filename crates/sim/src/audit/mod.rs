@@ -75,7 +75,6 @@ impl World<'_> {
     /// The books must add up even so.
     pub fn audit_override(&mut self, lost: Nodes) {
         self.audit.declared_lost = lost;
-        self.audit.leaders.retain(|_, leader| !lost.has(*leader));
         for partition in self.partitions() {
             let truth = self.audit.truth(partition);
             let survives = |index| {
@@ -85,7 +84,10 @@ impl World<'_> {
                 truth.entry(index).is_none_or(|entry| survivors.iter().any(|node| holds(node, entry.term)))
             };
             let kept = (0..=truth.last_index()).rfind(|&index| survives(index)).unwrap_or(0);
-            if kept < truth.last_index() {
+            let (last, known_term) = (truth.last_index(), truth.entry(kept).map_or(0, |entry| entry.term));
+            let is_known = |of, term| of != partition || term <= known_term;
+            self.audit.leaders.retain(|&(of, term), leader| is_known(of, term) || !lost.has(*leader));
+            if kept < last {
                 say!(self, Story, "p{}: the entries after {kept} are given up", partition.0);
                 self.trace.tally.note_if(!self.audit.gave_up_commits, Seen::OverrideGaveUpCommits);
                 self.audit.gave_up_commits = true;
