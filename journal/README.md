@@ -34,3 +34,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [30 The simulator](30-the-simulator.md): the real nodes under an event loop, held against one true log.
 - [31 Can it fail?](31-can-it-fail.md): 11 safety rules removed and 25 bugs planted, and which of them chance finds.
 - [32 What it found](32-what-the-simulator-found.md): an ID decided twice, the mistakes in its own checks, and 100,000 seeds.
+- [33 Power loss on real machines](33-power-loss-on-real-machines.md): an outside review, with its own checker, and what it found.
