@@ -18,6 +18,9 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [09 raft-rs](09-raft-rs.md): why that library, and its traps.
 - [10 Screen before logging](10-screen-before-logging.md): a final `forbidden` that could still settle, and the simpler ledger that closed it.
 - [11 One thread and one cure](11-one-thread-and-one-cure.md): who owns the sockets, what happens to a lost message, and checkpoints that share pages.
+- [12 Overload](12-overload.md): a collapse that fed on its own resends, and the window that ended it.
+- [13 Where the engine spends its time](13-where-the-engine-spends-its-time.md): cache misses, fresh memory, and ledgers lent to other threads.
+- [14 The baseline](14-baseline.md): the first whole version, and its figures from three runs.
 - [15 How much of raft-rs to use](15-driving-raft.md): it elects and commits; we feed, read and witness.
 - [16 Noticing a failure, and catching up](16-detection-and-catching-up.md): a clock that stops with the process, and how much log to keep.
 - [17 The override](17-the-override.md): start over among the survivors, and refuse if the money would not add up.
