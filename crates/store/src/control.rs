@@ -6,7 +6,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -19,6 +19,8 @@ pub struct Control {
     dir: PathBuf,
     on_done: Box<dyn Fn(Done) + Send + Sync>,
     on_fatal: Box<dyn Fn(Error) + Send + Sync>,
+    /// The bytes written to the log since the start.
+    pub logged: AtomicU64,
     halted: AtomicBool,
     sleepers: (Mutex<()>, Condvar),
 }
@@ -30,7 +32,14 @@ impl Control {
         on_fatal: impl Fn(Error) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (on_done, on_fatal) = (Box::new(on_done), Box::new(on_fatal));
-        Arc::new(Self { dir, on_done, on_fatal, halted: false.into(), sleepers: Default::default() })
+        Arc::new(Self {
+            dir,
+            on_done,
+            on_fatal,
+            logged: 0.into(),
+            halted: false.into(),
+            sleepers: Default::default(),
+        })
     }
 
     pub fn done(&self, done: Done) {
@@ -90,18 +99,37 @@ pub struct Pacer<'a> {
     control: &'a Control,
     bytes_per_second: u64,
     step_began: Instant,
+    /// How much of `logged` has been matched, if logging speeds this work up.
+    matched: Option<u64>,
 }
 
 impl<'a> Pacer<'a> {
+    const LOOK_EVERY: Duration = Duration::from_millis(5);
+
     pub fn new(control: &'a Control, bytes_per_second: u64) -> Self {
-        Self { control, bytes_per_second, step_began: Instant::now() }
+        Self { control, bytes_per_second, step_began: Instant::now(), matched: None }
+    }
+
+    /// As fast as the log grows, and this much faster. For work that need only keep up with the log.
+    pub fn ahead_of_log(control: &'a Control, bytes_per_second: u64) -> Self {
+        Self { matched: Some(control.logged.load(Ordering::Relaxed)), ..Self::new(control, bytes_per_second) }
     }
 
     /// Waits out the rest of the time that these bytes should have taken.
     pub fn spend(&mut self, bytes: usize) -> io::Result<()> {
-        let allowed = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
-        self.control.pause(allowed.saturating_sub(self.step_began.elapsed()))?;
-        self.step_began = Instant::now();
-        Ok(())
+        loop {
+            let unmatched =
+                self.matched.map_or(0, |matched| self.control.logged.load(Ordering::Relaxed) - matched);
+            let free = unmatched.min(bytes as u64);
+            let allowed =
+                Duration::from_secs_f64((bytes as u64 - free) as f64 / self.bytes_per_second as f64);
+            let rest = allowed.saturating_sub(self.step_began.elapsed());
+            self.control.pause(rest.min(Self::LOOK_EVERY))?;
+            if rest <= Self::LOOK_EVERY {
+                (self.step_began, self.matched) =
+                    (Instant::now(), self.matched.map(|matched| matched + free));
+                return Ok(());
+            }
+        }
     }
 }

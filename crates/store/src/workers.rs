@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -24,7 +25,8 @@ use crate::{shipping, upkeep};
 /// The appender sleeps this long after each round, so that batches gather without waking it.
 const APPEND_GAP: Duration = Duration::from_millis(10);
 const ARCHIVED_REPORT_LEN: u64 = 1 << 20;
-const CHECKPOINT_BYTES_PER_SECOND: u64 = 48_000_000;
+/// Beside the log's own rate. A checkpoint is due when the log has grown by its size, so that keeps up.
+const CHECKPOINT_BYTES_PER_SECOND: u64 = 4_000_000;
 
 enum ReaderJob {
     Read(LogRead),
@@ -114,7 +116,8 @@ fn write_log(shelves: &Shelves, writes: Receiver<LogWrite>, reader: &Sender<Read
     let mut batch = LogBatch::default();
     for write in writes {
         shelves.control.check()?;
-        shelves.log.write(write, &mut batch)?;
+        let len = shelves.log.write(write, &mut batch)?;
+        shelves.control.logged.fetch_add(len as u64, Ordering::Relaxed);
         shelves.control.done(Done::LogWritten);
         if shelves.log.calls_for_purge() {
             pass(reader, ReaderJob::Purge);
@@ -162,7 +165,7 @@ fn write_checkpoints(shelves: &Shelves, jobs: Receiver<CheckpointJob>) -> io::Re
         let (shelf, index) = (&shelves[partition], applied.index);
         let header = Header { applied, archive_end: image.archive_end() };
         assert!(header.archive_end <= shelf.archive.end(), "a checkpoint is ahead of its archive");
-        let pacer = Pacer::new(&shelves.control, CHECKPOINT_BYTES_PER_SECOND);
+        let pacer = Pacer::ahead_of_log(&shelves.control, CHECKPOINT_BYTES_PER_SECOND);
         let mut draft = shelf.checkpoints.draft(Author::ThisNode, header, pacer)?;
         image.write_to(&mut draft.image)?;
         shelf.checkpoints.install(draft.finish()?, &shelf.archive)?;

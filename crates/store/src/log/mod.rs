@@ -78,8 +78,8 @@ impl Log {
         self.engine.write(&mut batch, true).map(drop).map_err(to_io)
     }
 
-    /// Writes and syncs. The batch is only a buffer to reuse.
-    pub fn write(&self, write: LogWrite, batch: &mut LogBatch) -> io::Result<()> {
+    /// Writes and syncs, and returns how many bytes. The batch is only a buffer to reuse.
+    pub fn write(&self, write: LogWrite, batch: &mut LogBatch) -> io::Result<usize> {
         if let Some(state) = write.node_state {
             batch.put(NODE, STATE.to_vec(), state).map_err(to_io)?;
         }
@@ -96,7 +96,7 @@ impl Log {
             }
             batch.put(group, STATE.to_vec(), write.state).map_err(to_io)?;
         }
-        self.engine.write(batch, true).map(drop).map_err(to_io)
+        self.engine.write(batch, true).map_err(to_io)
     }
 
     /// A damaged entry counts as no longer stored, so that the peer is sent a checkpoint instead.
