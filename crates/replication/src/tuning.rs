@@ -24,8 +24,6 @@ pub struct Tuning {
     pub slow_disk: Duration,
     /// A node that has waited this long for one sync counts as down.
     pub hung_disk: Duration,
-    /// Keep five voters while one site is alone, so that every commit waits for the witness.
-    pub never_shrink: bool,
 
     /// For each group: how much of the applied log stays in memory, for followers a little behind.
     pub window_bytes: u64,
@@ -52,7 +50,6 @@ impl Default for Tuning {
             no_quorum_after: Duration::from_secs(1),
             slow_disk: Duration::from_millis(15),
             hung_disk: Duration::from_secs(1),
-            never_shrink: false,
             window_bytes: 8 * MIB,
             retain_absent_bytes: 256 * MIB,
             retain_bytes_max: 1024 * MIB,

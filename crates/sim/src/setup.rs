@@ -105,7 +105,6 @@ fn replication_tuning(dice: &mut Dice) -> replication::Tuning {
         calm: dice.pick(&[ms(100), ms(1000)]),
         no_quorum_after: dice.pick(&[ms(100), usual.no_quorum_after]),
         hung_disk: dice.pick(&[ms(150), usual.hung_disk]),
-        never_shrink: dice.percent(10),
         window_bytes: dice.pick(&[0, 1000, usual.window_bytes]),
         retain_absent_bytes,
         retain_bytes_max: retain_absent_bytes * dice.pick(&[1, 4]),

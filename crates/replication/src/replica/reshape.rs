@@ -78,9 +78,7 @@ impl Replica {
         let recorded = |opening| opening <= leader.gate.acknowledged || !tuning.keeps(Rule::WaitForWitness);
         let away = self.members.site(self.site.other()) & self.facts.voters.all();
         let gone = (away & leader.listening & self.fit(cluster, leader)).is_empty();
-        gone && self.opening(cluster).is_some_and(recorded)
-            && !tuning.never_shrink
-            && tuning.keeps(Rule::Grant)
+        gone && self.opening(cluster).is_some_and(recorded) && tuning.keeps(Rule::Grant)
     }
 
     /// The usual voters, unless one is unfit or has only just come back.
