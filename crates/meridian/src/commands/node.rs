@@ -75,8 +75,9 @@ fn run(name: Option<String>, as_witness: bool, Common { cluster, data, via }: Co
         (true, false) => bail!("{name} is not the witness; run it with `meridian node`"),
         _ => {}
     }
+    // raft-engine warns of "corruption" at every restart, when it finds the unused end of its last file.
     let filter = EnvFilter::try_from_env("MERIDIAN_LOG")
-        .unwrap_or_else(|_| "info,raft_engine=warn,lsm_tree=warn".into());
+        .unwrap_or_else(|_| "info,raft_engine=error,lsm_tree=warn".into());
     let on_terminal = std::io::stderr().is_terminal();
     // A slow log file must not hold up the ledger, so lines are written by a thread of their own.
     let (writer, _flush_on_return) = tracing_appender::non_blocking(std::io::stderr());
