@@ -1,5 +1,8 @@
 # One deciding thread, and one cure for every loss
 
+Measurement later overruled parts of this: the timers in [12](12-overload.md), and the single core and the copying of pages in
+[13](13-where-the-engine-spends-its-time.md).
+
 ## One thread owns the node and its peers' sockets
 The skeleton ([06](06-threads-and-batching.md)) showed that CPU follows wake-ups, not transfers. So we looked for the layout
 with the fewest hand-overs on a Raft round:

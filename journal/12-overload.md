@@ -1,9 +1,9 @@
 # Overload must wait at the door
 
 ## The problem
-The first run at full size (40,000/s, 30 million accounts, on a machine busy with compilers) held for 28 seconds. Then a
-stall of some 400 ms tipped it over, and it stayed down: 7,000 to 20,000 transfers a second for the next 20 s, a p99 of 20 s,
-43 elections and 6.4 million retries. Every answer was right. The run before it had done the same.
+One of the first two runs at full size (40,000/s, 30 million accounts, on a machine busy with compilers) held for 28 seconds.
+Then a stall of some 400 ms tipped it over, and it stayed down: 7,000 to 20,000 transfers a second for the next 20 s, a p99 of 20 s,
+43 elections and 6.4 million retries. Every answer was right. The other run did the same.
 
 Three things fed on each other, all of them ours:
 1. A gateway let 16,384 calls into the cluster, and sent each again after 100 ms of quiet. Once latency passed 100 ms,

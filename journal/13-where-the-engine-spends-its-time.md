@@ -44,6 +44,15 @@ away waits for it, which is a few hundred microseconds.
 | One thread (`43243db`, 45 s) | 17.3 | 85.8 | 124.5 | 285 | 39 s |
 | Lending (`95b51ba`, 25 s) | 15.1 | 23.8 | 28.5 | 310 | 13 s |
 
+## Checkpoints were ten times too eager
+After the baseline, p99 was 16-18 ms in most seconds, and 20-25 ms for the first quarter of a minute after an import, while
+six nodes wrote checkpoints to one disk at 48 MB/s each. A checkpoint is due only when the log has grown by its size, so it
+need only keep up with the log. It is now written at the log's own rate and 4 MB/s more. Over those first 15 s, p99 was then
+17.5 and 19.0 ms. That was not an alternating comparison.
+
+Writing the log's files beforehand, so that a sync changes no metadata, gave 16.5 and 16.8 ms in runs between those two. We
+left it out: it costs a gigabyte at each first start, and the log reuses its files anyway once it has grown to that size.
+
 ## What did not help
 Commit `8b471a1` has the switches. Two runs each of 6 s, on 3 million accounts:
 
