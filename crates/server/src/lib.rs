@@ -42,8 +42,8 @@ pub struct Options {
 }
 
 /// Makes the data folder of each of a new cluster's nodes. An empty folder never founds a cluster.
-pub fn found(cluster: &Cluster) -> Result<(), store::Error> {
-    cluster.nodes.iter().try_for_each(|node| store::format(&node.data, &setup::identity(cluster, node)))
+pub fn found(cluster: &Cluster) -> Result<()> {
+    cluster.nodes.iter().try_for_each(|node| Ok(store::format(&node.data, &setup::identity(cluster, node)?)?))
 }
 
 /// Runs one node, or the witness, on the calling thread. It returns only if it cannot go on.
@@ -58,7 +58,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     let (done, fatal) = (inbox.clone(), inbox.clone());
     let (store, stored) = Store::open(
         options.data.as_ref().unwrap_or(&me.data),
-        &setup::identity(cluster, me),
+        &setup::identity(cluster, me)?,
         &config.partitions_held().collect::<Vec<_>>(),
         peers.clone(),
         move |job| done.push(Arrival::Input(node::Input::Disk(job))),

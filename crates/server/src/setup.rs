@@ -26,6 +26,16 @@ pub(crate) fn id_of(topology: &Topology, name: &str) -> Option<NodeId> {
     topology.nodes().find(|&node| topology.name(node) == name)
 }
 
-pub(crate) fn identity(cluster: &Cluster, me: &cluster::Node) -> store::Identity {
-    store::Identity { cluster: cluster.id.to_string(), node: me.name.clone() }
+/// Peers compare their layouts, but a change made on all of them would pass that, and give an ID a second home.
+pub(crate) fn identity(cluster: &Cluster, me: &cluster::Node) -> Result<store::Identity> {
+    let placement = config(cluster, me)?.placement;
+    let nodes: Vec<_> =
+        cluster.nodes.iter().map(|node| format!("{}@{}", node.name, node.site.name())).collect();
+    let layout = format!(
+        "{} partitions, key {:08x}, nodes {}",
+        placement.partitions,
+        placement.fingerprint(),
+        nodes.join(" ")
+    );
+    Ok(store::Identity { cluster: cluster.id.to_string(), node: me.name.clone(), layout })
 }

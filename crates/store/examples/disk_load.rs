@@ -69,7 +69,7 @@ impl Node {
             Done::Fetching { .. } => {}
             other => panic!("{other:?}"),
         };
-        let identity = Identity { cluster: "load".into(), node: number.to_string() };
+        let identity = Identity { cluster: "load".into(), node: number.to_string(), layout: "even".into() };
         let (dir, partitions) = (dir.join(&identity.node), Vec::from_iter(PLACEMENT.all()));
         let opened =
             Store::open(&dir, &identity, &partitions, Source(source), on_done, |error| panic!("{error}"));

@@ -6,8 +6,6 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use crate::Identity;
-
 /// Says what is wrong and what to do about it.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -18,7 +16,12 @@ pub enum Error {
     #[error("{0} already holds a node's data; a new cluster needs an empty folder")]
     Occupied(PathBuf),
     #[error("the data folder {dir} belongs to {found}, but this is {expected}; use this node's own folder")]
-    WrongOwner { dir: PathBuf, found: Identity, expected: Identity },
+    WrongOwner { dir: PathBuf, found: String, expected: String },
+    #[error(
+        "the data in {dir} was laid out as [{found}], and that cannot change; \
+         restore the cluster file and the placement key, which now give [{expected}]"
+    )]
+    Layout { dir: PathBuf, found: String, expected: String },
     #[error(
         "the data folder {dir} has format {found}, which this release cannot read; run the one that wrote it"
     )]

@@ -1,7 +1,7 @@
 //! The data folder: whose it is, who is using it, and where things are in it.
 //!
 //! ```text
-//! identity                 the format, the cluster and the node, as text
+//! identity                 the format, the cluster, the node and the layout, as text
 //! log/                     every group's log
 //! checkpoints/PARTITION    the newest checkpoint
 //! archive/PARTITION/       the segments
@@ -29,6 +29,8 @@ const IDENTITY_DRAFT: &str = "identity.draft";
 pub struct Identity {
     pub cluster: String,
     pub node: String,
+    /// One line that stands for how the data is spread. Under another, it would be misread.
+    pub layout: String,
 }
 
 impl fmt::Display for Identity {
@@ -101,9 +103,9 @@ fn is_empty(dir: &Path) -> io::Result<bool> {
     Ok(entries.iter().all(|entry| entry.file_name() == "lost+found" || entry.file_name() == IDENTITY_DRAFT))
 }
 
-fn write_identity(dir: &Path, Identity { cluster, node }: &Identity) -> io::Result<()> {
+fn write_identity(dir: &Path, Identity { cluster, node, layout }: &Identity) -> io::Result<()> {
     let mut draft = File::create(dir.join(IDENTITY_DRAFT))?;
-    write!(draft, "meridian-format {FORMAT}\ncluster {cluster}\nnode {node}\n")?;
+    write!(draft, "meridian-format {FORMAT}\ncluster {cluster}\nnode {node}\nlayout {layout}\n")?;
     draft.sync_all()?;
     fs_err::rename(draft.path(), dir.join(IDENTITY))?;
     sync_dir(dir)
@@ -123,9 +125,20 @@ fn check_identity(dir: &Path, expected: &Identity) -> Result<(), Error> {
     if format != FORMAT {
         return Err(Error::Format { dir: dir.to_owned(), found: format });
     }
-    let found = Identity { cluster: field("cluster ")?, node: field("node ")? };
-    if found != *expected {
-        return Err(Error::WrongOwner { dir: dir.to_owned(), found, expected: expected.clone() });
+    let found = Identity { cluster: field("cluster ")?, node: field("node ")?, layout: field("layout ")? };
+    if (&found.cluster, &found.node) != (&expected.cluster, &expected.node) {
+        return Err(Error::WrongOwner {
+            dir: dir.to_owned(),
+            found: found.to_string(),
+            expected: expected.to_string(),
+        });
+    }
+    if found.layout != expected.layout {
+        return Err(Error::Layout {
+            dir: dir.to_owned(),
+            found: found.layout,
+            expected: expected.layout.clone(),
+        });
     }
     Ok(())
 }

@@ -64,6 +64,20 @@ fn another_clusters_folder_and_certificates_are_refused() {
 }
 
 #[test]
+fn p2_a_folder_is_not_read_under_another_layout() {
+    let room = Room::with_lab();
+    room.succeed("lab kill all --dir .");
+    fs::write(room.folder().join("other.key"), "0".repeat(32)).unwrap();
+    let start = "node --cluster edited.json --name a1";
+    edit(&room, |cluster| cluster.partitions = cluster.partitions.saturating_add(1));
+    room.refuse(start, "cannot change");
+    edit(&room, |cluster| cluster.nodes.swap(1, 2));
+    room.refuse(start, "cannot change");
+    edit(&room, |cluster| cluster.placement_key = room.folder().join("other.key"));
+    room.refuse(start, "cannot change");
+}
+
+#[test]
 fn a_bad_command_leaves_a_running_lab_alone() {
     let room = Room::with_lab();
     fs::write(room.folder().join("bad.csv"), "account,member,opening_balance,overdraft_limit\n1,0,0,0\n")

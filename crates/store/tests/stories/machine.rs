@@ -22,7 +22,7 @@ pub const PARTITION: PartitionId = PartitionId(0);
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn identity(cluster: &str, node: &str) -> Identity {
-    Identity { cluster: cluster.into(), node: node.into() }
+    Identity { cluster: cluster.into(), node: node.into(), layout: "usual".into() }
 }
 
 /// Books with some accounts, and the batch that opened them.
