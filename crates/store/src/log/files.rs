@@ -17,8 +17,8 @@ use crate::control::Control;
 use crate::error::damage;
 use crate::files::{Reaper, sync_dir};
 
-/// Where a file's header holds the alignment of its batches, which for us is always zero.
-const ALIGNMENT_AT: u64 = 61;
+/// Where a file's header holds its version. In version 2 an alignment follows, which for us is always zero.
+const VERSION_AT: u64 = 53;
 
 pub struct LogFiles {
     pub control: Arc<Control>,
@@ -81,12 +81,16 @@ pub struct LogFile {
 
 impl LogFile {
     /// The header has no checksum, and the engine allocates by the alignment. One flipped bit there would
-    /// abort every start.
+    /// abort every start. Version 1, in which the engine rewrites a torn header, has a batch in that place.
     fn check_header(&self) -> io::Result<()> {
-        let mut alignment = [0; 8];
-        self.file.read_at(&mut alignment, ALIGNMENT_AT)?;
-        let damaged = || damage(format!("{} has a damaged header", self.file.path().display()));
-        (alignment == [0; 8]).then_some(()).ok_or_else(damaged)
+        let mut fields = [[0; 8]; 2];
+        self.file.read_at(fields.as_flattened_mut(), VERSION_AT)?;
+        match fields.map(u64::from_be_bytes) {
+            [2, alignment] if alignment != 0 => {
+                Err(damage(format!("{} has a damaged header", self.file.path().display())))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

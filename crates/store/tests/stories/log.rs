@@ -100,6 +100,16 @@ fn no_damage_to_the_headers_of_a_log_file_keeps_the_node_from_starting() {
 }
 
 #[test]
+fn a_log_whose_first_header_was_lost_with_the_power_keeps_what_is_written_later() {
+    let mut machine = Machine::founder(&[]);
+    machine.crash();
+    files_in(&machine.path("log")).iter().for_each(|file| cut(file, 0));
+    machine.start();
+    machine.log([entries(0, 1..3, 1)]);
+    assert_eq!(found(&machine.restart(), 0), [(1, 1), (2, 1)]);
+}
+
+#[test]
 fn a_damaged_entry_is_never_sent_to_a_peer() {
     let machine = Machine::founder(&[]);
     machine.log([entries(0, 1..9, 1)]);
