@@ -25,6 +25,7 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [16 Noticing a failure, and catching up](16-detection-and-catching-up.md): a clock that stops with the process, and how much log to keep.
 - [17 The override](17-the-override.md): start over among the survivors, and refuse if the money would not add up.
 - [18 What the simulator found in replication](18-what-the-simulator-found.md): six bugs, all in what we added.
+- [19 Shrink or never shrink](19-shrink-or-never-shrink.md): 4 ms against 26, with the witness 5 ms away.
 - [20 Sharing the disk with the log](20-sharing-the-disk.md): small syncs, and a purge that does not copy the log.
 - [21 Never a wrong "absent"](21-never-a-wrong-absent.md): lookups that wait for no lock, and a checksum that nobody checked.
 - [22 Fetching and damage](22-fetching-and-damage.md): the archive first, the checkpoint last, and one rule for a broken disk.
@@ -38,3 +39,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [31 Can it fail?](31-can-it-fail.md): 11 safety rules removed and 25 bugs planted, and which of them chance finds.
 - [32 What it found](32-what-the-simulator-found.md): an ID decided twice, the mistakes in its own checks, and 100,000 seeds.
 - [33 Power loss on real machines](33-power-loss-on-real-machines.md): an outside review, with its own checker, and what it found.
+- [34 The drills at full size](34-the-drills.md): outages, the rejoin, chaos, and a drift in ten quiet minutes.
