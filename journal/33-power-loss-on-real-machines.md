@@ -9,7 +9,7 @@ the code therefore tested it from outside, on separate machines.
   and 1 for the witness, on ext4. An eighth, with 8 cores, sent the load. The round trip was 2 ms between the sites,
   and 10 ms to the witness. A power loss killed the process and dropped every write that had not been synced.
 - **These machines' speeds are not comparable** with the journal's others. Their network runs through tunnels on their
-  own cores, and they stall. At this load the median was 15 to 18 ms.
+  own cores, and they stall. At this load the median was 15 to 34 ms, depending on the machines that we drew.
 - `meridian bench --cluster` offered 40,000 transfers a second over 3 million accounts. In five minutes a node gathered
   1.6 GB of archive and 290 MB of index, through many checkpoints and purges of the log.
 - Beside it ran the reviewer's own client and checker, in Go, over HTTP and JSON, sharing no code with ours. Four members
@@ -52,8 +52,7 @@ and attacks, and from 250 starts on a randomly damaged folder. All are fixed.
   wiped site needed only 40 s. We suspected the follower's CPU. But its lag fell fast, and then stood at 14,000
   entries, the size of the leader's window in memory. A read from the disk stopped at the window's start, which had
   moved on by the next tick. Only a stall let the follower jump across. Reads now go on into the window, and a 20 s cut
-  is made up in 7 s instead of 19. The replication stories had a window too short for that lag to count, and
-  one site can serve for ever, so no answer was wrong.
+  is made up in 7 s instead of 19 (on other machines, and with followers applying on threads of their own by then).
 - **One flipped bit aborted every start.** raft-engine allocates by a field of its file header that has no checksum. The
   reviewer first blamed our panic hook, wrongly. That hook did keep the store from treating a panic as damage, though,
   which the store's own tests could not see. No test guards the hook's repair, as no damage that we tried led to a panic.
@@ -62,8 +61,41 @@ and attacks, and from 250 starts on a randomly damaged folder. All are fixed.
 - **The witness's certificate could copy the whole ledger**, and send it work. Both are refused now; only the first has a test.
 
 Left as they are: one member can fill a gateway's queue, which delays the others. A batch of 1,000 transfers from one
-account runs in order and took 9 s, longer than a client's 2 s. And raft-engine warns of "corruption" after each unclean stop,
-when it only cuts off the unwritten end of its file.
+account runs in order and took 9 s, longer than a client's 2 s.
+
+## The second pass, on the finished code
+The same plans, rates and seeds, on two clusters side by side.
+
+| Run | Commit | Transfers of the bench | Reviewer's IDs | Result |
+|---|---|---|---|---|
+| Network | `2da18bf` | 11,598,999 | 255,264 | no violation, all answered |
+| Unclean | `2da18bf` | 6,799,916 | 188,137 | no violation, all answered |
+| Power | `2da18bf` | 11,995,112 | 257,434 | no violation, all answered |
+| Disks | `2da18bf` | 13,604,826 | 278,490 | **failed: service never returned** |
+| Disks | `ff156e0` | 13,604,826 | 289,696 | no violation, all answered |
+| Power | `ff156e0` | 11,995,112 | 205,038 | no violation, all answered |
+
+**The failure came from the reviewer's own fix.** The new check of a log file's header assumed version 2. But a power loss
+soon after a wipe can leave a file with no header, and raft-engine then writes one in version 1, which is 8 bytes shorter.
+A later start read a batch as the alignment, and set a sound log aside. That struck a2 and a3 together, just as a1 was
+wiped, so the only site with the newest commits had no log. The cluster refused all work from then on, as it should, though
+`status` said only that it waited for "an election". The fix had passed every test that kills processes; it took a true
+power loss to show it. The check now looks only at version 2, and has a test that failed before. In the second run the same
+three nodes ended with version 1 headers, so it met the same case. Network, Unclean and the run without `fsync` were not
+repeated after this fix.
+
+In the failed run the reviewer's checker also flagged two declines as false, at the instant of the last power loss. It counts a
+debit that was never answered as not settled, which would explain them, but the record was deleted before we could confirm it.
+Our checker, on its own record, found no violation.
+
+On `ff156e0`, all 195 probes and all 250 starts on a damaged folder passed.
+
+**The simulator**, at `2da18bf`: all 78 scripts pass with 50 seeds each. Of seeds 0 to 99,999 none breaks a promise, but
+**two end stuck, and neither is fixed.**
+- **44633** is a gap in the override. The holder is declared lost after the survivors have copied part of its archive, and
+  they keep those bytes of a history that was given up. By our reading the real store would stop them, and advise emptying
+  their folders, which are then the only copies. It should cut the archive back to what is confirmed, or refuse the declaration.
+- **9987** looks like a bound in the check that is too tight. A log keeps the entry at its checkpoint, and that one is very large.
 
 ## Not tested
 Torn writes within a 4 KiB block, a directory entry lost while another file's sync succeeds, and disks that lie. Packet loss and
