@@ -5,13 +5,13 @@ All at 40,000 transfers a second over 30 million accounts, on the machine of the
 
 | Drill | Runs | `outage_ms` | Limit | `recovered_ms` (limit 3,000) | Missed |
 |---|---|---|---|---|---|
-| leader-kill | 1 | 166 | 350 | 1,000 |  |
-| leader-pause | 1 | 177 | 350 | 1,000 |  |
-| site-loss, a | 1 | 216 | 500 | 1,000 |  |
-| site-loss, b | 1 | 220 | 500 | 1,000 |  |
-| link-cut | 1 | 226 | 500 | 1,000 |  |
-| witness-loss | 1 | 14 | 100 |  |  |
-| retry-storm, 200,000 in 5 s | 1 | 9 |  |  |  |
+| leader-kill | 3 | 166, 193, 186 | 350 | 1,000, 5,000, 2,000 | **p99 was not back under 20 ms within 3000 ms** |
+| leader-pause | 3 | 177, 193, 181 | 350 | 1,000, 1,000, 1,000 |  |
+| site-loss, a | 3 | 216, 222, 222 | 500 | 1,000, 1,000, 1,000 |  |
+| site-loss, b | 3 | 220, 213, 229 | 500 | 1,000, 1,000, 1,000 |  |
+| link-cut | 3 | 226, 227, 220 | 500 | 1,000, 1,000, 1,000 |  |
+| witness-loss | 3 | 14, 27, 21 | 100 |  |  |
+| retry-storm, 200,000 in 5 s | 3 | 9, 9, 6 |  |  |  |
 | old-disk | 1 | 193 |  |  |  |
 | power-loss | 1 | 6,264 |  |  |  |
 
@@ -19,7 +19,7 @@ Of each outage, 180 ms is the wait before a silent node is taken for dead. One s
 than two: it has no link to cross. The drill's power loss is a kill of all seven, and its 6 s are the replay of a fresh import;
 true power losses are in [33](33-power-loss-on-real-machines.md).
 
-- **Rejoin, 24 million behind:** 115 s and 49 GB of disk, a little before the change of pace below, and has not been repeated. The limits are 180 s and 60 GB.
+- **Rejoin, 24 million behind:** 115 s and 49 GB of disk, before the change of pace below, and 119 s with 50 GB at `2da18bf`, where p99 was 51 ms. The limits are 180 s and 60 GB.
 - **Chaos, ten minutes** (once, at `e59d907`): 25.9 million transfers, 11 grants and 153 elections, and back to normal by itself.
   The longest outage was 10.8 s, under several faults at once.
 - **Ten quiet minutes** (once): no election and no grant. p50 10.7 ms, p99 17.8 ms, p99.9 41 ms.
@@ -29,7 +29,9 @@ true power losses are in [33](33-power-loss-on-real-machines.md).
 In the first round, leader-kill and leader-pause had outages of 196 and 189 ms, but `recovered_ms` of 18,000 and 7,000. The
 failover was not to blame. That figure needs five seconds in a row with p99 under 20 ms, and checkpoints after the import kept
 the ordinary p99 near 20. We changed their pace ([13](13-where-the-engine-spends-its-time.md)), and not the drill. The margin is
-still only 2 or 3 ms, so this figure will be the first to miss on a noisier machine.
+still only 2 or 3 ms, and one leader-kill in three still missed, by 2 s.
+
+The rejoin is in time, but live traffic does not keep its latency: p99 was 23 ms in the first run and 51 ms in the second.
 
 ## What the quiet run shows
 Latency drifts upward. In the first five minutes, 6 seconds had a p99 over 20 ms; in the last five, 77 did, up to 67 ms. The
