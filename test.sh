@@ -1,0 +1,54 @@
+#!/usr/bin/env bash
+# Runs every test, or the parts that are named:  ./test.sh [PART...]
+#
+# Libraries are installed under target/, never into the system. A missing program stops the run before
+# it starts, and is named. Nothing is ever skipped.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+PARTS=(rust)
+TOOLS=$PWD/target/tools
+
+# Each part has two functions: needs_PART names the programs that it needs, and test_PART runs it.
+
+needs_rust() {
+  need "Rust, from rustup" cargo --version
+  need "a C compiler (Debian: gcc)" cc --version
+}
+
+test_rust() {
+  cargo test --workspace --locked
+}
+
+missing=()
+
+# need WHAT COMMAND...: WHAT is missing unless COMMAND succeeds.
+need() {
+  "${@:2}" >/dev/null 2>&1 || missing+=("$1")
+}
+
+# Sets MERIDIAN to the program under test, unless the caller has.
+build_meridian() {
+  [ -z "${MERIDIAN:-}" ] || return 0
+  cargo build --workspace --locked
+  MERIDIAN=$(realpath "${CARGO_TARGET_DIR:-target}/debug/meridian")
+  export MERIDIAN
+}
+
+[ $# -gt 0 ] || set -- "${PARTS[@]}"
+for part; do
+  [[ " ${PARTS[*]} " == *" $part "* ]] || { echo "usage: ./test.sh [PART...]; the parts: ${PARTS[*]}" >&2; exit 2; }
+  "needs_$part"
+done
+if [ ${#missing[@]} -gt 0 ]; then
+  echo "No test was run, because this machine lacks:" >&2
+  printf '  %s\n' "${missing[@]}" | sort -u >&2
+  echo "Install them, or name the parts that you can run: ${PARTS[*]}" >&2
+  exit 2
+fi
+mkdir -p "$TOOLS"
+for part; do
+  echo "==== $part"
+  "test_$part"
+done
+echo "==== passed: $*"
