@@ -7,6 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cluster::Identity;
+use ledger::OperatorName;
 use service::{Call, Caller, Reply, RetryReason};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -58,13 +60,20 @@ pub(crate) struct Answer {
 #[derive(Clone)]
 pub(crate) struct Session {
     caller: Caller,
+    operator: Option<OperatorName>,
     backend: Arc<dyn Backend>,
     allowance: Arc<Semaphore>,
 }
 
 impl Session {
-    pub fn new(caller: Caller, backend: Arc<dyn Backend>) -> Self {
-        Self { caller, backend, allowance: Arc::new(Semaphore::new(IN_FLIGHT_MAX)) }
+    pub fn new(caller: Caller, identity: Identity, backend: Arc<dyn Backend>) -> Self {
+        let operator = if let Identity::Operator(name) = identity { Some(name) } else { None };
+        Self { caller, operator, backend, allowance: Arc::new(Semaphore::new(IN_FLIGHT_MAX)) }
+    }
+
+    /// The name in the caller's certificate, if it is an operator's.
+    pub fn operator(&self) -> Option<OperatorName> {
+        self.operator
     }
 
     /// Starts tagged calls, whose replies will arrive through `answers`.
@@ -95,7 +104,7 @@ impl Session {
         let weight = match call {
             Call::Transfer(_) | Call::Balance(_) => 1,
             Call::Status => 64,
-            Call::OpenAccounts(_) | Call::DeclareLost(_) if self.caller == Caller::Operator => 256,
+            Call::OpenAccounts(_) | Call::DeclareLost(_) if self.operator().is_some() => 256,
             Call::OpenAccounts(_) | Call::DeclareLost(_) => return Err(Reply::Forbidden),
         };
         let allowance = self.allowance.clone().try_acquire_many_owned(weight);

@@ -17,7 +17,6 @@ use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::ServerConfig;
-use service::Caller;
 use tokio::io::{self, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -55,23 +54,24 @@ pub async fn serve(listener: TcpListener, tls: Arc<ServerConfig>, backend: Arc<d
     let mut latest = VecDeque::new();
     loop {
         tokio::select! {
-            socket = make_room(&mut latest).then(|()| accept(&listener)), if connections.len() < CONNECTIONS_MAX => {
-                let task = handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, handshake(socket, tls.clone().into())));
-                latest.push_back((Instant::now(), task));
-            }
-            Some(finished) = handshakes.join_next() => {
-                let Ok(Ok(Some((caller, stream)))) = finished else { continue };
-                let own = places.entry(caller).or_insert_with(|| Arc::new(Semaphore::new(CALLER_CONNECTIONS_MAX)));
-                match own.clone().try_acquire_owned() {
-                    Ok(place) => {
-                        let session = Session::new(caller, backend.clone());
-                        connections.spawn(converse(stream, session, router.clone()).map(|()| drop(place)));
-                    }
-                    Err(_) => warn!(?caller, "closed a connection: the caller has {CALLER_CONNECTIONS_MAX}"),
-                }
-            }
-            Some(_) = connections.join_next() => {}
-        }
+                   socket = make_room(&mut latest).then(|()| accept(&listener)), if connections.len() < CONNECTIONS_MAX => {
+                       let task = handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, handshake(socket, tls.clone().into())));
+                       latest.push_back((Instant::now(), task));
+                   }
+                   Some(finished) = handshakes.join_next() => {
+                       let Ok(Ok(Some((identity, stream)))) = finished else { continue };
+        let Some(caller) = identity.caller() else { continue };
+                       let own = places.entry(caller).or_insert_with(|| Arc::new(Semaphore::new(CALLER_CONNECTIONS_MAX)));
+                       match own.clone().try_acquire_owned() {
+                           Ok(place) => {
+                               let session = Session::new(caller, identity, backend.clone());
+                               connections.spawn(converse(stream, session, router.clone()).map(|()| drop(place)));
+                           }
+                           Err(_) => warn!(?caller, "closed a connection: the caller has {CALLER_CONNECTIONS_MAX}"),
+                       }
+                   }
+                   Some(_) = connections.join_next() => {}
+               }
     }
 }
 
@@ -98,7 +98,7 @@ async fn accept(listener: &TcpListener) -> TcpStream {
     }
 }
 
-async fn handshake(socket: TcpStream, acceptor: TlsAcceptor) -> Option<(Caller, TlsStream<TcpStream>)> {
+async fn handshake(socket: TcpStream, acceptor: TlsAcceptor) -> Option<(Identity, TlsStream<TcpStream>)> {
     let address = socket.peer_addr().ok()?;
     socket.set_nodelay(true).ok()?;
     let mut first = [0];
@@ -114,8 +114,7 @@ async fn handshake(socket: TcpStream, acceptor: TlsAcceptor) -> Option<(Caller, 
             return None;
         }
     };
-    let caller = Identity::of(stream.get_ref().1.peer_certificates()?.first()?)?.caller()?;
-    Some((caller, stream))
+    Some((Identity::of(stream.get_ref().1.peer_certificates()?.first()?)?, stream))
 }
 
 /// Closing with bytes unread would send a reset, and the client would never learn why it was refused.

@@ -24,6 +24,7 @@ pub(crate) enum Class {
     Conflict,
     NotImplemented,
     Retry,
+    RateLimited,
 }
 
 impl Problem {
@@ -86,7 +87,9 @@ impl From<RetryReason> for Problem {
             RetryReason::OutcomeUnknown => "outcome_unknown",
             RetryReason::Witness => "witness",
             RetryReason::DeclaredLost => "declared_lost",
+            RetryReason::RateLimited => "rate_limited",
         };
-        Self::new(Class::Retry, reason, retry.message())
+        let class = if retry == RetryReason::RateLimited { Class::RateLimited } else { Class::Retry };
+        Self::new(class, reason, retry.message())
     }
 }

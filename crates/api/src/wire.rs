@@ -5,7 +5,7 @@ use ledger::{
     Account, AccountStatus, Balance, DeclineReason, Invalid, Opening, OpeningResult, Outcome, Transfer,
     TransferId,
 };
-use service::{Call, Loss, LossAnswer, OPENINGS_MAX, Reply, RetryReason};
+use service::{Call, Loss, LossAnswer, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
 
 use crate::Problem;
 use crate::proto::{self, account, call, declined, opened, reply, retry};
@@ -109,7 +109,14 @@ pub(crate) fn encode_reply(reply: Reply) -> reply::Kind {
             LossAnswer::Refused(why) => reply::Kind::LossRefused(Problem::loss_refused(why).into()),
         },
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
-        Reply::Retry(reason) => reply::Kind::Retry(proto::Retry { reason: reason.number() }),
+        Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {
+            reason: reason.number(),
+            retry_after_ms: if reason == RetryReason::RateLimited {
+                RETRY_AFTER.as_millis() as u32
+            } else {
+                0
+            },
+        }),
     }
 }
 
@@ -178,4 +185,4 @@ macro_rules! numbered {
 numbered!(AccountStatus, account::Status: Open, Blocked, Closed);
 numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict);
-numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, DeclaredLost);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, DeclaredLost, RateLimited);

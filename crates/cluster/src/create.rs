@@ -51,7 +51,7 @@ impl Cluster {
         let (authority, issued) = Authority::generate(cluster.id)?;
         issued.write(&cluster.ca, &cluster.ca_key)?;
         authority
-            .issue(&Identity::Operator, Vec::new())?
+            .issue(&Identity::Operator(Default::default()), Vec::new())?
             .write(&cluster.operator.cert, &cluster.operator.key)?;
         for node in &cluster.nodes {
             let issued = authority.issue(&Identity::Node(node.name.clone()), node.certified_names())?;

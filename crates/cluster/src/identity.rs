@@ -2,15 +2,15 @@
 
 use std::fmt;
 
-use ledger::MemberId;
+use ledger::{MemberId, OperatorName};
 use rustls::pki_types::CertificateDer;
 use service::Caller;
 
-/// Written in a certificate's common name, as `member 7`, `operator` or `node a1`.
+/// Written in a certificate's common name, as `member 7`, `operator alice` or `node a1`.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Identity {
     Member(MemberId),
-    Operator,
+    Operator(OperatorName),
     Node(String),
 }
 
@@ -22,7 +22,8 @@ impl Identity {
         match name.split_once(' ') {
             Some(("member", number)) => number.parse::<u64>().ok()?.try_into().ok().map(Self::Member),
             Some(("node", name)) => Some(Self::Node(name.to_owned())),
-            _ => (name == "operator").then_some(Self::Operator),
+            Some(("operator", name)) => name.parse().ok().map(Self::Operator),
+            _ => None,
         }
     }
 
@@ -30,7 +31,7 @@ impl Identity {
     pub fn caller(&self) -> Option<Caller> {
         match *self {
             Self::Member(member) => Some(Caller::Member(member)),
-            Self::Operator => Some(Caller::Operator),
+            Self::Operator(_) => Some(Caller::Operator),
             Self::Node(_) => None,
         }
     }
@@ -40,7 +41,7 @@ impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Member(member) => write!(formatter, "member {member}"),
-            Self::Operator => write!(formatter, "operator"),
+            Self::Operator(name) => write!(formatter, "operator {name}"),
             Self::Node(name) => write!(formatter, "node {name}"),
         }
     }

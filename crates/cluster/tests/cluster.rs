@@ -68,7 +68,7 @@ fn members_and_operators_get_into_the_api_port_and_nobody_else() {
             Cluster { operator: credentials.clone(), ..cluster.clone() }.api_client_tls(Caller::Operator);
         handshake(client.unwrap(), "a1.example.com".try_into().unwrap(), cluster.api_server_tls(a1).unwrap())
     };
-    assert_eq!(visit(&cluster.operator), Some(Identity::Operator));
+    assert_eq!(visit(&cluster.operator), Some(Identity::Operator(Default::default())));
     assert_eq!(visit(cluster.credentials(member()).unwrap()).unwrap().caller(), Some(member()));
     assert_eq!(visit(&Credentials { cert: a1.cert.clone(), key: a1.key.clone() }), None);
     assert_eq!(visit(&other.operator), None);

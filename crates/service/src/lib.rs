@@ -6,6 +6,8 @@
 mod loss;
 mod status;
 
+use std::time::Duration;
+
 use ledger::{Account, AccountId, MemberId, Opening, OpeningResult, Outcome, Transfer};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,9 @@ pub use status::{CatchUp, Mode, NodeStatus, PartitionStatus, Status};
 
 /// The most accounts that one call may open.
 pub const OPENINGS_MAX: usize = 10_000;
+
+/// How long to wait after [`RetryReason::RateLimited`]. HTTP rounds it up to a second.
+pub const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Who is calling, as proved by a certificate.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
@@ -79,6 +84,8 @@ pub enum RetryReason {
     Witness,
     /// An operator has declared this node lost, so its data may be no part of the ledger.
     DeclaredLost,
+    /// The caller is over its limit, or over its share of a busy node. The call was not started.
+    RateLimited,
 }
 
 impl RetryReason {
@@ -93,6 +100,9 @@ impl RetryReason {
             }
             Self::OutcomeUnknown => {
                 "the outcome is not known here yet; send the same request again, at either site"
+            }
+            Self::RateLimited => {
+                "you are over your rate limit, or your share of a busy node; wait, and send the same request again"
             }
             Self::DeclaredLost => "this node was declared lost; send the same request to another",
             Self::Witness => "the witness holds no accounts; send the request to a node of either site",

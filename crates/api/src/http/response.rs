@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
 use ledger::{Account, AccountStatus, DeclineReason, OpeningResult, Outcome};
 use serde::Serialize;
@@ -39,6 +40,7 @@ impl TransferResult {
             Class::Invalid => "invalid",
             Class::Forbidden => "forbidden",
             Class::Conflict => "conflict",
+            Class::RateLimited => "retry",
             // Only a bug gives a transfer the others, and `retry` is never wrong.
             Class::Retry | Class::NotFound | Class::WrongMethod | Class::NotImplemented => "retry",
         };
@@ -121,18 +123,28 @@ impl From<Class> for StatusCode {
             Class::Conflict => Self::CONFLICT,
             Class::NotImplemented => Self::NOT_IMPLEMENTED,
             Class::Retry => Self::SERVICE_UNAVAILABLE,
+            Class::RateLimited => Self::TOO_MANY_REQUESTS,
         }
     }
 }
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        (StatusCode::from(self.class), Json(self)).into_response()
+        respond(self.class.into(), self)
     }
 }
 
 impl IntoResponse for TransferResult {
     fn into_response(self) -> Response {
-        (self.status, Json(self)).into_response()
+        respond(self.status, self)
     }
+}
+
+fn respond(status: StatusCode, body: impl Serialize) -> Response {
+    let mut response = (status, Json(body)).into_response();
+    if status == StatusCode::TOO_MANY_REQUESTS {
+        let seconds = service::RETRY_AFTER.as_millis().div_ceil(1_000) as u64;
+        response.headers_mut().insert(RETRY_AFTER, seconds.into());
+    }
+    response
 }
