@@ -24,10 +24,12 @@ pub(crate) fn service(session: Session) -> LedgerServer<Session> {
 }
 
 type Unary = Result<Response<proto::Reply>, Status>;
+type Pages = futures_util::stream::BoxStream<'static, Result<proto::Reply, Status>>;
 
 #[tonic::async_trait]
 impl Ledger for Session {
     type ExchangeStream = Exchange;
+    type FollowFeedStream = Pages;
 
     async fn exchange(&self, calls: Request<Streaming<proto::Calls>>) -> Result<Response<Exchange>, Status> {
         let (sender, answers) = mpsc::unbounded_channel();
@@ -41,6 +43,23 @@ impl Ledger for Session {
 
     async fn get_account(&self, request: Request<proto::AccountQuery>) -> Unary {
         unary(self, call::Kind::Account(request.into_inner())).await
+    }
+
+    async fn look_up_transfer(&self, request: Request<proto::TransferQuery>) -> Unary {
+        unary(self, call::Kind::Lookup(request.into_inner())).await
+    }
+
+    async fn get_feed(&self, request: Request<proto::FeedQuery>) -> Unary {
+        unary(self, call::Kind::Feed(request.into_inner())).await
+    }
+
+    async fn get_statement(&self, request: Request<proto::StatementQuery>) -> Unary {
+        unary(self, call::Kind::Statement(request.into_inner())).await
+    }
+
+    async fn follow_feed(&self, request: Request<proto::FeedQuery>) -> Result<Response<Pages>, Status> {
+        let reply = self.get_feed(request).await?.into_inner();
+        Ok(Response::new(futures_util::stream::iter([Ok(reply)]).boxed()))
     }
 
     async fn open_accounts(&self, request: Request<proto::Openings>) -> Unary {

@@ -40,6 +40,9 @@ pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             }
             call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
             call::Kind::Openings(proto::Openings { openings }) => open_accounts(openings, decode_opening)?,
+            call::Kind::Lookup(_) | call::Kind::Feed(_) | call::Kind::Statement(_) => {
+                return decode_call(None);
+            }
             call::Kind::Status(_) => Call::Status,
             call::Kind::Loss(proto::Loss { nodes, confirmed_epoch }) => {
                 Call::DeclareLost(Loss { nodes, confirmed_epoch })
@@ -152,6 +155,12 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Retry(retry) => {
             Reply::Retry(Numbered::of(retry.reason).unwrap_or(RetryReason::OutcomeUnknown))
         }
+        reply::Kind::Decision(_)
+        | reply::Kind::UnknownTransfer(_)
+        | reply::Kind::Feed(_)
+        | reply::Kind::Statement(_)
+        | reply::Kind::BadCursor(_)
+        | reply::Kind::UnknownCutoff(_) => return None,
         reply::Kind::Invalid(_) => return None,
     })
 }
