@@ -23,11 +23,18 @@ pub struct Figures {
     pub offered_per_s: u64,
     pub final_per_s: u64,
     pub declined_share: f64,
+    /// What the busiest account of the moment took, from a sample of the transfers that were decided.
+    pub hot_debit_share: Option<f64>,
+    pub hot_credit_share: Option<f64>,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub max_ms: Option<f64>,
     pub worst_10s_p99_ms: Option<f64>,
+    /// One for each ten seconds in turn, to show a drift.
+    pub p50_ms_by_10s: Vec<Option<f64>>,
+    pub p99_ms_by_10s: Vec<Option<f64>>,
+    pub read_p50_ms: Option<f64>,
     pub read_p99_ms: Option<f64>,
     pub read_p999_ms: Option<f64>,
     pub resubmissions: u64,
@@ -102,6 +109,13 @@ impl Figures {
             [Timeline::transfers, Timeline::reads, Timeline::repeats]
                 .map(|kind| kind(&timeline, all.clone()));
         let count = transfers.count().max(1);
+        let [hot_debit_share, hot_credit_share] =
+            timeline.hot_shares().map(|share| Some((share? * 1e3).round() / 1e3));
+        let by_window = |share| {
+            let starts = (0..).map(|number| WINDOW * number).take_while(|&start| start < span);
+            starts.map(|start| timeline.transfers(start..start + WINDOW).quantile(share).map(ms)).collect()
+        };
+        let (p50_ms_by_10s, p99_ms_by_10s) = (by_window(0.5), by_window(0.99));
         Self {
             seed: settings.seed,
             accounts: settings.accounts,
@@ -111,11 +125,16 @@ impl Figures {
             offered_per_s: (transfers.count() as f64 / span.as_secs_f64()).round() as u64,
             final_per_s: timeline.final_rate(Duration::ZERO..span).round() as u64,
             declined_share: (timeline.declined * 10_000 / count) as f64 / 10_000.0,
+            hot_debit_share,
+            hot_credit_share,
             p50_ms: transfers.quantile(0.5).map(ms),
             p99_ms: transfers.quantile(0.99).map(ms),
             p999_ms: transfers.quantile(0.999).map(ms),
             max_ms: transfers.quantile(1.0).map(ms),
             worst_10s_p99_ms: timeline.worst_p99(WINDOW, span).map(ms),
+            p50_ms_by_10s,
+            p99_ms_by_10s,
+            read_p50_ms: reads.quantile(0.5).map(ms),
             read_p99_ms: reads.quantile(0.99).map(ms),
             read_p999_ms: reads.quantile(0.999).map(ms),
             resubmissions: repeats.count(),

@@ -9,7 +9,7 @@ use client::{Client, Tally};
 use cluster::Cluster;
 use lab::{Lab, Machine, Meter, Target, Watch};
 use ledger::Opening;
-use load::{Load, Population, Recording, Stream, Workload};
+use load::{Load, Population, Recording, Shape, Stream, Workload};
 use service::Caller;
 use tokio::runtime::Runtime;
 
@@ -25,6 +25,7 @@ pub struct Settings {
     pub rate: u64,
     pub span: Duration,
     pub accounts: u64,
+    pub shape: Shape,
     pub seed: u64,
     /// Whether the lab was made for this run, so that nobody else uses it or does things to it.
     pub owns_lab: bool,
@@ -57,7 +58,7 @@ impl Stage {
         progress: Progress,
     ) -> Result<Self> {
         let accounts_seed = if settings.owns_lab { settings.seed } else { rand::random() };
-        let population = Population::new(accounts_seed, settings.accounts);
+        let population = Population::new(accounts_seed, settings.accounts).shaped(settings.shape);
         let started = Instant::now();
         open_accounts(cluster, population.openings(), settings.accounts, &progress)?;
         Ok(Self {

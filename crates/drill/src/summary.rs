@@ -27,12 +27,15 @@ impl Figures {
         let [p50, p99, p999, max, worst] =
             [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms, self.worst_10s_p99_ms].map(millis);
         let declined = self.declined_share * 100.0;
+        let [debits, credits] =
+            [self.hot_debit_share, self.hot_credit_share].map(|it| it.unwrap_or(0.0) * 100.0);
         let mut rows = vec![
             (
                 "Run",
                 format!("{seconds:.1} s with seed {seed}, on {accounts} accounts opened in {load_s:.1} s"),
             ),
             ("Rate", format!("{offered_per_s}/s offered, {final_per_s}/s answered, {declined:.1}% declined")),
+            ("Hottest", format!("one account took {debits:.1}% of debits, and one {credits:.1}% of credits")),
             (
                 "Transfers",
                 format!("p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; p99 of the worst 10 s {worst}"),

@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use history::{Answer, Attempt, Checker, Event, Request, Verdict, Writer};
+use ledger::TransferId;
 
+use crate::population::scramble;
 use crate::{Job, Population};
 
 /// One transfer in so many is submitted again at the end. A forgotten decline moves no money, so no
 /// balance would show it.
-const ASKED_AGAIN_ONE_IN: u128 = 32;
+const ASKED_AGAIN_ONE_IN: u64 = 32;
 
 pub(crate) struct Book {
     population: Population,
@@ -43,7 +45,7 @@ impl Book {
         let accounts = match attempt.request {
             Request::Transfer(transfer) => {
                 let is_decided = matches!(attempt.answer, Some((_, Answer::Decided { .. })));
-                if is_decided && transfer.id.0.is_multiple_of(ASKED_AGAIN_ONE_IN) {
+                if is_decided && is_asked_again(transfer.id) {
                     self.to_ask_again.push(attempt.request);
                 }
                 [transfer.debit, transfer.credit]
@@ -85,6 +87,11 @@ impl Book {
         self.file.map(|writer| writer?.finish()).transpose().context("cannot write the history")?;
         Ok(self.checker.verdict())
     }
+}
+
+/// Whatever an ID's structure.
+fn is_asked_again(TransferId(id): TransferId) -> bool {
+    scramble((id >> 64) as u64, id as u64).is_multiple_of(ASKED_AGAIN_ONE_IN)
 }
 
 fn is_set(bits: &[u64], index: u64) -> bool {

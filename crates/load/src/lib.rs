@@ -15,12 +15,14 @@ mod lines;
 mod population;
 mod retries;
 mod run;
+mod shape;
 mod storm;
 mod timeline;
 mod workload;
 
 pub use population::{ACCOUNTS_MIN, Population};
 pub use run::{Load, Pace, Recording, Stream};
+pub use shape::Shape;
 pub use storm::with_retry_storm;
 pub use timeline::{Latencies, Timeline};
 pub use workload::{Job, Workload};

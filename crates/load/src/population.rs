@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 use ledger::{AccountId, Balance, MemberId, Opening, OverdraftLimit};
 
+use crate::Shape;
+
 /// How many member banks Meridian has.
 const BANKS: u64 = 140;
 /// Two ordinary accounts and a thin one make the smallest workload.
@@ -17,12 +19,16 @@ const ORDINARY_BALANCE: u64 = 100_000_000_000;
 const ORDINARY_LIMIT: u64 = 1_000_000;
 /// The last account in so many is thin: it can pay little more than it is paid, so its limit binds.
 const THIN_ONE_IN: u64 = 64;
-const THIN_BALANCE: u64 = 2_000;
+pub(crate) const THIN_BALANCE: u64 = 2_000;
+/// Structured numbers are multiples of this, and so of most numbers that one might divide them by.
+const ROUND_NUMBER: u64 = 3 * 4096 * 625;
 
 #[derive(Clone, Debug)]
 pub struct Population {
     seed: u64,
+    pub(crate) shape: Shape,
     first_number: u64,
+    stride: u64,
     len: u64,
     /// Each bank, with the share of accounts held by it and those before it, out of 2^64.
     banks: Arc<[(MemberId, u64)]>,
@@ -43,7 +49,14 @@ impl Population {
             Some((*sum * u64::MAX as f64) as u64)
         });
         let banks = Self::members().zip(shares).collect();
-        Self { seed, first_number: 1 << 62 | scramble(seed, u64::MAX) >> 2, len, banks }
+        let first_number = 1 << 62 | scramble(seed, u64::MAX) >> 2;
+        Self { seed, shape: Shape::CONTRACT, first_number, stride: 1, len, banks }
+    }
+
+    /// These accounts, and any workload on them, in another shape.
+    pub fn shaped(self, shape: Shape) -> Self {
+        let stride = if shape.structured { ROUND_NUMBER } else { 1 };
+        Self { shape, stride, first_number: self.first_number.next_multiple_of(stride), ..self }
     }
 
     pub fn members() -> impl Iterator<Item = MemberId> {
@@ -61,19 +74,22 @@ impl Population {
 
     /// Accounts from this index on are thin.
     pub(crate) fn first_thin(&self) -> u64 {
-        self.len - self.len.div_ceil(THIN_ONE_IN)
+        if self.shape.near_limits { 0 } else { self.len - self.len.div_ceil(THIN_ONE_IN) }
     }
 
     pub(crate) fn account(&self, index: u64) -> AccountId {
-        (self.first_number + index).try_into().expect("numbers start above zero")
+        (self.first_number + index * self.stride).try_into().expect("numbers start above zero")
     }
 
     pub(crate) fn index(&self, account: AccountId) -> u64 {
-        account.get() - self.first_number
+        (account.get() - self.first_number) / self.stride
     }
 
     /// The position in [`Self::members`] of the bank that holds this account.
     pub(crate) fn bank(&self, index: u64) -> usize {
+        if self.shape.near_limits {
+            return (index % BANKS) as usize;
+        }
         let draw = scramble(self.seed, index);
         self.banks.partition_point(|&(_, share)| share < draw).min(self.banks.len() - 1)
     }

@@ -6,13 +6,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use history::{Answer, Attempt, Request};
-use ledger::{Outcome, Placement};
+use ledger::{AccountId, Outcome, Placement};
 use service::RetryReason;
 
 use crate::Job;
+use crate::workload::HEAT;
 
 const SLICE: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
+/// The accounts of one decided transfer in so many are kept.
+const SAMPLED_ONE_IN: u64 = 16;
 
 #[derive(Debug, Default)]
 pub struct Timeline {
@@ -40,6 +43,8 @@ struct Slice {
     transfers: Latencies,
     reads: Latencies,
     repeats: Latencies,
+    /// The debit and the credit of some of the new transfers.
+    sample: Vec<[AccountId; 2]>,
     /// New transfers that were answered in this slice.
     answers: u64,
 }
@@ -74,6 +79,9 @@ impl Timeline {
             return;
         };
         if !job.is_repeat {
+            if slice.transfers.count().is_multiple_of(SAMPLED_ONE_IN) {
+                slice.sample.push([transfer.debit, transfer.credit]);
+            }
             grown_to(&mut self.slices, slice_of(at)).answers += 1;
             self.declined += u64::from(outcome != Outcome::Settled);
         }
@@ -107,6 +115,21 @@ impl Timeline {
     pub fn final_rate(&self, span: Range<Duration>) -> f64 {
         let slices = slice_of(span.end).saturating_sub(slice_of(span.start)).max(1);
         self.answers(span) as f64 / (slices as f64 * SLICE.as_secs_f64())
+    }
+
+    /// The share of debits, and of credits, that went to whichever account had the most at the time.
+    pub fn hot_shares(&self) -> [Option<f64>; 2] {
+        [0, 1].map(|side| {
+            let (mut hot, mut all) = (0, 0);
+            for heat in self.slices.chunks(slice_of(HEAT)) {
+                let sample = heat.iter().flat_map(|slice| &slice.sample);
+                let mut accounts: Vec<_> = sample.map(|accounts| accounts[side]).collect();
+                accounts.sort_unstable();
+                hot += accounts.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap_or(0);
+                all += accounts.len();
+            }
+            (all > 0).then(|| hot as f64 / all as f64)
+        })
     }
 
     /// The highest p99 of any `window` that starts on a whole second.
@@ -249,6 +272,12 @@ mod tests {
         let timeline = run_with(ms(19_000)..ms(19_400));
         assert_eq!(timeline.transfers(ms(0)..END).quantile(0.99), Some(USUAL));
         assert!(timeline.worst_p99(ms(10_000), END).unwrap() > LIMIT);
+    }
+
+    #[test]
+    fn the_hot_accounts_shares_are_measured_though_the_accounts_move() {
+        let shares = run_with(ms(0)..ms(0)).hot_shares().map(|share| (share.unwrap() * 100.0).round());
+        assert_eq!(shares, [15.0, 25.0]);
     }
 
     #[test]

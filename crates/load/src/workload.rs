@@ -6,14 +6,12 @@
 use std::time::Duration;
 
 use history::Request;
-use ledger::{AccountId, Amount, Transfer, TransferId};
+use ledger::{AccountId, Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::Population;
-use crate::population::scramble;
+use crate::population::{THIN_BALANCE, scramble};
+use crate::{Population, Shape};
 
-const HOT_DEBIT_SHARE: f64 = 0.15;
-const HOT_CREDIT_SHARE: f64 = 0.25;
 /// The share of debits in which the hot creditor spends what it was paid.
 const SPENDING_SHARE: f64 = 0.01;
 const DOOMED_SHARE: f64 = 0.05;
@@ -22,7 +20,7 @@ const READS_PER_TRANSFER: f64 = 0.25;
 const JOBS_PER_TRANSFER: f64 = 1.0 + RESUBMISSIONS_PER_TRANSFER + READS_PER_TRANSFER;
 
 /// How long an account stays hot.
-const HEAT: Duration = Duration::from_secs(8);
+pub(crate) const HEAT: Duration = Duration::from_secs(8);
 /// The hot creditor spends a credit between one and two of these after it was sent. A slow credit
 /// is then overtaken by the debit that needs it, which is the ledger's hardest case.
 const SPENDING_LAG: Duration = Duration::from_millis(20);
@@ -65,6 +63,8 @@ pub struct Workload {
     rate: f64,
     random: SmallRng,
     now: Duration,
+    /// When the burst that is being drawn leaves.
+    burst_due: Duration,
     transfers: usize,
     recent: Vec<Transfer>,
     takings: Takings,
@@ -89,6 +89,7 @@ impl Workload {
             rate: rate as f64,
             random: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
+            burst_due: Duration::ZERO,
             transfers: 0,
             recent: Vec::with_capacity(RECENT),
             takings: Takings::default(),
@@ -96,35 +97,62 @@ impl Workload {
     }
 
     fn transfer(&mut self) -> Transfer {
+        let (debit, credit, units) =
+            if self.population.shape.near_limits { self.payment_near_limits() } else { self.payment() };
+        let (id, amount) = (self.id(debit), units.max(1).try_into().expect("the amounts are in range"));
+        let [debit, credit] = [debit, credit].map(|index| self.population.account(index));
+        Transfer::new(id, debit, credit, amount).expect("the accounts differ")
+    }
+
+    /// With the accounts in it, a seed used twice on one cluster does not repeat an ID.
+    fn id(&mut self, debit: u64) -> TransferId {
+        let accounts = self.population.account(0).get();
+        if !self.population.shape.structured {
+            return TransferId(self.random.random::<u128>() ^ u128::from(accounts));
+        }
+        let (prefix, bank) = (scramble(self.seed, accounts), self.population.bank(debit));
+        let id = u128::from(prefix) << 64 | (bank as u128) << 48 | self.transfers as u128;
+        // Half of the banks count in the upper bits, and never change the lower ones.
+        TransferId(if bank % 2 == 0 { id } else { id.rotate_left(80) })
+    }
+
+    /// The amounts are as large as the balances, so any debit's fate may hang on those in flight.
+    fn payment_near_limits(&mut self) -> (u64, u64, u64) {
+        let len = self.population.accounts();
+        let debit = self.random.random_range(0..len);
+        let credit = (debit + self.random.random_range(1..len)) % len;
+        (debit, credit, (THIN_BALANCE as f64).powf(self.random.random()) as u64)
+    }
+
+    /// The two accounts' indexes, and the amount.
+    fn payment(&mut self) -> (u64, u64, u64) {
+        let Shape { hot_debit_percent, hot_credit_percent, .. } = self.population.shape;
+        let [hot_debits, hot_credits] =
+            [hot_debit_percent, hot_credit_percent].map(|it| f64::from(it) / 100.0);
         let (hot_debtor, hot_creditor) = self.hot_accounts();
         self.takings.advance(hot_creditor, self.now);
         let draw: f64 = self.random.random();
         let spends = draw < SPENDING_SHARE;
         let debit = match draw {
             _ if spends => hot_creditor,
-            _ if draw < SPENDING_SHARE + HOT_DEBIT_SHARE => hot_debtor,
+            _ if draw < SPENDING_SHARE + hot_debits => hot_debtor,
             _ => self.any_account_but(hot_creditor),
         };
-        let pays_hot = !spends && self.random.random_bool(HOT_CREDIT_SHARE / (1.0 - SPENDING_SHARE));
+        let pays_hot = !spends && self.random.random::<f64>() * (1.0 - SPENDING_SHARE) < hot_credits;
         let credit = if pays_hot { hot_creditor } else { self.any_account_but(debit) };
-        let amount = self.amount(spends, pays_hot);
-        let [debit, credit] = [debit, credit].map(|index| self.population.account(index));
-        // With the accounts in it, a seed used twice on one cluster does not repeat an ID.
-        let id = TransferId(self.random.random::<u128>() ^ u128::from(self.population.account(0).get()));
-        Transfer::new(id, debit, credit, amount).expect("the accounts differ")
+        (debit, credit, self.amount(spends, pays_hot))
     }
 
-    fn amount(&mut self, spends: bool, pays_hot: bool) -> Amount {
+    fn amount(&mut self, spends: bool, pays_hot: bool) -> u64 {
         let ordinary = AMOUNT_MAX.powf(self.random.random()) as u64;
-        let units = if self.random.random_bool(DOOMED_SHARE) {
+        if self.random.random_bool(DOOMED_SHARE) {
             DOOMED_AMOUNT + ordinary
         } else if spends {
             self.takings.spend()
         } else {
             self.takings.fresh += if pays_hot { ordinary } else { 0 };
             ordinary
-        };
-        units.max(1).try_into().expect("the amounts are in range")
+        }
     }
 
     /// An ordinary account to take the debits, and a thin one to take the credits.
@@ -174,8 +202,12 @@ impl Iterator for Workload {
     fn next(&mut self) -> Option<Job> {
         let gap = -(1.0 - self.random.random::<f64>()).ln() / (self.rate * JOBS_PER_TRANSFER);
         self.now += Duration::from_nanos((gap * 1e9).round() as u64);
+        let burst = self.population.shape.burst;
         let kind = self.random.random_range(0.0..JOBS_PER_TRANSFER);
         let (request, is_repeat) = if kind < 1.0 || self.recent.is_empty() {
+            if burst.is_some_and(|len| self.transfers.is_multiple_of(len.get() as usize)) {
+                self.burst_due = self.now;
+            }
             let transfer = self.transfer();
             self.remember(transfer);
             (Request::Transfer(transfer), false)
@@ -187,95 +219,10 @@ impl Iterator for Workload {
                 (Request::Balance(if self.random.random() { earlier.debit } else { earlier.credit }), false)
             }
         };
-        Some(Job { due: self.now, request, is_repeat, site: self.random.random_range(0..2) })
+        let due = if burst.is_some() { self.burst_due } else { self.now };
+        Some(Job { due, request, is_repeat, site: self.random.random_range(0..2) })
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
-
-    use super::*;
-
-    const RATE: u64 = 40_000;
-
-    fn jobs(seed: u64, accounts: u64, span: Duration) -> Vec<Job> {
-        let population = Population::new(seed, accounts);
-        Workload::new(population, seed, RATE).take_while(|job| job.due < span).collect()
-    }
-
-    fn new_transfers(jobs: &[Job]) -> Vec<Transfer> {
-        let new = |job: &Job| match job.request {
-            Request::Transfer(transfer) if !job.is_repeat => Some(transfer),
-            _ => None,
-        };
-        jobs.iter().filter_map(new).collect()
-    }
-
-    fn commonest<T: Copy + Ord>(items: impl Iterator<Item = T>) -> (T, usize) {
-        let mut counts = BTreeMap::new();
-        items.for_each(|item| *counts.entry(item).or_insert(0) += 1);
-        counts.into_iter().max_by_key(|&(_, count)| count).unwrap()
-    }
-
-    #[track_caller]
-    fn assert_share(count: usize, whole: usize, expected: f64) {
-        let share = count as f64 / whole as f64;
-        assert!((share / expected - 1.0).abs() < 0.05, "{share} is not about {expected}");
-    }
-
-    #[test]
-    fn the_mix_is_the_contracts() {
-        let jobs = jobs(1, 30_000_000, HEAT);
-        let transfers = new_transfers(&jobs);
-        let all = transfers.len();
-        assert_share(all, (RATE * HEAT.as_secs()) as usize, 1.0);
-        assert_eq!(transfers.iter().map(|transfer| transfer.id).collect::<BTreeSet<_>>().len(), all);
-        assert_share(commonest(transfers.iter().map(|transfer| transfer.debit)).1, all, 0.15);
-        assert_share(commonest(transfers.iter().map(|transfer| transfer.credit)).1, all, 0.25);
-        assert_share(jobs.iter().filter(|job| job.is_repeat).count(), all, 0.01);
-        assert_share(jobs.iter().filter(|job| matches!(job.request, Request::Balance(_))).count(), all, 0.25);
-        assert_share(jobs.iter().filter(|job| job.site == 0).count(), jobs.len(), 0.5);
-    }
-
-    #[test]
-    fn one_in_twenty_is_declined_and_the_hot_creditor_spends_its_takings() {
-        let population = Population::new(2, 10_000);
-        let transfers = new_transfers(&jobs(2, 10_000, HEAT));
-        let mut accounts: BTreeMap<_, _> =
-            population.openings().map(|terms| (terms.account, terms)).collect();
-        let (hot, _) = commonest(transfers.iter().map(|transfer| transfer.credit));
-        let (mut declined, mut taken) = (0, 0);
-        for Transfer { debit, credit, amount, .. } in transfers.iter().copied() {
-            let Some(left) = accounts[&debit].balance.debit(amount, accounts[&debit].limit) else {
-                declined += 1;
-                continue;
-            };
-            accounts.get_mut(&debit).unwrap().balance = left;
-            accounts.get_mut(&credit).unwrap().balance.0 += amount.get() as i64;
-            taken += if credit == hot { amount.get() as i64 } else { 0 };
-        }
-        assert_share(declined, transfers.len(), 0.05);
-        assert!(accounts[&hot].balance.0 < taken / 50);
-    }
-
-    #[test]
-    fn the_hot_accounts_move() {
-        let transfers = new_transfers(&jobs(3, 1_000_000, 2 * HEAT));
-        let hottest = |half: &[Transfer]| {
-            (
-                commonest(half.iter().map(|each| each.debit)).0,
-                commonest(half.iter().map(|each| each.credit)).0,
-            )
-        };
-        let (early, late) = transfers.split_at(transfers.len() / 2);
-        assert!(hottest(early).0 != hottest(late).0 && hottest(early).1 != hottest(late).1);
-    }
-
-    #[test]
-    fn a_seed_repeats_its_run_even_on_the_fewest_accounts() {
-        let run = |seed| jobs(seed, crate::ACCOUNTS_MIN, Duration::from_secs(1));
-        assert_eq!(run(4), run(4));
-        assert_ne!(run(4), run(5));
-    }
-}
+mod tests;

@@ -3,6 +3,7 @@
 use std::env::current_exe;
 use std::fs::File;
 use std::io::Write;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -23,7 +24,8 @@ The defaults are the contract, which needs a large machine. The exit status is 1
 a request was never answered, or the cluster fell behind.
 
 Example:
-  meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg";
+  meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg
+  meridian bench --rate 5000 --seconds 20 --accounts 140 --near-limits";
 
 /// Offer the contract workload, time every answer, and check them all against the promises
 #[derive(clap::Args)]
@@ -63,6 +65,30 @@ pub struct Run {
     keep: Option<PathBuf>,
     #[command(flatten)]
     shape: Shape,
+    #[command(flatten)]
+    traffic: Traffic,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Other shapes of traffic")]
+struct Traffic {
+    /// The share of debits that come from one account
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(..=99))]
+    #[arg(default_value_t = load::Shape::CONTRACT.hot_debit_percent)]
+    hot_debits: u8,
+    /// The share of credits that go to one account
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(..=99))]
+    #[arg(default_value_t = load::Shape::CONTRACT.hot_credit_percent)]
+    hot_credits: u8,
+    /// Send this many transfers at one instant, and then none for a while, at the same rate overall
+    #[arg(long, value_name = "N")]
+    burst: Option<NonZeroU32>,
+    /// Keep every account equally busy and near its limit; with --accounts 140, each bank has one
+    #[arg(long, conflicts_with_all = ["hot_debits", "hot_credits"])]
+    near_limits: bool,
+    /// Use prefixes and counters for IDs, and round numbers for accounts
+    #[arg(long)]
+    structured: bool,
 }
 
 pub fn run(Args { run }: Args) -> Result<Report> {
@@ -100,7 +126,10 @@ impl Run {
     }
 
     fn settings(&self) -> Settings {
+        let Traffic { hot_debits: hot_debit_percent, hot_credits: hot_credit_percent, .. } = self.traffic;
+        let Traffic { burst, near_limits, structured, .. } = self.traffic;
         Settings {
+            shape: load::Shape { hot_debit_percent, hot_credit_percent, burst, near_limits, structured },
             rate: self.rate,
             span: Duration::from_secs(self.seconds),
             accounts: self.accounts,

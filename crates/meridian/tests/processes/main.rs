@@ -8,5 +8,6 @@ mod kills;
 mod mistakes;
 mod overrides;
 mod payments;
+mod shapes;
 mod strangers;
 mod tidiness;

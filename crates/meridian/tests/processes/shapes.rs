@@ -1,0 +1,17 @@
+//! The promises hold for traffic that is not the contract's.
+
+use crate::harness::Room;
+
+#[test]
+fn few_accounts_near_their_limits_get_right_answers_in_bursts_through_a_failover() {
+    let words = "drill leader-kill --keep . --seconds 1 --rate 1000 --accounts 140 --near-limits --burst 100";
+    let report = Room::new().spawn(words).keeps_the_promises();
+    assert!(report["declined_share"].as_f64().unwrap() > 0.05, "{report:#}");
+}
+
+#[test]
+fn structured_ids_and_a_very_hot_creditor_get_right_answers() {
+    let words = "bench --keep . --seconds 3 --rate 1000 --accounts 1000 --structured --hot-credits 80";
+    let report = Room::new().spawn(words).keeps_the_promises();
+    assert!(report["hot_credit_share"].as_f64().unwrap() > 0.5, "{report:#}");
+}
