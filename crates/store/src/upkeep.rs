@@ -29,13 +29,14 @@ pub fn scrub_and_repair(shelves: &Shelves) -> io::Result<()> {
     let mut cursors: Vec<_> = shelves.archives().map(|archive| (archive, ArchivePosition(0))).collect();
     for turn in (0..cursors.len()).cycle() {
         let (archive, cursor) = &mut cursors[turn];
-        *cursor = if *cursor < archive.end() { archive.read(*cursor)?.end() } else { ArchivePosition(0) };
+        let is_done = *cursor >= archive.confirmed();
+        *cursor = if is_done { ArchivePosition(0) } else { archive.read_confirmed(*cursor)?.end() };
         let mut gap = SCRUB_GAP;
         for archive in shelves.archives() {
             while shipping::repair(archive, &*shelves.peers)? {
                 shelves.control.check()?;
             }
-            if !archive.noted_damage().is_empty() {
+            if !archive.damage_to_repair().is_empty() {
                 gap = REPAIR_RETRY_GAP;
             }
         }

@@ -147,7 +147,6 @@ fn append(
             match job {
                 AppenderJob::Append(partition, batch) => {
                     shelves[partition].archive.append(&batch)?;
-                    shelves[partition].archive.confirm(batch.end());
                     if batch.start.0 / ARCHIVED_REPORT_LEN < batch.end().0 / ARCHIVED_REPORT_LEN {
                         shelves.control.done(Done::Archived(partition, batch.end()));
                     }

@@ -93,6 +93,10 @@ impl World<'_> {
                 self.audit.gave_up_commits = true;
                 self.audit.truths[partition.index()].rewind(self.setup.empty_ledger(partition), kept);
                 self.audit.images.retain(|&(of, index), _| of != partition || index <= kept);
+                let end = self.audit.truth(partition).ledger.archive_end();
+                for survivor in (self.holders(partition) - lost).iter() {
+                    self.machine_mut(survivor).disk.give_up_beyond(partition, end);
+                }
             }
         }
     }

@@ -34,6 +34,8 @@ pub struct Shelf {
     pub checkpoint: Option<Rc<CheckpointFile>>,
     /// Only the part that the checkpoint counts on is sure to be durable.
     pub archive_end: ArchivePosition,
+    /// How much of that a checkpoint or the running node vouches for.
+    pub confirmed: ArchivePosition,
 }
 
 pub struct CheckpointFile {
@@ -140,6 +142,7 @@ impl Log {
 impl Shelf {
     pub fn archive(&mut self, end: ArchivePosition) {
         self.archive_end = self.archive_end.max(end);
+        self.confirmed = self.confirmed.max(end);
     }
 
     /// Returns false, and keeps the stored checkpoint, if that is the later one.

@@ -157,6 +157,23 @@ impl Disk {
             let (synced, written) = (shelf.synced_end().0, shelf.archive_end.0);
             let between = dice.within(synced..=written);
             shelf.archive_end.0 = dice.pick(&[synced, between, written]);
+            shelf.confirmed.0 = synced;
+        }
+    }
+
+    /// An override has ended a partition's history at `end`, so a copy that goes further is cut back.
+    /// The real store does that at its next comparison, and shows those bytes to nobody meanwhile.
+    pub fn give_up_beyond(&mut self, partition: PartitionId, end: ArchivePosition) {
+        for (_, task) in &mut self.tasks {
+            if matches!(task, Task::Fetch { partition: of, file, .. } if *of == partition && file.archive_end > end)
+            {
+                *task = Task::Report(Done::FetchFailed(partition));
+            }
+        }
+        let shelf = self.contents.shelf(partition);
+        check!(shelf.confirmed <= end, "a survivor has confirmed an archive that is given up");
+        if shelf.archive_end > end {
+            shelf.archive_end = shelf.confirmed;
         }
     }
 
@@ -194,6 +211,7 @@ impl Disk {
 
     /// A copy that stops leaves some of the archive behind, and no checkpoint.
     fn cut_short(&mut self, partition: PartitionId, file: &CheckpointFile, dice: &mut Dice) {
-        self.contents.shelf(partition).archive(ArchivePosition(dice.within(0..=file.archive_end.0)));
+        let end = &mut self.contents.shelf(partition).archive_end;
+        end.0 = end.0.max(dice.within(0..=file.archive_end.0));
     }
 }

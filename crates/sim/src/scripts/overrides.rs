@@ -6,7 +6,8 @@ use service::Caller;
 
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::scripts;
-use super::stage::append;
+use super::stage::{P0, append};
+use crate::disk::Task;
 use crate::failure::{check, fail};
 use crate::faults::BadDisk;
 use crate::nodes::*;
@@ -22,6 +23,7 @@ scripts![
     witness_is_declared_lost_as_an_epoch_opens,
     holder_is_declared_lost_with_its_commits,
     holder_dies_while_the_other_site_catches_up,
+    holder_dies_while_its_archive_is_copied,
     claim_from_a_history_that_was_given_up_arrives_late,
 ];
 
@@ -117,6 +119,32 @@ fn holder_dies_while_the_other_site_catches_up(world: &mut World) {
     world.settle();
     let answer = world.declare_lost(A);
     check!(matches!(answer, Err(LossRefused::WouldNotAddUp { .. })), "the override is answered {answer:?}");
+}
+
+/// b1 is left with more of A's archive than the survivors' logs account for, and must not keep it.
+fn holder_dies_while_its_archive_is_copied(world: &mut World) {
+    world.level_out();
+    cut_off_site_b(world);
+    (0..300).for_each(|_| world.pay_until_settled(A1));
+    let archive_end = |world: &World| world.disk(B1).shelves[&P0].archive_end;
+    let (shared, last) = (archive_end(world), world.member(B1).last.index);
+    world.require("A's log no longer reaches B's", world.disk(A1).entry(GroupId(0), last + 1).is_none());
+    world.hold(|packet| append(packet, A, B) && packet.group() != Some(GroupId(0)));
+    while archive_end(world).0 < 3 * shared.0 {
+        world.join(A, B1);
+        world.reach("b1 copies a checkpoint", |world| {
+            world.machine(B1.id()).disk.any(|task| matches!(task, Task::Fetch { partition: P0, .. }))
+        });
+        world.cut(A, B1);
+        world.wait(100..=110);
+    }
+    world.kill(A);
+    world.hold(|_| false);
+    world.join(A, B);
+    world.settle();
+    declare(world, A);
+    world.expect_service();
+    replace(world, A);
 }
 
 /// It says how far an archive was searched for its ID, but of an archive that no longer exists.

@@ -5,8 +5,10 @@
 //! start trusts that much, and keeps as much more as it can verify, which is how a fetch resumes.
 //!
 //! What it keeps could be from a history that an operator has since declared lost. So lookups and
-//! peers get only the part that a checkpoint or the node has confirmed, and the rest is compared first.
+//! peers get only the part that a checkpoint or the node has confirmed. The rest is compared first,
+//! and gives way where it differs.
 
+mod growth;
 mod ids;
 mod lsm;
 mod segments;
@@ -22,6 +24,7 @@ use parking_lot::Mutex;
 use crate::error::{damage, is_damage};
 use crate::files::STEP_LEN;
 use crate::folder::Folder;
+pub use growth::Edition;
 use ids::Ids;
 pub use ids::Place;
 pub use lsm::Budget;
@@ -37,7 +40,9 @@ pub struct Archive {
     segments: Segments,
     ids: Ids,
     /// The node's batches and a fetch may append at the same time.
-    appending: Mutex<()>,
+    appending: Mutex<Edition>,
+    /// Held while the index is changed on disk.
+    tending: Mutex<()>,
     end: AtomicU64,
     confirmed: AtomicU64,
     synced: AtomicU64,
@@ -68,16 +73,16 @@ impl Archive {
             return Err(damage(format!("the archive of partition {} breaks off at byte {len}", partition.0)));
         }
         let trusted = checkpointed.max(ids.through());
-        let (appending, damage) = Default::default();
+        let (appending, tending, damage) = Default::default();
         let [end, confirmed, synced] = [len, checkpointed.0, trusted.0].map(AtomicU64::new);
-        let archive = Self { partition, segments, ids, appending, end, confirmed, synced, damage };
+        let archive = Self { partition, segments, ids, appending, tending, end, confirmed, synced, damage };
         archive.cut_torn_tail(trusted)?;
         archive.index_from_segments()?;
         Ok(archive)
     }
 
     fn cut_torn_tail(&self, mut sound: ArchivePosition) -> io::Result<()> {
-        while let batch = self.read_sound(sound)?
+        while let batch = self.read_sound(sound, self.end())?
             && !batch.bytes.is_empty()
         {
             sound = batch.end();
@@ -90,52 +95,8 @@ impl Archive {
         ArchivePosition(self.end.load(Ordering::SeqCst))
     }
 
-    /// Bytes that are here already are compared, and not written again.
-    pub fn append(&self, batch: &ArchiveBatch) -> io::Result<()> {
-        let _appending = self.appending.lock();
-        let end = self.end();
-        assert!(batch.start <= end, "a batch leaves a gap in the archive");
-        self.compare(batch)?;
-        if batch.end() > end {
-            self.segments.write(end.0, &batch.bytes[(end.0 - batch.start.0) as usize..])?;
-            self.ids.add(batch);
-            self.end.store(batch.end().0, Ordering::SeqCst);
-        }
-        Ok(())
-    }
-
-    fn compare(&self, batch: &ArchiveBatch) -> io::Result<()> {
-        let (start, end) = (batch.start.0, self.end().0);
-        let held = self.segments.read(start..end.min(batch.end().0 + Record::LEN_MAX as u64));
-        let sound = sound_records(batch.start, held.unwrap_or_default());
-        if !(sound.bytes.starts_with(&batch.bytes) || batch.bytes.starts_with(&sound.bytes)) {
-            return Err(self.other_history());
-        }
-        if sound.end() < batch.end().min(self.end()) {
-            self.note_damage(sound.end());
-        }
-        Ok(())
-    }
-
-    /// The last bytes before a position. They hold checksums and links, so two histories differ in them.
-    pub fn fingerprint(&self, at: ArchivePosition) -> Vec<u8> {
-        self.segments.read(at.0.saturating_sub(Record::LEN_MAX as u64)..at.0).unwrap_or_default()
-    }
-
-    pub fn other_history(&self) -> io::Error {
-        let partition = self.partition.0;
-        io::Error::other(format!(
-            "the archive of partition {partition} is not of the cluster's history; if this node was \
-             declared lost, empty its data folder"
-        ))
-    }
-
     pub fn confirmed(&self) -> ArchivePosition {
         ArchivePosition(self.confirmed.load(Ordering::SeqCst))
-    }
-
-    pub fn confirm(&self, through: ArchivePosition) {
-        self.confirmed.fetch_max(through.0, Ordering::SeqCst);
     }
 
     pub fn sync(&self, through: ArchivePosition) -> io::Result<()> {
@@ -171,11 +132,14 @@ impl Archive {
         Finding::Unreadable
     }
 
-    /// Reads up to one step of whole, verified records. It is empty at the end of the archive, and at
-    /// a damaged record, which it notes for repair.
-    pub fn read(&self, from: ArchivePosition) -> io::Result<ArchiveBatch> {
-        let end = self.end();
-        let batch = self.read_sound(from)?;
+    /// Reads up to one step of whole, verified records. It is empty at the end of what is confirmed, and
+    /// at a damaged record, which it notes for repair.
+    pub fn read_confirmed(&self, from: ArchivePosition) -> io::Result<ArchiveBatch> {
+        self.read(from, self.confirmed())
+    }
+
+    fn read(&self, from: ArchivePosition, end: ArchivePosition) -> io::Result<ArchiveBatch> {
+        let batch = self.read_sound(from, end)?;
         if batch.bytes.is_empty() && from < end {
             self.note_damage(from);
         }
@@ -183,8 +147,9 @@ impl Archive {
         Ok(batch)
     }
 
-    fn read_sound(&self, from: ArchivePosition) -> io::Result<ArchiveBatch> {
-        let end = self.end().0.clamp(from.0, from.0.saturating_add(STEP_LEN as u64));
+    /// Up to one step of the records below `end`, as far as they are sound.
+    pub fn read_sound(&self, from: ArchivePosition, end: ArchivePosition) -> io::Result<ArchiveBatch> {
+        let end = end.0.clamp(from.0, from.0.saturating_add(STEP_LEN as u64));
         match self.segments.read(from.0..end) {
             Err(error) if is_damage(&error) => Ok(ArchiveBatch::at(from)),
             bytes => Ok(sound_records(from, bytes?)),
@@ -198,6 +163,7 @@ impl Archive {
     /// Does one step of the index's upkeep, and returns whether there may be more to do at once. Only
     /// one thread may call it.
     pub fn tend_index(&self) -> io::Result<bool> {
+        let _tending = self.tending.lock();
         if self.ids.is_condemned() {
             self.ids.clear()?;
         }
@@ -219,7 +185,7 @@ impl Archive {
 
     fn index_from_segments(&self) -> io::Result<()> {
         while !self.ids.is_flush_due()
-            && let batch = self.read(self.ids.through())?
+            && let batch = self.read(self.ids.through(), self.end())?
             && !batch.bytes.is_empty()
         {
             self.ids.add(&batch);
@@ -238,18 +204,23 @@ impl Archive {
         }
     }
 
-    pub fn noted_damage(&self) -> Vec<ArchivePosition> {
-        self.damage.lock().iter().copied().collect()
+    pub fn has_noted_damage(&self) -> bool {
+        !self.damage.lock().is_empty()
+    }
+
+    /// Damage that is not confirmed needs no repair: the next comparison cuts it off.
+    pub fn damage_to_repair(&self) -> Vec<ArchivePosition> {
+        self.damage.lock().range(..self.confirmed()).copied().collect()
     }
 
     /// Writes a peer's records over ours. Those that were sound are the same, so readers are not upset.
     pub fn repair(&self, batch: &ArchiveBatch) -> io::Result<()> {
-        let range = batch.start..batch.end().min(self.end());
+        let range = batch.start..batch.end().min(self.confirmed());
         self.segments.write(range.start.0, &batch.bytes[..(range.end.0 - range.start.0) as usize])?;
         self.segments.sync(range.start.0..range.end.0)?;
         self.damage.lock().retain(|at| !range.contains(at));
         // The damage may go on.
-        self.read(range.end).map(drop)
+        self.read_confirmed(range.end).map(drop)
     }
 }
 

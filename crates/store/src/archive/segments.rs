@@ -51,6 +51,7 @@ impl Segments {
     }
 
     pub fn truncate(&self, len: u64) -> io::Result<()> {
+        *self.written.lock() = None;
         self.files_beyond(len)?.into_iter().try_for_each(fs_err::remove_file)?;
         if !len.is_multiple_of(SEGMENT_LEN) {
             self.open_to_write(len / SEGMENT_LEN)?.set_len(len % SEGMENT_LEN)?;

@@ -2,16 +2,17 @@
 //!
 //! The archive comes first and the checkpoint last. The archive can take minutes, and a checkpoint
 //! chosen before that would by then be older than the peer's log. The archive is appended to in the
-//! ordinary way, so whatever a crash leaves of it need not be copied again.
+//! ordinary way, so whatever a crash leaves of it need not be copied again, only compared.
 
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
-use ledger::{ArchivePosition, PartitionId};
+use ledger::{ArchivePosition, PartitionId, Record};
 use node::disk::{Checkpoint, Done};
 use replication::NodeId;
 
 use super::{Offer, Request, Stream, receive_records};
+use crate::archive::Edition;
 use crate::checkpoint::{Author, CheckpointFile};
 use crate::control::{Control, Pacer};
 use crate::error::is_damage;
@@ -29,7 +30,9 @@ pub fn fetch(shelves: &Shelves, partition: PartitionId, from: NodeId) -> io::Res
     let (control, shelf) = (&*shelves.control, &shelves[partition]);
     let progress = Progress { control, partition, bytes_done: 0, bytes_total: 0, report_at: Instant::now() };
     let connected = shelves.peers.connect(from).map_err(Peer);
-    let fetched = connected.and_then(|stream| Fetch { control, shelf, stream, progress }.run());
+    let (edition, agreed) = (shelf.archive.edition(), shelf.archive.confirmed());
+    let fetched =
+        connected.and_then(|stream| Fetch { control, shelf, stream, progress, edition, agreed }.run());
     control.done(match fetched {
         Ok(checkpoint) => Done::Fetched(Box::new(checkpoint)),
         Err(Disk(error)) => return Err(error),
@@ -53,6 +56,9 @@ struct Fetch<'a> {
     shelf: &'a Shelf,
     stream: Box<dyn Stream>,
     progress: Progress<'a>,
+    /// In this edition, our archive is the same as the source's up to `agreed`.
+    edition: Edition,
+    agreed: ArchivePosition,
 }
 
 impl Fetch<'_> {
@@ -60,7 +66,8 @@ impl Fetch<'_> {
         let Shelf { archive, checkpoints } = self.shelf;
         for _ in 0..ROUNDS_MAX {
             let offer = self.ask(Request::Offer(archive.partition)).map_err(Peer)?;
-            if offer.header.archive_end <= archive.end() {
+            self.check_history(offer.header.archive_end).map_err(Peer)?;
+            if offer.header.archive_end <= self.agreed {
                 break;
             }
             self.copy_archive(offer.header.archive_end)?;
@@ -72,8 +79,10 @@ impl Fetch<'_> {
         drop(frame::write_value(&mut self.stream, &Request::Close));
         let blame = |error| if is_damage(&error) { Peer(error) } else { Disk(error) };
         let checkpoint = draft.load(archive.partition).map_err(blame)?;
+        if !archive.confirm_copy(draft.header.archive_end, self.edition) {
+            return Err(Peer(overtaken()));
+        }
         let installed = checkpoints.install(draft, archive).map_err(Disk)?;
-        archive.confirm(checkpoint.ledger.archive_end());
         if installed { Ok(checkpoint) } else { Err(Peer(outdated())) }
     }
 
@@ -93,31 +102,55 @@ impl Fetch<'_> {
     }
 
     fn copy_archive(&mut self, to: ArchivePosition) -> Result<(), Failure> {
+        self.pass_over_what_is_here(to)?;
         let archive = &self.shelf.archive;
-        let (partition, mut from) = (archive.partition, archive.end());
-        self.check_history(from.min(to)).map_err(Peer)?;
-        frame::write_value(&mut self.stream, &Request::Archive { partition, from, to }).map_err(Peer)?;
-        while from < to {
-            let batch = receive_records(&mut self.stream, from).map_err(Peer)?;
-            archive.append(&batch).map_err(Disk)?;
-            from = batch.end();
+        let request = Request::Archive { partition: archive.partition, from: self.agreed, to };
+        frame::write_value(&mut self.stream, &request).map_err(Peer)?;
+        while self.agreed < to {
+            let batch = receive_records(&mut self.stream, self.agreed).map_err(Peer)?;
+            let appended = archive.append_copy(&batch, self.edition).map_err(Disk)?;
+            (self.edition, self.agreed) = (appended.ok_or_else(|| Peer(overtaken()))?, batch.end());
             self.progress.advance(batch.bytes.len());
             self.wait_for_index().map_err(Disk)?;
         }
         Ok(())
     }
 
-    fn check_history(&mut self, at: ArchivePosition) -> io::Result<()> {
+    /// Every step is compared, since two histories may differ in the middle and end alike.
+    fn pass_over_what_is_here(&mut self, to: ArchivePosition) -> Result<(), Failure> {
         let archive = &self.shelf.archive;
-        frame::write_value(&mut self.stream, &Request::Fingerprint(archive.partition, at))?;
-        let is_same = frame::read_bytes(&mut self.stream)? == archive.fingerprint(at);
-        if is_same { Ok(()) } else { Err(archive.other_history()) }
+        while let end = archive.read_sound(self.agreed, archive.end().min(to)).map_err(Disk)?.end()
+            && end > self.agreed
+            && self.is_same(self.agreed, end).map_err(Peer)?
+        {
+            self.agreed = end;
+            self.progress.advance(0);
+            self.control.check().map_err(Disk)?;
+        }
+        Ok(())
+    }
+
+    /// What is confirmed cannot give way, so a source that ends it differently is of no use.
+    fn check_history(&mut self, offered: ArchivePosition) -> io::Result<()> {
+        let to = self.agreed.min(offered);
+        let is_same = self.is_same(ArchivePosition(to.0.saturating_sub(Record::LEN_MAX as u64)), to)?;
+        if is_same { Ok(()) } else { Err(self.shelf.archive.other_history()) }
+    }
+
+    fn is_same(&mut self, from: ArchivePosition, to: ArchivePosition) -> io::Result<bool> {
+        let archive = &self.shelf.archive;
+        frame::write_value(
+            &mut self.stream,
+            &Request::Fingerprint { partition: archive.partition, from, to },
+        )?;
+        let theirs: Option<u128> = frame::read_value(&mut self.stream)?;
+        Ok(theirs.is_some() && theirs == archive.fingerprint(from..to))
     }
 
     /// Keeps the copy from outrunning the index, unless that is itself waiting for a repair.
     fn wait_for_index(&mut self) -> io::Result<()> {
         let archive = &self.shelf.archive;
-        while !archive.is_index_level() && archive.noted_damage().is_empty() {
+        while !archive.is_index_level() && !archive.has_noted_damage() {
             self.control.pause(INDEX_POLL_GAP)?;
             self.progress.advance(0);
         }
@@ -163,4 +196,8 @@ impl Progress<'_> {
 
 fn outdated() -> io::Error {
     io::Error::other("the peer's checkpoint is older than the one stored here")
+}
+
+fn overtaken() -> io::Error {
+    io::Error::other("the peer's archive is not the one that this node has made meanwhile")
 }

@@ -44,8 +44,8 @@ enum Request {
     /// Answered with steps of whole records until `to` is reached or passed, or with an empty step
     /// where the source can go no further.
     Archive { partition: PartitionId, from: ArchivePosition, to: ArchivePosition },
-    /// Answered with `Archive::fingerprint`.
-    Fingerprint(PartitionId, ArchivePosition),
+    /// Answered with `Archive::fingerprint` of up to a step of bytes.
+    Fingerprint { partition: PartitionId, from: ArchivePosition, to: ArchivePosition },
     /// Ends the connection.
     Close,
 }

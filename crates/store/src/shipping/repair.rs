@@ -12,7 +12,7 @@ use crate::frame;
 /// Repairs one place, and returns whether there was one that some peer could supply.
 pub fn repair(archive: &Archive, peers: &dyn Peers) -> io::Result<bool> {
     let partition = archive.partition;
-    for at in archive.noted_damage() {
+    for at in archive.damage_to_repair() {
         for source in peers.sources(partition) {
             if let Ok(batch) = ask(peers, source, partition, at) {
                 archive.repair(&batch)?;

@@ -30,8 +30,10 @@ pub fn serve(shelves: &Shelves, mut stream: impl Read + Write) -> io::Result<()>
             Request::Archive { partition, from, to } => {
                 send_records(&mut stream, &shelf(partition)?.archive, from..to, &mut pacer)?;
             }
-            Request::Fingerprint(partition, at) => {
-                frame::write_bytes(&mut stream, &shelf(partition)?.archive.fingerprint(at))?;
+            Request::Fingerprint { partition, from, to } => {
+                let archive = &shelf(partition)?.archive;
+                let is_proper = from <= to && to <= archive.confirmed() && to.0 - from.0 <= STEP_LEN as u64;
+                frame::write_value(&mut stream, &is_proper.then(|| archive.fingerprint(from..to)).flatten())?;
             }
             Request::Close => return Ok(()),
         }
@@ -60,8 +62,7 @@ fn send_records(
     pacer: &mut Pacer,
 ) -> io::Result<()> {
     while !wanted.is_empty() {
-        let mut batch = archive.read(wanted.start)?;
-        batch.bytes.truncate(archive.confirmed().0.saturating_sub(wanted.start.0) as usize);
+        let batch = archive.read_confirmed(wanted.start)?;
         frame::write_bytes(stream, &batch.bytes)?;
         if batch.bytes.is_empty() {
             break;

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use node::disk::{Done, Finding, Job};
+use node::disk::{Done, Job};
 use replication::NodeId;
 
 use crate::machine::{Machine, PARTITION, cut, flip, len_of, open_books, wait_until};
@@ -14,7 +14,7 @@ const FIRST_SEGMENT: &str = "archive/0/000000000000.segment";
 /// The most that is in flight when a fetch is cut off, with room for the protocol's own bytes.
 const STEP_LEN: u64 = 257 << 10;
 
-fn newcomer_at(source: &Machine) -> Machine {
+pub fn newcomer_at(source: &Machine) -> Machine {
     let mut machine = Machine::blank();
     machine.start();
     machine.connect_to(source);
@@ -142,24 +142,4 @@ fn a_node_that_lost_a_segment_keeps_those_before_it_and_fetches_the_rest() {
     assert!(machine.wire.take_count() < lacking + checkpoint_len(&source) + STEP_LEN);
     assert!(machine.archive_bytes() == source.archive_bytes());
     machine.expect_to_recall(&decisions);
-}
-
-#[test]
-fn an_archive_from_a_history_that_was_declared_lost_is_neither_quoted_nor_continued() {
-    let (mut machine, _, lost) = Machine::with_history(100);
-    machine.crash();
-    fs::remove_file(machine.path("checkpoints/0")).unwrap();
-    machine.start();
-    assert!(matches!(machine.look_up([lost[0].0.transfer.id])[..], [Finding::AbsentBelow(_)]));
-
-    let (source, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
-    books.counting_ids = true;
-    let history = [opened, books.settle(50).0];
-    history.iter().for_each(|batch| source.submit(Job::Archive(PARTITION, batch.clone())));
-    source.checkpoint(&books, 10);
-    machine.connect_to(&source);
-    assert!(machine.fetch().is_none());
-
-    history.into_iter().for_each(|batch| machine.submit(Job::Archive(PARTITION, batch)));
-    assert!(machine.next().unwrap_err().to_string().contains("is not of the cluster's history"));
 }
