@@ -78,7 +78,7 @@ impl Replica {
         if base > log.base().index {
             catch_up.milestones.retain(|&(index, _)| index >= base);
             self.raft.mut_store().compact(base);
-            self.storage.compact_below = Some(base);
+            self.storage.compact_below = Some(base + 1);
         }
     }
 

@@ -82,7 +82,7 @@ pub fn recover(
         clear: last == log.base(),
         commit_matters: false,
         // What was kept for others before the checkpoint is not loaded, so it is of no more use.
-        compact_below: (log.base() > Position::ORIGIN).then_some(log.base().index),
+        compact_below: (log.base() > Position::ORIGIN).then_some(log.base().index + 1),
     };
     (log, state, storage)
 }

@@ -23,6 +23,7 @@ scripts![
     empty_disks_never_found_a_cluster,
     node_crashes_while_it_copies_a_checkpoint,
     source_crashes_while_its_checkpoint_is_copied,
+    logs_keep_nothing_that_every_checkpoint_holds,
     leaders_leave_a_slow_disk,
     leaders_leave_a_hung_disk,
     unreadable_archive_doubles_nothing,
@@ -132,6 +133,21 @@ fn begin_copy_to_b1(world: &mut World) {
 
 fn is_b1_copying(world: &World) -> bool {
     world.machine(B1.id()).disk.any(|task| matches!(task, Task::Fetch { .. }))
+}
+
+/// Not even the last such entry, which may be of any size.
+fn logs_keep_nothing_that_every_checkpoint_holds(world: &mut World) {
+    (0..60).for_each(|_| world.pay_until_settled(A1));
+    world.level_out();
+    let holders = world.holders(P0);
+    let held =
+        holders.iter().map(|node| world.disk(node.into()).checkpoint_index(group(P0))).min().unwrap_or(0);
+    world.require("every node has a checkpoint", held > 0);
+    world.expect("every log begins after the oldest checkpoint", |world| {
+        holders.iter().all(|node| world.disk(node.into()).entry(group(P0), held).is_none())
+    });
+    world.restart(ALL);
+    world.resume();
 }
 
 fn leaders_leave_a_slow_disk(world: &mut World) {

@@ -73,3 +73,14 @@ fn a_checkpoint_that_is_older_than_the_log_reaches_is_not_trusted() {
     fs::write(machine.path("checkpoints/0"), old).unwrap();
     assert_eq!(checkpoint_index(&machine.start()), None);
 }
+
+#[test]
+fn a_log_that_is_compacted_to_its_end_follows_on_from_the_checkpoint() {
+    let (mut machine, ..) = Machine::with_history(1);
+    machine.log([GroupWrite { compact_below: Some(11), ..entries(0, 1..11, 1) }]);
+    assert!(machine.restart().log.groups[0].entries.is_empty());
+    machine.log([entries(0, 11..13, 1)]);
+    let stored = machine.restart();
+    assert_eq!(stored.log.groups[0].entries, entries(0, 11..13, 1).entries);
+    assert_eq!(stored.checkpoints.len(), 1);
+}
