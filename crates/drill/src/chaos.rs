@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use lab::{Link, Machine, Target};
+use lab::{Link, Machine, Roster, Target};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -15,7 +15,7 @@ use crate::faults::{BadDisk, NOTICE};
 use crate::trial::Trial;
 
 pub(crate) fn run(trial: &mut Trial) -> Result<()> {
-    let mut dice = Dice(SmallRng::seed_from_u64(trial.stage.settings.seed));
+    let mut dice = Dice(SmallRng::seed_from_u64(trial.stage.settings.seed), trial.lab()?.roster()?);
     loop {
         match dice.0.random_range(0..10) {
             0 | 1 => spoil_a_disk(trial, &mut dice)?,
@@ -63,7 +63,7 @@ fn overlap(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
     trial.mend("mended everything")
 }
 
-struct Dice(SmallRng);
+struct Dice(SmallRng, Roster);
 
 impl Dice {
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -75,7 +75,7 @@ impl Dice {
     }
 
     fn machine(&mut self) -> Machine {
-        Machine::all().choose(&mut self.0).expect("there are machines")
+        self.1.all().choose(&mut self.0).expect("there are machines")
     }
 
     fn target(&mut self) -> Target {

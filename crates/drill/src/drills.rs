@@ -40,7 +40,7 @@ pub enum Drill {
     Rejoin,
     /// Start nodes and the witness on old copies of their disks, and on empty ones
     OldDisk,
-    /// Kill all seven processes at once, and start them again. Their unsynced writes do survive
+    /// Kill every process at once, and start them again. Their unsynced writes do survive
     PowerLoss,
     /// Kills, pauses, cuts, flapping and bad disks, drawn from the seed
     Chaos,
@@ -142,7 +142,7 @@ fn lose_leader(trial: &mut Trial, strike: fn(&mut Trial, Target) -> Result<()>) 
 
 fn lose_site(trial: &mut Trial, site: Target) -> Result<()> {
     trial.kill(site)?;
-    let taken_over = |status: &Status| is_degraded(status) && status.grant.as_deref() != Some(site.name());
+    let taken_over = |status: &Status| is_degraded(status) && status.grant != Some(site.name());
     hold(trial, "the other site serving alone", taken_over)?;
     come_back(trial, format!("started {site}"))
 }

@@ -19,7 +19,7 @@ pub(crate) enum BadDisk {
 }
 
 impl Trial {
-    fn lab(&self) -> Result<Lab> {
+    pub fn lab(&self) -> Result<Lab> {
         self.stage.lab.clone().context("this drill needs a lab")
     }
 
@@ -61,7 +61,7 @@ impl Trial {
             self.stage.load.note(Fault::LinkHealed);
         }
         self.lab()?.restore()?;
-        self.stage.expected = Machine::all().collect();
+        self.stage.expected = self.lab()?.roster()?.all().collect();
         Ok(())
     }
 

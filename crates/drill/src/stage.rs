@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use client::{Client, Tally};
 use cluster::Cluster;
-use lab::{Lab, Machine, Meter, Target, Watch};
+use lab::{Lab, Machine, Meter, Roster, Target, Watch};
 use ledger::Opening;
 use load::{Load, Population, Recording, Shape, Stream, Workload};
 use service::Caller;
@@ -59,6 +59,7 @@ impl Stage {
     ) -> Result<Self> {
         let accounts_seed = if settings.owns_lab { settings.seed } else { rand::random() };
         let population = Population::new(accounts_seed, settings.accounts).shaped(settings.shape);
+        let owned = lab.as_ref().filter(|_| settings.owns_lab).map(Lab::roster).transpose()?;
         let started = Instant::now();
         open_accounts(cluster, population.openings(), settings.accounts, &progress)?;
         Ok(Self {
@@ -66,7 +67,7 @@ impl Stage {
             load: Load::new(cluster, population.clone(), Recording::On(history))?,
             watch: Watch::start(cluster)?,
             meter: lab.clone().map(Meter::new),
-            expected: Machine::all().filter(|_| settings.owns_lab).collect(),
+            expected: owned.into_iter().flat_map(Roster::all).collect(),
             failures: Vec::new(),
             last_metered: Instant::now(),
             settings,

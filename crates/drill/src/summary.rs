@@ -74,7 +74,7 @@ impl Figures {
             ("Floor", format!("p50 {p50}, p99.9 {p999} for one bare round trip and sync on this machine")),
             (
                 "Cost",
-                format!("{cpu:.0} µs of CPU and {written} bytes written for each transfer, over all seven"),
+                format!("{cpu:.0} µs of CPU and {written} bytes written for each transfer, over all nodes"),
             ),
             ("Peak", format!("{memory} MB of memory in one node, {disk} MB of disk in the whole lab")),
         ])

@@ -17,7 +17,7 @@ use rustix::process::Signal;
 
 use crate::process::Process;
 use crate::state::State;
-use crate::{Delays, Link, Machine, Target, relay};
+use crate::{Delays, Link, Machine, Roster, Target, relay};
 
 pub(crate) const CLUSTER_FILE: &str = "lab.json";
 /// A process that is going to refuse its port or its folder does so sooner than this.
@@ -56,13 +56,17 @@ impl Lab {
         Ok(Cluster::load(&self.cluster_file())?)
     }
 
+    pub fn roster(&self) -> Result<Roster> {
+        Ok(State::load(&self.folder)?.roster)
+    }
+
     pub fn delays(&self) -> Result<Delays> {
         Ok(State::load(&self.folder)?.delays)
     }
 
     pub fn is_cut(&self, link: Link) -> Result<bool> {
-        let cuts = State::load(&self.folder)?.cuts;
-        Ok(link.pairs().all(|pair| cuts.contains(&pair)))
+        let State { roster, cuts, .. } = State::load(&self.folder)?;
+        Ok(roster.pairs(link).all(|pair| cuts.contains(&pair)))
     }
 
     /// The machines whose process exists, paused or not.
@@ -74,22 +78,22 @@ impl Lab {
     /// Fails, with the last words of its log, if a process of `target` has ended.
     pub fn ensure_running(&self, target: Target) -> Result<()> {
         let running = self.running()?;
-        target
-            .machines()
+        self.roster()?
+            .of(target)
             .find(|machine| !running.contains(machine))
-            .map_or(Ok(()), |machine| Err(self.obituary(machine.name())))
+            .map_or(Ok(()), |machine| Err(self.obituary(&machine.name())))
     }
 
     /// Does not wait for the processes to catch up.
     pub fn start(&self, target: Target) -> Result<()> {
-        let ports = self.change(|state| {
+        let (roster, ports) = self.change(|state| {
             self.tell_relay(state)?;
             let before = self.cluster()?;
             let mut cluster = before.clone();
-            for (machine, node) in Machine::all().zip(&mut cluster.nodes) {
+            for (machine, node) in state.roster.all().zip(&mut cluster.nodes) {
                 if target.includes(machine) && !state.processes.get(&machine).is_some_and(Process::is_running)
                 {
-                    let process = self.spawn(self.node_command(machine, state), machine.name())?;
+                    let process = self.spawn(self.node_command(machine, state), &machine.name())?;
                     node.pid = Some(process.pid);
                     state.processes.insert(machine, process);
                 }
@@ -97,10 +101,10 @@ impl Lab {
             if cluster != before {
                 cluster.save()?;
             }
-            Ok(state.ports)
+            Ok((state.roster, state.ports))
         })?;
         let listens = |machine| TcpStream::connect_timeout(&ports.api(machine), START_WATCH).is_ok();
-        wait_until(START_WATCH, || target.machines().all(listens));
+        wait_until(START_WATCH, || roster.of(target).all(listens));
         self.ensure_running(target)
     }
 
@@ -123,17 +127,17 @@ impl Lab {
     }
 
     pub fn cut(&self, link: Link) -> Result<()> {
-        self.rewire(|state| state.cuts.extend(link.pairs().chain(link.reversed().pairs())))
+        self.rewire(|state| state.cuts.extend(state.both_ways(link)))
     }
 
     /// Holds back only what the link's first end sends.
     pub fn cut_one_way(&self, link: Link) -> Result<()> {
-        self.rewire(|state| state.cuts.extend(link.pairs()))
+        self.rewire(|state| state.cuts.extend(state.roster.pairs(link)))
     }
 
     pub fn heal(&self, link: Link) -> Result<()> {
         self.rewire(|state| {
-            for pair in link.pairs().chain(link.reversed().pairs()) {
+            for pair in state.both_ways(link) {
                 state.cuts.remove(&pair);
             }
         })
@@ -194,8 +198,8 @@ impl Lab {
     fn node_command(&self, machine: Machine, state: &State) -> Command {
         let mut command = Command::new(&self.program);
         command.arg(if machine == Machine::WITNESS { "witness" } else { "node" });
-        command.arg("--cluster").arg(self.cluster_file()).args(["--name", machine.name()]);
-        for (_, peer) in Link(Target::One(machine), Target::All).pairs() {
+        command.arg("--cluster").arg(self.cluster_file()).args(["--name", &machine.name()]);
+        for (_, peer) in state.roster.pairs(Link(Target::One(machine), Target::All)) {
             command.arg("--via").arg(format!("{peer}={}", state.ports.relayed(machine, peer)));
         }
         command

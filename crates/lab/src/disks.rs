@@ -30,8 +30,8 @@ impl Lab {
         self.change(|state| {
             end(&state.processes_of(target))?;
             let cluster = self.cluster()?;
-            target.machines().try_for_each(|machine| {
-                let data = &cluster.node(machine.name())?.data;
+            state.roster.of(target).try_for_each(|machine| {
+                let data = &cluster.node(&machine.name())?.data;
                 act(data).with_context(|| format!("cannot {verb} {}", data.display()))
             })
         })

@@ -1,4 +1,4 @@
-//! The seven machines of a lab, and the words that pick some of them.
+//! The machines of a lab, and the words that pick some of them.
 
 use std::fmt;
 use std::str::FromStr;
@@ -6,30 +6,68 @@ use std::str::FromStr;
 use cluster::Site;
 use serde::{Deserialize, Serialize};
 
-const NAMES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
+/// How many machines each site of a lab has. The witness comes on top.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Roster(u8);
 
-/// One of the seven processes, with its disk and its links.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-#[serde(into = "&str", try_from = "String")]
-pub struct Machine(u8);
+impl Roster {
+    pub const USUAL: Self = Self(3);
+    const LARGEST: Self = Self(31);
 
-impl Machine {
-    pub const WITNESS: Self = Self(6);
-
-    pub fn all() -> impl Iterator<Item = Self> + Clone {
-        (0..NAMES.len() as u8).map(Self)
+    pub fn all(self) -> impl Iterator<Item = Machine> + Clone {
+        let of_site = move |site| (1..=self.0).map(move |number| Machine { site, number });
+        of_site(Site::A).chain(of_site(Site::B)).chain([Machine::WITNESS])
     }
 
-    pub fn name(self) -> &'static str {
-        NAMES[self.index()]
+    pub fn of(self, target: Target) -> impl Iterator<Item = Machine> + Clone {
+        self.all().filter(move |&machine| target.includes(machine))
+    }
+
+    /// Each sender and receiver, in this direction only.
+    pub(crate) fn pairs(self, link: Link) -> impl Iterator<Item = (Machine, Machine)> {
+        let receivers = move |from| self.of(link.1).filter(move |&to| to != from).map(move |to| (from, to));
+        self.of(link.0).flat_map(receivers)
+    }
+
+    pub fn ensure_has(self, target: Target) -> Result<(), BadTarget> {
+        self.of(target).next().map(drop).ok_or(BadTarget::Absent(target, self))
+    }
+}
+
+impl FromStr for Roster {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (Self(fewest), Self(most)) = (Self::USUAL, Self::LARGEST);
+        let count = text.parse().ok().filter(|count| (fewest..=most).contains(count));
+        count.map(Self).ok_or(format!("a site has from {fewest} to {most} machines"))
+    }
+}
+
+impl fmt::Display for Roster {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} machines in each site", self.0)
+    }
+}
+
+/// One process, with its disk and its links.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Machine {
+    site: Site,
+    /// Within its site, from 1.
+    pub(crate) number: u8,
+}
+
+impl Machine {
+    pub const WITNESS: Self = Self { site: Site::Witness, number: 1 };
+
+    pub fn name(self) -> String {
+        if self == Self::WITNESS { self.site.to_string() } else { format!("{}{}", self.site, self.number) }
     }
 
     pub fn site(self) -> Site {
-        [Site::A, Site::B, Site::Witness][self.index() / 3]
-    }
-
-    pub(crate) fn index(self) -> usize {
-        self.0.into()
+        self.site
     }
 }
 
@@ -37,7 +75,8 @@ impl FromStr for Machine {
     type Err = BadTarget;
 
     fn from_str(name: &str) -> Result<Self, BadTarget> {
-        Self::all().find(|machine| machine.name() == name).ok_or_else(|| BadTarget::Name(name.to_owned()))
+        let known = Roster::LARGEST.all().find(|machine| machine.name() == name);
+        known.ok_or_else(|| BadTarget::Name(name.to_owned()))
     }
 }
 
@@ -49,7 +88,7 @@ impl TryFrom<String> for Machine {
     }
 }
 
-impl From<Machine> for &str {
+impl From<Machine> for String {
     fn from(machine: Machine) -> Self {
         machine.name()
     }
@@ -57,7 +96,7 @@ impl From<Machine> for &str {
 
 impl fmt::Display for Machine {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(self.name())
+        formatter.pad(&self.name())
     }
 }
 
@@ -73,20 +112,21 @@ pub enum Target {
 impl Target {
     pub const WITNESS: Self = Self::One(Machine::WITNESS);
 
-    pub fn machines(self) -> impl Iterator<Item = Machine> + Clone {
-        Machine::all().filter(move |&machine| self.includes(machine))
-    }
-
     pub fn includes(self, machine: Machine) -> bool {
-        self == Self::All || self.name() == machine.name() || self.name() == machine.site().name()
+        match self {
+            Self::One(one) => one == machine,
+            Self::SiteA => machine.site == Site::A,
+            Self::SiteB => machine.site == Site::B,
+            Self::All => true,
+        }
     }
 
-    pub fn name(self) -> &'static str {
+    pub fn name(self) -> String {
         match self {
             Self::One(machine) => machine.name(),
-            Self::SiteA => "a",
-            Self::SiteB => "b",
-            Self::All => "all",
+            Self::SiteA => "a".into(),
+            Self::SiteB => "b".into(),
+            Self::All => "all".into(),
         }
     }
 }
@@ -121,12 +161,6 @@ impl Link {
     pub fn reversed(self) -> Self {
         Self(self.1, self.0)
     }
-
-    /// Each sender and receiver, in this direction only.
-    pub(crate) fn pairs(self) -> impl Iterator<Item = (Machine, Machine)> {
-        let receivers = move |from| self.1.machines().filter(move |&to| to != from).map(move |to| (from, to));
-        self.0.machines().flat_map(receivers)
-    }
 }
 
 impl FromStr for Link {
@@ -135,7 +169,7 @@ impl FromStr for Link {
     fn from_str(text: &str) -> Result<Self, BadTarget> {
         let (from, to) = text.split_once(':').ok_or(BadTarget::Link)?;
         let link = Self(from.parse()?, to.parse()?);
-        link.pairs().next().map(|_| link).ok_or(BadTarget::Link)
+        Roster::LARGEST.pairs(link).next().map(|_| link).ok_or(BadTarget::Link)
     }
 }
 
@@ -147,8 +181,10 @@ impl fmt::Display for Link {
 
 #[derive(Debug, Eq, PartialEq, thiserror::Error)]
 pub enum BadTarget {
-    #[error("`{0}` is not in a lab; name a1, a2, a3, b1, b2, b3, witness, a site (a, b), or all")]
+    #[error("`{0}` is not in a lab; name a machine (a1, b2, witness), a site (a, b), or all")]
     Name(String),
+    #[error("`{0}` is not in this lab, which has {1}")]
+    Absent(Target, Roster),
     #[error("a link is two different ends around a colon, such as a:b or a1:witness")]
     Link,
 }
@@ -158,7 +194,7 @@ mod tests {
     use super::*;
 
     fn pairs(link: &str) -> Vec<String> {
-        link.parse::<Link>().unwrap().pairs().map(|(from, to)| format!("{from}>{to}")).collect()
+        Roster::USUAL.pairs(link.parse().unwrap()).map(|(from, to)| format!("{from}>{to}")).collect()
     }
 
     #[test]

@@ -31,25 +31,25 @@ impl Ports {
     }
 
     pub fn api(self, machine: Machine) -> SocketAddr {
-        self.address(1, 1 + machine.index())
+        self.address(lap(machine), 1, 1 + seat(machine))
     }
 
     pub fn peer(self, machine: Machine) -> SocketAddr {
-        self.address(1, 9 + machine.index())
+        self.address(lap(machine), 1, 9 + seat(machine))
     }
 
     /// Where `from` dials `to`. All of 127/8 is loopback, so the address names the caller.
     pub fn relayed(self, from: Machine, to: Machine) -> SocketAddr {
-        self.address(11 + from.index() as u8, 9 + to.index())
+        self.address(lap(to), 11 + 8 * lap(from) + seat(from), 9 + seat(to))
     }
 
     /// Connecting here makes the relay read the lab's state again.
     pub fn relay_bell(self) -> SocketAddr {
-        self.address(1, 0)
+        self.address(0, 1, 0)
     }
 
-    fn address(self, host: u8, offset: usize) -> SocketAddr {
-        (Ipv4Addr::new(127, 0, 0, host), self.0 + offset as u16).into()
+    fn address(self, lap: u8, host: u8, offset: u8) -> SocketAddr {
+        (Ipv4Addr::new(127, 0, lap, host), self.0 + u16::from(offset)).into()
     }
 
     fn ports(self) -> impl Iterator<Item = u16> {
@@ -59,6 +59,15 @@ impl Ports {
     fn is_free(self) -> bool {
         self.ports().all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
     }
+}
+
+/// A block has ports for three machines a site. Each further three use them again, at another address.
+fn lap(machine: Machine) -> u8 {
+    (machine.number - 1) / 3
+}
+
+fn seat(machine: Machine) -> u8 {
+    3 * machine.site() as u8 + (machine.number - 1) % 3
 }
 
 fn ephemeral_range() -> Option<RangeInclusive<u16>> {

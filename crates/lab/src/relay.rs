@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::ports::Ports;
 use crate::state::State;
@@ -23,9 +24,12 @@ type Wires = BTreeMap<(Machine, Machine), Arc<Wire>>;
 
 /// Runs the relay of the lab in `folder`, until it is killed.
 pub fn run_relay(folder: &Path) -> Result<()> {
-    let ports = State::load(folder)?.ports;
+    // Each pair of machines has several sockets, which in a large lab is more than the usual soft limit.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let State { roster, ports, .. } = State::load(folder)?;
     let bell = listen(ports.relay_bell())?;
-    let wires: Wires = Link::EVERY.pairs().map(|pair| (pair, Arc::default())).collect();
+    let wires: Wires = roster.pairs(Link::EVERY).map(|pair| (pair, Arc::default())).collect();
     follow_state(folder, &wires)?;
     for (&(from, to), out) in &wires {
         let back = &wires[&(to, from)];

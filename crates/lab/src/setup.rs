@@ -9,13 +9,12 @@ use ledger::MemberId;
 
 use crate::ports::Ports;
 use crate::state::State;
-use crate::{Lab, Machine, Target, Watch};
-
-const PARTITIONS: NonZeroU16 = NonZeroU16::new(6).unwrap();
+use crate::{Lab, Machine, Roster, Target, Watch};
 
 /// What is not given keeps the value it had, or takes the usual one in a new lab.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
+    pub roster: Option<Roster>,
     pub partitions: Option<NonZeroU16>,
     pub link_delay: Option<Duration>,
     pub witness_delay: Option<Duration>,
@@ -26,7 +25,7 @@ pub struct Plan {
 impl Lab {
     /// Founds the cluster if the folder has none, and checks that `plan` fits it. Starts nothing.
     pub fn prepare(&self, plan: &Plan) -> Result<()> {
-        self.found_once(plan.partitions.unwrap_or(PARTITIONS))?;
+        self.found_once(plan)?;
         self.change(|state| {
             let mut cluster = self.cluster()?;
             ensure!(
@@ -34,13 +33,18 @@ impl Lab {
                 "this lab was founded with {} partitions, and that cannot change; choose another folder",
                 cluster.partitions
             );
+            ensure!(
+                plan.roster.is_none_or(|wanted| wanted == state.roster),
+                "this lab was founded with {}, and that cannot change; choose another folder",
+                state.roster
+            );
             state.delays.link = plan.link_delay.unwrap_or(state.delays.link);
             state.delays.witness = plan.witness_delay.unwrap_or(state.delays.witness);
             Ok(cluster.issue_members(plan.members.iter().copied())?)
         })
     }
 
-    /// Undoes every fault, and returns once all seven machines serve. `progress` hears what they wait for.
+    /// Undoes every fault, and returns once all machines serve. `progress` hears what they wait for.
     pub fn up(&self, mut progress: impl FnMut(&str)) -> Result<()> {
         self.restore()?;
         Watch::start(&self.cluster()?)?.await_normal(|waiting_for| {
@@ -60,20 +64,22 @@ impl Lab {
     }
 
     /// The state is written last, so a folder that has one is a whole lab.
-    fn found_once(&self, partitions: NonZeroU16) -> Result<()> {
+    fn found_once(&self, plan: &Plan) -> Result<()> {
         let _turn = self.lock()?;
         if State::exists(&self.folder) {
             return Ok(());
         }
-        let ports = Ports::find_free()?;
-        let plan = |machine: Machine| NodePlan {
-            name: machine.name().to_owned(),
+        let (roster, ports) = (plan.roster.unwrap_or(Roster::USUAL), Ports::find_free()?);
+        let one_each = || u16::try_from(roster.all().count() - 1)?.try_into();
+        let partitions = plan.partitions.map_or_else(one_each, Ok)?;
+        let node = |machine: Machine| NodePlan {
+            name: machine.name(),
             site: machine.site(),
             api: ports.api(machine).to_string(),
             peer: ports.peer(machine).to_string(),
         };
-        let cluster = Cluster::create(&self.cluster_file(), partitions, Machine::all().map(plan).collect())?;
+        let cluster = Cluster::create(&self.cluster_file(), partitions, roster.all().map(node).collect())?;
         server::found(&cluster)?;
-        State::new(ports).save(&self.folder)
+        State::new(roster, ports).save(&self.folder)
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ports::Ports;
 use crate::process::Process;
-use crate::{Machine, Target};
+use crate::{Link, Machine, Roster, Target};
 
 const FILE: &str = "state.json";
 
@@ -44,6 +44,7 @@ impl Delays {
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub(crate) struct State {
+    pub roster: Roster,
     pub ports: Ports,
     pub delays: Delays,
     /// Senders and receivers between which nothing passes.
@@ -55,8 +56,8 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn new(ports: Ports) -> Self {
-        Self { ports, delays: Delays::default(), cuts: [].into(), relay: None, processes: [].into() }
+    pub fn new(roster: Roster, ports: Ports) -> Self {
+        Self { roster, ports, delays: Delays::default(), cuts: [].into(), relay: None, processes: [].into() }
     }
 
     pub fn exists(folder: &Path) -> bool {
@@ -76,7 +77,12 @@ impl State {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
+    /// Each sender and receiver on the link, in both directions.
+    pub fn both_ways(&self, link: Link) -> impl Iterator<Item = (Machine, Machine)> + use<> {
+        self.roster.pairs(link).chain(self.roster.pairs(link.reversed()))
+    }
+
     pub fn processes_of(&self, target: Target) -> Vec<Process> {
-        target.machines().filter_map(|machine| self.processes.get(&machine).cloned()).collect()
+        self.roster.of(target).filter_map(|machine| self.processes.get(&machine).cloned()).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! What a lab's seven processes cost, as the operating system counts it.
+//! What a lab's processes cost, as the operating system counts it.
 
 use std::collections::BTreeMap;
 use std::fs;

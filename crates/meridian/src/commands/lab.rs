@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::AccountsFile;
-use lab::{Farewell, Keeper, Lab, Link, Plan, Target};
+use lab::{Farewell, Keeper, Lab, Link, Plan, Roster, Target};
 use load::Population;
 use serde_json::json;
 
@@ -15,7 +15,7 @@ use crate::progress::Progress;
 use crate::report::Report;
 
 const AFTER_HELP: &str = "\
-A TARGET is a process (a1, a2, a3, b1, b2, b3, witness), a site (a, b), or all.
+A TARGET is a process (a1, a2, ... b1, b2, ... witness), a site (a, b), or all.
 
 Example:
   meridian lab up --dir lab --sample 1000
@@ -122,7 +122,10 @@ struct Up {
 #[derive(clap::Args)]
 #[group(id = "shape")]
 pub struct Shape {
-    /// How many partitions a new lab has [default: 6]
+    /// How many machines a new lab has in each site; with over three, each holds only some partitions [default: 3]
+    #[arg(long, value_name = "N")]
+    machines: Option<Roster>,
+    /// How many partitions a new lab has [default: one for each machine of the sites]
     #[arg(long, value_name = "N")]
     partitions: Option<NonZeroU16>,
     /// The delay each way between the sites [default: 1]
@@ -142,14 +145,14 @@ fn delay(text: &str) -> Result<Duration, String> {
 impl Shape {
     /// The workload's banks get certificates in every lab, so that any lab can be put under load.
     pub fn plan(&self) -> Plan {
-        let Self { partitions, link_ms: link_delay, witness_ms: witness_delay } = *self;
-        Plan { partitions, link_delay, witness_delay, members: Population::members().collect() }
+        let Self { machines: roster, partitions, link_ms: link_delay, witness_ms: witness_delay } = *self;
+        Plan { roster, partitions, link_delay, witness_delay, members: Population::members().collect() }
     }
 }
 
 pub fn run(Args { action }: Args) -> Result<Report> {
     let strike = |Aim { target, folder }, act: fn(&Lab, Target) -> Result<()>, done: &str| {
-        folder.apply(|lab| act(lab, target), format!("{done} {target}"))
+        folder.apply(&[target], |lab| act(lab, target), format!("{done} {target}"))
     };
     match action {
         Action::Up(args) => up(args),
@@ -159,13 +162,15 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Resume(aim) => strike(aim, Lab::resume, "resumed"),
         Action::Wipe(aim) => strike(aim, Lab::wipe, "wiped"),
         Action::Cut { link, one_way: false, folder } => {
-            folder.apply(|lab| lab.cut(link), format!("cut {link}"))
+            folder.apply(&[link.0, link.1], |lab| lab.cut(link), format!("cut {link}"))
         }
         Action::Cut { link, folder, .. } => {
-            folder.apply(|lab| lab.cut_one_way(link), format!("cut {link} one way"))
+            folder.apply(&[link.0, link.1], |lab| lab.cut_one_way(link), format!("cut {link} one way"))
         }
-        Action::Heal { link, folder } => folder.apply(|lab| lab.heal(link), format!("healed {link}")),
-        Action::Down(folder) => folder.apply(Lab::down, "the lab is down".to_owned()),
+        Action::Heal { link, folder } => {
+            folder.apply(&[link.0, link.1], |lab| lab.heal(link), format!("healed {link}"))
+        }
+        Action::Down(folder) => folder.apply(&[], Lab::down, "the lab is down".to_owned()),
         Action::Relay(folder) => lab::run_relay(&folder.dir).map(|()| Report::new(&(), "")),
         Action::Keeper { remove, folder } => {
             lab::run_keeper(&folder.dir, remove).map(|()| Report::new(&(), ""))
@@ -174,8 +179,15 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 }
 
 impl Folder {
-    fn apply(&self, act: impl FnOnce(&Lab) -> Result<()>, done: String) -> Result<Report> {
+    fn apply(
+        &self,
+        targets: &[Target],
+        act: impl FnOnce(&Lab) -> Result<()>,
+        done: String,
+    ) -> Result<Report> {
         let lab = Lab::open(&self.dir, &current_exe()?)?;
+        let roster = lab.roster()?;
+        targets.iter().try_for_each(|&target| roster.ensure_has(target))?;
         act(&lab)?;
         Ok(Report::new(&json!({ "done": done, "running": lab.running()? }), done))
     }

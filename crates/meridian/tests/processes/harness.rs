@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use cluster::Cluster;
-use lab::{Keeper, Lab, Machine};
+use lab::{Keeper, Lab, Roster};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::Value;
 use service::Caller;
@@ -75,8 +75,8 @@ impl Room {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        for machine in Machine::all().filter(|_| thread::panicking()) {
-            let log = fs::read_to_string(self.lab().log_file(machine.name())).unwrap_or_default();
+        for machine in self.lab().roster().into_iter().flat_map(Roster::all).filter(|_| thread::panicking()) {
+            let log = fs::read_to_string(self.lab().log_file(&machine.name())).unwrap_or_default();
             println!("---- {machine} ----\n{log}");
         }
     }

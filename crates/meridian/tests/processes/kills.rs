@@ -1,6 +1,6 @@
 //! Processes killed from outside, while a benchmark that knows nothing of it records every answer.
 
-use lab::Machine;
+use lab::Roster;
 use load::Population;
 
 use crate::harness::{LIGHT_LOAD, Room, Running};
@@ -12,7 +12,7 @@ fn bench(room: &Room) -> Running {
 #[test]
 fn killing_any_one_machine_under_load_loses_and_doubles_nothing() {
     let room = Room::with_lab();
-    for machine in Machine::all() {
+    for machine in Roster::USUAL.all() {
         let load = bench(&room);
         room.succeed(&format!("lab kill {machine} --dir ."));
         load.keeps_the_promises();

@@ -8,6 +8,7 @@ mod kills;
 mod mistakes;
 mod overrides;
 mod payments;
+mod scale;
 mod shapes;
 mod strangers;
 mod tidiness;

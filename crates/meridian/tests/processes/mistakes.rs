@@ -85,6 +85,7 @@ fn a_bad_command_leaves_a_running_lab_alone() {
     room.refuse("lab up --dir . --accounts bad.csv", "line 2");
     room.refuse("lab up --dir . --partitions 3", "cannot change");
     room.refuse("lab kill c1 --dir .", "not in a lab");
+    room.refuse("lab kill a4 --dir .", "not in this lab");
     room.refuse("lab kill a1 --dir elsewhere", "there is no lab");
     room.lab().ensure_running(lab::Target::All).unwrap();
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use crossterm::style::{Color, Stylize};
-use lab::{Machine, Target};
+use lab::{Machine, Roster, Target};
 use service::{Mode, Status};
 
 use super::Demo;
@@ -95,7 +95,9 @@ impl Picture<'_> {
         };
         let (gap, rule) = (" ".repeat(12), "─".repeat(SITE_WIDTH / 2 - 1));
         let mut lines = vec![format!(" {}{gap}{}", self.roof(Target::SiteA), self.roof(Target::SiteB))];
-        for (row, (left, right)) in Target::SiteA.machines().zip(Target::SiteB.machines()).enumerate() {
+        for (row, (left, right)) in
+            Roster::USUAL.of(Target::SiteA).zip(Roster::USUAL.of(Target::SiteB)).enumerate()
+        {
             let between = if row == 1 { link.to_string() } else { gap.clone() };
             let [left, right] = [left, right].map(|machine| self.machine(machine, SITE_WIDTH));
             lines.push(format!(" │{left}│{between}│{right}│"));
@@ -107,7 +109,7 @@ impl Picture<'_> {
     }
 
     fn roof(&self, site: Target) -> String {
-        let holds = self.status.as_ref().is_some_and(|status| status.grant.as_deref() == Some(site.name()));
+        let holds = self.status.as_ref().is_some_and(|status| status.grant == Some(site.name()));
         let title = if holds { format!(" {site}, holds the grant ") } else { format!(" {site} ") };
         format!("╭─{}{}╮", title.as_str().bold(), "─".repeat(SITE_WIDTH - 1 - title.len()))
     }
@@ -158,7 +160,7 @@ impl Picture<'_> {
 
     fn keys(&self) -> String {
         let verb = |target: Target| {
-            if target.machines().all(|each| self.running.contains(&each)) { "kill" } else { "start" }
+            if Roster::USUAL.of(target).all(|each| self.running.contains(&each)) { "kill" } else { "start" }
         };
         let keys = [
             ("a", format!("{} site a", verb(Target::SiteA))),
