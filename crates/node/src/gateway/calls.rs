@@ -23,8 +23,9 @@ impl<T> Calls<T> {
         self.oldest
     }
 
-    pub fn push(&mut self, call: T) {
+    pub fn push(&mut self, call: T) -> Origin {
         self.slots.push_back(Some(call));
+        Origin(self.oldest.0 + self.slots.len() as u64 - 1)
     }
 
     pub fn get(&mut self, origin: Origin) -> Option<&mut T> {

@@ -3,11 +3,12 @@
 //! Every step of a call is safe to repeat, so there is one cure for every loss: start the call again,
 //! when one of its routes changes or it has been quiet for a while. The steps are in `task`.
 //!
-//! Only so many calls run at a time, and the rest wait here, where waiting costs nothing. Let into the
-//! cluster, they would slow it until every call looked lost, and the repeats would keep it slow for good.
+//! Only so many calls run at a time, and the rest wait here for their `turns`, which costs nothing. Let into
+//! the cluster, they would slow it until every call looked lost, and the repeats would keep it slow for good.
 
 mod calls;
 mod task;
+mod turns;
 
 use ledger::{Origin, PartitionId, Ruling, TransferId};
 use replication::{NodeId, Route};
@@ -15,24 +16,25 @@ use service::{Call, Caller, Reply, RetryReason};
 
 use self::calls::Calls;
 use self::task::{Step, Task};
+use self::turns::{Kind, LineId, Turns};
 use crate::mail::Mail;
 use crate::message::Answer;
 use crate::{CallId, Config, Effect, Map, Time};
 
 pub(crate) struct Gateway {
     calls: Calls<Pending>,
-    /// Any call before this that still waits does so for a leader, and not for its turn.
-    next_to_start: Origin,
+    /// A waiting call that is in no line waits for a leader, and not for its turn.
+    turns: Turns,
     /// The calls that may hear a transfer's ruling, whoever brought it about.
     listeners: Map<TransferId, Vec<Origin>>,
-    /// The weight of all the calls, and of the running ones.
+    /// The weight of all the calls.
     held: usize,
-    running: usize,
 }
 
 struct Pending {
     call: CallId,
     caller: Caller,
+    line: LineId,
     arrived: Time,
     stage: Stage,
     weight: usize,
@@ -53,8 +55,7 @@ enum Stage {
 
 impl Gateway {
     pub fn new(me: NodeId, boot: u64) -> Self {
-        let calls = Calls::new(me, boot);
-        Self { next_to_start: calls.oldest(), calls, listeners: Map::default(), held: 0, running: 0 }
+        Self { calls: Calls::new(me, boot), turns: Turns::default(), listeners: Map::default(), held: 0 }
     }
 
     pub fn call(&mut self, id: CallId, caller: Caller, call: Call, config: &Config, mail: &mut Mail) {
@@ -62,14 +63,18 @@ impl Gateway {
             Ok(task) if self.held < config.tuning.calls_max => {
                 let weight = task.weight();
                 self.held += weight;
-                return self.calls.push(Pending {
+                let kind = if task.transfer().is_some() { Kind::Transfers } else { Kind::Reads };
+                let line = self.turns.line(caller, kind);
+                let origin = self.calls.push(Pending {
                     call: id,
                     caller,
+                    line,
                     arrived: mail.now,
                     stage: Stage::Waiting,
                     weight,
                     task,
                 });
+                return self.turns.join(line, origin);
             }
             Ok(_) => Reply::Retry(RetryReason::Overloaded),
             Err(reply) => reply,
@@ -79,16 +84,15 @@ impl Gateway {
 
     /// A call waits until all its partitions have leaders, so that an outage leaves no half-done work.
     pub fn start_waiting_calls(&mut self, config: &Config, mail: &mut Mail) {
-        while self.running < config.tuning.calls_running_max
-            && let Some((origin, pending)) = self.calls.next_from(&mut self.next_to_start)
-        {
+        while let Some(origin) = self.turns.next(config.tuning.calls_running_max) {
+            let Some(pending) = self.calls.get(origin) else { continue };
             let any = |route| pending.task.involves(|partition| mail.routes[partition.index()] == route);
             if any(Route::OtherSiteServes) {
                 self.finish(origin, Reply::Retry(RetryReason::OtherSiteServes), mail);
             } else if any(Route::NoQuorum) {
                 self.finish(origin, Reply::Retry(RetryReason::NoQuorum), mail);
-            } else if pending.stage == Stage::Waiting && !any(Route::Pending) {
-                pending.enter(Stage::Running { since: mail.now }, &mut self.running);
+            } else if !any(Route::Pending) {
+                pending.enter(Stage::Running { since: mail.now }, &mut self.turns);
                 pending.task.start(origin, mail);
             }
         }
@@ -124,10 +128,13 @@ impl Gateway {
 
     pub fn routes_changed(&mut self, changed: &[PartitionId]) {
         let mut cursor = self.calls.oldest();
-        self.next_to_start = cursor;
-        while let Some((_, pending)) = self.calls.next_from(&mut cursor) {
+        self.turns.empty_the_lines();
+        while let Some((origin, pending)) = self.calls.next_from(&mut cursor) {
             if pending.task.involves(|partition| changed.contains(&partition)) {
-                pending.enter(Stage::Waiting, &mut self.running);
+                pending.enter(Stage::Waiting, &mut self.turns);
+            }
+            if pending.stage == Stage::Waiting {
+                self.turns.join(pending.line, origin);
             }
         }
     }
@@ -143,7 +150,7 @@ impl Gateway {
                 && now >= since + tuning.resend_after
                 && pending.task.is_cheap_to_repeat()
             {
-                pending.enter(Stage::Overdue { since: now }, &mut self.running);
+                pending.enter(Stage::Overdue { since: now }, &mut self.turns);
                 pending.task.start(origin, mail);
             }
         }
@@ -151,7 +158,7 @@ impl Gateway {
 
     fn finish(&mut self, origin: Origin, reply: Reply, mail: &mut Mail) {
         let mut pending = self.calls.remove(origin);
-        pending.enter(Stage::Waiting, &mut self.running);
+        pending.enter(Stage::Waiting, &mut self.turns);
         self.held -= pending.weight;
         if let Some(transfer) = pending.task.transfer()
             && let indexmap::map::Entry::Occupied(mut listeners) = self.listeners.entry(transfer.id)
@@ -166,9 +173,9 @@ impl Gateway {
 }
 
 impl Pending {
-    fn enter(&mut self, stage: Stage, running: &mut usize) {
+    fn enter(&mut self, stage: Stage, turns: &mut Turns) {
         let weight_in = |stage| if matches!(stage, Stage::Running { .. }) { self.weight } else { 0 };
-        *running = *running + weight_in(stage) - weight_in(self.stage);
+        turns.recount(self.line, weight_in(self.stage), weight_in(stage));
         self.stage = stage;
     }
 }
