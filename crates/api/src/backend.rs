@@ -5,10 +5,10 @@
 //! uses up only its own allowance. That is also what bounds the channels here.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cluster::Identity;
-use ledger::OperatorName;
+use ledger::{OperatorName, Signature};
 use service::{Call, Caller, Reply, RetryReason};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -79,7 +79,10 @@ impl Session {
     /// Starts tagged calls, whose replies will arrive through `answers`.
     pub fn submit(&self, calls: impl Iterator<Item = (u64, Call)>, answers: &UnboundedSender<Answer>) {
         let mut admitted = Vec::new();
-        for (tag, call) in calls {
+        for (tag, mut call) in calls {
+            if let Some(signature) = call.signature_mut() {
+                *signature = self.sign();
+            }
             match self.admit(&call) {
                 Ok(allowance) => {
                     admitted.push((call, Responder { tag, way_back: Some((answers.clone(), allowance)) }));
@@ -99,13 +102,24 @@ impl Session {
         answer.map_or(Reply::Retry(RetryReason::OutcomeUnknown), |answer| answer.reply)
     }
 
+    fn sign(&self) -> Signature {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Signature { operator: self.operator.unwrap_or_default(), at_unix_ms: now.as_millis() as u64 }
+    }
+
     fn admit(&self, call: &Call) -> Result<OwnedSemaphorePermit, Reply> {
         // A large call, or one with a large reply, counts as many small ones.
         let weight = match call {
             Call::Transfer(_) | Call::Balance(_) => 1,
-            Call::Status => 64,
-            Call::OpenAccounts(_) | Call::DeclareLost(_) if self.operator().is_some() => 256,
-            Call::OpenAccounts(_) | Call::DeclareLost(_) => return Err(Reply::Forbidden),
+            Call::Status | Call::Cutoff(_) => 64,
+            Call::OpenAccounts(..) | Call::DeclareLost(_) | Call::Order(_) | Call::Audit { .. }
+                if self.operator().is_some() =>
+            {
+                256
+            }
+            Call::OpenAccounts(..) | Call::DeclareLost(_) | Call::Order(_) | Call::Audit { .. } => {
+                return Err(Reply::Forbidden);
+            }
         };
         let allowance = self.allowance.clone().try_acquire_many_owned(weight);
         allowance.map_err(|_| Reply::Retry(RetryReason::Overloaded))

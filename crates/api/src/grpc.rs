@@ -70,6 +70,22 @@ impl Ledger for Session {
         unary(self, call::Kind::Loss(request.into_inner())).await
     }
 
+    async fn take_cutoff(&self, request: Request<proto::CutoffOrder>) -> Unary {
+        unary(self, call::Kind::TakeCutoff(request.into_inner())).await
+    }
+
+    async fn get_cutoff(&self, request: Request<proto::CutoffQuery>) -> Unary {
+        unary(self, call::Kind::Cutoff(request.into_inner())).await
+    }
+
+    async fn make_change(&self, request: Request<proto::Change>) -> Unary {
+        unary(self, call::Kind::Change(request.into_inner())).await
+    }
+
+    async fn read_audit_log(&self, request: Request<proto::AuditQuery>) -> Unary {
+        unary(self, call::Kind::Audit(request.into_inner())).await
+    }
+
     async fn get_status(&self, request: Request<proto::StatusQuery>) -> Unary {
         unary(self, call::Kind::Status(request.into_inner())).await
     }

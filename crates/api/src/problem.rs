@@ -41,7 +41,7 @@ impl Problem {
     }
 
     pub fn conflict() -> Self {
-        let message = "this ID was used for a transfer with other content; nothing moved for this request";
+        let message = "this ID was used with other content; nothing was done for this request";
         Self::new(Class::Conflict, "id_already_used", message)
     }
 
@@ -52,6 +52,10 @@ impl Problem {
 
     pub fn unknown_account() -> Self {
         Self::new(Class::NotFound, "unknown_account", "there is no such account")
+    }
+
+    pub fn unknown_cutoff() -> Self {
+        Self::new(Class::NotFound, "unknown_cutoff", "no such cut-off has been taken")
     }
 
     pub fn loss_refused(why: String) -> Self {

@@ -1,31 +1,38 @@
 //! Calls and replies as protocol buffers, in both directions, so that node and client cannot disagree.
 
+mod office;
+
 use bytes::Bytes;
 use ledger::{
-    Account, AccountStatus, Balance, DeclineReason, Invalid, Opening, OpeningResult, Outcome, Transfer,
-    TransferId,
+    Account, AccountStatus, Action, Balance, DeclineReason, Epoch, Invalid, Opening, OpeningResult, Order,
+    Outcome, Refusal, Transfer, TransferId,
 };
 use service::{Call, Loss, LossAnswer, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
 
 use crate::Problem;
-use crate::proto::{self, account, call, declined, opened, reply, retry};
+use crate::proto::{self, account, call, changed, declined, opened, reply, retry};
 
 pub fn encode_call(call: &Call) -> call::Kind {
     match call {
         Call::Transfer(transfer) => call::Kind::Transfer(proto::Transfer {
-            id: Bytes::copy_from_slice(&transfer.id.0.to_be_bytes()),
+            id: encode_id(transfer.id),
             debit: transfer.debit.get(),
             credit: transfer.credit.get(),
             amount: transfer.amount.get(),
         }),
         Call::Balance(account) => call::Kind::Account(proto::AccountQuery { account: account.get() }),
-        Call::OpenAccounts(openings) => {
+        Call::OpenAccounts(openings, _) => {
             call::Kind::Openings(proto::Openings { openings: openings.iter().map(encode_opening).collect() })
         }
         Call::Status => call::Kind::Status(proto::StatusQuery {}),
         Call::DeclareLost(loss) => {
             call::Kind::Loss(proto::Loss { nodes: loss.nodes.clone(), confirmed_epoch: loss.confirmed_epoch })
         }
+        Call::Order(order) => office::encode_order(order),
+        Call::Cutoff(number) => {
+            call::Kind::Cutoff(proto::CutoffQuery { cutoff: number.unwrap_or_default().0 })
+        }
+        &Call::Audit { after, limit } => call::Kind::Audit(proto::AuditQuery { after, limit }),
     }
 }
 
@@ -33,9 +40,7 @@ pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
     Ok(
         match call.ok_or_else(|| Problem::invalid("unknown_call", "this node knows no such kind of call"))? {
             call::Kind::Transfer(proto::Transfer { id, debit, credit, amount }) => {
-                let id =
-                    id[..].try_into().map_err(|_| Problem::invalid("invalid_id", "an ID is 16 bytes"))?;
-                let id = TransferId(u128::from_be_bytes(id));
+                let id = decode_id(&id)?;
                 Call::Transfer(Transfer::new(id, debit.try_into()?, credit.try_into()?, amount.try_into()?)?)
             }
             call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
@@ -47,8 +52,26 @@ pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             call::Kind::Loss(proto::Loss { nodes, confirmed_epoch }) => {
                 Call::DeclareLost(Loss { nodes, confirmed_epoch })
             }
+            call::Kind::TakeCutoff(order) => {
+                Call::Order(Order::new(decode_id(&order.id)?, Action::CutOff).into())
+            }
+            call::Kind::Cutoff(query) => Call::Cutoff((query.cutoff > 0).then_some(Epoch(query.cutoff))),
+            call::Kind::Change(change) => {
+                let (id, change) = office::decode_change(change)?;
+                Call::Order(Order::new(id, Action::Change(change)).into())
+            }
+            call::Kind::Audit(proto::AuditQuery { after, limit }) => Call::Audit { after, limit },
         },
     )
+}
+
+fn encode_id(id: TransferId) -> Bytes {
+    Bytes::copy_from_slice(&id.0.to_be_bytes())
+}
+
+fn decode_id(id: &[u8]) -> Result<TransferId, Problem> {
+    let id = id.try_into().map_err(|_| Problem::invalid("invalid_id", "an ID is 16 bytes"))?;
+    Ok(TransferId(u128::from_be_bytes(id)))
 }
 
 /// One bad opening spoils the call, which then says which it was.
@@ -60,7 +83,7 @@ pub(crate) fn open_accounts<T, E: Into<Problem>>(
         return Err(Problem::too_many("accounts", OPENINGS_MAX));
     }
     let read = |(place, opening)| read(opening).map_err(|error| error.into().within(format!("item {place}")));
-    (1..).zip(openings).map(read).collect::<Result<_, _>>().map(Call::OpenAccounts)
+    (1..).zip(openings).map(read).collect::<Result<_, _>>().map(Call::open_accounts)
 }
 
 fn encode_opening(opening: &Opening) -> proto::Opening {
@@ -111,6 +134,14 @@ pub(crate) fn encode_reply(reply: Reply) -> reply::Kind {
             LossAnswer::Declared => reply::Kind::LossDeclared(proto::LossDeclared {}),
             LossAnswer::Refused(why) => reply::Kind::LossRefused(Problem::loss_refused(why).into()),
         },
+        Reply::Changed { refusal, replayed } => {
+            reply::Kind::Changed(proto::Changed { replayed, refusal: refusal.map(Numbered::number) })
+        }
+        Reply::Cutoff(cutoff) => reply::Kind::Cutoff(office::encode_cutoff(&cutoff)),
+        Reply::UnknownCutoff => reply::Kind::UnknownCutoff(Problem::unknown_cutoff().into()),
+        Reply::Audit(entries) => reply::Kind::Audit(proto::AuditPage {
+            entries: entries.into_iter().map(office::encode_entry).collect(),
+        }),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
         Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {
             reason: reason.number(),
@@ -150,6 +181,14 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         }
         reply::Kind::LossDeclared(_) => Reply::Loss(LossAnswer::Declared.into()),
         reply::Kind::LossRefused(why) => Reply::Loss(LossAnswer::Refused(why.message).into()),
+        reply::Kind::Changed(proto::Changed { replayed, refusal }) => {
+            Reply::Changed { refusal: office::decode_refusal(refusal)?, replayed }
+        }
+        reply::Kind::Cutoff(cutoff) => Reply::Cutoff(office::decode_cutoff(cutoff)?.into()),
+        reply::Kind::UnknownCutoff(_) => Reply::UnknownCutoff,
+        reply::Kind::Audit(page) => {
+            Reply::Audit(page.entries.into_iter().map(office::decode_entry).collect::<Option<_>>()?)
+        }
         reply::Kind::Forbidden(_) => Reply::Forbidden,
         // A reason from a newer version still means "send it again".
         reply::Kind::Retry(retry) => {
@@ -159,8 +198,7 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         | reply::Kind::UnknownTransfer(_)
         | reply::Kind::Feed(_)
         | reply::Kind::Statement(_)
-        | reply::Kind::BadCursor(_)
-        | reply::Kind::UnknownCutoff(_) => return None,
+        | reply::Kind::BadCursor(_) => return None,
         reply::Kind::Invalid(_) => return None,
     })
 }
@@ -191,7 +229,8 @@ macro_rules! numbered {
     };
 }
 
-numbered!(AccountStatus, account::Status: Open, Blocked, Closed);
+numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
 numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict);
+numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, DebitsInFlight, Overflow);
 numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, DeclaredLost, RateLimited);

@@ -167,7 +167,7 @@ async fn listen<T>(
 
 /// How long to wait for a node that answers pings and not the call, as when its disk hangs.
 fn patience(call: &Call) -> Duration {
-    Duration::from_secs(if matches!(call, Call::OpenAccounts(_)) { 15 } else { 1 })
+    Duration::from_secs(if matches!(call, Call::OpenAccounts(..)) { 15 } else { 1 })
 }
 
 /// Random, so that clients which failed together do not return together.

@@ -68,7 +68,7 @@ async fn open(
         _ => None,
     };
     let results =
-        client.persist(Call::OpenAccounts(batch), accept).await.map_err(ImportError::Interrupted)??;
+        client.persist(Call::open_accounts(batch), accept).await.map_err(ImportError::Interrupted)??;
     Ok(accounts.into_iter().zip(results).collect())
 }
 

@@ -171,7 +171,7 @@ impl Stream for Messages {
 impl Calls {
     /// Never blocks, and works on any thread. The reply will carry `tag`.
     pub fn send(&self, tag: u64, call: Call) -> Result<(), NotSent> {
-        if matches!(&call, Call::OpenAccounts(openings) if openings.len() > OPENINGS_MAX) {
+        if matches!(&call, Call::OpenAccounts(openings, _) if openings.len() > OPENINGS_MAX) {
             return Err(NotSent::TooLarge);
         }
         let call = proto::Call { tag, kind: Some(wire::encode_call(&call)) };

@@ -70,6 +70,8 @@ pub enum AccountStatus {
     Open,
     Blocked,
     Closed,
+    /// It is open, but its member is suspended.
+    Suspended,
 }
 
 impl AccountStatus {
@@ -77,7 +79,7 @@ impl AccountStatus {
     pub(crate) fn refusal(self) -> Option<DeclineReason> {
         match self {
             Self::Open => None,
-            Self::Blocked => Some(DeclineReason::AccountBlocked),
+            Self::Blocked | Self::Suspended => Some(DeclineReason::AccountBlocked),
             Self::Closed => Some(DeclineReason::AccountClosed),
         }
     }

@@ -4,6 +4,7 @@
 //! share, a row that changes meanwhile is kept aside, and the index is in many small shards that grow
 //! one at a time. Rows stay in the order of opening, which is the same on every replica.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -34,8 +35,12 @@ pub(crate) struct Row {
 }
 
 impl Row {
-    pub fn account(&self) -> Account {
-        let Self { id, member, balance, limit, status, .. } = *self;
+    /// A suspension is the member's, so that it need not visit a million rows.
+    pub fn account(&self, suspended: &BTreeSet<MemberId>) -> Account {
+        let Self { id, member, balance, limit, mut status, .. } = *self;
+        if status == AccountStatus::Open && suspended.contains(&member) {
+            status = AccountStatus::Suspended;
+        }
         Account { id, member, balance, limit, status }
     }
 }

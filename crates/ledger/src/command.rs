@@ -3,8 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::join::{DebitVote, HomeVote};
+use crate::office::Note;
 use crate::{
-    ArchivePosition, Decision, Delivery, EndedDebit, Opening, OpeningResult, Outcome, Transfer, TransferId,
+    ArchivePosition, Decision, Delivery, EndedDebit, Opening, OpeningResult, Order, OrderId, Outcome,
+    Signature, Transfer, TransferId,
 };
 
 /// Names the call that started some work, so that the answer finds its way back. The ledger only
@@ -27,7 +29,9 @@ pub enum Command {
     /// For the debit account's partition.
     Reserve(Request),
     Deliver(Delivery),
-    Open(Origin, Vec<Opening>),
+    Open(Origin, Vec<Opening>, Signature),
+    /// For the partition that keeps the register.
+    Order(Origin, Box<Order>),
 }
 
 /// What the home's archive said of an ID. It is looked up before the claim is logged, since applying
@@ -45,6 +49,7 @@ pub(crate) enum Message {
     DebitVote(Request, DebitVote),
     EndClaim(TransferId, Outcome),
     EndDebit { transfer: Transfer, settled: bool },
+    Office(Note),
 }
 
 /// A decision, and the call that brought it about. For any other call it is a replay.
@@ -66,4 +71,9 @@ pub enum Event {
     Lone(Transfer),
     DebitEnded(EndedDebit),
     Opened(Origin, Vec<OpeningResult>),
+    /// The register has the outcome of the order with this ID, and the call `tell` is waiting for it.
+    Registered {
+        id: OrderId,
+        tell: Origin,
+    },
 }

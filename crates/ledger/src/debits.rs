@@ -7,9 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::account_table::Row;
 use crate::join::DebitVote;
-use crate::{AccountId, Amount, DeclineReason, Map, Request, Transfer};
+use crate::{Account, AccountId, Amount, DeclineReason, Map, Request, Transfer};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Debits {
@@ -68,6 +67,15 @@ impl Debits {
         Found { numbers_below: self.next_number, left }
     }
 
+    /// The sum that is set aside on an account.
+    pub fn reserved(&self, account: AccountId) -> i128 {
+        self.lines.get(&account).map_or(0, |line| line.reserved)
+    }
+
+    pub fn accounts_with_reservations(&self) -> Vec<AccountId> {
+        self.lines.keys().copied().collect()
+    }
+
     /// Puts a debit at the back of its account's line, unless it is parked or reserved already.
     pub fn arrive(&mut self, request: Request) {
         let indexmap::map::Entry::Vacant(hold) = self.holds.entry(request.transfer) else { return };
@@ -99,7 +107,7 @@ impl Debits {
     }
 
     /// Votes on the parked debits that can leave the line. Call it after each change to the account.
-    pub fn review(&mut self, account: &Row, mut vote: impl FnMut(Request, DebitVote)) {
+    pub fn review(&mut self, account: Account, mut vote: impl FnMut(Request, DebitVote)) {
         let Some(line) = self.lines.get_mut(&account.id) else { return };
         let spendable = account.balance.spendable(account.limit);
         let mut barred = false;

@@ -12,7 +12,7 @@ use crate::account_table::{AccountTable, Page};
 use crate::partition::State;
 use crate::{ArchiveBatch, ArchivePosition, Partition};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Clone, Debug)]
 pub struct Image {

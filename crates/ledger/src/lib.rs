@@ -11,36 +11,46 @@
 //! [`Partition::apply`] is the whole state machine: the same commands in the same order give the
 //! same state, events and archive on every replica. Nothing here knows of Raft, sites, callers,
 //! clocks or I/O. Start reading at `partition`, then `home`, `debits` and `join` for the three roles.
+//! What operators do, from a block to a cut-off, starts at `office`.
 
 mod account;
 mod account_table;
+mod change;
 mod channel;
 mod command;
+mod cutoff;
 mod debits;
 mod home;
 mod image;
 mod join;
 mod money;
+mod office;
 mod operator;
+mod order;
 mod partition;
 mod placement;
 mod read;
 mod record;
+mod register;
 mod transfer;
 
 pub use account::{Account, AccountId, AccountStatus, MemberId, Opening, OpeningResult};
+pub use change::{Change, Refusal};
 pub use channel::{Channel, Delivery};
 pub use command::{Command, Event, Origin, Prior, Request, Ruling};
+pub use cutoff::{Cutoff, Epoch, Position};
 pub use debits::EndedDebit;
 pub use home::IdState;
 pub use image::Image;
 pub use join::MissingHalf;
 pub use money::{Amount, Balance, OverdraftLimit};
 pub use operator::{BadOperatorName, OperatorName};
+pub use order::{Action, AuditEntry, Deed, Order, OrderId, Signature};
 pub use partition::Partition;
 pub use placement::{PartitionId, Placement};
 pub use read::Reads;
 pub use record::{ArchiveBatch, ArchivePosition, DamagedRecord, Posting, Record};
+pub use register::Register;
 pub use transfer::{Decision, DeclineReason, Invalid, Outcome, Transfer, TransferId};
 
 /// Clients choose the keys, so the hash is seeded at random. The order of iteration follows from the

@@ -4,20 +4,21 @@
 //! Invariant: over all partitions, balances plus issuers equal the debits that have been committed and
 //! are still only reserved. When nothing is in flight, that is zero.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
 use serde::{Deserialize, Serialize};
 
 use crate::account_table::{AccountTable, Row};
 use crate::command::Message;
+use crate::cutoff::Positions;
 use crate::debits::Debits;
 use crate::home::Home;
 use crate::join::{DebitVote, HomeVote, Join, Meeting};
 use crate::{
     Account, AccountId, AccountStatus, ArchiveBatch, ArchivePosition, Balance, Channel, Command, Decision,
-    DeclineReason, Event, IdState, MissingHalf, Opening, OpeningResult, Outcome, PartitionId, Placement,
-    Posting, Prior, Record, Request, Ruling, Transfer, TransferId,
+    DeclineReason, Epoch, Event, IdState, MemberId, MissingHalf, Opening, OpeningResult, OrderId, Outcome,
+    PartitionId, Placement, Posting, Prior, Record, Register, Request, Ruling, Transfer, TransferId,
 };
 
 #[derive(Debug)]
@@ -34,30 +35,37 @@ pub(crate) struct State {
     pub home: Home,
     pub debits: Debits,
     join: Join,
-    post: Post,
-    /// The other side of every opening balance.
-    issuer: i128,
+    pub post: Post,
+    pub positions: Positions,
+    pub suspended: BTreeSet<MemberId>,
+    /// Empty in all partitions but one.
+    pub register: Register,
 }
 
 /// Sends messages to other partitions, and to this one without leaving the entry.
 #[derive(Clone, Debug, Deserialize, Serialize)]
-struct Post {
-    id: PartitionId,
-    placement: Placement,
+pub(crate) struct Post {
+    pub id: PartitionId,
+    pub placement: Placement,
     channels: Vec<Channel>,
     #[serde(skip)]
     inbox: VecDeque<Message>,
 }
 
 impl Post {
-    fn send(&mut self, message: Message) {
+    pub fn send(&mut self, message: Message) {
         let to = match message {
             Message::HomeVote(request, _) | Message::DebitVote(request, _) => {
                 self.placement.of_account(request.transfer.credit)
             }
             Message::EndClaim(id, _) => self.placement.of_id(id),
             Message::EndDebit { transfer, .. } => self.placement.of_account(transfer.debit),
+            Message::Office(_) => Register::KEEPER,
         };
+        self.send_to(to, message);
+    }
+
+    pub fn send_to(&mut self, to: PartitionId, message: Message) {
         if to == self.id {
             self.inbox.push_back(message);
         } else {
@@ -65,7 +73,7 @@ impl Post {
         }
     }
 
-    fn debit_votes(&mut self) -> impl FnMut(Request, DebitVote) {
+    pub fn debit_votes(&mut self) -> impl FnMut(Request, DebitVote) {
         |request, vote| self.send(Message::DebitVote(request, vote))
     }
 }
@@ -87,7 +95,9 @@ impl Partition {
             debits: Debits::default(),
             join: Join::default(),
             post,
-            issuer: 0,
+            positions: Positions::new(placement),
+            suspended: BTreeSet::new(),
+            register: Register::default(),
         };
         Self { accounts: AccountTable::from_pages(Vec::new()), state, records: ArchiveBatch::default() }
     }
@@ -100,8 +110,10 @@ impl Partition {
             match command {
                 Command::Reserve(request) => accounts.push(request.transfer.debit),
                 Command::Deliver(delivery) => accounts.extend(delivery.accounts_credited()),
-                Command::Open(_, openings) => accounts.extend(openings.iter().map(|opening| opening.account)),
-                Command::Claim(..) => {}
+                Command::Open(_, openings, _) => {
+                    accounts.extend(openings.iter().map(|opening| opening.account))
+                }
+                Command::Claim(..) | Command::Order(..) => {}
             }
         }
         self.accounts.prefetch(&accounts);
@@ -115,12 +127,12 @@ impl Partition {
                 let Post { channels, inbox, .. } = &mut self.state.post;
                 inbox.extend(channels[delivery.from().index()].accept(delivery));
             }
-            Command::Open(origin, openings) => {
-                events.push(Event::Opened(
-                    origin,
-                    openings.into_iter().map(|terms| self.open(terms)).collect(),
-                ));
+            Command::Open(origin, openings, signature) => {
+                let results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
+                self.report_openings(&openings, &results, signature);
+                events.push(Event::Opened(origin, results));
             }
+            Command::Order(origin, order) => self.take_order(origin, *order, events),
         }
         while let Some(message) = self.state.post.inbox.pop_front() {
             self.receive(message, events);
@@ -138,10 +150,10 @@ impl Partition {
     }
 
     fn reserve(&mut self, request: Request) {
-        let State { debits, post, .. } = &mut self.state;
+        let State { debits, post, suspended, .. } = &mut self.state;
         if let Some(account) = self.accounts.get(request.transfer.debit) {
             debits.arrive(request);
-            debits.review(account, post.debit_votes());
+            debits.review(account.account(suspended), post.debit_votes());
         } else {
             post.send(Message::DebitVote(request, DebitVote::Declined(DeclineReason::UnknownAccount)));
         }
@@ -155,6 +167,7 @@ impl Partition {
             }
             Message::EndClaim(id, outcome) => return self.end_claim(id, outcome, events),
             Message::EndDebit { transfer, settled } => return self.end_debit(transfer, settled, events),
+            Message::Office(note) => return self.read_note(note, events),
         };
         match meeting {
             Meeting::Met(request, home, debit) => self.conclude(request, home, debit, events),
@@ -186,15 +199,16 @@ impl Partition {
         let Some(account) = self.accounts.get_mut(transfer.credit) else {
             return Outcome::Declined(DeclineReason::UnknownAccount);
         };
-        if let Some(reason) = account.status.refusal() {
+        if let Some(reason) = account.account(&self.state.suspended).status.refusal() {
             return Outcome::Declined(reason);
         }
         let Some(balance) = account.balance.credit(transfer.amount) else {
             return Outcome::Declined(DeclineReason::Overflow);
         };
-        book(account, transfer.id, balance, &mut self.records);
+        let cause = Cause::Transfer(transfer.id, self.state.positions.epoch());
+        book(account, cause, balance, &mut self.state.positions, &mut self.records);
         self.state.debits.note_credit(account.id, transfer.amount);
-        self.state.debits.review(account, self.state.post.debit_votes());
+        self.state.debits.review(account.account(&self.state.suspended), self.state.post.debit_votes());
         Outcome::Settled
     }
 
@@ -209,9 +223,11 @@ impl Partition {
         let account = self.accounts.get_mut(transfer.debit).expect("it held a reservation");
         if settled {
             let balance = account.balance.debit(transfer.amount, account.limit).expect("it was reserved");
-            book(account, transfer.id, balance, &mut self.records);
+            let committed_in = self.state.post.placement.of_account(transfer.credit);
+            let cause = Cause::Transfer(transfer.id, self.state.positions.epoch_of(committed_in));
+            book(account, cause, balance, &mut self.state.positions, &mut self.records);
         }
-        self.state.debits.review(account, self.state.post.debit_votes());
+        self.state.debits.review(account.account(&self.state.suspended), self.state.post.debit_votes());
     }
 
     fn open(&mut self, opening: Opening) -> OpeningResult {
@@ -232,18 +248,42 @@ impl Partition {
                     last_record,
                     terms,
                 });
-                self.state.issuer -= i128::from(balance.0);
+                self.state.positions.open(member, balance.0);
                 OpeningResult::Opened
             }
         }
     }
 }
 
+/// Why a balance changes.
+pub(crate) enum Cause {
+    /// With the epoch in which it committed.
+    Transfer(TransferId, Epoch),
+    Funding(OrderId),
+}
+
 /// The only place where a balance changes.
-fn book(account: &mut Row, transfer: TransferId, balance: Balance, records: &mut ArchiveBatch) {
+pub(crate) fn book(
+    account: &mut Row,
+    cause: Cause,
+    balance: Balance,
+    positions: &mut Positions,
+    records: &mut ArchiveBatch,
+) {
     let Row { id, member, last_record: previous, .. } = *account;
-    let posting =
-        Posting { transfer, account: id, member, change: balance.0 - account.balance.0, balance, previous };
+    let change = balance.0 - account.balance.0;
+    let (transfer, epoch, funding) = match cause {
+        Cause::Transfer(id, epoch) => {
+            positions.post(member, change, epoch);
+            (id, epoch, false)
+        }
+        Cause::Funding(id) => {
+            positions.issue(member, change);
+            (id, positions.epoch(), true)
+        }
+    };
+    let late = epoch < positions.epoch();
+    let posting = Posting { transfer, account: id, member, change, balance, epoch, late, funding, previous };
     account.last_record = records.push(&Record::Posted(posting));
     account.balance = balance;
 }
@@ -256,7 +296,7 @@ impl Partition {
 
     /// The account as it stands here. Its balance is not a read: see [`crate::Reads`].
     pub fn account(&self, id: AccountId) -> Option<Account> {
-        self.accounts.get(id).map(Row::account)
+        self.accounts.get(id).map(|row| row.account(&self.state.suspended))
     }
 
     pub fn account_count(&self) -> usize {
@@ -267,7 +307,7 @@ impl Partition {
     pub fn net_position(&self) -> i128 {
         let pages = self.accounts.share_pages();
         let rows = pages.iter().flat_map(|page| page.iter());
-        self.state.issuer + rows.map(|row| i128::from(row.balance.0)).sum::<i128>()
+        self.state.positions.issuer() + rows.map(|row| i128::from(row.balance.0)).sum::<i128>()
     }
 
     pub fn id_state(&self, id: TransferId) -> IdState {
@@ -286,11 +326,15 @@ impl Partition {
         self.state.join.missing_half(transfer)
     }
 
-    /// Open claims, held debits, lone votes and messages not yet acknowledged.
+    /// Open claims, held debits, lone votes, orders under way and messages not yet acknowledged.
     pub fn work_in_flight(&self) -> usize {
-        let State { home, debits, join, post, .. } = &self.state;
+        let State { home, debits, join, post, register, .. } = &self.state;
         let unacknowledged: u64 = post.channels.iter().map(|it| it.posted() - it.acknowledged()).sum();
-        home.open_claims() + debits.held() + join.lone().len() + unacknowledged as usize
+        home.open_claims()
+            + debits.held()
+            + join.lone().len()
+            + register.orders_under_way()
+            + unacknowledged as usize
     }
 
     /// Where the next record goes.

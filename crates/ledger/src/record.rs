@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Balance, Decision, MemberId, Opening, TransferId};
+use crate::{AccountId, Balance, Decision, Epoch, MemberId, Opening, TransferId};
 
 /// An offset in bytes from the start of a partition's archive.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
@@ -21,7 +21,7 @@ pub enum Record {
     Decided(Decision),
 }
 
-/// One leg of a settled transfer.
+/// One leg of a settled transfer, or a funding.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Posting {
     pub transfer: TransferId,
@@ -30,6 +30,12 @@ pub struct Posting {
     /// Negative for a debit.
     pub change: i64,
     pub balance: Balance,
+    /// The first cut-off that includes it. Both legs of a transfer have the same.
+    pub epoch: Epoch,
+    /// A debit that was posted after its partition had entered a later epoch.
+    pub late: bool,
+    /// The money came from the issuer, and `transfer` is the ID of an operator's order.
+    pub funding: bool,
     /// The account's previous posting, or its opening.
     pub previous: ArchivePosition,
 }

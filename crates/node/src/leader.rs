@@ -15,6 +15,7 @@ use crate::courier::Courier;
 use crate::entry::Backlog;
 use crate::mail::Mail;
 use crate::message::Answer;
+use crate::office::{Inquiry, Report};
 use crate::{Config, Time, group};
 
 /// New work is dropped beyond the first bound, and even work that finishes a transfer beyond the second.
@@ -31,10 +32,17 @@ pub(crate) struct Leader {
     courier: Courier,
     chaser: Chaser,
     /// Reads that wait for proof that this replica still leads, each with its round's number.
-    unconfirmed: VecDeque<(u64, Origin, AccountId)>,
+    unconfirmed: VecDeque<(u64, Origin, Query)>,
     reads: Reads<Origin>,
     /// The newer and the older half of the debits lately logged.
     reserves: [IndexSet<Transfer, foldhash::fast::RandomState>; 2],
+}
+
+/// What only a confirmed leader may answer.
+#[derive(Debug)]
+pub(crate) enum Query {
+    Balance(AccountId),
+    Office(Inquiry),
 }
 
 impl Leader {
@@ -103,28 +111,30 @@ impl Leader {
     pub fn read(
         &mut self,
         origin: Origin,
-        account: AccountId,
+        query: Query,
         partition: PartitionId,
         replicator: &mut Replicator,
     ) {
         if self.unconfirmed.len() + self.reads.waiting() < READS_MAX
             && let Some(round) = replicator.confirm_read(group(partition))
         {
-            self.unconfirmed.push_back((round, origin, account));
+            self.unconfirmed.push_back((round, origin, query));
         }
     }
 
     pub fn reads_confirmed(&mut self, through: u64, ledger: &Partition, mail: &mut Mail) {
-        while let Some((_, origin, account)) = self.unconfirmed.pop_front_if(|(round, ..)| *round <= through)
-        {
-            self.reads.begin(ledger, account, origin, |origin, account| {
-                mail.answer(origin, Answer::Account(account))
-            });
+        while let Some((_, origin, query)) = self.unconfirmed.pop_front_if(|(round, ..)| *round <= through) {
+            match query {
+                Query::Balance(account) => self.reads.begin(ledger, account, origin, |origin, account| {
+                    mail.answer(origin, Answer::Account(account))
+                }),
+                Query::Office(inquiry) => mail.answer(origin, Answer::Office(inquiry.answer(ledger))),
+            }
         }
     }
 
     /// Every replica sees the events; only the leader acts on them.
-    pub fn act_on(&mut self, event: Event, partition: PartitionId, config: &Config, mail: &mut Mail) {
+    pub fn act_on(&mut self, event: Event, ledger: &Partition, config: &Config, mail: &mut Mail) {
         match event {
             Event::Ruled { ruling, tell: Some(origin) } => mail.answer(origin, Answer::Ruled(ruling)),
             Event::Ruled { tell: None, .. } => {}
@@ -132,7 +142,8 @@ impl Leader {
             Event::DebitEnded(ended) => {
                 self.reads.follow(&ended, |origin, account| mail.answer(origin, Answer::Account(account)));
             }
-            Event::Opened(origin, results) => mail.answer(origin, Answer::Opened(partition, results)),
+            Event::Opened(origin, results) => mail.answer(origin, Answer::Opened(ledger.id(), results)),
+            Event::Registered { id, tell } => mail.answer(tell, Answer::Office(Report::on(id, ledger))),
         }
     }
 

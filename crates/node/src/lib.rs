@@ -18,6 +18,7 @@ mod loss;
 mod mail;
 mod message;
 mod node;
+mod office;
 mod replay;
 mod replica;
 mod status;

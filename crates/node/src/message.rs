@@ -1,12 +1,14 @@
 //! What nodes tell each other. Any message may be lost, delayed, repeated or reordered.
 
 use ledger::{
-    Account, AccountId, ArchivePosition, Delivery, MemberId, Opening, OpeningResult, Origin, PartitionId,
-    Prior, Request, Ruling, Transfer, TransferId,
+    Account, AccountId, ArchivePosition, Delivery, MemberId, Opening, OpeningResult, Order, Origin,
+    PartitionId, Prior, Request, Ruling, Signature, Transfer, TransferId,
 };
 use replication::{Cause, NodeId, Packet};
 use serde::{Deserialize, Serialize};
 use service::CatchUp;
+
+use crate::office::{Inquiry, Report};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Message {
@@ -42,7 +44,9 @@ pub enum Work {
     /// Likewise, and it is never dropped as a repeat.
     ReserveAgain(Request),
     Deliver(Delivery, Cause),
-    Open(Origin, Vec<Opening>),
+    Open(Origin, Vec<Opening>, Signature),
+    Order(Origin, Box<Order>),
+    Inquire(Origin, Inquiry),
     Read(Origin, AccountId),
 }
 
@@ -58,6 +62,7 @@ pub enum Answer {
     /// As of some instant since the read was sent.
     Account(Option<Account>),
     Opened(PartitionId, Vec<OpeningResult>),
+    Office(Report),
 }
 
 /// An origin is the gateway's node in the top byte, and the call's number below that.

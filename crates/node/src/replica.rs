@@ -13,7 +13,7 @@ use ledger::{
 use replication::Replicator;
 
 use crate::disk::{Finding, Job, Lookup};
-use crate::leader::Leader;
+use crate::leader::{Leader, Query};
 use crate::mail::Mail;
 use crate::message::{Answer, Question, Work};
 use crate::replay::{self, Replay};
@@ -134,8 +134,14 @@ impl Replica {
                     leader.log(Command::Deliver(delivery));
                 }
             }
-            Work::Open(origin, openings) => leader.log(Command::Open(origin, openings)),
-            Work::Read(origin, account) => leader.read(origin, account, ledger.id(), replicator),
+            Work::Open(origin, openings, signature) => leader.log(Command::Open(origin, openings, signature)),
+            Work::Order(origin, order) => leader.log(Command::Order(origin, order)),
+            Work::Read(origin, account) => {
+                leader.read(origin, Query::Balance(account), ledger.id(), replicator)
+            }
+            Work::Inquire(origin, inquiry) => {
+                leader.read(origin, Query::Office(inquiry), ledger.id(), replicator)
+            }
         }
     }
 
@@ -218,7 +224,7 @@ impl Replica {
                 if let Event::Ruled { ruling, .. } = event {
                     ruled(ruling, mail);
                 }
-                leader.act_on(event, self.id, config, mail);
+                leader.act_on(event, ledger, config, mail);
             }
             leader.applied(replicator.cause(group(self.id)), ledger, mail);
         }

@@ -8,7 +8,10 @@ mod status;
 
 use std::time::Duration;
 
-use ledger::{Account, AccountId, MemberId, Opening, OpeningResult, Outcome, Transfer};
+use ledger::{
+    Account, AccountId, AuditEntry, Cutoff, Epoch, MemberId, Opening, OpeningResult, Order, Outcome, Refusal,
+    Signature, Transfer,
+};
 use serde::{Deserialize, Serialize};
 
 pub use loss::{Loss, LossAnswer};
@@ -16,6 +19,8 @@ pub use status::{CatchUp, Mode, NodeStatus, PartitionStatus, Status};
 
 /// The most accounts that one call may open.
 pub const OPENINGS_MAX: usize = 10_000;
+/// The most entries in one page of the audit log.
+pub const AUDIT_PAGE_MAX: u32 = 1_000;
 
 /// How long to wait after [`RetryReason::RateLimited`]. HTTP rounds it up to a second.
 pub const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -39,10 +44,34 @@ pub enum Call {
     Transfer(Transfer),
     Balance(AccountId),
     /// For operators. Safe to repeat.
-    OpenAccounts(Vec<Opening>),
+    OpenAccounts(Vec<Opening>, Signature),
     Status,
     /// For operators.
     DeclareLost(Loss),
+    /// For operators: a cut-off or a change. Safe to repeat.
+    Order(Box<Order>),
+    /// A cut-off that was taken earlier; with no number, the latest.
+    Cutoff(Option<Epoch>),
+    /// For operators: the audit log's entries after this number.
+    Audit {
+        after: u64,
+        limit: u32,
+    },
+}
+
+impl Call {
+    pub fn open_accounts(openings: Vec<Opening>) -> Self {
+        Self::OpenAccounts(openings, Signature::default())
+    }
+
+    /// Where the front writes who made the call, if it goes in the audit log. Clients send no signature.
+    pub fn signature_mut(&mut self) -> Option<&mut Signature> {
+        match self {
+            Self::OpenAccounts(_, signature) => Some(signature),
+            Self::Order(order) => Some(&mut order.signature),
+            _ => None,
+        }
+    }
 }
 
 /// Every call gets exactly one reply, within a bounded time.
@@ -53,7 +82,7 @@ pub enum Reply {
         outcome: Outcome,
         replayed: bool,
     },
-    /// The transfer's ID was used with other content. Nothing moved for this call.
+    /// The ID of the transfer or the order was used with other content. Nothing moved for this call.
     Conflict,
     /// The account, as of some instant during the call.
     Account(Account),
@@ -63,6 +92,16 @@ pub enum Reply {
     Opened(Vec<OpeningResult>),
     Status(Box<Status>),
     Loss(Box<LossAnswer>),
+    /// A change's final outcome: it was made, unless there is a refusal.
+    Changed {
+        refusal: Option<Refusal>,
+        replayed: bool,
+    },
+    /// As much of it as the caller may see.
+    Cutoff(Box<Cutoff>),
+    UnknownCutoff,
+    /// Oldest first.
+    Audit(Vec<AuditEntry>),
     /// Not the caller's account, or not a call for members. A transfer's ID is not used up.
     Forbidden,
     /// Not final: the call was refused, or its outcome is not known here. Send it again, at either site.

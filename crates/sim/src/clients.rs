@@ -198,7 +198,7 @@ impl World<'_> {
             (&Call::Transfer(transfer), &Reply::Decided { outcome, .. }) => {
                 self.audit_outcome(transfer, outcome)
             }
-            (Call::OpenAccounts(openings), Reply::Opened(results)) => {
+            (Call::OpenAccounts(openings, _), Reply::Opened(results)) => {
                 let opened = results.len() == openings.len() && !results.contains(&OpeningResult::Conflict);
                 check!(opened, "new accounts were answered with {results:?}");
                 openings.iter().for_each(|opening| self.audit_opening(opening.account));

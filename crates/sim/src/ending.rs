@@ -26,7 +26,7 @@ impl World<'_> {
     pub fn begin(&mut self) {
         self.start(ALL);
         for openings in self.clients.workload.openings().chunks(OPENINGS_MAX) {
-            self.clients.insist(self.now, Caller::Operator, Call::OpenAccounts(openings.to_vec()));
+            self.clients.insist(self.now, Caller::Operator, Call::open_accounts(openings.to_vec()));
         }
         self.await_that("the accounts are open", |world| world.clients.are_done());
         self.back_up();

@@ -139,7 +139,7 @@ impl Workload {
     fn late_openings(&mut self, dice: &mut Dice) -> Call {
         let first = self.late_accounts;
         self.late_accounts += dice.pick(&[1, 3, 12]);
-        Call::OpenAccounts((first..self.late_accounts).map(|number| opening(number, 70, 0)).collect())
+        Call::open_accounts((first..self.late_accounts).map(|number| opening(number, 70, 0)).collect())
     }
 
     fn any_account(&self, dice: &mut Dice) -> AccountId {

@@ -107,9 +107,9 @@ pub(super) fn refusal(reply: Reply) -> Problem {
         Reply::Forbidden => Problem::forbidden(),
         Reply::UnknownAccount => Problem::unknown_account(),
         Reply::Retry(reason) => reason.into(),
-        Reply::Decided { .. } | Reply::Account(_) | Reply::Opened(_) | Reply::Status(_) | Reply::Loss(_) => {
-            RetryReason::OutcomeUnknown.into()
-        }
+        Reply::UnknownCutoff => Problem::unknown_cutoff(),
+        // Some other call's reply.
+        _ => RetryReason::OutcomeUnknown.into(),
     }
 }
 

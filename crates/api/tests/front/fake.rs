@@ -179,10 +179,10 @@ impl Book {
                 Some(_) => Reply::Forbidden,
                 None => Reply::UnknownAccount,
             },
-            Call::OpenAccounts(openings) => {
+            Call::OpenAccounts(openings, _) => {
                 Reply::Opened(openings.into_iter().map(|new| self.open(new)).collect())
             }
-            Call::Status | Call::DeclareLost(_) => unreachable!("these are not about the book"),
+            other => unreachable!("{other:?} is not about the book"),
         }
     }
 

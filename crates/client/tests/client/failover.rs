@@ -86,7 +86,10 @@ async fn it_leaves_a_paused_site_and_returns_when_that_wakes() {
     let operator = client(&world, Caller::Operator);
     operator.balance(account(1)).await.unwrap();
     let pauses: Vec<_> = world.nodes[..3].iter().map(FakeNode::pause).collect();
-    assert!(matches!(operator.call(Call::OpenAccounts(vec![opening(50, 7, 0)])).await, Ok(Reply::Opened(_))));
+    assert!(matches!(
+        operator.call(Call::open_accounts(vec![opening(50, 7, 0)])).await,
+        Ok(Reply::Opened(_))
+    ));
 
     drop(pauses);
     let before = received(&world.nodes[..3]);

@@ -61,7 +61,7 @@ impl Bank {
             Opening::new(account(number), 7.try_into().unwrap(), Balance(balance), limit.try_into().unwrap());
         self.apply(
             self.placement.of_account(account(number)),
-            Command::Open(Origin(0), vec![opening.unwrap()]),
+            Command::Open(Origin(0), vec![opening.unwrap()], Default::default()),
         );
         self.opened.pop().unwrap()
     }
@@ -193,7 +193,7 @@ impl Bank {
                 Event::DebitEnded(ended) => self.reads[at].follow(&ended, |name, account| {
                     self.balances_read.push((name, account.unwrap().balance.0));
                 }),
-                Event::Lone(_) => {}
+                Event::Lone(_) | Event::Registered { .. } => {}
             }
         }
         let Some(batch) = self.partitions[at].take_records() else { return };

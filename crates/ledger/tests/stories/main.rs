@@ -5,8 +5,8 @@ mod bank;
 use meridian_ledger::DeclineReason::{InsufficientFunds, Overflow, UnknownAccount};
 use meridian_ledger::Outcome::{Declined, Settled};
 use meridian_ledger::{
-    ArchiveBatch, ArchivePosition, Balance, Command, Opening, OpeningResult, Origin, Partition, PartitionId,
-    Placement, Posting, Record, TransferId,
+    ArchiveBatch, ArchivePosition, Balance, Command, Epoch, Opening, OpeningResult, Origin, Partition,
+    PartitionId, Placement, Posting, Record, TransferId,
 };
 
 use crate::bank::{Bank, transfer};
@@ -212,10 +212,16 @@ fn a_checkpoint_holds_the_instant_at_which_it_was_taken() {
         Opening::new(number.try_into().unwrap(), 1.try_into().unwrap(), Balance(9), Default::default())
             .unwrap()
     };
-    partition.apply(Command::Open(Origin(0), (1..=3000).map(opening).collect()), &mut Vec::new());
+    partition.apply(
+        Command::Open(Origin(0), (1..=3000).map(opening).collect(), Default::default()),
+        &mut Vec::new(),
+    );
     partition.take_records();
     let image = partition.image();
-    partition.apply(Command::Open(Origin(0), (3001..=5000).map(opening).collect()), &mut Vec::new());
+    partition.apply(
+        Command::Open(Origin(0), (3001..=5000).map(opening).collect(), Default::default()),
+        &mut Vec::new(),
+    );
     let mut bytes = Vec::new();
     image.write_to(&mut bytes).unwrap();
     let restored = Partition::read_from(&mut &bytes[..]).unwrap();
@@ -242,6 +248,9 @@ fn the_longest_record_is_read_back_and_any_damage_to_it_is_found() {
         member: 65_535.try_into().unwrap(),
         change: -i64::MAX,
         balance: Balance(-i64::MAX),
+        epoch: Epoch(u64::MAX),
+        late: true,
+        funding: false,
         previous: ArchivePosition(u64::MAX),
     });
     let mut batch = ArchiveBatch::at(at);

@@ -5,13 +5,14 @@
 //! nothing behind that could settle later. Second, has the ID been decided? If so, a retry writes nothing.
 
 use ledger::{
-    AccountId, MemberId, Opening, OpeningResult, Origin, PartitionId, Placement, Prior, Request, Transfer,
-    TransferId,
+    AccountId, MemberId, Opening, OpeningResult, Origin, PartitionId, Placement, Prior, Request, Signature,
+    Transfer, TransferId,
 };
 use service::{Call, Caller, Reply};
 
 use crate::mail::Mail;
 use crate::message::{Answer, Question, Work};
+use crate::office::Errand;
 
 /// So many openings take about the memory and the work of one transfer.
 const OPENINGS_A_WEIGHT: usize = 8;
@@ -32,7 +33,9 @@ pub(super) enum Task {
     Open {
         shares: Vec<Share>,
         results: Vec<OpeningResult>,
+        signature: Box<Signature>,
     },
+    Office(Errand),
 }
 
 /// One partition's openings, and their places in the call.
@@ -61,9 +64,11 @@ impl Task {
                 permitted: false,
             }),
             Call::Balance(account) => Ok(Self::Balance { account, partition: placement.of_account(account) }),
-            Call::OpenAccounts(_) if caller != Caller::Operator => Err(Reply::Forbidden),
-            Call::OpenAccounts(openings) if openings.is_empty() => Err(Reply::Opened(Vec::new())),
-            Call::OpenAccounts(openings) => {
+            Call::OpenAccounts(..) | Call::Order(_) | Call::Audit { .. } if caller != Caller::Operator => {
+                Err(Reply::Forbidden)
+            }
+            Call::OpenAccounts(openings, _) if openings.is_empty() => Err(Reply::Opened(Vec::new())),
+            Call::OpenAccounts(openings, signature) => {
                 let empty = |partition| Share { partition, openings: Vec::new(), places: Vec::new() };
                 let mut shares: Vec<_> = placement.all().map(empty).collect();
                 for (place, &opening) in openings.iter().enumerate() {
@@ -72,8 +77,15 @@ impl Task {
                     share.places.push(place);
                 }
                 shares.retain(|share| !share.openings.is_empty());
-                Ok(Self::Open { shares, results: vec![OpeningResult::Conflict; openings.len()] })
+                Ok(Self::Open {
+                    shares,
+                    results: vec![OpeningResult::Conflict; openings.len()],
+                    signature: signature.into(),
+                })
             }
+            Call::Order(order) => Ok(Self::Office(Errand::order(order, placement))),
+            Call::Cutoff(number) => Ok(Self::Office(Errand::cutoff(number, caller))),
+            Call::Audit { after, limit } => Ok(Self::Office(Errand::audit(after, limit))),
             Call::Status | Call::DeclareLost(_) => unreachable!("the node answers these itself"),
         }
     }
@@ -103,6 +115,7 @@ impl Task {
             Self::Transfer { home, debit, credit, .. } => test(*home) || test(*debit) || test(*credit),
             Self::Balance { partition, .. } => test(*partition),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
+            Self::Office(errand) => errand.involves(test),
         }
     }
 
@@ -113,11 +126,12 @@ impl Task {
             }
             Self::Transfer { transfer, home, .. } => mail.ask(home, origin, Question::Decision(transfer.id)),
             Self::Balance { account, partition } => mail.work(partition, Work::Read(origin, account)),
-            Self::Open { ref shares, .. } => {
-                shares
-                    .iter()
-                    .for_each(|share| mail.work(share.partition, Work::Open(origin, share.openings.clone())));
+            Self::Open { ref shares, ref signature, .. } => {
+                for share in shares {
+                    mail.work(share.partition, Work::Open(origin, share.openings.clone(), **signature));
+                }
             }
+            Self::Office(ref errand) => errand.start(origin, mail),
         }
     }
 
@@ -153,7 +167,7 @@ impl Task {
                 Some(_) => Reply::Forbidden,
                 None => Reply::UnknownAccount,
             }),
-            (Self::Open { shares, results }, Answer::Opened(partition, opened)) => {
+            (Self::Open { shares, results, .. }, Answer::Opened(partition, opened)) => {
                 for share in shares.extract_if(.., |share| share.partition == partition) {
                     share.places.iter().zip(&opened).for_each(|(&place, &result)| results[place] = result);
                 }
@@ -162,6 +176,9 @@ impl Task {
                 } else {
                     Step::Wait
                 }
+            }
+            (Self::Office(errand), Answer::Office(report)) => {
+                errand.hear(report, origin, mail).map_or(Step::Wait, Step::Reply)
             }
             // A late answer to an earlier step, or a rival's claim, whose ruling will come.
             _ => Step::Wait,

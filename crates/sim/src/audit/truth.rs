@@ -55,11 +55,11 @@ impl Truth {
         let payload = Some(&entry.data[..]).filter(|payload| !payload.is_empty());
         for command in payload.into_iter().flat_map(node::commands) {
             match &command {
-                Command::Open(_, openings) => openings
+                Command::Open(_, openings, _) => openings
                     .iter()
                     .for_each(|opening| _ = self.openings.entry(opening.account).or_insert(index)),
                 Command::Claim(..) | Command::Reserve(_) => self.halves += 1,
-                Command::Deliver(_) => {}
+                Command::Deliver(_) | Command::Order(..) => {}
             }
             self.ledger.apply(command, &mut events);
         }

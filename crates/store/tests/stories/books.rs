@@ -36,7 +36,7 @@ impl Books {
         let opened: Vec<_> = ours.take(count).collect();
         let (member, balance, limit) = (1.try_into().unwrap(), Balance(1 << 40), 0.try_into().unwrap());
         let openings = opened.iter().map(|&account| Opening::new(account, member, balance, limit).unwrap());
-        self.ledger.apply(Command::Open(Origin(0), openings.collect()), &mut Vec::new());
+        self.ledger.apply(Command::Open(Origin(0), openings.collect(), Default::default()), &mut Vec::new());
         self.accounts.extend(opened);
         self.ledger.take_records().unwrap()
     }

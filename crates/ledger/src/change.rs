@@ -1,0 +1,122 @@
+//! An operator's change to an account or a member, and when it is refused.
+//!
+//! A change takes effect at one point in a partition's log. A debit that is reserved by then still settles,
+//! as its credit may have been acknowledged already.
+//! Invariant: no change leaves a reservation uncovered, or money in a closed account.
+
+use serde::{Deserialize, Serialize};
+
+use crate::partition::{Cause, book};
+use crate::{AccountId, AccountStatus, Amount, MemberId, OrderId, OverdraftLimit, Partition};
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Change {
+    /// No money moves in or out until it is unblocked.
+    Block(AccountId),
+    Unblock(AccountId),
+    /// For good.
+    Close(AccountId),
+    SetLimit(AccountId, OverdraftLimit),
+    /// From the issuer.
+    Fund(AccountId, Amount),
+    /// All the member's accounts act as blocked, those opened later too. Their own blocks are left alone.
+    Suspend(MemberId),
+    Reinstate(MemberId),
+}
+
+impl Change {
+    /// `None` if it is to a member, and so concerns every partition.
+    pub fn account(self) -> Option<AccountId> {
+        match self {
+            Self::Block(account)
+            | Self::Unblock(account)
+            | Self::Close(account)
+            | Self::SetLimit(account, _)
+            | Self::Fund(account, _) => Some(account),
+            Self::Suspend(_) | Self::Reinstate(_) => None,
+        }
+    }
+}
+
+/// Why a change was not made. Like a decline, it is stored with the ID.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("there is no such account")]
+    UnknownAccount,
+    #[error("the account is blocked or its member is suspended; lift that first")]
+    AccountBlocked,
+    #[error("the account is closed, for good")]
+    AccountClosed,
+    #[error("only an account with a balance of zero can be closed")]
+    NotEmpty,
+    #[error("the account is overdrawn by more than the new limit; to stop its debits, block it")]
+    LimitInUse,
+    #[error("debits from the account are under way; block it, and then ask again under a new ID")]
+    DebitsInFlight,
+    #[error("the balance would pass 9223372036854775807")]
+    Overflow,
+}
+
+impl Partition {
+    pub(crate) fn change(&mut self, id: OrderId, change: Change) -> Result<(), Refusal> {
+        match change {
+            Change::Block(account) => self.set_status(account, AccountStatus::Blocked)?,
+            Change::Unblock(account) => self.set_status(account, AccountStatus::Open)?,
+            Change::Close(account) => self.close(account)?,
+            Change::SetLimit(account, limit) => self.set_limit(account, limit)?,
+            Change::Fund(account, amount) => self.fund(id, account, amount)?,
+            Change::Suspend(member) => _ = self.state.suspended.insert(member),
+            Change::Reinstate(member) => _ = self.state.suspended.remove(&member),
+        }
+        let touched =
+            change.account().map_or_else(|| self.state.debits.accounts_with_reservations(), |it| vec![it]);
+        for id in touched {
+            let account = self.account(id).expect("it was changed, or holds a reservation");
+            self.state.debits.review(account, self.state.post.debit_votes());
+        }
+        Ok(())
+    }
+
+    fn set_status(&mut self, id: AccountId, status: AccountStatus) -> Result<(), Refusal> {
+        let account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
+        require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
+        account.status = status;
+        Ok(())
+    }
+
+    fn close(&mut self, id: AccountId) -> Result<(), Refusal> {
+        let account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
+        let (balance, reserved) = (i128::from(account.balance.0), self.state.debits.reserved(id));
+        // A reserved debit may have committed, so the true balance is anywhere in this range.
+        require((balance - reserved..=balance).contains(&0), Refusal::NotEmpty)?;
+        require(reserved == 0, Refusal::DebitsInFlight)?;
+        account.status = AccountStatus::Closed;
+        Ok(())
+    }
+
+    fn set_limit(&mut self, id: AccountId, limit: OverdraftLimit) -> Result<(), Refusal> {
+        let account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
+        let spendable = account.balance.spendable(limit);
+        require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
+        require(spendable >= 0, Refusal::LimitInUse)?;
+        require(spendable >= self.state.debits.reserved(id), Refusal::DebitsInFlight)?;
+        account.limit = limit;
+        Ok(())
+    }
+
+    fn fund(&mut self, order: OrderId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
+        let account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
+        let status = account.account(&self.state.suspended).status;
+        require(status != AccountStatus::Closed, Refusal::AccountClosed)?;
+        require(status == AccountStatus::Open, Refusal::AccountBlocked)?;
+        let balance = account.balance.credit(amount).ok_or(Refusal::Overflow)?;
+        book(account, Cause::Funding(order), balance, &mut self.state.positions, &mut self.records);
+        self.state.debits.note_credit(id, amount);
+        Ok(())
+    }
+}
+
+fn require(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
+    holds.then_some(()).ok_or(otherwise)
+}
