@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-PARTS=(rust)
+PARTS=(rust alerts)
 TOOLS=$PWD/target/tools
 
 # Each part has two functions: needs_PART names the programs that it needs, and test_PART runs it.
@@ -18,6 +18,16 @@ needs_rust() {
 
 test_rust() {
   cargo test --workspace --locked
+}
+
+needs_alerts() {
+  need "promtool (Debian 12: prometheus; later: promtool)" promtool --version
+}
+
+test_alerts() {
+  promtool check config --syntax-only monitoring/prometheus.yml
+  promtool check rules --lint-fatal monitoring/alerts.yml
+  promtool test rules monitoring/alerts.test.yml
 }
 
 missing=()

@@ -5,10 +5,11 @@
 //! uses up only its own allowance. That is also what bounds the channels here.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use cluster::Identity;
 use ledger::{OperatorName, Signature};
+use monitor::Timer;
 use service::{Call, Caller, Reply, RetryReason};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -28,6 +29,7 @@ pub trait Backend: Send + Sync + 'static {
 #[derive(Debug)]
 pub struct Responder {
     tag: u64,
+    timer: Timer,
     way_back: Option<(UnboundedSender<Answer>, OwnedSemaphorePermit)>,
 }
 
@@ -38,6 +40,7 @@ impl Responder {
 
     fn answer(&mut self, reply: Reply) {
         if let Some((answers, allowance)) = self.way_back.take() {
+            self.timer.stop(&reply);
             // A client that has gone will ask again.
             let _ = answers.send(Answer { tag: self.tag, reply, _allowance: Some(allowance) });
         }
@@ -78,16 +81,21 @@ impl Session {
 
     /// Starts tagged calls, whose replies will arrive through `answers`.
     pub fn submit(&self, calls: impl Iterator<Item = (u64, Call)>, answers: &UnboundedSender<Answer>) {
-        let mut admitted = Vec::new();
+        let (mut admitted, now) = (Vec::new(), Instant::now());
         for (tag, mut call) in calls {
             if let Some(signature) = call.signature_mut() {
                 *signature = self.sign();
             }
+            let timer = Timer::start(&call, now);
             match self.admit(&call) {
                 Ok(allowance) => {
-                    admitted.push((call, Responder { tag, way_back: Some((answers.clone(), allowance)) }));
+                    let way_back = Some((answers.clone(), allowance));
+                    admitted.push((call, Responder { tag, timer, way_back }));
                 }
-                Err(reply) => drop(answers.send(Answer { tag, reply, _allowance: None })),
+                Err(reply) => {
+                    timer.stop(&reply);
+                    let _ = answers.send(Answer { tag, reply, _allowance: None });
+                }
             }
         }
         if !admitted.is_empty() {

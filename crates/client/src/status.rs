@@ -58,10 +58,7 @@ fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
     let node = |node: &Node| NodeStatus {
         name: node.name.clone(),
         site: node.site.to_string(),
-        up: false,
-        ready: false,
-        entries_behind: 0,
-        catch_up: None,
+        ..NodeStatus::default()
     };
     let partition = |id| PartitionStatus { id, leader: None, term: 0, voters: Vec::new() };
     Status {

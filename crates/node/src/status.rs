@@ -92,6 +92,8 @@ pub(crate) fn status(
         ready: node.ready,
         entries_behind: node.entries_behind,
         catch_up: copies.of(node.node, now).filter(|_| !node.ready),
+        round_trip_us: node.round_trip.map(|time| time.as_micros() as u64),
+        disk_sync_us: node.disk_sync.map(|time| time.as_micros() as u64),
     });
     let partitions = overview.groups.iter().map(|group| PartitionStatus {
         id: group.group.0,

@@ -105,10 +105,12 @@ impl Cluster {
         };
         let (alive, fresh) = (within(self.tuning.detect), within(self.tuning.detect / 2));
         if !alive.covers(self.alive) {
-            tracing::warn!("lost contact with {}", self.topology.names(self.alive - alive));
+            let nodes = self.topology.names(self.alive - alive);
+            tracing::warn!(event = "contact_lost", nodes, "lost contact");
         }
         if !self.alive.covers(alive) {
-            tracing::info!("in contact with {}", self.topology.names(alive - self.alive));
+            let nodes = self.topology.names(alive - self.alive);
+            tracing::info!(event = "contact_made", nodes, "in contact");
         }
         (self.alive, self.fresh) = (alive, fresh);
     }

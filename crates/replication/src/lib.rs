@@ -36,6 +36,7 @@ mod routes;
 mod rules;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod story;
 mod topology;
 mod tuning;
 mod voters;

@@ -1,6 +1,7 @@
 //! The state of the cluster as this node sees it, for people.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::cluster::Cluster;
 use crate::report::{Backlog, Report};
@@ -41,6 +42,9 @@ pub struct NodeOverview {
     pub ready: bool,
     /// Summed over its groups. A node that keeps up is at 0.
     pub entries_behind: u64,
+    /// From this node to another that is up.
+    pub round_trip: Option<Duration>,
+    pub disk_sync: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]
@@ -59,19 +63,8 @@ pub fn is_level(cluster: &Cluster, node: NodeId, group: GroupId) -> bool {
 pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
     let nodes: Vec<_> = cluster.topology.nodes().map(|node| node_overview(cluster, node)).collect();
     let groups: Vec<_> = cluster.topology.groups().map(|group| group_overview(cluster, group)).collect();
-    let in_touch = |site| {
-        cluster.topology.groups().all(|group| {
-            serving_leader(cluster, group).is_some_and(|(_, report)| {
-                (report.up & cluster.topology.members(group).site(site)).len() >= 2
-            })
-        })
-    };
-    let mode = match cluster.grant.holder() {
-        _ if groups.iter().any(|group| group.leader.is_none()) => Mode::Unavailable,
-        None => Mode::Normal,
-        Some(holder) if in_touch(holder.other()) => Mode::Recovering,
-        Some(_) => Mode::Degraded,
-    };
+    let leaderless = groups.iter().any(|group| group.leader.is_none());
+    let mode = if leaderless { Mode::Unavailable } else { serving_mode(cluster) };
     let mut waiting_for = obstacles(cluster);
     waiting_for.extend(absentees(cluster, &nodes, mode));
     if cluster.fenced {
@@ -86,6 +79,22 @@ pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
         declared_lost: declared_lost.iter().collect(),
         nodes,
         groups,
+    }
+}
+
+/// The mode, given that every group has a leader.
+pub fn serving_mode(cluster: &Cluster) -> Mode {
+    let in_touch = |site| {
+        cluster.topology.groups().all(|group| {
+            serving_leader(cluster, group).is_some_and(|(_, report)| {
+                (report.up & cluster.topology.members(group).site(site)).len() >= 2
+            })
+        })
+    };
+    match cluster.grant.holder() {
+        None => Mode::Normal,
+        Some(holder) if in_touch(holder.other()) => Mode::Recovering,
+        Some(_) => Mode::Degraded,
     }
 }
 
@@ -114,6 +123,8 @@ fn node_overview(cluster: &Cluster, node: NodeId) -> NodeOverview {
         up,
         ready: up && lagging().next().is_none(),
         entries_behind: if holds_entries { lagging().map(behind).sum() } else { 0 },
+        round_trip: (up && node != cluster.me).then(|| cluster.peer(node).round_trip),
+        disk_sync: up.then(|| cluster.disk_of(node).sync_time),
     }
 }
 
@@ -133,7 +144,7 @@ fn group_overview(cluster: &Cluster, group: GroupId) -> GroupOverview {
 }
 
 /// Why the groups without a leader have none. Groups with the same reason share a line.
-fn obstacles(cluster: &Cluster) -> Vec<String> {
+pub fn obstacles(cluster: &Cluster) -> Vec<String> {
     let mut groups_by_reason = BTreeMap::<_, Vec<_>>::new();
     for group in cluster.topology.groups().filter(|&group| serving_leader(cluster, group).is_none()) {
         groups_by_reason.entry(obstacle(cluster, group)).or_default().push(group.0.to_string());
@@ -171,7 +182,11 @@ fn obstacle(cluster: &Cluster, group: GroupId) -> String {
     let silent = newest.possible_voters - cluster.alive;
     let electable =
         cluster.data_reports(group).any(|(node, report)| cluster.could_commit(group, node, report));
-    if electable && !replaying.is_empty() {
+    // The witness hears of an entry only once it is on disk, so it remembers what those disks have lost.
+    let forgotten = cluster.report(members.witness, group).is_some_and(|it| it.durable > newest.durable);
+    if forgotten && silent.is_empty() && !mute.is_empty() {
+        lost_logs(cluster, group)
+    } else if electable && !replaying.is_empty() {
         format!("{} to replay the log", names(replaying))
     } else if electable || silent.is_empty() {
         "an election".to_owned()
@@ -184,6 +199,16 @@ fn obstacle(cluster: &Cluster, group: GroupId) -> String {
             names(mute)
         )
     }
+}
+
+fn lost_logs(cluster: &Cluster, group: GroupId) -> String {
+    let members = cluster.topology.members(group);
+    let keepers = cluster.grant.holder().map_or(members.data(), |holder| members.site(holder));
+    format!(
+        "a lost log: the witness knows of entries that no node in contact has. Give {} their newest disks \
+         back, or stop them and declare them lost",
+        cluster.topology.names(keepers)
+    )
 }
 
 /// What stands between a cluster that serves and one that is whole.

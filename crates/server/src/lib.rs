@@ -56,8 +56,9 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     let inbox = Arc::new(Inbox::new()?);
 
     let (done, fatal) = (inbox.clone(), inbox.clone());
+    let data = options.data.as_ref().unwrap_or(&me.data).clone();
     let (store, stored) = Store::open(
-        options.data.as_ref().unwrap_or(&me.data),
+        &data,
         &setup::identity(cluster, me)?,
         &config.partitions_held().collect::<Vec<_>>(),
         peers.clone(),
@@ -71,7 +72,8 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     let (api_port, peer_port) = (listen(&me.api, "members")?, listen(&me.peer, "peers")?);
     let (_workers, replies) = front::start(api_port, api_tls, inbox.clone())?;
     peers.start(peer_port, inbox.clone(), store.clone());
-    tracing::info!(name = me.name, api = me.api, peer = me.peer, "started");
+    spawn("monitor", move || monitor::keep_watch(&data));
+    tracing::info!(event = "started", name = me.name, api = me.api, peer = me.peer, "started");
 
     Engine::new(config, stored, inbox, store, replies).run()
 }

@@ -19,6 +19,14 @@ pub struct Status {
     pub partitions: Vec<PartitionStatus>,
 }
 
+impl Status {
+    /// Whether a load balancer should send calls to the node whose view this is.
+    pub fn is_ready(&self) -> bool {
+        self.mode != Mode::Unavailable
+            && self.nodes.iter().any(|node| node.name == self.seen_by && node.ready)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
@@ -32,7 +40,7 @@ pub enum Mode {
     Unavailable,
 }
 
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct NodeStatus {
     pub name: String,
     /// "a", "b" or "witness".
@@ -43,6 +51,10 @@ pub struct NodeStatus {
     /// Summed over its partitions.
     pub entries_behind: u64,
     pub catch_up: Option<CatchUp>,
+    /// From the node whose view this is, while the two are in contact.
+    pub round_trip_us: Option<u64>,
+    /// How long its log has lately taken to sync, while it is up.
+    pub disk_sync_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

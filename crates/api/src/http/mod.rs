@@ -4,6 +4,7 @@
 //! would refuse a request in words of its own.
 
 mod batch;
+mod health;
 mod request;
 mod response;
 
@@ -15,7 +16,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use ledger::Invalid;
 use serde_json::{Value, json};
-use service::{Call, LossAnswer, Mode, Reply, Status};
+use service::{Call, LossAnswer, Reply, Status};
 
 use self::request::Order;
 pub use self::response::{AccountJson, TransferResult};
@@ -48,8 +49,9 @@ pub(crate) fn router() -> Router {
         .route("/v1/accounts/{account}", get(account))
         .route("/v1/status", get(|session| async { status(session).await.map(Json) }))
         .route("/v1/losses", post(declare_lost))
-        .route("/livez", get(Json(json!({ "live": true }))))
-        .route("/readyz", get(ready))
+        .route("/livez", get(health::live))
+        .route("/readyz", get(health::ready))
+        .route("/metrics", get(health::metrics))
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI)))
         .method_not_allowed_fallback(|request| refuse(request, no_method))
         .fallback(|request| refuse(request, no_path))
@@ -118,15 +120,4 @@ async fn status(session: Caller) -> Result<Box<Status>, Problem> {
         Reply::Status(status) => Ok(status),
         other => Err(refusal(other)),
     }
-}
-
-/// Whether a load balancer should send transfers here.
-async fn ready(session: Caller) -> Result<Json<Value>, Problem> {
-    let status = status(session).await?;
-    let level = status.nodes.iter().any(|node| node.name == status.seen_by && node.ready);
-    if level && status.mode != Mode::Unavailable {
-        return Ok(Json(json!({ "ready": true })));
-    }
-    let why = [vec![format!("{} is not ready", status.seen_by)], status.waiting_for].concat();
-    Err(Problem::new(Class::Retry, "not_ready", why.join("; ")))
 }

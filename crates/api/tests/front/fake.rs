@@ -158,7 +158,7 @@ impl State {
             grant_epoch: 0,
             waiting_for: Vec::new(),
             declared_lost: Vec::new(),
-            nodes: vec![NodeStatus { name, site, up: true, ready: true, entries_behind: 0, catch_up: None }],
+            nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],
             partitions: Vec::new(),
         }))
     }

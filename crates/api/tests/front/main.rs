@@ -31,9 +31,13 @@ impl Connection {
         Self(requests)
     }
 
-    /// Every answer is JSON, and every error has a reason and a message.
+    /// Every answer but the metrics is JSON, and every error has a reason and a message.
     async fn send(&self, request: hyper::Request<Body>) -> (u16, Value) {
+        let is_scrape = request.uri().path() == "/metrics";
         let (head, body) = self.0.clone().send_request(request).await.unwrap().into_parts();
+        if is_scrape && head.status.is_success() {
+            return (head.status.as_u16(), Value::Null);
+        }
         assert_eq!(head.headers["content-type"], "application/json");
         let body = axum::body::to_bytes(Body::new(body), usize::MAX).await.unwrap();
         let json: Value = serde_json::from_slice(&body).unwrap();

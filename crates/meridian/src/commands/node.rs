@@ -1,11 +1,9 @@
 //! `meridian node` and `meridian witness`: run one process of a cluster until it is stopped.
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use cluster::Site;
-use tracing_subscriber::EnvFilter;
 
 use crate::arguments::ClusterArgs;
 use crate::report::Report;
@@ -46,6 +44,9 @@ struct Common {
     /// Reach this peer at another address than the cluster file's, such as a tunnel's
     #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
     via: Vec<(String, String)>,
+    /// Log one JSON object a line, for a collector
+    #[arg(long, env = "MERIDIAN_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
+    log_json: bool,
 }
 
 fn peer_and_address(text: &str) -> Result<(String, String)> {
@@ -61,7 +62,8 @@ pub fn run_witness(args: WitnessArgs) -> Result<Report> {
     run(args.name, true, args.common)
 }
 
-fn run(name: Option<String>, as_witness: bool, Common { cluster, data, via }: Common) -> Result<Report> {
+fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report> {
+    let Common { cluster, data, via, log_json } = common;
     let cluster = cluster.load()?;
     let witness = &cluster
         .nodes
@@ -75,17 +77,6 @@ fn run(name: Option<String>, as_witness: bool, Common { cluster, data, via }: Co
         (true, false) => bail!("{name} is not the witness; run it with `meridian node`"),
         _ => {}
     }
-    // raft-engine warns of "corruption" at every restart, when it finds the unused end of its last file.
-    let filter = EnvFilter::try_from_env("MERIDIAN_LOG")
-        .unwrap_or_else(|_| "info,raft_engine=error,lsm_tree=warn".into());
-    let on_terminal = std::io::stderr().is_terminal();
-    // A slow log file must not hold up the ledger, so lines are written by a thread of their own.
-    let (writer, _flush_on_return) = tracing_appender::non_blocking(std::io::stderr());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(writer)
-        .with_ansi(on_terminal)
-        .with_target(false)
-        .init();
+    let _flush_on_return = monitor::log_to_stderr(log_json);
     match server::run(&cluster, &server::Options { name, data, via: via.into_iter().collect() })? {}
 }

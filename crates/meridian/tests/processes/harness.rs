@@ -137,23 +137,33 @@ pub fn https(
     request: &str,
     body: &Value,
 ) -> io::Result<(u16, Value)> {
-    let address: SocketAddr = cluster.node(node).unwrap().api.parse().unwrap();
-    let mut config = (*cluster.api_client_tls(caller).unwrap()).clone();
-    config.alpn_protocols.clear();
     let body = if body.is_null() { String::new() } else { body.to_string() };
-    let headers = format!("host: {address}\r\nconnection: close\r\ncontent-type: application/json");
     for _ in 0..PATIENCE.as_secs() {
-        let tls = ClientConnection::new(config.clone().into(), address.ip().into()).unwrap();
-        let mut stream = StreamOwned::new(tls, TcpStream::connect(address)?);
-        stream.sock.set_read_timeout(Some(PATIENCE))?;
-        write!(stream, "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
-        let mut response = String::new();
-        stream.read_to_string(&mut response)?;
-        let (head, body) = response.split_once("\r\n\r\n").unwrap();
-        match head.split(' ').nth(1).unwrap().parse().unwrap() {
-            503 => thread::sleep(Duration::from_secs(1)),
-            status => return Ok((status, serde_json::from_str(body)?)),
+        match https_once(cluster, caller, node, request, &body)? {
+            (503, _) => thread::sleep(Duration::from_secs(1)),
+            (status, body) => return Ok((status, serde_json::from_str(&body)?)),
         }
     }
     Err(io::ErrorKind::TimedOut.into())
+}
+
+pub fn https_once(
+    cluster: &Cluster,
+    caller: Caller,
+    node: &str,
+    request: &str,
+    body: &str,
+) -> io::Result<(u16, String)> {
+    let address: SocketAddr = cluster.node(node).unwrap().api.parse().unwrap();
+    let mut config = (*cluster.api_client_tls(caller).unwrap()).clone();
+    config.alpn_protocols.clear();
+    let headers = format!("host: {address}\r\nconnection: close\r\ncontent-type: application/json");
+    let tls = ClientConnection::new(config.into(), address.ip().into()).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(address)?);
+    stream.sock.set_read_timeout(Some(PATIENCE))?;
+    write!(stream, "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response)?;
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    Ok((head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned()))
 }

@@ -6,6 +6,7 @@ mod drills;
 mod harness;
 mod kills;
 mod mistakes;
+mod monitoring;
 mod overrides;
 mod payments;
 mod scale;

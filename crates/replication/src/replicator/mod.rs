@@ -16,6 +16,7 @@ use crate::overview::{self, Overview};
 use crate::packet::Packet;
 use crate::replica::Replica;
 use crate::routes::{Route, Routes};
+use crate::story::Story;
 use crate::topology::{GroupId, Location, NodeId, Topology};
 use crate::tuning::Tuning;
 use crate::witness::{Seat, Witness};
@@ -50,6 +51,7 @@ pub struct Replicator {
     clock: Clock,
     writer: Writer,
     routes: Routes,
+    story: Story,
     next_tick: Time,
     next_ping: Time,
     /// Whether to steer before the next tick, and whether to ping then too.
@@ -111,6 +113,7 @@ impl Replicator {
             clock: Clock::start(now),
             writer: Writer::new(state),
             routes: Routes::new(&cluster),
+            story: Story::default(),
             next_tick: Time::ZERO,
             next_ping: Time::ZERO,
             should_steer: false,

@@ -72,10 +72,15 @@ impl Replicator {
         }
         let blank = self.replicas.iter().all(Replica::is_blank) && self.witness.iter().all(Witness::is_blank);
         if blank || declaration.spares(cluster.me, cluster.declaration) {
-            tracing::warn!("an operator has declared {} lost", cluster.topology.names(declaration.lost));
+            tracing::warn!(
+                event = "declared_lost",
+                "an operator has declared {} lost",
+                cluster.topology.names(declaration.lost)
+            );
             (cluster.declaration, cluster.grant) = (declaration, declaration.grant());
         } else {
             tracing::error!(
+                event = "fenced",
                 "this node was declared lost, and takes no part until its data folder is emptied"
             );
             cluster.fenced = true;

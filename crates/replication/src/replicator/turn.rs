@@ -63,6 +63,7 @@ impl Replicator {
         self.renew_reports();
         self.announce_grant();
         self.routes.review(&self.cluster);
+        self.story.follow(&self.cluster, &self.routes);
         self.ping();
     }
 
@@ -81,9 +82,17 @@ impl Replicator {
             self.should_ping = true;
             match grant.holder() {
                 Some(site) => {
-                    tracing::warn!(epoch = grant.epoch, "site {site} holds the grant, and may commit alone")
+                    tracing::warn!(
+                        event = "grant_held",
+                        epoch = grant.epoch,
+                        "site {site} holds the grant, and may commit alone"
+                    )
                 }
-                None => tracing::info!(epoch = grant.epoch, "the grant is released: both sites serve"),
+                None => tracing::info!(
+                    event = "grant_released",
+                    epoch = grant.epoch,
+                    "the grant is released: both sites serve"
+                ),
             }
         }
     }

@@ -170,6 +170,23 @@ fn the_other_site_waits_when_the_holder_dies() {
 }
 
 #[test]
+fn a_holder_that_has_lost_its_logs_is_named() {
+    let mut world = world();
+    let old_disks: Vec<_> = SITE_A.iter().map(|&node| world.machine(node).disk.clone()).collect();
+    world.cut(SITE_A, SITE_B);
+    world.run(SECOND);
+    world.kill(SITE_A);
+    SITE_A.iter().zip(old_disks).for_each(|(&node, disk)| world.machine(node).disk = disk);
+    world.start(SITE_A);
+    world.heal();
+    assert_eq!(world.run(2 * SECOND), 2 * SECOND);
+    for &node in ALL {
+        let awaited = world.node(node).overview().waiting_for;
+        assert!(awaited[0].starts_with("a lost log") && awaited[0].contains("a1, a2, a3"), "{awaited:?}");
+    }
+}
+
+#[test]
 fn after_a_power_loss_the_cluster_waits_for_every_voter_and_names_it() {
     let mut world = world();
     let old_disk = world.machine(2).disk.clone();

@@ -1,0 +1,106 @@
+//! What an operator's tools are told is true.
+
+use std::time::Instant;
+use std::{fs, thread};
+
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{PATIENCE, Room, https, https_once};
+
+fn get(room: &Room, node: &str, path: &str) -> (u16, String) {
+    https_once(&room.cluster(), Caller::Operator, node, &format!("GET {path}"), "").unwrap_or_default()
+}
+
+fn metric(room: &Room, node: &str, series: &str) -> f64 {
+    let (_, metrics) = get(room, node, "/metrics");
+    let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+    value.unwrap_or_else(|| panic!("no {series} in:\n{metrics}")).parse().unwrap()
+}
+
+#[track_caller]
+fn eventually(mut condition: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < PATIENCE, "it never came true");
+        thread::sleep(PATIENCE / 1_000);
+    }
+}
+
+#[test]
+fn each_answer_is_counted_once_at_the_node_that_gave_it() {
+    let room = Room::with_lab();
+    let send = |id: u8, amount: &str| {
+        let id = format!("00000000-0000-0000-0000-{id:012}");
+        let order = json!({ "id": id, "debit": "1", "credit": "2", "amount": amount });
+        https(&room.cluster(), Caller::Operator, "b2", "POST /v1/transfers", &order).unwrap().1
+    };
+    let too_much = i64::MAX.to_string();
+    let answers = [send(1, "5"), send(1, "5"), send(1, "6"), send(2, &too_much), send(3, "5")];
+    for outcome in ["settled", "replayed", "conflict", "declined"] {
+        let is_counted = |answer: &&Value| match answer["replayed"] == true {
+            true => outcome == "replayed",
+            false => answer["outcome"] == outcome,
+        };
+        let series = format!(r#"meridian_transfers_total{{outcome="{outcome}"}}"#);
+        assert_eq!(
+            metric(&room, "b2", &series),
+            answers.iter().filter(is_counted).count() as f64,
+            "{outcome}"
+        );
+        assert_eq!(metric(&room, "a1", &series), 0.0);
+    }
+    assert_eq!(metric(&room, "b2", "meridian_transfer_duration_seconds_count"), 5.0);
+}
+
+#[test]
+fn a_node_is_not_ready_until_it_has_caught_up() {
+    let room = Room::with_lab();
+    for words in ["wipe b1", "cut b1:all", "start b1"] {
+        room.succeed(&format!("lab {words} --dir ."));
+    }
+    eventually(|| get(&room, "b1", "/livez").0 == 200);
+    assert_eq!(get(&room, "b1", "/readyz").0, 503);
+    assert_eq!(metric(&room, "b1", "meridian_ready"), 0.0);
+    room.succeed("lab heal --dir .");
+    eventually(|| get(&room, "b1", "/readyz").0 == 200);
+}
+
+#[test]
+fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
+    let room = Room::with_lab();
+    let log = || fs::read_to_string(room.lab().log_file("a1")).unwrap();
+    let before = log().len();
+    room.succeed("lab kill b --dir .");
+    eventually(|| metric(&room, "a1", r#"meridian_mode{mode="degraded"}"#) == 1.0);
+    assert_eq!(metric(&room, "a1", r#"meridian_grant{holder="a"}"#), 1.0);
+    assert_eq!(metric(&room, "a1", r#"meridian_peer_up{peer="b2",peer_site="b"}"#), 0.0);
+    room.succeed("lab start b --dir .");
+
+    // The grant can arrive before this node has noticed the loss for itself.
+    let stories = [["contact_lost", "resumed", "contact_made"], ["grant_held", "degraded", "recovering"]];
+    let is_told = |story: [&str; 3]| {
+        let log = log();
+        let mut lines = log[before..].lines();
+        let mut events = story.into_iter().chain(["grant_released", "normal"]);
+        events.all(|event| lines.any(|line| line.contains(&format!(r#"event="{event}""#))))
+    };
+    eventually(|| stories.into_iter().all(is_told));
+}
+
+/// An alert on a metric that does not exist would never fire, and nobody would know.
+#[test]
+fn every_alert_uses_metrics_that_exist_and_links_to_its_section_of_the_runbook() {
+    let (rules, runbook) =
+        (include_str!("../../../../monitoring/alerts.yml"), include_str!("../../../../docs/runbook.md"));
+    let (_, metrics) = get(&Room::with_lab(), "a1", "/metrics");
+    let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    for name in words.filter(|word| word.starts_with("meridian_")) {
+        assert!(metrics.lines().any(|line| line.split(['{', ' ']).next() == Some(name)), "{name}");
+    }
+    for rule in rules.split("- alert: ").skip(1) {
+        let name = rule.lines().next().unwrap();
+        assert!(rule.contains(&format!("runbook: docs/runbook.md#{}\n", name.to_lowercase())), "{name}");
+        assert!(runbook.contains(&format!("\n### {name}\n")), "{name}");
+    }
+}

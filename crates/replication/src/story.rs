@@ -1,0 +1,61 @@
+//! Tells the log when service stops and returns, so that a failover reads as a few lines.
+//!
+//! It only watches. A hand-over also leaves a group without a leader for a moment, and is not worth a line.
+
+use std::time::Duration;
+
+use crate::clock::Time;
+use crate::cluster::Cluster;
+use crate::overview::{Mode, obstacles, serving_mode};
+use crate::routes::{Route, Routes};
+
+/// A shorter pause that changes nothing is not told.
+const PAUSE_WORTH_TELLING: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Story {
+    told: Option<Mode>,
+    /// Since when some group has had no leader.
+    paused: Option<Time>,
+    /// Whether a lost node began that pause.
+    struck: bool,
+    alive: u32,
+}
+
+impl Story {
+    pub fn follow(&mut self, cluster: &Cluster, routes: &Routes) {
+        let routes = || cluster.topology.groups().map(|group| routes.get(group));
+        let alive_before = std::mem::replace(&mut self.alive, cluster.alive.len());
+        if routes().all(|route| matches!(route, Route::Leader { .. })) {
+            return self.serve(cluster);
+        }
+        self.paused.get_or_insert(cluster.now);
+        self.struck |= self.alive < alive_before;
+        let refuses = routes().any(|route| matches!(route, Route::OtherSiteServes | Route::NoQuorum));
+        if refuses && self.told.replace(Mode::Unavailable) != Some(Mode::Unavailable) {
+            let awaited = obstacles(cluster).join("; ");
+            tracing::error!(event = "unavailable", "refusing calls, and waiting for {awaited}");
+        }
+    }
+
+    fn serve(&mut self, cluster: &Cluster) {
+        let struck = std::mem::take(&mut self.struck);
+        if let Some(pause) = self.paused.take().map(|since| cluster.now - since)
+            && (struck || pause >= PAUSE_WORTH_TELLING)
+        {
+            let leaderless_ms = pause.as_millis() as u64;
+            tracing::info!(event = "resumed", leaderless_ms, "every partition has a leader");
+        }
+        let mode = serving_mode(cluster);
+        if self.told.replace(mode) == Some(mode) {
+            return;
+        }
+        let (holder, other) = (cluster.grant.site, cluster.grant.site.other());
+        match mode {
+            Mode::Normal => tracing::info!(event = "normal", "every transfer is saved in both sites"),
+            Mode::Degraded => tracing::warn!(event = "degraded", "site {holder} serves alone"),
+            Mode::Recovering => tracing::info!(event = "recovering", "site {other} is catching up"),
+            Mode::Unavailable => {}
+        }
+    }
+}

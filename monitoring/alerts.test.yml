@@ -1,0 +1,180 @@
+# promtool test rules monitoring/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: a refusing site is no outage while the other serves, and is one when that dies
+    interval: 1m
+    input_series:
+      - series: 'meridian_mode{node="a1", site="a", mode="degraded"}'
+        values: 1x5 stale
+      - series: 'meridian_mode{node="b1", site="b", mode="degraded"}'
+        values: 0x10
+      - series: 'meridian_mode{node="b1", site="b", mode="unavailable"}'
+        values: 1x10
+      - series: 'meridian_mode{node="witness", site="witness", mode="degraded"}'
+        values: 1x10
+      - series: 'meridian_grant{node="b1", holder="a"}'
+        values: 1x10
+      - series: 'meridian_grant{node="b1", holder="b"}'
+        values: 0x10
+      - series: 'up{job="meridian", node="a1"}'
+        values: 1x5 0x4
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MeridianOneSiteAlone, exp_alerts: []}
+      - eval_time: 3m
+        alertname: MeridianOneSiteAlone
+        exp_alerts:
+          - exp_labels: {severity: page, holder: a}
+            exp_annotations:
+              summary: Site a serves alone, so new transfers are saved in one site only.
+              runbook: docs/runbook.md#meridianonesitealone
+      - {eval_time: 5m, alertname: MeridianUnavailable, exp_alerts: []}
+      - eval_time: 7m
+        alertname: MeridianUnavailable
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: No node says that it can serve every account.
+              runbook: docs/runbook.md#meridianunavailable
+      - {eval_time: 7m, alertname: MeridianNodeDown, exp_alerts: []}
+      - eval_time: 9m
+        alertname: MeridianNodeDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: meridian, node: a1}
+            exp_annotations:
+              summary: a1 does not answer.
+              runbook: docs/runbook.md#meridiannodedown
+
+  - name: silence is an outage
+    interval: 1m
+    input_series:
+      - series: 'up{job="meridian", node="a1"}'
+        values: 0x2
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: MeridianUnavailable
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: No node says that it can serve every account.
+              runbook: docs/runbook.md#meridianunavailable
+
+  - name: one node that reaches the witness is enough for its site
+    interval: 1m
+    input_series:
+      - series: 'meridian_peer_up{node="a1", site="a", peer_site="witness"}'
+        values: 0x5
+      - series: 'meridian_peer_up{node="a2", site="a", peer_site="witness"}'
+        values: 1x5
+      - series: 'meridian_peer_up{node="b1", site="b", peer_site="witness"}'
+        values: 0x5
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: MeridianWitnessUnreachable
+        exp_alerts:
+          - exp_labels: {severity: page, site: b}
+            exp_annotations:
+              summary: Site b cannot reach the witness, so it could not take over.
+              runbook: docs/runbook.md#meridianwitnessunreachable
+
+  - name: half a percent of slow transfers is within the contract, and two are not
+    interval: 30s
+    input_series:
+      - series: 'meridian_transfer_duration_seconds_count{node="a1"}'
+        values: 0+1000x40
+      - series: 'meridian_transfer_duration_seconds_bucket{node="a1", le="0.02"}'
+        values: 0+995x20 20880+980x19
+    alert_rule_test:
+      - {eval_time: 10m, alertname: MeridianSlowTransfers, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MeridianSlowTransfers
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: 2% of transfers take more than 20 ms.
+              runbook: docs/runbook.md#meridianslowtransfers
+
+  - name: a disk that is filling is told from one that is steady
+    interval: 1m
+    input_series:
+      - series: 'meridian_disk_size_bytes{node="a1"}'
+        values: 1000x60
+      - series: 'meridian_disk_free_bytes{node="a1"}'
+        values: 500x60
+      - series: 'meridian_disk_size_bytes{node="a2"}'
+        values: 1000x60
+      - series: 'meridian_disk_free_bytes{node="a2"}'
+        values: 600-2x60
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: MeridianDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: page, node: a2}
+            exp_annotations:
+              summary: The disk of a2 is nearly full, or will be within six hours.
+              runbook: docs/runbook.md#meridiandiskfilling
+
+  - name: a node has time to catch up
+    interval: 1m
+    input_series:
+      - series: 'meridian_ready{node="a1"}'
+        values: 0x10 1x10
+      - series: 'meridian_ready{node="b1"}'
+        values: 0x21
+    alert_rule_test:
+      - {eval_time: 10m, alertname: MeridianNodeNotReady, exp_alerts: []}
+      - eval_time: 20m
+        alertname: MeridianNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: b1}
+            exp_annotations:
+              summary: b1 runs, but is cut off or has not caught up.
+              runbook: docs/runbook.md#meridiannodenotready
+
+  - name: only a full queue is overload
+    interval: 30s
+    input_series:
+      - series: 'meridian_retries_total{node="a1", reason="overloaded"}'
+        values: 0+3000x20
+      - series: 'meridian_retries_total{node="b1", reason="other_site_serves"}'
+        values: 0+3000x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeridianOverloaded
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: a1}
+            exp_annotations:
+              summary: a1 turns calls away because its queues are full.
+              runbook: docs/runbook.md#meridianoverloaded
+
+  - name: a slow disk is named
+    interval: 1m
+    input_series:
+      - series: 'meridian_peer_disk_sync_seconds{peer="a1", peer_site="a"}'
+        values: 0.008x15
+      - series: 'meridian_peer_disk_sync_seconds{peer="a2", peer_site="a"}'
+        values: 0.001x15
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: MeridianSlowDisk
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: a1}
+            exp_annotations:
+              summary: A sync on a1 takes 8ms.
+              runbook: docs/runbook.md#meridianslowdisk
+
+  - name: three failovers are flapping
+    interval: 1m
+    input_series:
+      - series: 'meridian_grant_epoch{node="a1"}'
+        values: 0 1 1 2 2 3 3
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MeridianFlapping, exp_alerts: []}
+      - eval_time: 6m
+        alertname: MeridianFlapping
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The sites have lost each other three times or more in half an hour.
+              runbook: docs/runbook.md#meridianflapping

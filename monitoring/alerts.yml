@@ -1,0 +1,87 @@
+# A `page` means that members are hurt now, or that the next fault would stop the ledger. A `ticket` can wait
+# for the morning. A failover that worked is over before any of these fires.
+groups:
+  - name: meridian
+    rules:
+      - alert: MeridianUnavailable
+        expr: absent(meridian_mode{mode!="unavailable", site!="witness"} == 1)
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: No node says that it can serve every account.
+          runbook: docs/runbook.md#meridianunavailable
+
+      - alert: MeridianOneSiteAlone
+        expr: max by (holder) (meridian_grant) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Site {{ $labels.holder }} serves alone, so new transfers are saved in one site only.
+          runbook: docs/runbook.md#meridianonesitealone
+
+      - alert: MeridianWitnessUnreachable
+        expr: max by (site) (meridian_peer_up{peer_site="witness", site!="witness"}) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Site {{ $labels.site }} cannot reach the witness, so it could not take over.
+          runbook: docs/runbook.md#meridianwitnessunreachable
+
+      - alert: MeridianSlowTransfers
+        expr: >-
+          1 - sum(rate(meridian_transfer_duration_seconds_bucket{le="0.02"}[2m]))
+            / sum(rate(meridian_transfer_duration_seconds_count[2m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of transfers take more than 20 ms."
+          runbook: docs/runbook.md#meridianslowtransfers
+
+      - alert: MeridianDiskFilling
+        expr: >-
+          meridian_disk_free_bytes / meridian_disk_size_bytes < 0.1
+            or predict_linear(meridian_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: The disk of {{ $labels.node }} is nearly full, or will be within six hours.
+          runbook: docs/runbook.md#meridiandiskfilling
+
+      - alert: MeridianNodeDown
+        expr: up{job="meridian"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} does not answer."
+          runbook: docs/runbook.md#meridiannodedown
+
+      - alert: MeridianNodeNotReady
+        expr: meridian_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} runs, but is cut off or has not caught up."
+          runbook: docs/runbook.md#meridiannodenotready
+
+      - alert: MeridianOverloaded
+        expr: sum by (node) (rate(meridian_retries_total{reason="overloaded"}[2m])) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} turns calls away because its queues are full."
+          runbook: docs/runbook.md#meridianoverloaded
+
+      - alert: MeridianSlowDisk
+        expr: max by (peer) (avg_over_time(meridian_peer_disk_sync_seconds{peer_site!="witness"}[2m])) > 0.005
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A sync on {{ $labels.peer }} takes {{ $value | humanizeDuration }}.
+          runbook: docs/runbook.md#meridianslowdisk
+
+      - alert: MeridianFlapping
+        expr: max(changes(meridian_grant_epoch[30m])) >= 3
+        labels: {severity: ticket}
+        annotations:
+          summary: The sites have lost each other three times or more in half an hour.
+          runbook: docs/runbook.md#meridianflapping
