@@ -17,6 +17,7 @@ const WINDOW: Duration = Duration::from_secs(10);
 pub struct Figures {
     pub seed: u64,
     pub accounts: u64,
+    pub generators: u16,
     pub load_s: f64,
     pub seconds: f64,
     pub transfers: u64,
@@ -52,6 +53,10 @@ pub struct Figures {
     /// unless an outage has filled its window.
     pub sent_late_p99_ms: Option<f64>,
     pub sent_late_p999_ms: Option<f64>,
+    /// How much longer other generators' attempts look to the checker, for want of one clock. It may miss
+    /// an answer that is stale by less. Latencies are not affected.
+    pub widened_p50_ms: Option<f64>,
+    pub widened_p99_ms: Option<f64>,
     /// Planned changes of leader count too.
     pub elections: u64,
     pub grants: u64,
@@ -88,6 +93,7 @@ pub struct Mark {
 
 pub(crate) struct Observations {
     pub settings: Settings,
+    pub generators: u16,
     pub load_time: Duration,
     pub span: Duration,
     pub timeline: Timeline,
@@ -119,6 +125,7 @@ impl Figures {
         Self {
             seed: settings.seed,
             accounts: settings.accounts,
+            generators: seen.generators,
             load_s: seconds(seen.load_time),
             seconds: seconds(span),
             transfers: transfers.count(),
@@ -150,6 +157,8 @@ impl Figures {
             floor_p999_ms: floor.quantile(0.999).map(ms),
             sent_late_p99_ms: timeline.lateness.quantile(0.99).map(ms),
             sent_late_p999_ms: timeline.lateness.quantile(0.999).map(ms),
+            widened_p50_ms: timeline.widening.quantile(0.5).map(ms),
+            widened_p99_ms: timeline.widening.quantile(0.99).map(ms),
             elections: seen.elections,
             grants: seen.grants,
             plot: Plot::new(&timeline, span, &marks),

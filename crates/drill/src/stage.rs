@@ -1,6 +1,7 @@
 //! Everything that is made ready before the clock starts: a cluster, its accounts, and their clients.
 
 use std::fs::File;
+use std::net::TcpListener;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,7 @@ use client::{Client, Tally};
 use cluster::Cluster;
 use lab::{Lab, Machine, Meter, Roster, Target, Watch};
 use ledger::Opening;
-use load::{Load, Population, Recording, Shape, Stream, Workload};
+use load::{Brief, Crew, Load, Population, Recording, Shape, Stream, Workload};
 use service::Caller;
 use tokio::runtime::Runtime;
 
@@ -35,6 +36,7 @@ pub struct Stage {
     pub(crate) settings: Settings,
     pub(crate) population: Population,
     pub(crate) load: Load,
+    pub(crate) crew: Crew,
     pub(crate) watch: Watch,
     /// `None` for a cluster on other machines.
     pub(crate) lab: Option<Lab>,
@@ -46,6 +48,7 @@ pub struct Stage {
     /// What has gone wrong, other than wrong answers and slow ones.
     pub(crate) failures: Vec<String>,
     last_metered: Instant,
+    brief: Brief,
 }
 
 impl Stage {
@@ -62,7 +65,10 @@ impl Stage {
         let owned = lab.as_ref().filter(|_| settings.owns_lab).map(Lab::roster).transpose()?;
         let started = Instant::now();
         open_accounts(cluster, population.openings(), settings.accounts, &progress)?;
+        let Settings { rate, span, accounts, shape, seed, .. } = settings;
         Ok(Self {
+            brief: Brief { cluster: cluster.id, accounts_seed, accounts, shape, seed, rate, span },
+            crew: Crew::default(),
             load_time: started.elapsed(),
             load: Load::new(cluster, population.clone(), Recording::On(history))?,
             watch: Watch::start(cluster)?,
@@ -77,8 +83,15 @@ impl Stage {
         })
     }
 
+    /// Shares the run with the generators that join at `port`, until they are this many in all.
+    pub fn gather_crew(&mut self, port: &TcpListener, generators: u16) -> Result<()> {
+        self.crew = Crew::gather(port, generators, self.brief, &self.progress)?;
+        Ok(())
+    }
+
     pub(crate) fn workload(&self) -> Workload {
         Workload::new(self.population.clone(), self.settings.seed, self.settings.rate)
+            .share(self.crew.share())
     }
 
     /// Call it before killing `target`, so that its counters are read and its death is no crash.

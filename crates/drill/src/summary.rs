@@ -52,6 +52,13 @@ impl Figures {
             ),
             ("Unrest", format!("elections {elections}, grants {grants}, attempts retried {retries}")),
         ];
+        if self.generators > 1 {
+            let (generators, blur) = (self.generators, millis(self.widened_p99_ms));
+            rows.push((
+                "Generators",
+                format!("{generators}, whose clocks blur the checker's view by {blur} (p99)"),
+            ));
+        }
         rows.extend(self.costs().into_iter().flatten());
         if let Some(fault) = &self.fault {
             let recovered = fault.recovered_ms.map_or("never".to_owned(), |time| format!("after {time} ms"));

@@ -37,7 +37,9 @@ pub(crate) struct Trial {
 impl Trial {
     pub fn start(mut stage: Stage, jobs: impl Iterator<Item = Job> + Clone + Send + 'static) -> Result<Self> {
         (stage.progress)("connecting the members");
-        let stream = stage.load.offer(jobs, Pace::open_loop(stage.settings.rate))?;
+        let pace = if stage.lab.is_some() { Pace::open_loop } else { Pace::on_own_machine };
+        let stream = stage.load.offer(jobs, pace(stage.settings.rate / u64::from(stage.crew.share().of)))?;
+        stage.crew.start(&stage.load);
         stage.meter.iter_mut().for_each(lab::Meter::restart);
         let probing = Arc::new(AtomicBool::new(true));
         let floor = stage.lab.clone().map(|lab| {
@@ -126,7 +128,9 @@ impl Trial {
         let Self { mut stage, stream, marks, terms, epochs, paced, floor, .. } = self;
         let usage = stage.meter.as_ref().map(lab::Meter::usage);
         let floor = floor.map(|floor| floor.join().expect("the probe does not panic")).transpose()?;
-        let (span, timeline) = (stream.end(), stream.finish()?);
+        let (span, mut timeline, generators) = (stream.end(), stream.finish()?, stage.crew.share().of);
+        (stage.progress)("gathering the history");
+        std::mem::take(&mut stage.crew).finish(&mut timeline)?;
 
         let missed = paced.into_iter().filter_map(|span| shortfall(&timeline, span)).collect();
         let audited = match timeline.unanswered {
@@ -141,6 +145,7 @@ impl Trial {
         (stage.progress)("checking the history");
         Ok(Figures::new(Observations {
             settings: stage.settings,
+            generators,
             load_time: stage.load_time,
             span,
             timeline,

@@ -10,16 +10,19 @@
 
 mod alarm;
 mod book;
+mod crew;
 mod lane;
 mod lines;
 mod population;
 mod retries;
 mod run;
 mod shape;
+mod stamps;
 mod storm;
 mod timeline;
 mod workload;
 
+pub use crew::{Brief, Crew, Share, join};
 pub use population::{ACCOUNTS_MIN, Population};
 pub use run::{Load, Pace, Recording, Stream};
 pub use shape::Shape;

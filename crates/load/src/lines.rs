@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::Population;
+use crate::{Population, Share};
 
 /// A node is silent if it has owed an answer for this long, and another node has answered since.
 /// When all stall together, sending everything twice would help nobody.
@@ -35,11 +35,12 @@ pub(crate) struct Directory {
     pub sites: Vec<Site>,
     /// By node, then by caller.
     endpoints: Vec<Vec<Endpoint>>,
+    share: Share,
 }
 
 impl Directory {
     /// The operator stands in for a bank whose certificate is not in the cluster file.
-    pub fn new(cluster: &Cluster) -> Result<Self> {
+    pub fn new(cluster: &Cluster, share: Share) -> Result<Self> {
         let caller =
             |bank| if cluster.members.contains_key(&bank) { Caller::Member(bank) } else { Caller::Operator };
         let callers: Vec<_> = Population::members().map(caller).chain([Caller::Operator]).collect();
@@ -50,7 +51,7 @@ impl Directory {
             let of_caller = Endpoint::all(cluster, caller)?;
             endpoints.iter_mut().zip(of_caller).for_each(|(of_node, endpoint)| of_node.push(endpoint));
         }
-        Ok(Self { callers, sites, endpoints })
+        Ok(Self { callers, sites, endpoints, share })
     }
 
     pub fn operator(&self) -> usize {
@@ -62,7 +63,9 @@ impl Directory {
         let mut ranked = Vec::new();
         for (side, &name) in [Site::A, Site::B].iter().enumerate() {
             let mut nodes: Vec<_> = (0..self.sites.len()).filter(|&node| self.sites[node] == name).collect();
-            let home = (bank + side) % nodes.len();
+            // Each generator gives a bank another home, since one node may not carry the busiest bank.
+            let apart = usize::from(self.share.place) * nodes.len().div_ceil(self.share.of.into());
+            let home = (bank + side + apart) % nodes.len();
             nodes.rotate_left(home);
             ranked.extend(nodes.into_iter().enumerate().map(|(rank, node)| (rank, side != site, node)));
         }

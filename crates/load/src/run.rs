@@ -20,7 +20,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::book::Book;
 use crate::lane::Lane;
 use crate::lines::Directory;
-use crate::{Job, Population, Timeline};
+use crate::{Job, Population, Share, Timeline};
 
 /// Several seconds' worth.
 const NOTE_BATCHES_MAX: usize = 16_384;
@@ -50,6 +50,10 @@ impl Clock {
     pub fn time(self, at: Instant) -> Time {
         (at - self.0).into()
     }
+
+    pub fn now(self) -> Time {
+        self.time(Instant::now())
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +73,13 @@ impl Pace {
         Self { lanes, window: (4 * rate as usize / lanes).clamp(1 << 12, 1 << 17), patience: OUTAGE_PATIENCE }
     }
 
+    /// The same, where no node needs the cores.
+    pub fn on_own_machine(rate: u64) -> Self {
+        let (usual, cores) = (Self::open_loop(rate), thread::available_parallelism().map_or(1, usize::from));
+        let lanes = (rate.div_ceil(TRANSFERS_PER_LANE) as usize).min(cores * 5 / 8).max(usual.lanes);
+        Self { lanes, ..usual }
+    }
+
     /// Outlasts any outage.
     pub fn for_ever(self) -> Self {
         Self { patience: Duration::MAX, ..self }
@@ -85,15 +96,19 @@ pub enum Recording {
     Off,
     /// For the checker, and for this file if there is one.
     On(Option<File>),
+    /// For the first generator's checker.
+    ToHandIn,
 }
 
 /// The clients of one population, and all that they have seen.
+#[derive(Clone)]
 pub struct Load {
     population: Population,
     directory: Arc<Directory>,
     placement: Option<Placement>,
-    clock: Clock,
+    pub(crate) clock: Clock,
     book: Arc<Mutex<Option<Book>>>,
+    to_hand_in: Option<Arc<Mutex<Vec<Attempt>>>>,
 }
 
 /// What the lanes of one stream have in common.
@@ -117,19 +132,30 @@ pub struct Stream {
 impl Load {
     /// The population's accounts must be open, and used by nobody else.
     pub fn new(cluster: &Cluster, population: Population, recording: Recording) -> Result<Self> {
+        Self::of_share(cluster, population, recording, Share::WHOLE)
+    }
+
+    pub(crate) fn of_share(
+        cluster: &Cluster,
+        population: Population,
+        recording: Recording,
+        share: Share,
+    ) -> Result<Self> {
         // Hundreds of connections are more than the usual soft limit allows.
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        let to_hand_in = matches!(recording, Recording::ToHandIn).then(Arc::default);
         let book = match recording {
-            Recording::Off => None,
+            Recording::Off | Recording::ToHandIn => None,
             Recording::On(file) => Some(Book::new(population.clone(), file)),
         };
         Ok(Self {
-            directory: Arc::new(Directory::new(cluster)?),
+            directory: Arc::new(Directory::new(cluster, share)?),
             population,
             placement: cluster.placement().ok(),
             clock: Clock(Instant::now()),
             book: Arc::new(Mutex::new(book)),
+            to_hand_in,
         })
     }
 
@@ -138,6 +164,16 @@ impl Load {
         &self,
         jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
         pace: Pace,
+    ) -> Result<Stream> {
+        self.offer_after(jobs, pace, || Ok(()))
+    }
+
+    /// Connects, and starts the clock once `wait` has returned.
+    pub(crate) fn offer_after(
+        &self,
+        jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
+        pace: Pace,
+        wait: impl FnOnce() -> Result<()>,
     ) -> Result<Stream> {
         let (population, directory) = (self.population.clone(), self.directory.clone());
         let (start, end_ns) = (OnceLock::new(), u64::MAX.into());
@@ -156,14 +192,29 @@ impl Load {
             })?);
         }
         connected.wait();
+        let waited = wait().inspect_err(|_| shared.end_at(Duration::ZERO));
+        shared.start.get_or_init(|| Instant::now() + RUN_UP);
+        waited?;
         let timeline = Arc::new(Mutex::new(Timeline::new(self.placement)));
-        let (book, noted, start) = (self.book.clone(), timeline.clone(), shared.start());
-        let recorder = thread::spawn(move || take_notes(&inbox, &book, &noted, start));
+        let (load, noted, start) = (self.clone(), timeline.clone(), shared.start());
+        let recorder = thread::spawn(move || take_notes(&inbox, &load, &noted, start));
         Ok(Stream { shared, timeline, lanes, recorder })
     }
 
+    pub(crate) fn record(&self, attempts: Vec<Attempt>) {
+        if let Some(kept) = &self.to_hand_in {
+            lock(kept).extend(attempts);
+        } else if let Some(book) = &mut *lock(&self.book) {
+            attempts.into_iter().for_each(|attempt| book.record_attempt(attempt));
+        }
+    }
+
+    pub(crate) fn take_attempts(&self) -> Vec<Attempt> {
+        self.to_hand_in.as_ref().map_or_else(Vec::new, |kept| std::mem::take(&mut lock(kept)))
+    }
+
     pub fn note(&self, fault: Fault) {
-        let event = Event::Fault(self.clock.time(Instant::now()), fault);
+        let event = Event::Fault(self.clock.now(), fault);
         lock(&self.book).iter_mut().for_each(|book| book.record(&event));
     }
 
@@ -181,7 +232,7 @@ impl Load {
 
 impl Shared {
     fn start(&self) -> Instant {
-        *self.start.get_or_init(|| Instant::now() + RUN_UP)
+        *self.start.wait()
     }
 
     /// No job that is due from here on is sent.
@@ -250,24 +301,20 @@ impl Stream {
     }
 }
 
-fn take_notes(
-    inbox: &Receiver<Vec<Note>>,
-    book: &Mutex<Option<Book>>,
-    timeline: &Mutex<Timeline>,
-    start: Instant,
-) {
+fn take_notes(inbox: &Receiver<Vec<Note>>, load: &Load, timeline: &Mutex<Timeline>, start: Instant) {
     for notes in inbox {
-        let (mut book, mut timeline) = (lock(book), lock(timeline));
+        let (mut attempts, mut timeline) = (Vec::new(), lock(timeline));
         for note in notes {
             match note {
                 Note::Drawn(lateness) => timeline.lateness.push(lateness),
                 Note::Attempt(attempt) => {
                     timeline.note_attempt(&attempt);
-                    book.iter_mut().for_each(|book| book.record_attempt(attempt));
+                    attempts.push(attempt);
                 }
                 Note::Ended(job, at, answer) => timeline.note_end(&job, at - start, answer),
             }
         }
+        load.record(attempts);
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::num::NonZeroU32;
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Shape {
     pub hot_debit_percent: u8,
     pub hot_credit_percent: u8,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use history::{Answer, Attempt, Request};
 use ledger::{AccountId, Outcome, Placement};
+use serde::{Deserialize, Serialize};
 use service::RetryReason;
 
 use crate::Job;
@@ -17,7 +18,7 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The accounts of one decided transfer in so many are kept.
 const SAMPLED_ONE_IN: u64 = 16;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Timeline {
     /// Without it, all partitions count as one.
     placement: Option<Placement>,
@@ -26,6 +27,8 @@ pub struct Timeline {
     commits: Vec<Vec<bool>>,
     /// How long after it was due each job left: the generator's own part in every latency.
     pub lateness: Latencies,
+    /// For a sample of other generators' attempts, how much longer they look to the checker than they were.
+    pub widening: Latencies,
     /// Jobs of every kind.
     pub ended: u64,
     /// Jobs that were given up. Each counts as having taken until then.
@@ -37,7 +40,7 @@ pub struct Timeline {
     pub sent_to_other_site: u64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Deserialize, Serialize)]
 struct Slice {
     /// Of the jobs that were due in this slice.
     transfers: Latencies,
@@ -52,6 +55,29 @@ struct Slice {
 impl Timeline {
     pub(crate) fn new(placement: Option<Placement>) -> Self {
         Self { placement, ..Self::default() }
+    }
+
+    /// Adds a stream that began at the same time.
+    pub(crate) fn merge(&mut self, other: Self) {
+        for (index, theirs) in other.slices.into_iter().enumerate() {
+            let ours = grown_to(&mut self.slices, index);
+            ours.transfers.0.extend(theirs.transfers.0);
+            ours.reads.0.extend(theirs.reads.0);
+            ours.repeats.0.extend(theirs.repeats.0);
+            ours.sample.extend(theirs.sample);
+            ours.answers += theirs.answers;
+        }
+        for (partition, commits) in other.commits.into_iter().enumerate() {
+            let ours = grown_to(&mut self.commits, partition);
+            commits.into_iter().enumerate().for_each(|(time, committed)| *grown_to(ours, time) |= committed);
+        }
+        self.lateness.0.extend(other.lateness.0);
+        self.widening.0.extend(other.widening.0);
+        self.ended += other.ended;
+        self.unanswered += other.unanswered;
+        self.declined += other.declined;
+        self.retries += other.retries;
+        self.sent_to_other_site += other.sent_to_other_site;
     }
 
     pub(crate) fn note_attempt(&mut self, attempt: &Attempt) {
@@ -175,7 +201,7 @@ impl Timeline {
 }
 
 /// In µs, in no order.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Latencies(Vec<u32>);
 
 impl Latencies {

@@ -10,7 +10,7 @@ use ledger::{AccountId, Transfer, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::population::{THIN_BALANCE, scramble};
-use crate::{Population, Shape};
+use crate::{Population, Shape, Share};
 
 /// The share of debits in which the hot creditor spends what it was paid.
 const SPENDING_SHARE: f64 = 0.01;
@@ -60,6 +60,8 @@ impl Job {
 pub struct Workload {
     population: Population,
     seed: u64,
+    /// Differs between generators that share the seed, and with it the hot accounts.
+    own_seed: u64,
     rate: f64,
     random: SmallRng,
     now: Duration,
@@ -86,6 +88,7 @@ impl Workload {
         Self {
             population,
             seed,
+            own_seed: seed,
             rate: rate as f64,
             random: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
@@ -94,6 +97,12 @@ impl Workload {
             recent: Vec::with_capacity(RECENT),
             takings: Takings::default(),
         }
+    }
+
+    /// One generator's part of it. Poisson streams add up to a Poisson stream.
+    pub fn share(self, Share { place, of }: Share) -> Self {
+        let own_seed = self.seed ^ u64::from(place) << 48;
+        Self { own_seed, rate: self.rate / f64::from(of), random: SmallRng::seed_from_u64(own_seed), ..self }
     }
 
     fn transfer(&mut self) -> Transfer {
@@ -110,7 +119,7 @@ impl Workload {
         if !self.population.shape.structured {
             return TransferId(self.random.random::<u128>() ^ u128::from(accounts));
         }
-        let (prefix, bank) = (scramble(self.seed, accounts), self.population.bank(debit));
+        let (prefix, bank) = (scramble(self.own_seed, accounts), self.population.bank(debit));
         let id = u128::from(prefix) << 64 | (bank as u128) << 48 | self.transfers as u128;
         // Half of the banks count in the upper bits, and never change the lower ones.
         TransferId(if bank % 2 == 0 { id } else { id.rotate_left(80) })

@@ -3,6 +3,7 @@
 use std::env::current_exe;
 use std::fs::File;
 use std::io::Write;
+use std::net::TcpListener;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -25,7 +26,11 @@ a request was never answered, or the cluster fell behind.
 
 Example:
   meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg
-  meridian bench --rate 5000 --seconds 20 --accounts 140 --near-limits";
+  meridian bench --rate 5000 --seconds 20 --accounts 140 --near-limits
+  meridian bench --cluster cluster.json --rate 200000 --generators 2 --listen 0.0.0.0:7500
+  meridian bench --cluster cluster.json --join first.example.com:7500      on a second machine";
+
+const SEVERAL: &str = "Several generators";
 
 /// Offer the contract workload, time every answer, and check them all against the promises
 #[derive(clap::Args)]
@@ -33,6 +38,17 @@ Example:
 pub struct Args {
     #[command(flatten)]
     run: Run,
+    /// Share the rate among this many generators: this one, and others that --join it
+    #[arg(long, value_name = "N", requires_all = ["cluster", "listen"], help_heading = SEVERAL)]
+    #[arg(value_parser = value_parser!(u16).range(1..=256))]
+    generators: Option<u16>,
+    /// Where they join. Anyone may, so choose a network that you trust
+    #[arg(long, value_name = "HOST:PORT", requires = "generators", help_heading = SEVERAL)]
+    listen: Option<String>,
+    /// Send a share of the run that is led from there, on its settings, and hand in the history
+    #[arg(long, value_name = "HOST:PORT", requires = "cluster", help_heading = SEVERAL)]
+    #[arg(conflicts_with_all = ["generators", "rate", "seconds", "accounts", "seed", "history", "plot", "Traffic"])]
+    join: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -91,8 +107,19 @@ struct Traffic {
     structured: bool,
 }
 
-pub fn run(Args { run }: Args) -> Result<Report> {
-    run.perform(false, drill::bench)
+pub fn run(Args { run, generators, listen, join }: Args) -> Result<Report> {
+    if let (Some(first), Some(file)) = (join, &run.cluster) {
+        let progress = Progress::start();
+        let attempts = load::join(&Cluster::load(file)?, &first, &|line| progress.show(line))?;
+        let text = format!("Handed in {attempts} attempts. The generator at {first} has the verdict.");
+        return Ok(Report::new(&serde_json::json!({ "attempts": attempts }), text));
+    }
+    let bind = |address| TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"));
+    let crew = listen.map(bind).transpose()?.zip(generators);
+    run.perform(false, |mut stage| {
+        crew.map(|(port, generators)| stage.gather_crew(&port, generators)).transpose()?;
+        drill::bench(stage)
+    })
 }
 
 impl Run {
