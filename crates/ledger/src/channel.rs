@@ -75,6 +75,10 @@ impl Delivery {
         self.messages.len() as u64
     }
 
+    pub(crate) fn messages(&self) -> &[Message] {
+        &self.messages
+    }
+
     pub(crate) fn accounts_credited(&self) -> impl Iterator<Item = AccountId> {
         self.messages.iter().filter_map(|message| match message {
             Message::DebitVote(request, _) => Some(request.transfer.credit),

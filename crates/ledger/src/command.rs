@@ -6,7 +6,7 @@ use crate::join::{DebitVote, HomeVote};
 use crate::office::Note;
 use crate::{
     ArchivePosition, Decision, Delivery, EndedDebit, Opening, OpeningResult, Order, OrderId, Outcome,
-    Signature, Transfer, TransferId,
+    PartitionId, Signature, Transfer, TransferId,
 };
 
 /// Names the call that started some work, so that the answer finds its way back. The ledger only
@@ -32,6 +32,8 @@ pub enum Command {
     Open(Origin, Vec<Opening>, Signature),
     /// For the partition that keeps the register.
     Order(Origin, Box<Order>),
+    /// A new leader's first command: see [`crate::Foresight`].
+    Fence,
 }
 
 /// What the home's archive said of an ID. It is looked up before the claim is logged, since applying
@@ -48,7 +50,13 @@ pub(crate) enum Message {
     HomeVote(Request, HomeVote),
     DebitVote(Request, DebitVote),
     EndClaim(TransferId, Outcome),
-    EndDebit { transfer: Transfer, settled: bool },
+    EndDebit {
+        transfer: Transfer,
+        settled: bool,
+    },
+    /// The sender's fence of this number, to be echoed.
+    Mark(PartitionId, u64),
+    Echo(u64),
     Office(Note),
 }
 

@@ -57,6 +57,15 @@ pub struct EndedDebit {
     pub(crate) number: u64,
 }
 
+impl EndedDebit {
+    fn of(hold: Option<Hold>, transfer: Transfer, settled: bool) -> Self {
+        let Some(Hold::Reserved { number }) = hold else {
+            panic!("only a reservation is ended: {transfer:?}")
+        };
+        Self { account: transfer.debit, posted: settled.then_some(transfer.amount), number }
+    }
+}
+
 impl Debits {
     pub fn held(&self) -> usize {
         self.holds.len()
@@ -91,17 +100,18 @@ impl Debits {
         }
     }
 
+    /// What [`Self::end`] will return.
+    pub fn ending(&self, transfer: Transfer, settled: bool) -> EndedDebit {
+        EndedDebit::of(self.holds.get(&transfer).copied(), transfer, settled)
+    }
+
     pub fn end(&mut self, transfer: Transfer, settled: bool) -> EndedDebit {
-        let Some(Hold::Reserved { number }) = self.holds.swap_remove(&transfer) else {
-            panic!("only a reservation is ended: {transfer:?}");
-        };
-        let ended =
-            EndedDebit { account: transfer.debit, posted: settled.then_some(transfer.amount), number };
+        let ended = EndedDebit::of(self.holds.swap_remove(&transfer), transfer, settled);
         let line = &mut self.lines[&transfer.debit];
         line.reserved -= transfer.amount.wide();
         line.reservations -= 1;
         for parked in &mut line.parked {
-            parked.found.left -= u32::from(number < parked.found.numbers_below);
+            parked.found.left -= u32::from(ended.number < parked.found.numbers_below);
         }
         ended
     }

@@ -33,6 +33,13 @@ enum Lone {
     Debit(DebitVote),
 }
 
+/// What is known of one transfer's votes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Votes {
+    pub granted: Option<Origin>,
+    pub debit: Option<DebitVote>,
+}
+
 pub(crate) enum Meeting {
     /// The request is the one that was granted, if it was.
     Met(Request, HomeVote, DebitVote),
@@ -64,17 +71,31 @@ impl Join {
         }
     }
 
-    pub fn debit_vote(&mut self, Request { transfer, origin }: Request, vote: DebitVote) -> Meeting {
-        match self.lone.insert(transfer, (origin, Lone::Debit(vote))) {
-            None => Meeting::Waits,
-            Some((origin, Lone::Granted)) => {
-                self.lone.swap_remove(&transfer);
+    pub fn debit_vote(&mut self, request: Request, vote: DebitVote) -> Meeting {
+        let Request { transfer, origin } = request;
+        let lone = match self.lone.entry(transfer) {
+            Entry::Occupied(lone) => lone,
+            Entry::Vacant(place) => {
+                place.insert((origin, Lone::Debit(vote)));
+                return Meeting::Waits;
+            }
+        };
+        match *lone.get() {
+            (origin, Lone::Granted) => {
+                lone.swap_remove();
                 Meeting::Met(Request { transfer, origin }, HomeVote::Granted, vote)
             }
-            Some((_, Lone::Debit(DebitVote::Declined(_)))) => Meeting::Unchanged,
-            Some((_, Lone::Debit(DebitVote::Reserved))) => {
-                panic!("a second vote on a reservation: {transfer:?}")
-            }
+            // The first vote stands, so that the outcome does not depend on when the claim's arrives.
+            (_, Lone::Debit(DebitVote::Declined(_))) => Meeting::Met(request, HomeVote::Denied, vote),
+            (_, Lone::Debit(DebitVote::Reserved)) => panic!("a second vote on a reservation: {transfer:?}"),
+        }
+    }
+
+    pub fn votes(&self, transfer: Transfer) -> Votes {
+        match self.lone.get(&transfer) {
+            None => Votes::default(),
+            Some(&(origin, Lone::Granted)) => Votes { granted: Some(origin), debit: None },
+            Some(&(_, Lone::Debit(vote))) => Votes { granted: None, debit: Some(vote) },
         }
     }
 

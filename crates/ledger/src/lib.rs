@@ -8,6 +8,8 @@
 //!            +--> debit partition:  reserve the funds --+        \--> an ending to each side
 //! ```
 //!
+//! The caller waits for the first round alone, since the two votes fix the outcome: see `foresight`.
+//!
 //! [`Partition::apply`] is the whole state machine: the same commands in the same order give the
 //! same state, events and archive on every replica. Nothing here knows of Raft, sites, callers,
 //! clocks or I/O. Start reading at `partition`, then `home`, `debits` and `join` for the three roles.
@@ -20,6 +22,8 @@ mod channel;
 mod command;
 mod cutoff;
 mod debits;
+mod fence;
+mod foresight;
 mod home;
 mod image;
 mod join;
@@ -40,6 +44,7 @@ pub use channel::{Channel, Delivery};
 pub use command::{Command, Event, Origin, Prior, Request, Ruling};
 pub use cutoff::{Cutoff, Epoch, Position};
 pub use debits::EndedDebit;
+pub use foresight::Foresight;
 pub use home::IdState;
 pub use image::Image;
 pub use join::MissingHalf;

@@ -13,6 +13,7 @@ use crate::account_table::{AccountTable, Row};
 use crate::command::Message;
 use crate::cutoff::Positions;
 use crate::debits::Debits;
+use crate::fence::{self, Fence, Fenced};
 use crate::home::Home;
 use crate::join::{DebitVote, HomeVote, Join, Meeting};
 use crate::{
@@ -34,7 +35,8 @@ pub struct Partition {
 pub(crate) struct State {
     pub home: Home,
     pub debits: Debits,
-    join: Join,
+    pub join: Join,
+    pub fence: Fence,
     pub post: Post,
     pub positions: Positions,
     pub suspended: BTreeSet<MemberId>,
@@ -61,6 +63,7 @@ impl Post {
             Message::EndClaim(id, _) => self.placement.of_id(id),
             Message::EndDebit { transfer, .. } => self.placement.of_account(transfer.debit),
             Message::Office(_) => Register::KEEPER,
+            Message::Mark(..) | Message::Echo(_) => unreachable!("a fence names its partitions"),
         };
         self.send_to(to, message);
     }
@@ -94,6 +97,7 @@ impl Partition {
             home: Home::new(recall),
             debits: Debits::default(),
             join: Join::default(),
+            fence: Fence::default(),
             post,
             positions: Positions::new(placement),
             suspended: BTreeSet::new(),
@@ -113,7 +117,7 @@ impl Partition {
                 Command::Open(_, openings, _) => {
                     accounts.extend(openings.iter().map(|opening| opening.account))
                 }
-                Command::Claim(..) | Command::Order(..) => {}
+                Command::Claim(..) | Command::Order(..) | Command::Fence => {}
             }
         }
         self.accounts.prefetch(&accounts);
@@ -133,6 +137,7 @@ impl Partition {
                 events.push(Event::Opened(origin, results));
             }
             Command::Order(origin, order) => self.take_order(origin, *order, events),
+            Command::Fence => self.fence(None),
         }
         while let Some(message) = self.state.post.inbox.pop_front() {
             self.receive(message, events);
@@ -168,12 +173,48 @@ impl Partition {
             Message::EndClaim(id, outcome) => return self.end_claim(id, outcome, events),
             Message::EndDebit { transfer, settled } => return self.end_debit(transfer, settled, events),
             Message::Office(note) => return self.read_note(note, events),
+            Message::Mark(from, number) => return self.state.post.send_to(from, Message::Echo(number)),
+            Message::Echo(_) => return self.echo(events),
         };
         match meeting {
+            Meeting::Met(request, HomeVote::Granted, DebitVote::Reserved) if self.is_crowded_by(transfer) => {
+                self.fence(Some(Fenced::Credit(request)));
+            }
             Meeting::Met(request, home, debit) => self.conclude(request, home, debit, events),
             Meeting::Waits => events.push(Event::Lone(transfer)),
             Meeting::Unchanged => {}
         }
+    }
+
+    /// Opens a fence or joins the open one. The action takes effect when it closes.
+    pub(crate) fn fence(&mut self, action: Option<Fenced>) {
+        let State { fence, post, .. } = &mut self.state;
+        if let Some(number) = fence.open(post.channels.len(), action) {
+            post.placement.all().for_each(|to| post.send_to(to, Message::Mark(post.id, number)));
+        }
+    }
+
+    fn echo(&mut self, events: &mut Vec<Event>) {
+        for action in self.state.fence.echo() {
+            match action {
+                Fenced::Credit(request) => {
+                    self.conclude(request, HomeVote::Granted, DebitVote::Reserved, events)
+                }
+            }
+        }
+    }
+
+    fn is_crowded_by(&self, transfer: Transfer) -> bool {
+        self.accounts
+            .get(transfer.credit)
+            .is_some_and(|account| fence::crowds(transfer.amount, account.balance))
+    }
+
+    /// Whether [`Self::credit`] will settle it at any time before the next fence closes.
+    pub(crate) fn is_sure_to_credit(&self, transfer: Transfer) -> bool {
+        self.account(transfer.credit).is_some_and(|account| {
+            account.status.refusal().is_none() && fence::is_sure_to_fit(transfer.amount, account.balance)
+        })
     }
 
     /// Uses up both votes, and sends an ending to each side that holds something.
@@ -194,7 +235,7 @@ impl Partition {
         }
     }
 
-    /// The commit point. It never waits, so no cycle of transfers can form.
+    /// The commit point. It waits for no other transfer, so no cycle of transfers can form.
     fn credit(&mut self, transfer: Transfer) -> Outcome {
         let Some(account) = self.accounts.get_mut(transfer.credit) else {
             return Outcome::Declined(DeclineReason::UnknownAccount);
@@ -318,6 +359,10 @@ impl Partition {
         &self.state.post.channels[other.index()]
     }
 
+    pub(crate) fn messages_received(&self) -> u64 {
+        self.state.post.channels.iter().map(Channel::received).sum()
+    }
+
     pub fn lone_votes(&self) -> impl Iterator<Item = Transfer> {
         self.state.join.lone()
     }
@@ -328,11 +373,12 @@ impl Partition {
 
     /// Open claims, held debits, lone votes, orders under way and messages not yet acknowledged.
     pub fn work_in_flight(&self) -> usize {
-        let State { home, debits, join, post, register, .. } = &self.state;
+        let State { home, debits, join, fence, post, register, .. } = &self.state;
         let unacknowledged: u64 = post.channels.iter().map(|it| it.posted() - it.acknowledged()).sum();
         home.open_claims()
             + debits.held()
             + join.lone().len()
+            + fence.waiting()
             + register.orders_under_way()
             + unacknowledged as usize
     }

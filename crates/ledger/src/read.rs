@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Account, AccountId, Balance, EndedDebit, Map, Partition};
+use crate::{Account, AccountId, Balance, EndedDebit, Foresight, Map, Partition};
 
 /// The reads that wait, each for a reader of type `R`.
 #[derive(Debug)]
@@ -52,17 +52,18 @@ impl<R> Reads<R> {
         self.count
     }
 
-    /// The partition must have applied all that was acknowledged before the read began, and `follow`
-    /// must have had all its events. An unknown account is answered with `None`.
+    /// All that was acknowledged before the read began must be applied or foreseen, and `follow` must
+    /// have had all the events. An unknown account is answered with `None`.
     pub fn begin(
         &mut self,
         partition: &Partition,
+        foresight: &Foresight,
         id: AccountId,
         reader: R,
         answer: impl FnOnce(R, Option<Account>),
     ) {
-        let found = partition.state.debits.found(id);
-        let account = match partition.account(id) {
+        let (account, found) = foresight.view(partition, id);
+        let account = match account {
             Some(account) if found.left > 0 => account,
             account => return answer(reader, account),
         };

@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 use std::mem;
 
 use indexmap::IndexSet;
-use ledger::{AccountId, Command, Event, Origin, Partition, PartitionId, Reads, Transfer};
+use ledger::{
+    AccountId, Command, Delivery, Event, Foresight, Origin, Partition, PartitionId, Reads, Transfer,
+};
 use replication::{Cause, Replicator};
 
 use crate::chaser::Chaser;
@@ -31,6 +33,7 @@ pub(crate) struct Leader {
     next_entry_at: Time,
     courier: Courier,
     chaser: Chaser,
+    foresight: Foresight,
     /// Reads that wait for proof that this replica still leads, each with its round's number.
     unconfirmed: VecDeque<(u64, Origin, Query)>,
     reads: Reads<Origin>,
@@ -47,9 +50,12 @@ pub(crate) enum Query {
 
 impl Leader {
     pub fn new(term: u64, cause: Cause, ledger: &Partition, config: &Config, now: Time) -> Self {
+        let mut backlog = Backlog::default();
+        backlog.push(&Command::Fence);
         Self {
             term,
-            backlog: Backlog::default(),
+            backlog,
+            foresight: Foresight::new(ledger),
             next_entry_at: now,
             courier: Courier::new(ledger, config.placement.all().count(), cause, now),
             chaser: Chaser::at_once(ledger, now),
@@ -57,6 +63,11 @@ impl Leader {
             reads: Reads::default(),
             reserves: Default::default(),
         }
+    }
+
+    /// Whether it has every credit that earlier leaders acknowledged. Until then it takes only deliveries.
+    pub fn has_caught_up(&self, ledger: &Partition) -> bool {
+        self.foresight.has_caught_up(ledger)
     }
 
     pub fn takes_new_work(&self, ledger: &Partition, config: &Config) -> bool {
@@ -75,12 +86,20 @@ impl Leader {
         !older.contains(&transfer) && newer.insert(transfer)
     }
 
-    pub fn log(&mut self, mut command: Command) {
+    pub fn log(&mut self, command: Command) {
         if self.backlog.bytes() < BACKLOG_BYTES_MAX {
-            if let Command::Deliver(delivery) = &mut command {
-                self.courier.take(delivery);
-            }
             self.backlog.push(&command);
+        }
+    }
+
+    /// Logs what is new in a delivery, and at once tells what will come of it.
+    pub fn take(&mut self, mut delivery: Delivery, ledger: &Partition, config: &Config, mail: &mut Mail) {
+        if self.backlog.bytes() < BACKLOG_BYTES_MAX {
+            let mut events = Vec::new();
+            self.courier.take(&mut delivery);
+            self.foresight.take(&delivery, ledger, &mut events);
+            self.backlog.push(&Command::Deliver(delivery));
+            events.into_iter().for_each(|event| self.act_on(event, ledger, config, mail));
         }
     }
 
@@ -125,16 +144,18 @@ impl Leader {
     pub fn reads_confirmed(&mut self, through: u64, ledger: &Partition, mail: &mut Mail) {
         while let Some((_, origin, query)) = self.unconfirmed.pop_front_if(|(round, ..)| *round <= through) {
             match query {
-                Query::Balance(account) => self.reads.begin(ledger, account, origin, |origin, account| {
-                    mail.answer(origin, Answer::Account(account))
-                }),
+                Query::Balance(account) => {
+                    self.reads.begin(ledger, &self.foresight, account, origin, |origin, account| {
+                        mail.answer(origin, Answer::Account(account))
+                    })
+                }
                 Query::Office(inquiry) => mail.answer(origin, Answer::Office(inquiry.answer(ledger))),
             }
         }
     }
 
     /// Every replica sees the events; only the leader acts on them.
-    pub fn act_on(&mut self, event: Event, ledger: &Partition, config: &Config, mail: &mut Mail) {
+    fn act_on(&mut self, event: Event, ledger: &Partition, config: &Config, mail: &mut Mail) {
         match event {
             Event::Ruled { ruling, tell: Some(origin) } => mail.answer(origin, Answer::Ruled(ruling)),
             Event::Ruled { tell: None, .. } => {}
@@ -147,7 +168,16 @@ impl Leader {
         }
     }
 
-    pub fn applied(&mut self, cause: Cause, ledger: &Partition, mail: &mut Mail) {
+    pub fn applied(
+        &mut self,
+        mut events: Vec<Event>,
+        cause: Cause,
+        ledger: &Partition,
+        config: &Config,
+        mail: &mut Mail,
+    ) {
+        self.foresight.follow(ledger, &mut events);
+        events.into_iter().for_each(|event| self.act_on(event, ledger, config, mail));
         self.courier.cause = cause;
         self.courier.send(ledger, mail);
     }

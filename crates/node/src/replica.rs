@@ -105,9 +105,13 @@ impl Replica {
         if term != self.leader.as_ref().map(|leader| leader.term) {
             let cause = replicator.cause(group(self.id));
             self.leader = term.map(|term| Leader::new(term, cause, ledger, config, mail.now));
-            for (_, work) in mem::take(&mut self.early) {
-                self.work(work, replicator, config, mail);
-            }
+            self.take_early_work(replicator, config, mail);
+        }
+    }
+
+    fn take_early_work(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+        for (_, work) in mem::take(&mut self.early) {
+            self.work(work, replicator, config, mail);
         }
     }
 
@@ -116,7 +120,10 @@ impl Replica {
     }
 
     pub fn work(&mut self, work: Work, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
-        let Some((leader, ledger)) = self.leading() else {
+        let is_ready = |(leader, ledger): &(&mut Leader, &Partition)| {
+            leader.has_caught_up(ledger) || matches!(work, Work::Deliver(..))
+        };
+        let Some((leader, ledger)) = self.leading().filter(is_ready) else {
             if self.early.len() < EARLY_WORK_MAX {
                 self.early.push_back((mail.now, work));
             }
@@ -131,7 +138,7 @@ impl Replica {
             Work::ClaimAgain(request) => self.look_up(request.transfer.id, Asker::Claim(request), mail),
             Work::Deliver(delivery, cause) => {
                 if replicator.rely_on(cause) {
-                    leader.log(Command::Deliver(delivery));
+                    leader.take(delivery, ledger, config, mail);
                 }
             }
             Work::Open(origin, openings, signature) => leader.log(Command::Open(origin, openings, signature)),
@@ -220,13 +227,15 @@ impl Replica {
         {
             let mut events = Vec::new();
             replay::apply(ledger, &entries, &mut events);
-            for event in events {
-                if let Event::Ruled { ruling, .. } = event {
+            for event in &events {
+                if let &Event::Ruled { ruling, .. } = event {
                     ruled(ruling, mail);
                 }
-                leader.act_on(event, ledger, config, mail);
             }
-            leader.applied(replicator.cause(group(self.id)), ledger, mail);
+            leader.applied(events, replicator.cause(group(self.id)), ledger, config, mail);
+            if leader.has_caught_up(ledger) {
+                self.take_early_work(replicator, config, mail);
+            }
         }
         more
     }

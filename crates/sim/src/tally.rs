@@ -23,6 +23,7 @@ pub enum Seen {
     RetryNoQuorum,
     RetryOutcomeUnknown,
     AcknowledgedByOneSite,
+    AcknowledgedAfterOneRound,
     ClaimChased,
     ReserveChased,
     DecisionFromArchive,

@@ -1,7 +1,7 @@
 //! Four partitions with their channels carried by hand, so that a story can stop a transfer half way.
 
 use meridian_ledger::{
-    AccountId, ArchivePosition, Balance, Command, Decision, Event, Image, MissingHalf, Opening,
+    AccountId, ArchivePosition, Balance, Command, Decision, Event, Foresight, Image, MissingHalf, Opening,
     OpeningResult, Origin, Outcome, Partition, PartitionId, Placement, Posting, Prior, Reads, Record,
     Request, Transfer, TransferId,
 };
@@ -13,10 +13,32 @@ pub struct Bank {
     placement: Placement,
     partitions: Vec<Partition>,
     archives: Vec<Vec<Record>>,
-    reads: Vec<Reads<&'static str>>,
+    leaders: Vec<Leader>,
     pub balances_read: Vec<(&'static str, i64)>,
     rulings: Vec<Decision>,
     opened: Vec<OpeningResult>,
+}
+
+/// What a partition's leader has in its memory alone.
+struct Leader {
+    foresight: Foresight,
+    reads: Reads<&'static str>,
+    /// Logged, and not yet committed.
+    log: Vec<Command>,
+    /// How many messages it has taken from each channel.
+    taken: Vec<u64>,
+}
+
+impl Leader {
+    fn of(partition: &Partition) -> Self {
+        let taken = (0..4).map(|other| partition.channel(PartitionId(other)).received()).collect();
+        Self {
+            foresight: Foresight::new(partition),
+            reads: Reads::default(),
+            log: vec![Command::Fence],
+            taken,
+        }
+    }
 }
 
 pub fn transfer(id: u128, debit: u64, credit: u64, amount: u64) -> Transfer {
@@ -45,11 +67,12 @@ impl Bank {
             placement,
             partitions: placement.all().map(|id| Partition::with_recall(id, placement, RECALL)).collect(),
             archives: vec![Vec::new(); 4],
-            reads: placement.all().map(|_| Reads::default()).collect(),
+            leaders: Vec::new(),
             balances_read: Vec::new(),
             rulings: Vec::new(),
             opened: Vec::new(),
         };
+        bank.elect_all();
         for (number, &(balance, limit)) in (1..).zip(accounts) {
             assert_eq!(bank.open(number, balance, limit), OpeningResult::Opened);
         }
@@ -92,29 +115,82 @@ impl Bank {
 
     /// Sends both halves and carries every message, but chases nothing.
     pub fn submit(&mut self, transfer: Transfer) -> Option<Outcome> {
-        self.claim(transfer);
-        self.reserve(transfer);
+        self.vote_on(transfer);
         self.carry();
         self.outcome(transfer)
     }
 
     /// Delivers every outbox twice over, until all are empty.
     pub fn carry(&mut self) {
-        let pairs: Vec<_> =
-            self.placement.all().flat_map(|from| self.placement.all().map(move |to| (from, to))).collect();
-        let unacknowledged = |bank: &Self, (from, to): (PartitionId, PartitionId)| {
-            let channel = bank.partitions[from.index()].channel(to);
-            channel.acknowledged()..channel.posted()
-        };
-        while pairs.iter().any(|&pair| !unacknowledged(self, pair).is_empty()) {
-            for &(from, to) in &pairs {
-                let delivery = self.partitions[from.index()]
-                    .channel(to)
-                    .delivery(from, unacknowledged(self, (from, to)));
-                self.apply(to, Command::Deliver(delivery.clone()));
-                self.apply(to, Command::Deliver(delivery));
+        self.carry_between(|_, _| true);
+    }
+
+    /// Likewise, but nothing passes from the second account's partition to the first's.
+    pub fn carry_all_but(&mut self, to: u64, from: u64) {
+        let cut = (self.partition_of(from), self.partition_of(to));
+        self.carry_between(|from, to| (from, to) != cut);
+    }
+
+    fn carry_between(&mut self, is_open: impl Fn(PartitionId, PartitionId) -> bool) {
+        let all: Vec<_> = self.placement.all().collect();
+        for _ in 0..8 {
+            for &to in &all {
+                for &from in all.iter().filter(|&&from| is_open(from, to)) {
+                    self.hand_over(from, to);
+                    self.hand_over(from, to);
+                }
+                self.commit(to);
             }
         }
+    }
+
+    /// The account's leader receives all that has been sent to it, and commits none of it.
+    pub fn show_votes_to(&mut self, number: u64) {
+        let to = self.partition_of(number);
+        self.placement.all().for_each(|from| self.hand_over(from, to));
+    }
+
+    fn hand_over(&mut self, from: PartitionId, to: PartitionId) {
+        let channel = self.partitions[from.index()].channel(to);
+        let mut delivery = channel.delivery(from, channel.acknowledged()..channel.posted());
+        let (leader, mut events) = (&mut self.leaders[to.index()], Vec::new());
+        // The ledger is given the repeats too, and must drop them itself.
+        leader.log.push(Command::Deliver(delivery.clone()));
+        leader.taken[from.index()] += delivery.keep_from(leader.taken[from.index()]);
+        leader.foresight.take(&delivery, &self.partitions[to.index()], &mut events);
+        self.act_on(to, events);
+    }
+
+    /// What the old leader had logged is lost.
+    pub fn replace_leader_of(&mut self, number: u64) {
+        let at = self.partition_of(number).index();
+        self.leaders[at] = Leader::of(&self.partitions[at]);
+    }
+
+    pub fn has_caught_up(&self, number: u64) -> bool {
+        let at = self.partition_of(number).index();
+        self.leaders[at].foresight.has_caught_up(&self.partitions[at])
+    }
+
+    fn elect_all(&mut self) {
+        self.leaders = self.partitions.iter().map(Leader::of).collect();
+        self.carry();
+    }
+
+    /// A transfer whose ID is at home with its debit, so that both votes take one channel.
+    pub fn payment(&self, debit: u64, credit: u64, amount: u64) -> Transfer {
+        let mut ids = (u128::from(amount) << 8..).map(|id| transfer(id, debit, credit, amount));
+        ids.find(|it| self.placement.of_id(it.id) == self.partition_of(debit)).unwrap()
+    }
+
+    /// The first round.
+    pub fn vote_on(&mut self, transfer: Transfer) {
+        self.claim(transfer);
+        self.reserve(transfer);
+    }
+
+    fn partition_of(&self, number: u64) -> PartitionId {
+        self.placement.of_account(account(number))
     }
 
     /// Sends the missing halves until nothing is in flight, and checks that no money was made or lost.
@@ -154,7 +230,8 @@ impl Bank {
 
     pub fn begin_read(&mut self, name: &'static str, number: u64) {
         let at = self.placement.of_account(account(number)).index();
-        self.reads[at].begin(&self.partitions[at], account(number), name, |name, account| {
+        let Leader { reads, foresight, .. } = &mut self.leaders[at];
+        reads.begin(&self.partitions[at], foresight, account(number), name, |name, account| {
             self.balances_read.push((name, account.unwrap().balance.0));
         });
     }
@@ -181,21 +258,32 @@ impl Bank {
             image.write_to(&mut bytes).unwrap();
             *partition = Partition::read_from(&mut &bytes[..]).unwrap();
         }
+        self.elect_all();
     }
 
     fn apply(&mut self, id: PartitionId, command: Command) {
-        let (at, mut events) = (id.index(), Vec::new());
-        self.partitions[at].apply(command, &mut events);
+        self.leaders[id.index()].log.push(command);
+        self.commit(id);
+    }
+
+    fn act_on(&mut self, id: PartitionId, events: Vec<Event>) {
         for event in events {
             match event {
                 Event::Ruled { ruling, .. } => self.rulings.push(ruling.decision),
                 Event::Opened(_, results) => self.opened.extend(results),
-                Event::DebitEnded(ended) => self.reads[at].follow(&ended, |name, account| {
+                Event::DebitEnded(ended) => self.leaders[id.index()].reads.follow(&ended, |name, account| {
                     self.balances_read.push((name, account.unwrap().balance.0));
                 }),
                 Event::Lone(_) | Event::Registered { .. } => {}
             }
         }
+    }
+
+    fn commit(&mut self, id: PartitionId) {
+        let (at, mut events) = (id.index(), Vec::new());
+        self.leaders[at].log.drain(..).for_each(|command| self.partitions[at].apply(command, &mut events));
+        self.leaders[at].foresight.follow(&self.partitions[at], &mut events);
+        self.act_on(id, events);
         let Some(batch) = self.partitions[at].take_records() else { return };
         let mut offset = 0;
         while offset < batch.bytes.len() {

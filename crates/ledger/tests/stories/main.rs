@@ -1,6 +1,7 @@
 //! The ledger's rules, one story each. The simulator tries them in random orders and under faults.
 
 mod bank;
+mod one_round;
 
 use meridian_ledger::DeclineReason::{InsufficientFunds, Overflow, UnknownAccount};
 use meridian_ledger::Outcome::{Declined, Settled};

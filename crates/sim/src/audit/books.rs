@@ -26,6 +26,7 @@ pub fn audit(truths: &[Truth]) {
     owed.sort();
     let odd = (0..=posted.len()).map(|at| (posted.get(at), owed.get(at))).find(|(one, other)| one != other);
     check!(odd.is_none(), "P3: the postings and the settled transfers part at {odd:?}");
+    check!(truths.iter().all(Truth::has_kept_its_word), "P1: an acknowledged transfer was never ruled on");
     truths.iter().for_each(audit_accounts);
     let total: i128 = truths.iter().map(|truth| truth.ledger.net_position()).sum();
     check!(total == 0, "P3: all balances add up to {total}");

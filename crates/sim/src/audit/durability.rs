@@ -10,16 +10,24 @@ use crate::tally::Seen;
 use crate::world::World;
 
 impl World<'_> {
-    /// The credit partition rules on a transfer. Its votes came from entries that had committed before.
+    /// The credit partition's ruling must be durable. Or else both votes must be, and the ruling must follow.
     pub fn audit_outcome(&mut self, transfer: Transfer, outcome: Outcome) {
-        let partition = self.setup.placement.of_account(transfer.credit);
-        match self.audit.truth(partition).ruling(transfer.id) {
-            Some((index, ruled)) if ruled == (Decision { transfer, outcome }) => {
-                let in_both_sites = self.audit_durable(partition, index);
-                self.trace.tally.note_if(!in_both_sites, Seen::AcknowledgedByOneSite);
+        let (placement, decision) = (self.setup.placement, Decision { transfer, outcome });
+        let home = placement.of_id(transfer.id);
+        let [debit, credit] = [transfer.debit, transfer.credit].map(|account| placement.of_account(account));
+        let votes = self.audit.truth(home).claim(transfer).zip(self.audit.truth(debit).reserve(transfer));
+        let in_both_sites = match (self.audit.truth(credit).ruling(transfer.id), votes) {
+            (Some((index, ruled)), _) if ruled == decision => self.audit_durable(credit, index),
+            (None, Some((claim, reserve))) => {
+                self.trace.tally.note(Seen::AcknowledgedAfterOneRound);
+                self.audit.truths[credit.index()].foretell(decision);
+                self.audit_durable(home, claim) & self.audit_durable(debit, reserve)
             }
-            ruled => fail!(Unsafe, "P1: {transfer:?} is answered {outcome:?}, and the log says {ruled:?}"),
-        }
+            (ruled, _) => {
+                fail!(Unsafe, "P1: {transfer:?} is answered {outcome:?}, and the log says {ruled:?}")
+            }
+        };
+        self.trace.tally.note_if(!in_both_sites, Seen::AcknowledgedByOneSite);
     }
 
     pub fn audit_opening(&self, account: AccountId) {

@@ -91,6 +91,7 @@ impl World<'_> {
                 say!(self, Story, "p{}: the entries after {kept} are given up", partition.0);
                 self.trace.tally.note_if(!self.audit.gave_up_commits, Seen::OverrideGaveUpCommits);
                 self.audit.gave_up_commits = true;
+                self.audit.truths.iter_mut().for_each(Truth::withdraw_foretold);
                 self.audit.truths[partition.index()].rewind(self.setup.empty_ledger(partition), kept);
                 self.audit.images.retain(|&(of, index), _| of != partition || index <= kept);
                 let end = self.audit.truth(partition).ledger.archive_end();

@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use std::mem;
 
 use ledger::{
-    AccountId, ArchiveBatch, ArchivePosition, Command, Decision, Event, Partition, Record, TransferId,
+    AccountId, ArchiveBatch, ArchivePosition, Command, Decision, Event, IdState, Partition, Record, Request,
+    Transfer, TransferId,
 };
 use node::disk::Finding;
 use replication::Position;
@@ -25,6 +26,11 @@ pub struct Truth {
     entries: Vec<(Entry, u64)>,
     /// The entry in which this partition first ruled on an ID, and its ruling.
     rulings: HashMap<TransferId, (u64, Decision)>,
+    /// The entry in which a transfer was granted its ID, and the first in which its debit was asked for.
+    claims: HashMap<Transfer, u64>,
+    reserves: HashMap<Transfer, u64>,
+    /// What clients have been told before this partition ruled.
+    foretold: HashMap<TransferId, Decision>,
     openings: HashMap<AccountId, u64>,
     archived: HashMap<TransferId, ArchivePosition>,
 }
@@ -32,7 +38,8 @@ pub struct Truth {
 impl Truth {
     pub fn new(ledger: Partition) -> Self {
         let (archive, entries, rulings, openings, archived) = Default::default();
-        Self { ledger, archive, halves: 0, entries, rulings, openings, archived }
+        let (claims, reserves, foretold) = Default::default();
+        Self { ledger, archive, halves: 0, entries, rulings, claims, reserves, foretold, openings, archived }
     }
 
     pub fn last_index(&self) -> u64 {
@@ -59,13 +66,30 @@ impl Truth {
                     .iter()
                     .for_each(|opening| _ = self.openings.entry(opening.account).or_insert(index)),
                 Command::Claim(..) | Command::Reserve(_) => self.halves += 1,
-                Command::Deliver(_) | Command::Order(..) => {}
+                Command::Deliver(_) | Command::Order(..) | Command::Fence => {}
             }
-            self.ledger.apply(command, &mut events);
+            self.ledger.apply(command.clone(), &mut events);
+            match command {
+                Command::Claim(Request { transfer, .. }, _)
+                    if self.ledger.id_state(transfer.id) == IdState::Claimed(transfer) =>
+                {
+                    self.claims.entry(transfer).or_insert(index);
+                }
+                Command::Reserve(Request { transfer, .. }) => {
+                    _ = self.reserves.entry(transfer).or_insert(index)
+                }
+                _ => {}
+            }
         }
         for event in events {
             if let Event::Ruled { ruling, .. } = event {
-                self.rulings.entry(ruling.decision.transfer.id).or_insert((index, ruling.decision));
+                let decision = ruling.decision;
+                self.rulings.entry(decision.transfer.id).or_insert((index, decision));
+                let foretold = self.foretold.remove(&decision.transfer.id).unwrap_or(decision);
+                check!(
+                    foretold == decision,
+                    "P1: {foretold:?} was acknowledged, and the log says {decision:?}"
+                );
             }
         }
         if let Some(ArchiveBatch { bytes, decisions, .. }) = self.ledger.take_records() {
@@ -86,6 +110,29 @@ impl Truth {
 
     pub fn ruling(&self, id: TransferId) -> Option<(u64, Decision)> {
         self.rulings.get(&id).copied()
+    }
+
+    pub fn claim(&self, transfer: Transfer) -> Option<u64> {
+        self.claims.get(&transfer).copied()
+    }
+
+    pub fn reserve(&self, transfer: Transfer) -> Option<u64> {
+        self.reserves.get(&transfer).copied()
+    }
+
+    /// The partition must come to this very ruling.
+    pub fn foretell(&mut self, decision: Decision) {
+        let earlier = self.foretold.insert(decision.transfer.id, decision).unwrap_or(decision);
+        check!(earlier == decision, "P2: both {earlier:?} and {decision:?} are acknowledged");
+    }
+
+    /// Only an override that gives up commits may take an acknowledgement back.
+    pub fn withdraw_foretold(&mut self) {
+        self.foretold.clear();
+    }
+
+    pub fn has_kept_its_word(&self) -> bool {
+        self.foretold.is_empty()
     }
 
     pub fn opening(&self, account: AccountId) -> Option<u64> {

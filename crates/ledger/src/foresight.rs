@@ -1,0 +1,190 @@
+//! What a leader can tell from the deliveries in its hand, a whole round before they commit.
+//!
+//! A message on a channel has committed where it was sent, so this leader or any later one will apply it.
+//! A granted claim meets the first debit vote on its transfer, in whatever order the channels are read.
+//! So two votes fix the outcome, provided that the account still takes the credit when they meet, and that
+//! is what the `fence` is for. None of this is replicated.
+//!
+//! Invariant: a ruling foreseen is the ruling made. Whatever is logged later is applied after it, and
+//! reads count it from now on. A new leader can promise neither until a fence has closed.
+
+use std::collections::VecDeque;
+
+use indexmap::map::Entry;
+
+use crate::command::Message;
+use crate::debits::Found;
+use crate::join::{DebitVote, HomeVote, Votes};
+use crate::{
+    Account, AccountId, Balance, Decision, Delivery, EndedDebit, Event, Map, Outcome, Partition, Ruling,
+    Transfer,
+};
+
+#[derive(Debug)]
+pub struct Foresight {
+    /// The fence that ends what earlier leaders foresaw.
+    first_fence: u64,
+    /// Nothing is foreseen until this one has closed.
+    newest_fence: u64,
+    /// For each message in hand, the transfer on which it votes. Also how many messages came before them.
+    in_hand: VecDeque<Option<(Transfer, Side)>>,
+    applied: u64,
+    votes: Map<Transfer, Votes>,
+    /// Events that have been told, and that the log has yet to bring.
+    rulings: Map<Transfer, Outcome>,
+    endings: Map<u64, ()>,
+    accounts: Map<AccountId, Ahead>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Side {
+    Home,
+    Debit,
+}
+
+/// What those events will do to one account.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Ahead {
+    change: i128,
+    endings: i64,
+}
+
+impl Foresight {
+    /// The partition must have applied all that earlier leaders committed. Log a [`crate::Command::Fence`].
+    pub fn new(partition: &Partition) -> Self {
+        let fence = partition.state.fence.closed() + 1;
+        Self {
+            first_fence: fence,
+            newest_fence: fence,
+            in_hand: VecDeque::new(),
+            applied: partition.messages_received(),
+            votes: Map::default(),
+            rulings: Map::default(),
+            endings: Map::default(),
+            accounts: Map::default(),
+        }
+    }
+
+    /// Until then, the partition may lack acknowledged credits: serve no read, and log only deliveries.
+    pub fn has_caught_up(&self, partition: &Partition) -> bool {
+        partition.state.fence.closed() >= self.first_fence
+    }
+
+    /// Takes a delivery that is next on its channel and has just been logged. Adds the events that it
+    /// is sure to cause.
+    pub fn take(&mut self, delivery: &Delivery, partition: &Partition, events: &mut Vec<Event>) {
+        for &message in delivery.messages() {
+            let vote = match message {
+                Message::HomeVote(request, HomeVote::Granted) => {
+                    self.votes.entry(request.transfer).or_default().granted = Some(request.origin);
+                    Some((request.transfer, Side::Home))
+                }
+                Message::DebitVote(request, vote) => {
+                    self.votes.entry(request.transfer).or_default().debit.get_or_insert(vote);
+                    Some((request.transfer, Side::Debit))
+                }
+                Message::EndDebit { transfer, settled } => {
+                    let ended = partition.state.debits.ending(transfer, settled);
+                    self.endings.insert(ended.number, ());
+                    self.count_ending(&ended, 1);
+                    events.push(Event::DebitEnded(ended));
+                    None
+                }
+                Message::Echo(fence) => {
+                    self.newest_fence = self.newest_fence.max(fence);
+                    None
+                }
+                _ => None,
+            };
+            self.in_hand.push_back(vote);
+            events.extend(vote.and_then(|(transfer, _)| self.foresee(transfer, partition)));
+        }
+    }
+
+    /// Takes the events of all that has been applied since the last call. Removes those that were told
+    /// ahead, and adds any that can be now.
+    pub fn follow(&mut self, partition: &Partition, events: &mut Vec<Event>) {
+        let applied = partition.messages_received() - self.applied;
+        self.applied += applied;
+        for (transfer, side) in self.in_hand.drain(..applied as usize).flatten() {
+            let Entry::Occupied(mut votes) = self.votes.entry(transfer) else { continue };
+            match side {
+                Side::Home => votes.get_mut().granted = None,
+                Side::Debit => votes.get_mut().debit = None,
+            }
+            if *votes.get() == Votes::default() {
+                votes.swap_remove();
+            }
+        }
+        events.retain(|event| !self.forget(event));
+        // A vote of this partition's own is never in hand, and its partner may be.
+        for at in 0..events.len() {
+            if let Event::Lone(transfer) = events[at] {
+                events.extend(self.foresee(transfer, partition));
+            }
+        }
+    }
+
+    /// The account and its open reservations, as they are after all the events that have been told.
+    pub(crate) fn view(&self, partition: &Partition, id: AccountId) -> (Option<Account>, Found) {
+        let Ahead { change, endings } = self.accounts.get(&id).copied().unwrap_or_default();
+        let ahead = |account: Account| {
+            let balance = (i128::from(account.balance.0) + change).try_into().expect("it is sure to fit");
+            Account { balance: Balance(balance), ..account }
+        };
+        let found = partition.state.debits.found(id);
+        (partition.account(id).map(ahead), Found { left: found.left - endings as u32, ..found })
+    }
+
+    fn foresee(&mut self, transfer: Transfer, partition: &Partition) -> Option<Event> {
+        let (in_hand, lone) = (self.votes.get(&transfer)?, partition.state.join.votes(transfer));
+        let origin = lone.granted.or(in_hand.granted)?;
+        let outcome = match lone.debit.or(in_hand.debit)? {
+            DebitVote::Declined(reason) => Outcome::Declined(reason),
+            DebitVote::Reserved if partition.is_sure_to_credit(transfer) => Outcome::Settled,
+            DebitVote::Reserved => return None,
+        };
+        if partition.state.fence.closed() < self.newest_fence
+            || self.rulings.insert(transfer, outcome).is_some()
+        {
+            return None;
+        }
+        let decision = Decision { transfer, outcome };
+        self.count_credit(decision, 1);
+        Some(Event::Ruled { ruling: Ruling { decision, origin: Some(origin) }, tell: Some(origin) })
+    }
+
+    /// Returns whether the event had been told ahead.
+    fn forget(&mut self, event: &Event) -> bool {
+        match event {
+            Event::Ruled { ruling: Ruling { decision, .. }, tell: Some(_) } => {
+                let Some(foreseen) = self.rulings.swap_remove(&decision.transfer) else { return false };
+                assert_eq!(foreseen, decision.outcome, "a ruling foreseen is the ruling made");
+                self.count_credit(*decision, -1);
+            }
+            Event::DebitEnded(ended) if self.endings.swap_remove(&ended.number).is_some() => {
+                self.count_ending(ended, -1);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn count_credit(&mut self, Decision { transfer, outcome }: Decision, times: i64) {
+        if outcome == Outcome::Settled {
+            self.count(transfer.credit, transfer.amount.wide() * i128::from(times), 0);
+        }
+    }
+
+    fn count_ending(&mut self, ended: &EndedDebit, times: i64) {
+        self.count(ended.account, -ended.posted.map_or(0, |amount| amount.wide()) * i128::from(times), times);
+    }
+
+    fn count(&mut self, account: AccountId, change: i128, endings: i64) {
+        let ahead = self.accounts.entry(account).or_default();
+        *ahead = Ahead { change: ahead.change + change, endings: ahead.endings + endings };
+        if *ahead == Ahead::default() {
+            self.accounts.swap_remove(&account);
+        }
+    }
+}
