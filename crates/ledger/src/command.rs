@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::join::{DebitVote, HomeVote};
 use crate::office::Note;
 use crate::{
-    ArchivePosition, Decision, Delivery, EndedDebit, Opening, OpeningResult, Order, OrderId, Outcome,
-    PartitionId, Signature, Transfer, TransferId,
+    AccountId, ArchivePosition, Decision, Delivery, EndedDebit, Opening, OpeningResult, Order, OrderId,
+    Outcome, PartitionId, Signature, Transfer, TransferId,
 };
 
 /// Names the call that started some work, so that the answer finds its way back. The ledger only
@@ -34,6 +34,9 @@ pub enum Command {
     Order(Origin, Box<Order>),
     /// A new leader's first command: see [`crate::Foresight`].
     Fence,
+    /// For the credit account's partition: see [`crate::Expected`].
+    Expect(AccountId),
+    AgeExpected,
 }
 
 /// What the home's archive said of an ID. It is looked up before the claim is logged, since applying

@@ -6,9 +6,11 @@
 //! is what the `fence` is for. None of this is replicated.
 //!
 //! Invariant: a ruling foreseen is the ruling made. Whatever is logged later is applied after it, and
-//! reads count it from now on. A new leader can promise neither until a fence has closed.
+//! reads count it from now on. For the `expected` accounts, a new leader can promise neither until a
+//! fence has closed.
 
 use std::collections::VecDeque;
+use std::mem;
 
 use indexmap::map::Entry;
 
@@ -24,12 +26,14 @@ use crate::{
 pub struct Foresight {
     /// The fence that ends what earlier leaders foresaw.
     first_fence: u64,
-    /// Nothing is foreseen until this one has closed.
+    /// No credit is foreseen until this one has closed.
     newest_fence: u64,
     /// For each message in hand, the transfer on which it votes. Also how many messages came before them.
     in_hand: VecDeque<Option<(Transfer, Side)>>,
     applied: u64,
     votes: Map<Transfer, Votes>,
+    /// Transfers with both votes, whose credit is not sure yet.
+    unsure: Vec<Transfer>,
     /// Events that have been told, and that the log has yet to bring.
     rulings: Map<Transfer, Outcome>,
     endings: Map<u64, ()>,
@@ -59,15 +63,22 @@ impl Foresight {
             in_hand: VecDeque::new(),
             applied: partition.messages_received(),
             votes: Map::default(),
+            unsure: Vec::new(),
             rulings: Map::default(),
             endings: Map::default(),
             accounts: Map::default(),
         }
     }
 
-    /// Until then, the partition may lack acknowledged credits: serve no read, and log only deliveries.
+    /// Until then, the expected accounts may lack acknowledged credits, and the list must not be aged.
     pub fn has_caught_up(&self, partition: &Partition) -> bool {
         partition.state.fence.closed() >= self.first_fence
+    }
+
+    /// How many messages have been taken, and how many of them applied. All that is foreseen at one instant
+    /// has been applied once the second number reaches what the first was then.
+    pub fn taken_and_applied(&self) -> (u64, u64) {
+        (self.applied + self.in_hand.len() as u64, self.applied)
     }
 
     /// Takes a delivery that is next on its channel and has just been logged. Adds the events that it
@@ -118,10 +129,11 @@ impl Foresight {
         }
         events.retain(|event| !self.forget(event));
         // A vote of this partition's own is never in hand, and its partner may be.
-        for at in 0..events.len() {
-            if let Event::Lone(transfer) = events[at] {
-                events.extend(self.foresee(transfer, partition));
-            }
+        let lone =
+            events.iter().filter_map(|event| if let &Event::Lone(it) = event { Some(it) } else { None });
+        self.unsure.extend(lone);
+        for transfer in mem::take(&mut self.unsure) {
+            events.extend(self.foresee(transfer, partition));
         }
     }
 
@@ -141,17 +153,24 @@ impl Foresight {
         let origin = lone.granted.or(in_hand.granted)?;
         let outcome = match lone.debit.or(in_hand.debit)? {
             DebitVote::Declined(reason) => Outcome::Declined(reason),
-            DebitVote::Reserved if partition.is_sure_to_credit(transfer) => Outcome::Settled,
-            DebitVote::Reserved => return None,
+            DebitVote::Reserved if self.is_sure_of_credit(transfer, partition) => Outcome::Settled,
+            DebitVote::Reserved => {
+                self.unsure.push(transfer);
+                return None;
+            }
         };
-        if partition.state.fence.closed() < self.newest_fence
-            || self.rulings.insert(transfer, outcome).is_some()
-        {
+        if self.rulings.insert(transfer, outcome).is_some() {
             return None;
         }
         let decision = Decision { transfer, outcome };
         self.count_credit(decision, 1);
         Some(Event::Ruled { ruling: Ruling { decision, origin: Some(origin) }, tell: Some(origin) })
+    }
+
+    fn is_sure_of_credit(&self, transfer: Transfer, partition: &Partition) -> bool {
+        partition.state.fence.closed() >= self.newest_fence
+            && partition.expected().allows_foresight(transfer.credit)
+            && partition.is_sure_to_credit(transfer)
     }
 
     /// Returns whether the event had been told ahead.

@@ -18,8 +18,8 @@ use crate::home::Home;
 use crate::join::{DebitVote, HomeVote, Join, Meeting};
 use crate::{
     Account, AccountId, AccountStatus, ArchiveBatch, ArchivePosition, Balance, Channel, Command, Decision,
-    DeclineReason, Epoch, Event, IdState, MemberId, MissingHalf, Opening, OpeningResult, OrderId, Outcome,
-    PartitionId, Placement, Posting, Prior, Record, Register, Request, Ruling, Transfer, TransferId,
+    DeclineReason, Epoch, Event, Expected, IdState, MemberId, MissingHalf, Opening, OpeningResult, OrderId,
+    Outcome, PartitionId, Placement, Posting, Prior, Record, Register, Request, Ruling, Transfer, TransferId,
 };
 
 #[derive(Debug)]
@@ -37,6 +37,7 @@ pub(crate) struct State {
     pub debits: Debits,
     pub join: Join,
     pub fence: Fence,
+    expected: Expected,
     pub post: Post,
     pub positions: Positions,
     pub suspended: BTreeSet<MemberId>,
@@ -98,6 +99,7 @@ impl Partition {
             debits: Debits::default(),
             join: Join::default(),
             fence: Fence::default(),
+            expected: Expected::default(),
             post,
             positions: Positions::new(placement),
             suspended: BTreeSet::new(),
@@ -113,11 +115,12 @@ impl Partition {
         for command in commands {
             match command {
                 Command::Reserve(request) => accounts.push(request.transfer.debit),
+                Command::Expect(account) => accounts.push(*account),
                 Command::Deliver(delivery) => accounts.extend(delivery.accounts_credited()),
                 Command::Open(_, openings, _) => {
                     accounts.extend(openings.iter().map(|opening| opening.account))
                 }
-                Command::Claim(..) | Command::Order(..) | Command::Fence => {}
+                _ => {}
             }
         }
         self.accounts.prefetch(&accounts);
@@ -138,6 +141,8 @@ impl Partition {
             }
             Command::Order(origin, order) => self.take_order(origin, *order, events),
             Command::Fence => self.fence(None),
+            Command::Expect(account) => self.state.expected.add(account),
+            Command::AgeExpected => self.state.expected.age(),
         }
         while let Some(message) = self.state.post.inbox.pop_front() {
             self.receive(message, events);
@@ -361,6 +366,10 @@ impl Partition {
 
     pub(crate) fn messages_received(&self) -> u64 {
         self.state.post.channels.iter().map(Channel::received).sum()
+    }
+
+    pub fn expected(&self) -> &Expected {
+        &self.state.expected
     }
 
     pub fn lone_votes(&self) -> impl Iterator<Item = Transfer> {

@@ -16,7 +16,7 @@ use crate::chaser::Chaser;
 use crate::courier::Courier;
 use crate::entry::Backlog;
 use crate::mail::Mail;
-use crate::message::Answer;
+use crate::message::{Answer, Work};
 use crate::office::{Inquiry, Report};
 use crate::{Config, Time, group};
 
@@ -34,6 +34,8 @@ pub(crate) struct Leader {
     courier: Courier,
     chaser: Chaser,
     foresight: Foresight,
+    /// How many ageings of the expected accounts have been logged, and when the next is due.
+    ageings: (u64, Time),
     /// Reads that wait for proof that this replica still leads, each with its round's number.
     unconfirmed: VecDeque<(u64, Origin, Query)>,
     reads: Reads<Origin>,
@@ -56,6 +58,7 @@ impl Leader {
             term,
             backlog,
             foresight: Foresight::new(ledger),
+            ageings: (ledger.expected().ageings(), now),
             next_entry_at: now,
             courier: Courier::new(ledger, config.placement.all().count(), cause, now),
             chaser: Chaser::at_once(ledger, now),
@@ -65,9 +68,30 @@ impl Leader {
         }
     }
 
-    /// Whether it has every credit that earlier leaders acknowledged. Until then it takes only deliveries.
+    /// Whether it has every credit that earlier leaders acknowledged.
     pub fn has_caught_up(&self, ledger: &Partition) -> bool {
         self.foresight.has_caught_up(ledger)
+    }
+
+    /// Until it has caught up, it takes no work that could depend on such a credit.
+    pub fn is_ready_for(&self, work: &Work, ledger: &Partition) -> bool {
+        self.has_caught_up(ledger)
+            || match work {
+                Work::Deliver(..)
+                | Work::Claim(..)
+                | Work::ClaimAgain(_)
+                | Work::Open(..)
+                | Work::Expect(_) => true,
+                Work::Reserve(it) | Work::ReserveAgain(it) => !ledger.expected().lists(it.transfer.debit),
+                Work::Read(_, account) => !ledger.expected().lists(*account),
+                Work::Order(..) | Work::Inquire(..) => false,
+            }
+    }
+
+    pub fn expect(&mut self, account: AccountId, ledger: &Partition) {
+        if self.has_caught_up(ledger) && !ledger.expected().is_fresh(account) {
+            self.log(Command::Expect(account));
+        }
     }
 
     pub fn takes_new_work(&self, ledger: &Partition, config: &Config) -> bool {
@@ -191,5 +215,14 @@ impl Leader {
     pub fn sweep(&mut self, ledger: &Partition, config: &Config, mail: &mut Mail) {
         self.courier.sweep(ledger, &config.tuning, mail);
         self.chaser.sweep(ledger, config, mail);
+        self.age_expected(ledger, config, mail.now);
+    }
+
+    fn age_expected(&mut self, ledger: &Partition, config: &Config, now: Time) {
+        let ((logged, due), expected) = (self.ageings, ledger.expected());
+        if now >= due && expected.count() > 0 && expected.ageings() == logged && self.has_caught_up(ledger) {
+            self.ageings = (logged + 1, now + config.tuning.expect_for);
+            self.backlog.push(&Command::AgeExpected);
+        }
     }
 }

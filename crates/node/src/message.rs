@@ -39,6 +39,8 @@ pub enum Question {
 pub enum Work {
     Claim(Request, Prior),
     Reserve(Request),
+    /// If it is lost, the transfer takes two rounds.
+    Expect(AccountId),
     /// The leader looks the ID up itself. Unlike new work, this is taken however busy the partition is.
     ClaimAgain(Request),
     /// Likewise, and it is never dropped as a repeat.

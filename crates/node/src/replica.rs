@@ -120,21 +120,20 @@ impl Replica {
     }
 
     pub fn work(&mut self, work: Work, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
-        let is_ready = |(leader, ledger): &(&mut Leader, &Partition)| {
-            leader.has_caught_up(ledger) || matches!(work, Work::Deliver(..))
-        };
-        let Some((leader, ledger)) = self.leading().filter(is_ready) else {
+        let Some((leader, ledger)) = self.leading().filter(|(it, ledger)| it.is_ready_for(&work, ledger))
+        else {
             if self.early.len() < EARLY_WORK_MAX {
                 self.early.push_back((mail.now, work));
             }
             return;
         };
         match work {
-            Work::Claim(..) | Work::Reserve(_) | Work::Open(..) if !leader.takes_new_work(ledger, config) => {
-            }
+            Work::Claim(..) | Work::Reserve(_) | Work::Expect(_) | Work::Open(..)
+                if !leader.takes_new_work(ledger, config) => {}
             Work::Claim(request, prior) => leader.log(Command::Claim(request, prior)),
             Work::Reserve(request) if !leader.is_new_reserve(request.transfer) => {}
             Work::Reserve(request) | Work::ReserveAgain(request) => leader.log(Command::Reserve(request)),
+            Work::Expect(account) => leader.expect(account, ledger),
             Work::ClaimAgain(request) => self.look_up(request.transfer.id, Asker::Claim(request), mail),
             Work::Deliver(delivery, cause) => {
                 if replicator.rely_on(cause) {

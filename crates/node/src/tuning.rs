@@ -11,6 +11,8 @@ pub struct Tuning {
     pub replay_gap: Duration,
     /// How often whatever was put off is done: acknowledgements, the archive, resends.
     pub sweep: Duration,
+    /// How long a credit may take from its announcement to its votes, and still be answered in one round.
+    pub expect_for: Duration,
     /// How long a vote may be lone before its other half is sent again.
     pub chase_after: Duration,
     /// How long anything else may go unanswered before it is sent again.
@@ -36,6 +38,7 @@ impl Default for Tuning {
             entry_gap: Duration::from_micros(500),
             replay_gap: Duration::from_millis(5),
             sweep: Duration::from_millis(10),
+            expect_for: Duration::from_millis(50),
             chase_after: Duration::from_millis(100),
             resend_after: Duration::from_millis(200),
             call_deadline: Duration::from_millis(1500),

@@ -117,7 +117,8 @@ impl World<'_> {
                 .is_some_and(|it| [applied, it.last.index] == [truth.last_index(); 2])
                 && archived == Some(truth.ledger.archive_end())
         };
-        truth.ledger.work_in_flight() == 0 && self.holders(partition).iter().all(is_level)
+        truth.ledger.work_in_flight() + truth.ledger.expected().count() == 0
+            && self.holders(partition).iter().all(is_level)
     }
 
     /// A log reaches back to a checkpoint, and some way beyond for the sake of others.

@@ -81,6 +81,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
         entry_gap: dice.pick(&[Duration::ZERO, usual.entry_gap, ms(4)]),
         replay_gap: dice.pick(&[Duration::ZERO, usual.replay_gap]),
         sweep: dice.pick(&[usual.sweep, ms(25)]),
+        expect_for: dice.pick(&[Duration::ZERO, usual.expect_for]),
         chase_after: dice.pick(&[ms(1), usual.chase_after, ms(80)]),
         resend_after: dice.pick(&[ms(25), usual.resend_after, usual.resend_after]),
         call_deadline: dice.pick(&[ms(250), usual.call_deadline]),

@@ -187,6 +187,15 @@ impl Bank {
     pub fn vote_on(&mut self, transfer: Transfer) {
         self.claim(transfer);
         self.reserve(transfer);
+        self.apply(self.placement.of_account(transfer.credit), Command::Expect(transfer.credit));
+    }
+
+    pub fn age_expected_at(&mut self, number: u64) {
+        self.apply(self.partition_of(number), Command::AgeExpected);
+    }
+
+    pub fn expects(&self, number: u64) -> bool {
+        self.partitions[self.partition_of(number).index()].expected().lists(account(number))
     }
 
     fn partition_of(&self, number: u64) -> PartitionId {

@@ -91,3 +91,18 @@ fn p1_nothing_is_foreseen_beyond_the_echo_of_an_open_fence() {
     bank.finish();
     assert_eq!([small, huge].map(|it| bank.outcome(it)), [Some(Declined(Overflow)), Some(Settled)]);
 }
+
+#[test]
+fn p4_a_credit_is_foreseen_only_while_its_account_will_outlast_one_more_ageing() {
+    for (ageings, foreseen) in [(1, Some(Settled)), (2, None)] {
+        let mut bank = Bank::with(&[(100, 0), (0, 0)]);
+        let payment = bank.payment(1, 2, 30);
+        bank.vote_on(payment);
+        (0..ageings).for_each(|_| bank.age_expected_at(2));
+        bank.show_votes_to(2);
+        assert_eq!(bank.outcome(payment), foreseen);
+        bank.replace_leader_of(2);
+        bank.age_expected_at(2);
+        assert_eq!(bank.expects(2), foreseen.is_some());
+    }
+}

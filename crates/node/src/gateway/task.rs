@@ -151,11 +151,12 @@ impl Task {
                 *permitted = may_debit(caller, owner);
                 if *permitted { Step::Permitted(transfer.id) } else { Step::Reply(Reply::Forbidden) }
             }
-            (&mut Self::Transfer { transfer, home, debit, .. }, Answer::Undecided(searched)) => {
+            (&mut Self::Transfer { transfer, home, debit, credit, .. }, Answer::Undecided(searched)) => {
                 let request = Request { transfer, origin };
                 let claim = |position| Work::Claim(request, Prior::AbsentBelow(position));
                 mail.work(home, searched.map_or(Work::ClaimAgain(request), claim));
                 mail.work(debit, Work::Reserve(request));
+                mail.work(credit, Work::Expect(transfer.credit));
                 Step::Wait
             }
             (&mut Self::Transfer { transfer, debit, .. }, Answer::Claimed(holder)) if holder == transfer => {

@@ -66,7 +66,7 @@ impl Truth {
                     .iter()
                     .for_each(|opening| _ = self.openings.entry(opening.account).or_insert(index)),
                 Command::Claim(..) | Command::Reserve(_) => self.halves += 1,
-                Command::Deliver(_) | Command::Order(..) | Command::Fence => {}
+                _ => {}
             }
             self.ledger.apply(command.clone(), &mut events);
             match command {
