@@ -9,7 +9,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Balance, Request};
+use crate::{Amount, Balance, Change, OrderId, Request};
 
 /// Only a credit up to this amount is foreseen, and only to a balance up to [`ROOMY`].
 const SMALL: u64 = 1 << 36;
@@ -30,6 +30,7 @@ pub(crate) struct Fence {
 pub(crate) enum Fenced {
     /// It could leave no room for a foreseen credit.
     Credit(Request),
+    Change(OrderId, Change),
 }
 
 impl Fence {

@@ -75,10 +75,13 @@ impl Foresight {
         partition.state.fence.closed() >= self.first_fence
     }
 
-    /// How many messages have been taken, and how many of them applied. All that is foreseen at one instant
-    /// has been applied once the second number reaches what the first was then.
-    pub fn taken_and_applied(&self) -> (u64, u64) {
-        (self.applied + self.in_hand.len() as u64, self.applied)
+    /// How many messages have been taken. All that is foreseen by now is applied once these are.
+    pub fn taken(&self) -> u64 {
+        self.applied + self.in_hand.len() as u64
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.applied
     }
 
     /// Takes a delivery that is next on its channel and has just been logged. Adds the events that it

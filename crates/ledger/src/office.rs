@@ -11,6 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::command::Message;
+use crate::fence::Fenced;
 use crate::register::Intake;
 use crate::{
     AccountId, Action, Change, Deed, Epoch, Event, MemberId, Opening, OpeningResult, Order, OrderId, Origin,
@@ -62,10 +63,7 @@ impl Partition {
 
     pub(crate) fn read_note(&mut self, note: Note, events: &mut Vec<Event>) {
         match note {
-            Note::Change(id, change) => {
-                let refusal = self.change(id, change).err();
-                self.tell_keeper(Note::Changed(id, refusal));
-            }
+            Note::Change(id, change) => self.fence(Some(Fenced::Change(id, change))),
             Note::Changed(id, refusal) => self.count_report(id, refusal, events),
             Note::Entered(sender, epoch) => self.hear_of_epoch(sender, epoch),
             Note::Position(epoch, member, share) => self.state.register.add_position(epoch, member, share),
@@ -77,6 +75,11 @@ impl Partition {
                 self.state.register.write(signature, Deed::Opened { count, lowest, highest });
             }
         }
+    }
+
+    pub(crate) fn make_change(&mut self, id: OrderId, change: Change) {
+        let refusal = self.change(id, change).err();
+        self.tell_keeper(Note::Changed(id, refusal));
     }
 
     /// Openings come by the million, so they go straight to their partitions, and the register hears afterwards.

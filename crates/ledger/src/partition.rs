@@ -202,6 +202,7 @@ impl Partition {
     fn echo(&mut self, events: &mut Vec<Event>) {
         for action in self.state.fence.echo() {
             match action {
+                Fenced::Change(id, change) => self.make_change(id, change),
                 Fenced::Credit(request) => {
                     self.conclude(request, HomeVote::Granted, DebitVote::Reserved, events)
                 }

@@ -38,6 +38,8 @@ pub(crate) struct Leader {
     ageings: (u64, Time),
     /// Reads that wait for proof that this replica still leads, each with its round's number.
     unconfirmed: VecDeque<(u64, Origin, Query)>,
+    /// Inquiries that wait until so many messages are applied, and with them all that had been foreseen.
+    inquiries: VecDeque<(u64, Origin, Inquiry)>,
     reads: Reads<Origin>,
     /// The newer and the older half of the debits lately logged.
     reserves: [IndexSet<Transfer, foldhash::fast::RandomState>; 2],
@@ -63,6 +65,7 @@ impl Leader {
             courier: Courier::new(ledger, config.placement.all().count(), cause, now),
             chaser: Chaser::at_once(ledger, now),
             unconfirmed: VecDeque::new(),
+            inquiries: VecDeque::new(),
             reads: Reads::default(),
             reserves: Default::default(),
         }
@@ -158,7 +161,7 @@ impl Leader {
         partition: PartitionId,
         replicator: &mut Replicator,
     ) {
-        if self.unconfirmed.len() + self.reads.waiting() < READS_MAX
+        if self.unconfirmed.len() + self.inquiries.len() + self.reads.waiting() < READS_MAX
             && let Some(round) = replicator.confirm_read(group(partition))
         {
             self.unconfirmed.push_back((round, origin, query));
@@ -173,8 +176,16 @@ impl Leader {
                         mail.answer(origin, Answer::Account(account))
                     })
                 }
-                Query::Office(inquiry) => mail.answer(origin, Answer::Office(inquiry.answer(ledger))),
+                Query::Office(inquiry) => self.inquiries.push_back((self.foresight.taken(), origin, inquiry)),
             }
+        }
+        self.answer_inquiries(ledger, mail);
+    }
+
+    fn answer_inquiries(&mut self, ledger: &Partition, mail: &mut Mail) {
+        let applied = self.foresight.applied();
+        while let Some((_, origin, inquiry)) = self.inquiries.pop_front_if(|(taken, ..)| *taken <= applied) {
+            mail.answer(origin, Answer::Office(inquiry.answer(ledger)));
         }
     }
 
@@ -202,6 +213,7 @@ impl Leader {
     ) {
         self.foresight.follow(ledger, &mut events);
         events.into_iter().for_each(|event| self.act_on(event, ledger, config, mail));
+        self.answer_inquiries(ledger, mail);
         self.courier.cause = cause;
         self.courier.send(ledger, mail);
     }
