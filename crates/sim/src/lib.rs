@@ -36,6 +36,7 @@ mod workload;
 mod world;
 
 pub use failure::{Failure, Kind};
+pub use nodes::MACHINES_A_SITE_MAX;
 pub use replication::simulation::Rule;
 pub use run::{Outcome, Plan, rule_name};
 pub use scripts::Script;

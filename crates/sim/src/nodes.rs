@@ -1,13 +1,21 @@
 //! Names for machines and sets of them, so that a script can say `cut(A1 | A2, B)`.
 //!
-//! The first seven are in every cluster. A larger one adds a4, b4, a5 and b5.
+//! The first seven are in every cluster. A larger one adds a4, b4, a5, b5 and so on.
 
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Sub};
+use std::sync::LazyLock;
 
 use replication::{Location, NodeId, Site};
 
-const NAMES: [&str; 11] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness", "a4", "b4", "a5", "b5"];
+pub const MACHINES_A_SITE_MAX: u32 = 24;
+
+static NAMES: LazyLock<Vec<String>> = LazyLock::new(|| {
+    let further = (4..=MACHINES_A_SITE_MAX).flat_map(|number| [format!("a{number}"), format!("b{number}")]);
+    ["a1", "a2", "a3", "b1", "b2", "b3", "witness"].map(String::from).into_iter().chain(further).collect()
+});
+/// Nodes 8, 10, 12 and so on.
+const FURTHER_IN_A: u64 = 0x5555_5555_5555_5500 & Nodes::of_cluster(MACHINES_A_SITE_MAX).0;
 
 /// Bit n stands for node n.
 #[derive(Clone, Copy, Default, Eq, PartialEq)]
@@ -20,14 +28,14 @@ pub const B1: Nodes = Nodes(1 << 4);
 pub const B2: Nodes = Nodes(1 << 5);
 pub const B3: Nodes = Nodes(1 << 6);
 pub const W: Nodes = Nodes(1 << 7);
-pub const A: Nodes = Nodes(A1.0 | A2.0 | A3.0 | 1 << 8 | 1 << 10);
-pub const B: Nodes = Nodes(B1.0 | B2.0 | B3.0 | 1 << 9 | 1 << 11);
+pub const A: Nodes = Nodes(A1.0 | A2.0 | A3.0 | FURTHER_IN_A);
+pub const B: Nodes = Nodes(B1.0 | B2.0 | B3.0 | FURTHER_IN_A << 1);
 pub const DATA: Nodes = Nodes(A.0 | B.0);
 pub const ALL: Nodes = Nodes(DATA.0 | W.0);
 
 impl Nodes {
     /// The nodes of a cluster with this many machines in each site.
-    pub fn of_cluster(machines_a_site: u32) -> Self {
+    pub const fn of_cluster(machines_a_site: u32) -> Self {
         Self((4 << (2 * machines_a_site)) - 2)
     }
 
@@ -51,7 +59,9 @@ impl Nodes {
     }
 
     pub fn iter(self) -> impl Iterator<Item = NodeId> {
-        (1..=NAMES.len() as u8).map(NodeId).filter(move |&node| self.has(node))
+        (1..(self & ALL).0.checked_ilog2().map_or(0, |last| last as u8 + 1))
+            .map(NodeId)
+            .filter(move |&node| self.has(node))
     }
 
     pub fn those(self, test: impl Fn(NodeId) -> bool) -> Self {
@@ -66,7 +76,7 @@ impl Nodes {
 }
 
 pub fn name(node: NodeId) -> &'static str {
-    NAMES[index(node)]
+    &NAMES[index(node)]
 }
 
 /// A node's place in a list of all nodes.

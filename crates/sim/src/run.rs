@@ -21,6 +21,8 @@ pub struct Plan {
     pub script: Option<&'static Script>,
     /// A safety rule to go without, in order to see the simulator catch that.
     pub removed: Option<Rule>,
+    /// How many machines each site has, for clusters larger than the seed would draw.
+    pub machines: Option<u32>,
 }
 
 #[derive(Debug, Eq, PartialEq)]
@@ -37,6 +39,9 @@ impl Plan {
         let (mut dice, (mut trace, _logging)) = (Dice::new(seed), Trace::begin(detail));
         let mut setup =
             if self.script.is_some() { Setup::standard(&mut dice) } else { Setup::random(&mut dice) };
+        if let Some(machines) = self.machines {
+            setup = setup.enlarged(machines, &mut dice);
+        }
         setup.tuning.replication.removed = self.removed;
         let mut world = World::new(setup, dice, &mut trace);
         say!(world, Story, "{:?}", world.setup);
@@ -63,7 +68,11 @@ impl Plan {
     pub fn replay_command(&self, seed: u64) -> String {
         let script = self.script.iter().map(|script| format!(" --script {}", script.name));
         let removed = self.removed.iter().map(|rule| format!(" --without {}", rule_name(*rule)));
-        format!("meridian simulate --seed {seed}{}", script.chain(removed).collect::<String>())
+        let machines = self.machines.iter().map(|machines| format!(" --machines {machines}"));
+        format!(
+            "meridian simulate --seed {seed}{}",
+            script.chain(removed).chain(machines).collect::<String>()
+        )
     }
 }
 

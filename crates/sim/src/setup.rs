@@ -55,6 +55,12 @@ impl Setup {
         }
     }
 
+    /// The same with this many machines in each site, and enough partitions that each holds some.
+    pub fn enlarged(self, machines: u32, dice: &mut Dice) -> Self {
+        let partitions = dice.within(machines as u16 - 2..=2 * machines as u16);
+        Self { nodes: Nodes::of_cluster(machines), placement: placement(partitions, dice), ..self }
+    }
+
     pub fn config(&self, me: NodeId) -> Config {
         Config { me, topology: self.topology(), placement: self.placement, tuning: self.tuning.clone() }
     }

@@ -15,6 +15,15 @@ fn random_faults_break_no_promise_and_reach_every_rare_path() {
 }
 
 #[test]
+fn random_faults_break_no_promise_where_each_machine_holds_only_some_partitions() {
+    let mut summary = Summary::default();
+    for (machines, seeds) in [(6, 0..40), (12, 0..4)] {
+        summary.soak(&Plan { machines: Some(machines), ..Plan::default() }, seeds, cores(), |_, _| {});
+    }
+    assert_eq!(summary.failed, 0, "{summary}");
+}
+
+#[test]
 fn the_same_seed_gives_the_same_run_down_to_every_message() {
     for seed in 0..4 {
         let [first, second] = [(); 2].map(|()| Plan::default().run(seed, Detail::Everything));
@@ -60,7 +69,7 @@ fn without_any_one_safety_rule_a_promise_is_seen_to_break() {
         let named = |name: &&str| Some(Script::named(name).expect("there is such a script"));
         let scripts: Vec<_> = scripts_that_need(rule).iter().map(named).collect();
         for script in if scripts.is_empty() { vec![None] } else { scripts } {
-            let plan = Plan { script, removed: Some(rule) };
+            let plan = Plan { script, removed: Some(rule), machines: None };
             let mut failures = (0..50).filter_map(|seed| plan.run(seed, Detail::Nothing).failure);
             assert!(failures.any(|failure| failure.kind == Kind::Unsafe), "nothing goes wrong in {plan:?}");
         }

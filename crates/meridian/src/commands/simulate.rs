@@ -46,6 +46,10 @@ pub struct Args {
     /// Remove a safety rule from the simulated nodes, which should make runs fail
     #[arg(long, value_name = "RULE", value_parser = rule())]
     without: Option<Rule>,
+    /// Give each site this many machines [default: three to five, drawn from the seed]
+    #[arg(long, value_name = "N", conflicts_with = "script")]
+    #[arg(value_parser = clap::value_parser!(u32).range(3..=sim::MACHINES_A_SITE_MAX.into()))]
+    machines: Option<u32>,
     /// How many runs to do at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -66,7 +70,10 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
             script => vec![script],
         },
     };
-    let plans: Vec<_> = scripts.into_iter().map(|script| Plan { script, removed: args.without }).collect();
+    let plans: Vec<_> = scripts
+        .into_iter()
+        .map(|script| Plan { script, removed: args.without, machines: args.machines })
+        .collect();
     Ok(match args.seed {
         Some(seed) => replay(&plans[0], seed, args.verbose),
         None => soak(&plans, &args),

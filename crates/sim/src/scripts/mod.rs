@@ -65,7 +65,7 @@ use scripts;
 #[cfg(test)]
 fn passes(name: &str) {
     let (plan, mut summary) =
-        (crate::Plan { script: Script::named(name), removed: None }, crate::Summary::default());
+        (crate::Plan { script: Script::named(name), ..Default::default() }, crate::Summary::default());
     let seeds = 0..2 + crate::cores().get() as u64 / 2;
     summary.soak(&plan, seeds, std::num::NonZeroUsize::MIN, |_, _| {});
     assert_eq!(summary.failed, 0, "{summary}");
