@@ -7,6 +7,7 @@
 mod backend;
 mod grpc;
 mod http;
+pub mod office_json;
 mod port;
 mod problem;
 pub mod text;

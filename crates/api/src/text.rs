@@ -3,7 +3,7 @@
 //! A number is ASCII digits and nothing else, after a minus sign if it is a balance. Whatever two
 //! programs might read differently ("+5", "5.0", "1e3", " 5") is refused.
 
-use ledger::{AccountId, Amount, Balance, Invalid, MemberId, OverdraftLimit, TransferId};
+use ledger::{AccountId, Amount, Balance, Epoch, Invalid, MemberId, OverdraftLimit, TransferId};
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 
@@ -40,11 +40,20 @@ pub fn balance(text: &str) -> Result<Balance, Problem> {
     number(text).map(Balance).ok_or_else(|| Problem::invalid("invalid_balance", message))
 }
 
+/// `None` stands for the latest.
+pub fn cutoff_or_latest(text: &str) -> Result<Option<Epoch>, Problem> {
+    match number(text) {
+        Some(number @ 1..) => Ok(Some(Epoch(number))),
+        _ if text == "latest" => Ok(None),
+        _ => Err(Problem::invalid("invalid_cutoff", "a cut-off is a whole number from 1, or latest")),
+    }
+}
+
 fn whole<T: TryFrom<u64, Error = Invalid>>(text: &str, otherwise: Invalid) -> Result<T, Problem> {
     Ok(number::<u64>(text).ok_or(otherwise)?.try_into()?)
 }
 
 /// The standard library is as strict as we are, but for the plus sign.
-fn number<T: std::str::FromStr>(text: &str) -> Option<T> {
+pub(crate) fn number<T: std::str::FromStr>(text: &str) -> Option<T> {
     text.parse().ok().filter(|_| !text.starts_with('+'))
 }

@@ -28,6 +28,7 @@ mod answer;
 mod client;
 mod import;
 mod link;
+mod office;
 mod status;
 mod stream;
 
@@ -35,5 +36,6 @@ pub use accounts_file::{AccountsFile, BadFile};
 pub use answer::{BalanceAnswer, NoAnswer, TransferAnswer};
 pub use client::{Client, Options};
 pub use import::{ImportError, Tally, import};
+pub use office::{ChangeAnswer, OfficeError};
 pub use status::status;
 pub use stream::{Broken, Calls, Endpoint, NotSent, Replies};

@@ -4,6 +4,8 @@
 //! as its credit may have been acknowledged already.
 //! Invariant: no change leaves a reservation uncovered, or money in a closed account.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::partition::{Cause, book};
@@ -34,6 +36,22 @@ impl Change {
             | Self::SetLimit(account, _)
             | Self::Fund(account, _) => Some(account),
             Self::Suspend(_) | Self::Reinstate(_) => None,
+        }
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Block(account) => write!(formatter, "block account {account}"),
+            Self::Unblock(account) => write!(formatter, "unblock account {account}"),
+            Self::Close(account) => write!(formatter, "close account {account}"),
+            Self::SetLimit(account, limit) => {
+                write!(formatter, "set the limit of account {account} to {}", limit.get())
+            }
+            Self::Fund(account, amount) => write!(formatter, "fund account {account} with {}", amount.get()),
+            Self::Suspend(member) => write!(formatter, "suspend member {member}"),
+            Self::Reinstate(member) => write!(formatter, "reinstate member {member}"),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod commands;
+mod orders;
 mod progress;
 mod report;
 

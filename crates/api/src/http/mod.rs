@@ -5,6 +5,7 @@
 
 mod batch;
 mod health;
+mod office;
 mod request;
 mod response;
 
@@ -49,6 +50,7 @@ pub(crate) fn router() -> Router {
         .route("/v1/accounts/{account}", get(account))
         .route("/v1/status", get(|session| async { status(session).await.map(Json) }))
         .route("/v1/losses", post(declare_lost))
+        .merge(office::routes())
         .route("/livez", get(health::live))
         .route("/readyz", get(health::ready))
         .route("/metrics", get(health::metrics))

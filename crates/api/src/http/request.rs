@@ -63,7 +63,7 @@ fn check_content_type(request: &Request) -> Result<(), Problem> {
     Ok(())
 }
 
-type Field<'a> = Option<&'a RawValue>;
+pub(super) type Field<'a> = Option<&'a RawValue>;
 
 pub(super) fn order(json: &[u8]) -> Order {
     #[derive(Deserialize)]
@@ -142,7 +142,7 @@ pub(super) fn loss(json: &[u8]) -> Result<Loss, Problem> {
     object(json).map(|Fields { nodes, confirmed_epoch }| Loss { nodes, confirmed_epoch })
 }
 
-fn object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
+pub(super) fn object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
     // Serde would also fill a struct from an array, by position.
     if !json.trim_ascii_start().starts_with(b"{") {
         return Err(Problem::invalid("malformed_json", "expected a JSON object"));
@@ -150,7 +150,11 @@ fn object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
     serde_json::from_slice(json).map_err(|error| Problem::invalid("malformed_json", error.to_string()))
 }
 
-fn string<T>(name: &str, field: Field, read: impl Fn(&str) -> Result<T, Problem>) -> Result<T, Problem> {
+pub(super) fn string<T>(
+    name: &str,
+    field: Field,
+    read: impl Fn(&str) -> Result<T, Problem>,
+) -> Result<T, Problem> {
     let field = field.ok_or_else(|| Problem::invalid("missing_field", format!("{name} is missing")))?;
     let text: String = serde_json::from_str(field.get()).map_err(|_| {
         Problem::invalid("not_a_string", format!("{name} must be a string, since JSON numbers lose digits"))

@@ -1,15 +1,18 @@
 //! One file for each command, with its `Args` and its `run`.
 
 mod accounts;
+mod audit;
 mod balance;
 mod bench;
 mod certs;
 mod check;
+mod cutoff;
 mod declare_lost;
 mod demo;
 mod drill;
 mod init;
 mod lab;
+mod members;
 mod node;
 mod simulate;
 mod status;
@@ -24,6 +27,9 @@ pub enum Command {
     Accounts(accounts::Args),
     Transfer(transfer::Args),
     Balance(balance::Args),
+    Cutoff(cutoff::Args),
+    Members(members::Args),
+    Audit(audit::Args),
     Status(status::Args),
     Certs(certs::Args),
     DeclareLost(declare_lost::Args),
@@ -44,6 +50,9 @@ impl Command {
             Self::Accounts(args) => accounts::run(args),
             Self::Transfer(args) => transfer::run(args),
             Self::Balance(args) => balance::run(args),
+            Self::Cutoff(args) => cutoff::run(args),
+            Self::Members(args) => members::run(args),
+            Self::Audit(args) => audit::run(args),
             Self::Status(args) => status::run(args),
             Self::Certs(args) => certs::run(args),
             Self::DeclareLost(args) => declare_lost::run(args),
@@ -59,7 +68,7 @@ impl Command {
 }
 
 /// Runs a command's calls to the cluster.
-fn block_on<T>(calls: impl Future<Output = T>) -> std::io::Result<T> {
+pub fn block_on<T>(calls: impl Future<Output = T>) -> std::io::Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let answer = runtime.block_on(calls);
     // A lookup of some host's name may still be stuck, and nobody needs it now.

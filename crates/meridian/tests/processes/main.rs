@@ -7,6 +7,7 @@ mod harness;
 mod kills;
 mod mistakes;
 mod monitoring;
+mod office;
 mod overrides;
 mod payments;
 mod scale;

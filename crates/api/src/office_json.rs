@@ -1,0 +1,86 @@
+//! Cut-offs, changes and audit entries as JSON. HTTP and the command line give the same.
+
+use std::time::{Duration, SystemTime};
+
+use ledger::{AuditEntry, Change, Cutoff, Deed, OrderId, Refusal};
+use serde_json::{Value, json};
+
+use crate::text;
+
+/// The last instant that RFC 3339 can write.
+const UNIX_MS_MAX: u64 = 253_402_300_799_999;
+
+pub fn cutoff(cutoff: &Cutoff) -> Value {
+    let positions = cutoff.positions.iter().map(|(member, position)| {
+        json!({
+            "member": member.get(),
+            "balance": position.balance.to_string(),
+            "opening_balance": position.opening_balance.to_string(),
+        })
+    });
+    json!({
+        "cutoff": cutoff.number.to_string(),
+        "asked_at": time(cutoff.asked_at_unix_ms),
+        "total": cutoff.total.to_string(),
+        "issuer": cutoff.issuer.map(|issuer| issuer.to_string()),
+        "positions": positions.collect::<Vec<_>>(),
+    })
+}
+
+pub fn changed(id: OrderId, change: Change, refusal: Option<Refusal>, replayed: bool) -> Value {
+    let mut json = change_and_outcome(id, change, refusal);
+    json["replayed"] = replayed.into();
+    json
+}
+
+/// `after` is where the page began.
+pub fn audit_page(entries: &[AuditEntry], after: u64) -> Value {
+    let next = entries.last().map_or(after, |last| last.number);
+    json!({ "entries": entries.iter().map(entry).collect::<Vec<_>>(), "next": next.to_string() })
+}
+
+pub fn time(unix_ms: u64) -> String {
+    let instant = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms.min(UNIX_MS_MAX));
+    humantime::format_rfc3339_millis(instant).to_string()
+}
+
+fn entry(&AuditEntry { number, signature, deed }: &AuditEntry) -> Value {
+    let mut json = match deed {
+        Deed::Changed { id, change, refusal } => change_and_outcome(id, change, refusal),
+        Deed::CutOff { id, cutoff } => {
+            json!({ "action": "cutoff", "outcome": "done", "id": text::of_id(id), "cutoff": cutoff.to_string() })
+        }
+        Deed::Opened { count, lowest, highest } => json!({
+            "action": "open", "outcome": "done",
+            "count": count, "lowest": lowest.to_string(), "highest": highest.to_string(),
+        }),
+    };
+    json["number"] = number.to_string().into();
+    json["operator"] = signature.operator.to_string().into();
+    json["asked_at"] = time(signature.at_unix_ms).into();
+    json
+}
+
+fn change_and_outcome(id: OrderId, change: Change, refusal: Option<Refusal>) -> Value {
+    let mut json = match change {
+        Change::Block(_) => json!({ "action": "block" }),
+        Change::Unblock(_) => json!({ "action": "unblock" }),
+        Change::Close(_) => json!({ "action": "close" }),
+        Change::SetLimit(_, limit) => {
+            json!({ "action": "set_limit", "overdraft_limit": limit.get().to_string() })
+        }
+        Change::Fund(_, amount) => json!({ "action": "fund", "amount": amount.get().to_string() }),
+        Change::Suspend(member) => json!({ "action": "suspend", "member": member.get() }),
+        Change::Reinstate(member) => json!({ "action": "reinstate", "member": member.get() }),
+    };
+    if let Some(account) = change.account() {
+        json["account"] = account.to_string().into();
+    }
+    json["id"] = text::of_id(id).into();
+    json["outcome"] = if refusal.is_some() { "refused" } else { "done" }.into();
+    json["reason"] = json!(refusal);
+    if let Some(refusal) = refusal {
+        json["message"] = refusal.to_string().into();
+    }
+    json
+}

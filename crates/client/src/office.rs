@@ -1,0 +1,77 @@
+//! Cut-offs, operators' changes and the audit log.
+//!
+//! Like a transfer, an order has an ID. Store it before sending, and after an error send the same again.
+
+use ledger::{Action, AuditEntry, Change, Cutoff, Epoch, Order, OrderId, Refusal};
+use service::{AUDIT_PAGE_MAX, Call, Reply};
+
+use crate::{Client, NoAnswer};
+
+/// `replayed` says that an earlier attempt had brought the outcome about, perhaps one of this very call.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[must_use = "a change that was answered has not always been made"]
+pub enum ChangeAnswer {
+    Done {
+        replayed: bool,
+    },
+    /// Nothing changed, and nothing ever will under this ID.
+    Refused {
+        reason: Refusal,
+        replayed: bool,
+    },
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum OfficeError {
+    #[error("only an operator may do that")]
+    Forbidden,
+    #[error("this ID was used for another order; nothing was done for this one")]
+    Conflict,
+    #[error(transparent)]
+    NoAnswer(#[from] NoAnswer),
+}
+
+impl Client {
+    /// It includes every transfer that was acknowledged before this call. The same ID gets the same cut-off.
+    pub async fn take_cutoff(&self, id: OrderId) -> Result<Cutoff, OfficeError> {
+        let accept = |reply| if let Reply::Cutoff(cutoff) = reply { Some(*cutoff) } else { None };
+        self.ask_office(Call::Order(Order::new(id, Action::CutOff).into()), accept).await
+    }
+
+    /// With no number, the latest; `None` if it has not been taken. A member is shown only its own position.
+    pub async fn cutoff(&self, number: Option<Epoch>) -> Result<Option<Cutoff>, NoAnswer> {
+        let accept = |reply| match reply {
+            Reply::Cutoff(cutoff) => Some(Some(*cutoff)),
+            Reply::UnknownCutoff => Some(None),
+            _ => None,
+        };
+        self.persist(Call::Cutoff(number), accept).await
+    }
+
+    /// Once it is done, it binds every transfer that is first sent afterwards.
+    pub async fn change(&self, id: OrderId, change: Change) -> Result<ChangeAnswer, OfficeError> {
+        let accept = |reply| match reply {
+            Reply::Changed { refusal: None, replayed } => Some(ChangeAnswer::Done { replayed }),
+            Reply::Changed { refusal: Some(reason), replayed } => {
+                Some(ChangeAnswer::Refused { reason, replayed })
+            }
+            _ => None,
+        };
+        self.ask_office(Call::Order(Order::new(id, Action::Change(change)).into()), accept).await
+    }
+
+    /// One page of the entries after number `after`, oldest first. It is empty when there are no more yet.
+    pub async fn audit_log(&self, after: u64) -> Result<Vec<AuditEntry>, OfficeError> {
+        let accept = |reply| if let Reply::Audit(entries) = reply { Some(entries) } else { None };
+        self.ask_office(Call::Audit { after, limit: AUDIT_PAGE_MAX }, accept).await
+    }
+
+    async fn ask_office<T>(&self, call: Call, accept: impl Fn(Reply) -> Option<T>) -> Result<T, OfficeError> {
+        let accept = |reply| match reply {
+            Reply::Forbidden => Some(Err(OfficeError::Forbidden)),
+            Reply::Conflict => Some(Err(OfficeError::Conflict)),
+            other => accept(other).map(Ok),
+        };
+        self.persist(call, accept).await?
+    }
+}

@@ -1,0 +1,67 @@
+//! `meridian cutoff`
+
+use api::{Problem, office_json, text};
+use ledger::{Cutoff, Epoch};
+
+use super::block_on;
+use crate::arguments::ClientArgs;
+use crate::orders::{OrderArgs, came_to_nothing};
+use crate::report::Report;
+
+const EXAMPLE: &str = "\
+Example:
+  meridian cutoff take --cluster lab/lab.json
+  meridian cutoff show 1 --member 7 --cluster lab/lab.json";
+
+/// Close a period: every member's position at one instant, while transfers go on
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Take a cut-off, with every transfer acknowledged so far
+    #[command(after_help = EXAMPLE)]
+    Take(OrderArgs),
+    /// Show a cut-off again; a member sees only its own position
+    #[command(after_help = EXAMPLE)]
+    Show {
+        /// Its number, or `latest`
+        #[arg(default_value = "latest", value_parser = text::cutoff_or_latest)]
+        // Spelt out, or clap would take the argument for optional and expect a bare number of the parser.
+        cutoff: std::option::Option<Epoch>,
+        #[command(flatten)]
+        client: ClientArgs,
+    },
+}
+
+pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
+    match action {
+        Action::Take(order) => order.give(async |client, id| Ok(report(&client.take_cutoff(id).await?))),
+        Action::Show { cutoff, client } => Ok(match block_on(client.client()?.cutoff(cutoff))? {
+            Ok(Some(cutoff)) => report(&cutoff),
+            Ok(None) => {
+                Report::new(&Problem::unknown_cutoff(), Problem::unknown_cutoff().message).answer(false)
+            }
+            Err(no_answer) => came_to_nothing(&no_answer.into()),
+        }),
+    }
+}
+
+fn report(cutoff: &Cutoff) -> Report {
+    let mut text =
+        format!("cut-off {}, asked for at {}\n", cutoff.number, office_json::time(cutoff.asked_at_unix_ms));
+    let mut line = |name: &str, sum: i128| text += &format!("{name:<12} {sum:>24}\n");
+    cutoff
+        .positions
+        .iter()
+        .for_each(|(member, position)| line(&format!("member {member}"), position.balance));
+    if let Some(issuer) = cutoff.issuer {
+        line("issuer", issuer);
+        line("total", cutoff.total);
+    }
+    Report::new(&office_json::cutoff(cutoff), text).answer(cutoff.total == 0)
+}

@@ -1,0 +1,46 @@
+//! `meridian members`
+
+use api::text;
+use ledger::{Change, MemberId};
+
+use crate::orders::OrderArgs;
+use crate::report::Report;
+
+const EXAMPLE: &str = "\
+Example:
+  meridian members suspend 7 --cluster lab/lab.json
+  meridian members reinstate 7 --cluster lab/lab.json";
+
+/// Suspend or reinstate a member bank
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Stop all money moving in or out of a member's accounts; it can still read them
+    #[command(after_help = EXAMPLE)]
+    Suspend(Target),
+    /// Lift a suspension; accounts that are blocked stay blocked
+    #[command(after_help = EXAMPLE)]
+    Reinstate(Target),
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// The member's number
+    #[arg(value_name = "MEMBER", value_parser = text::member)]
+    number: MemberId,
+    #[command(flatten)]
+    order: OrderArgs,
+}
+
+pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
+    match action {
+        Action::Suspend(Target { number, order }) => order.make(Change::Suspend(number)),
+        Action::Reinstate(Target { number, order }) => order.make(Change::Reinstate(number)),
+    }
+}

@@ -1,0 +1,62 @@
+//! What the commands that give an operator's order share: its ID, and how its outcome is told.
+
+use api::{Problem, office_json, text};
+use client::{ChangeAnswer, Client, OfficeError};
+use ledger::{Change, OrderId, TransferId};
+
+use crate::arguments::ClientArgs;
+use crate::commands::block_on;
+use crate::report::Report;
+
+#[derive(clap::Args)]
+pub struct OrderArgs {
+    /// The order's ID; the same ID never takes effect twice [default: a new one]
+    #[arg(long, value_name = "UUID", value_parser = text::id)]
+    id: Option<OrderId>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+impl OrderArgs {
+    pub fn give(
+        self,
+        order: impl AsyncFnOnce(Client, OrderId) -> Result<Report, OfficeError>,
+    ) -> anyhow::Result<Report> {
+        let (client, id) = (self.client.client()?, self.id.unwrap_or_else(|| TransferId(rand::random())));
+        if self.id.is_none() {
+            eprintln!("If this is interrupted, repeat it with --id {}", text::of_id(id));
+        }
+        Ok(block_on(order(client, id))?.unwrap_or_else(|error| match error {
+            OfficeError::NoAnswer(no_answer) => {
+                let message = format!("{no_answer}\nRepeat the command with --id {}", text::of_id(id));
+                Report::failure("outcome_unknown", message)
+            }
+            other => came_to_nothing(&other),
+        }))
+    }
+
+    pub fn make(self, change: Change) -> anyhow::Result<Report> {
+        self.give(async |client, id| {
+            let (refusal, replayed) = match client.change(id, change).await? {
+                ChangeAnswer::Done { replayed } => (None, replayed),
+                ChangeAnswer::Refused { reason, replayed } => (Some(reason), replayed),
+            };
+            let outcome = refusal.map_or("done".into(), |reason| format!("refused: {reason}"));
+            let earlier = if replayed { " (decided by an earlier attempt)" } else { "" };
+            let text = format!("{change}: {outcome}{earlier}\nID: {}", text::of_id(id));
+            Ok(Report::new(&office_json::changed(id, change, refusal, replayed), text)
+                .answer(refusal.is_none()))
+        })
+    }
+}
+
+pub fn came_to_nothing(error: &OfficeError) -> Report {
+    let problem = match error {
+        OfficeError::Forbidden => Problem::forbidden(),
+        OfficeError::Conflict => Problem::conflict(),
+        OfficeError::NoAnswer(no_answer) => {
+            return Report::failure("unavailable", format!("no node could answer ({})", no_answer.last));
+        }
+    };
+    Report::new(&problem, error.to_string()).answer(false)
+}
