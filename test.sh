@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-PARTS=(rust alerts)
+PARTS=(rust python java alerts)
 TOOLS=$PWD/target/tools
 
 # Each part has two functions: needs_PART names the programs that it needs, and test_PART runs it.
@@ -18,6 +18,29 @@ needs_rust() {
 
 test_rust() {
   cargo test --workspace --locked
+}
+
+needs_python() {
+  needs_lab
+}
+
+test_python() {
+  prepare_lab
+  python -m pip install --quiet ./clients/python
+  python -m ruff check .
+  python -m ruff format --check .
+  python -m pytest clients/python/tests
+}
+
+needs_java() {
+  needs_lab
+  need "a JDK, 17 or later (Debian: openjdk-17-jdk-headless)" javac --release 17 --version
+  need "Maven (Debian: maven)" mvn --version
+}
+
+test_java() {
+  prepare_lab
+  mvn --batch-mode --no-transfer-progress -Dmaven.repo.local="$TOOLS/maven" -f clients/java clean install
 }
 
 needs_alerts() {
@@ -43,6 +66,20 @@ build_meridian() {
   cargo build --workspace --locked
   MERIDIAN=$(realpath "${CARGO_TARGET_DIR:-target}/debug/meridian")
   export MERIDIAN
+}
+
+needs_lab() {
+  [ -n "${MERIDIAN:-}" ] || needs_rust
+  need "Python 3.11 or later, with venv (Debian: python3-venv)" \
+    python3 -c 'import ensurepip, sys; assert sys.version_info >= (3, 11)'
+}
+
+# For the tests in tests/, which drive a lab from outside: the program, and a `python` that has pytest.
+prepare_lab() {
+  build_meridian
+  [ -e "$TOOLS/python/bin/pip" ] || python3 -m venv "$TOOLS/python"
+  export PATH=$TOOLS/python/bin:$PATH PIP_CACHE_DIR=$TOOLS/pip PIP_DISABLE_PIP_VERSION_CHECK=1
+  python -m pip install --quiet -r tests/requirements.txt
 }
 
 [ $# -gt 0 ] || set -- "${PARTS[@]}"

@@ -1,0 +1,152 @@
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import meridian.client.Client;
+import meridian.client.Credentials;
+import meridian.client.FeedPage;
+import meridian.client.Outcome;
+import meridian.client.Posting;
+import meridian.client.Transfer;
+
+public class Bank {
+  static final String USAGE =
+      """
+      A bank's day in four commands.
+
+          pay FILE.csv          the header is id,debit,credit,amount; safe to run again
+          lookup ID             what became of a transfer
+          statement ACCOUNT     the balance, and the postings behind it
+          reconcile MEMBER N    follows the feed until cut-off N, and checks the position
+
+      All read MERIDIAN_HOME and MERIDIAN_OTHER (each site's host:port, with commas between), and
+      MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files).\
+      """;
+
+  static boolean pay(Client client, Path file) throws IOException {
+    var allFinal = new AtomicBoolean(true);
+    try (var lines = Files.lines(file)) {
+      client.transferAll(
+          lines.skip(1).map(Bank::parse)::iterator,
+          (transfer, outcome) -> {
+            print(transfer.id(), describe(outcome));
+            if (outcome instanceof Outcome.Unknown) {
+              allFinal.set(false);
+            }
+          });
+    }
+    return allFinal.get();
+  }
+
+  static boolean lookup(Client client, UUID id) {
+    var found = client.lookUp(id).join();
+    if (found.isPresent()) {
+      Transfer sent = found.get().transfer();
+      String outcome = describe(found.get().outcome());
+      print(
+          Long.toUnsignedString(sent.debit()),
+          Long.toUnsignedString(sent.credit()),
+          sent.amount(),
+          outcome);
+    }
+    return found.isPresent();
+  }
+
+  static boolean statement(Client client, long account) {
+    print("balance", client.account(account).join().balance());
+    client
+        .statement(account, 0, 0)
+        .forEach(
+            page -> {
+              page.postings()
+                  .forEach(
+                      posting -> print(posting.transfer(), posting.amount(), posting.balance()));
+              page.openingBalance().ifPresent(balance -> print("opening", balance));
+            });
+    return true;
+  }
+
+  static boolean reconcile(Client client, int member, long number) throws InterruptedException {
+    BigInteger moved = BigInteger.ZERO;
+    var pages = client.follow(member, "").iterator();
+    FeedPage page;
+    do {
+      page = pages.next();
+      for (Posting posting : page.postings()) {
+        if (posting.cutoff() <= number) {
+          print(posting.transfer(), Long.toUnsignedString(posting.account()), posting.amount());
+          moved = moved.add(BigInteger.valueOf(posting.amount()));
+        }
+      }
+    } while (page.completeThrough() < number);
+    var cutoff = client.cutoff(number).join();
+    while (cutoff.isEmpty()) {
+      Thread.sleep(100);
+      cutoff = client.cutoff(number).join();
+    }
+    var position = cutoff.get().positions().get(member);
+    print("opening", position.openingBalance(), "moved", moved, "position", position.balance());
+    return position.openingBalance().add(moved).equals(position.balance());
+  }
+
+  static void print(Object... words) {
+    System.out.println(String.join(" ", Arrays.stream(words).map(Object::toString).toList()));
+  }
+
+  static Transfer parse(String line) {
+    String[] row = line.split(",");
+    return new Transfer(
+        UUID.fromString(row[0]),
+        Long.parseUnsignedLong(row[1]),
+        Long.parseUnsignedLong(row[2]),
+        Long.parseLong(row[3]));
+  }
+
+  static String describe(Outcome outcome) {
+    if (outcome instanceof Outcome.Settled) {
+      return "settled";
+    } else if (outcome instanceof Outcome.Declined declined) {
+      return "declined " + declined.reason().name().toLowerCase(Locale.ROOT);
+    } else if (outcome instanceof Outcome.Conflict) {
+      return "conflict";
+    } else if (outcome instanceof Outcome.Rejected rejected) {
+      return "rejected " + rejected.reason();
+    }
+    return "unknown, so run this again: " + ((Outcome.Unknown) outcome).message();
+  }
+
+  static String setting(String name) {
+    return Objects.requireNonNull(
+        System.getenv("MERIDIAN_" + name), "MERIDIAN_" + name + " is not set");
+  }
+
+  static boolean run(Client client, String[] words) throws IOException, InterruptedException {
+    return switch (words.length == 0 ? "" : words[0] + "/" + (words.length - 1)) {
+      case "pay/1" -> pay(client, Path.of(words[1]));
+      case "lookup/1" -> lookup(client, UUID.fromString(words[1]));
+      case "statement/1" -> statement(client, Long.parseUnsignedLong(words[1]));
+      case "reconcile/2" -> reconcile(client, Integer.parseInt(words[1]), Long.parseLong(words[2]));
+      default -> {
+        System.err.println(USAGE);
+        yield false;
+      }
+    };
+  }
+
+  public static void main(String[] words) throws IOException, InterruptedException {
+    var credentials =
+        new Credentials(Path.of(setting("CA")), Path.of(setting("CERT")), Path.of(setting("KEY")));
+    var home = List.of(setting("HOME").split(","));
+    var other = List.of(setting("OTHER").split(","));
+    try (var client = Client.create(home, other, credentials)) {
+      System.exit(run(client.withTimeout(Duration.ofMinutes(1)), words) ? 0 : 1);
+    }
+  }
+}

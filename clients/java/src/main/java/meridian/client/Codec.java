@@ -1,0 +1,121 @@
+package meridian.client;
+
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import meridian.v1.Wire;
+
+/** Between the generated messages and the library's own types. */
+final class Codec {
+  private Codec() {}
+
+  static ByteString encode(UUID id) {
+    var bytes = ByteBuffer.allocate(16);
+    bytes.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
+    return ByteString.copyFrom(bytes.array());
+  }
+
+  static Wire.Transfer.Builder encode(Transfer transfer) {
+    return Wire.Transfer.newBuilder()
+        .setId(encode(transfer.id()))
+        .setDebit(transfer.debit())
+        .setCredit(transfer.credit())
+        .setAmount(transfer.amount());
+  }
+
+  static Outcome outcome(Wire.Reply reply) {
+    return switch (reply.getKindCase()) {
+      case SETTLED -> new Outcome.Settled(reply.getSettled().getReplayed());
+      case DECLINED -> declined(reply.getDeclined());
+      case CONFLICT -> new Outcome.Conflict();
+      case INVALID -> rejected(reply.getInvalid());
+      case FORBIDDEN -> rejected(reply.getForbidden());
+      default -> new Outcome.Unknown(failure(reply).getMessage());
+    };
+  }
+
+  /** What a reply means that is not the one asked for. */
+  static MeridianException failure(Wire.Reply reply) {
+    for (Object field : reply.getAllFields().values()) {
+      if (field instanceof Wire.Problem problem) {
+        return new MeridianException.Refused(problem.getReason(), problem.getMessage());
+      }
+    }
+    return new MeridianException.NoAnswer("the node sent a reply that this version cannot read");
+  }
+
+  static Decision decision(Wire.Decision decision) {
+    Wire.Transfer sent = decision.getTransfer();
+    return new Decision(
+        new Transfer(id(sent.getId()), sent.getDebit(), sent.getCredit(), sent.getAmount()),
+        decision.hasSettled() ? new Outcome.Settled(false) : declined(decision.getDeclined()));
+  }
+
+  static Account account(Wire.Account account) {
+    var status = namesake(account.getStatus(), "STATUS_", Account.Status.OTHER);
+    return new Account(
+        account.getAccount(),
+        account.getMember(),
+        account.getBalance(),
+        account.getOverdraftLimit(),
+        status);
+  }
+
+  static StatementPage statementPage(Wire.StatementPage page) {
+    var opening =
+        page.hasOpeningBalance() ? OptionalLong.of(page.getOpeningBalance()) : OptionalLong.empty();
+    return new StatementPage(postings(page.getPostingsList()), opening);
+  }
+
+  static Cutoff cutoff(Wire.Cutoff cutoff) {
+    var byMember = Collectors.toUnmodifiableMap(Wire.Position::getMember, Codec::position);
+    var askedAt = Instant.ofEpochMilli(cutoff.getAskedAtUnixMs());
+    return new Cutoff(
+        cutoff.getCutoff(), askedAt, cutoff.getPositionsList().stream().collect(byMember));
+  }
+
+  static List<Posting> postings(List<Wire.Posting> postings) {
+    return postings.stream().map(Codec::posting).toList();
+  }
+
+  private static Posting posting(Wire.Posting leg) {
+    return new Posting(
+        id(leg.getTransfer()),
+        leg.getAccount(),
+        leg.getAmount(),
+        leg.getBalance(),
+        leg.getCutoff());
+  }
+
+  private static Cutoff.Position position(Wire.Position position) {
+    return new Cutoff.Position(
+        new BigInteger(position.getBalance()), new BigInteger(position.getOpeningBalance()));
+  }
+
+  private static UUID id(ByteString id) {
+    ByteBuffer bytes = id.asReadOnlyByteBuffer();
+    return new UUID(bytes.getLong(), bytes.getLong());
+  }
+
+  private static Outcome declined(Wire.Declined declined) {
+    var reason = namesake(declined.getReason(), "REASON_", Outcome.DeclineReason.OTHER);
+    return new Outcome.Declined(reason, declined.getReplayed());
+  }
+
+  private static Outcome rejected(Wire.Problem problem) {
+    return new Outcome.Rejected(problem.getReason(), problem.getMessage());
+  }
+
+  private static <E extends Enum<E>> E namesake(Enum<?> generated, String prefix, E other) {
+    return Arrays.stream(other.getDeclaringClass().getEnumConstants())
+        .filter(ours -> generated.name().equals(prefix + ours.name()))
+        .findAny()
+        .orElse(other);
+  }
+}

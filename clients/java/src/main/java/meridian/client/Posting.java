@@ -1,0 +1,12 @@
+package meridian.client;
+
+import java.util.UUID;
+
+/**
+ * One leg of a settled transfer.
+ *
+ * @param amount negative for a debit
+ * @param balance the account's running balance, with this posting
+ * @param cutoff the first cut-off that holds it, which may not have been taken yet
+ */
+public record Posting(UUID transfer, long account, long amount, long balance, long cutoff) {}

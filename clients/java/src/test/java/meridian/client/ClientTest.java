@@ -1,0 +1,260 @@
+package meridian.client;
+
+import static meridian.client.ScriptedNode.SETTLED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.TextFormat;
+import io.grpc.Server;
+import io.grpc.inprocess.InProcessChannelBuilder;
+import io.grpc.inprocess.InProcessServerBuilder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import meridian.client.Outcome.DeclineReason;
+import meridian.v1.Wire;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * The client against scripted nodes, which run on its own thread and so are never late by chance.
+ * The repository's tests/ folder runs it against real ones.
+ */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ClientTest {
+  static final Transfer PAYMENT =
+      new Transfer(UUID.fromString("975835de-1c97-46ce-8000-0a0000000001"), -1, 2, Long.MAX_VALUE);
+  static final Outcome FRESHLY_SETTLED = new Outcome.Settled(false);
+
+  final ScriptedNode home = new ScriptedNode();
+  final ScriptedNode other = new ScriptedNode();
+  final List<Server> servers = new ArrayList<>();
+  Client client;
+
+  @BeforeEach
+  void start() throws IOException {
+    servers.add(
+        InProcessServerBuilder.forName("home").directExecutor().addService(home).build().start());
+    servers.add(
+        InProcessServerBuilder.forName("other").directExecutor().addService(other).build().start());
+    Link.Dial dial = name -> InProcessChannelBuilder.forName(name).directExecutor().build();
+    client =
+        new Client(
+            new Router(List.of(List.of("home"), List.of("other")), dial), Duration.ofMinutes(1));
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    servers.forEach(Server::shutdownNow);
+  }
+
+  static Wire.Reply reply(String text) {
+    try {
+      return TextFormat.parse(text, Wire.Reply.class);
+    } catch (TextFormat.ParseException error) {
+      throw new AssertionError(error);
+    }
+  }
+
+  Outcome pay() {
+    return client.transfer(PAYMENT).join();
+  }
+
+  Outcome outcomeOf(String reply) {
+    home.says(reply(reply));
+    return pay();
+  }
+
+  static Throwable failureOf(CompletableFuture<?> read) {
+    return assertThrows(CompletionException.class, read::join).getCause();
+  }
+
+  List<Integer> callCounts() {
+    return List.of(home.calls.size(), other.calls.size());
+  }
+
+  @Test
+  void eachOfManyCallsOnOneStreamGetsItsOwnAnswer() {
+    var allSent = new CompletableFuture<Void>();
+    home.script =
+        call -> {
+          allSent.join();
+          var account = Wire.Account.newBuilder().setBalance(-call.getAccount().getAccount());
+          return Wire.Reply.newBuilder().setAccount(account).build();
+        };
+    other.script = home.script;
+    var accounts = LongStream.range(0, 5000).mapToObj(client::account).toList();
+    allSent.complete(null);
+    for (int number = 0; number < 5000; number++) {
+      assertEquals(-number, accounts.get(number).join().balance());
+    }
+    assertEquals(1, home.streams);
+    assertTrue(home.batchMax <= 1000);
+  }
+
+  @Test
+  void aLongRunOfTransfersIsTakenAWindowAtATimeAndReportedInOrder() {
+    var taken = new ArrayList<Transfer>();
+    var reported = new ArrayList<Transfer>();
+    var transfers =
+        LongStream.range(0, 600).mapToObj(number -> new Transfer(new UUID(0, number), 1, 2, 5));
+    client.transferAll(
+        transfers.peek(taken::add)::iterator,
+        (transfer, outcome) -> {
+          assertEquals(Math.min(reported.size() + 256, 600), taken.size());
+          reported.add(transfer);
+        });
+    assertEquals(taken, reported);
+  }
+
+  @Test
+  void eachAnswerHasItsType() {
+    assertEquals(new Outcome.Settled(true), outcomeOf("settled {replayed: true}"));
+    assertEquals(
+        new Outcome.Declined(DeclineReason.ACCOUNT_BLOCKED, false),
+        outcomeOf("declined {reason: 3}"));
+    assertEquals(
+        new Outcome.Declined(DeclineReason.OTHER, false), outcomeOf("declined {reason: 99}"));
+    assertEquals(new Outcome.Conflict(), outcomeOf("conflict {}"));
+    assertEquals(
+        new Outcome.Rejected("same_account", ""), outcomeOf("invalid {reason: 'same_account'}"));
+    assertEquals(
+        new Outcome.Rejected("forbidden", ""), outcomeOf("forbidden {reason: 'forbidden'}"));
+    assertInstanceOf(Outcome.Unknown.class, outcomeOf(""));
+  }
+
+  @Test
+  void aTransferWhoseReplyIsLostGoesToTheOtherSiteUnchanged() {
+    home.says();
+    assertEquals(FRESHLY_SETTLED, pay());
+    Wire.Transfer sent = other.calls.get(0).getTransfer();
+    assertEquals(home.calls.get(0).getTransfer(), sent);
+    assertEquals(
+        "975835de1c9746ce80000a0000000001", HexFormat.of().formatHex(sent.getId().toByteArray()));
+  }
+
+  @Test
+  void itLeavesASiteThatRefusesAndComesBackLater() throws InterruptedException {
+    home.says(reply("retry {reason: REASON_OTHER_SITE_SERVES}"), SETTLED);
+    pay();
+    assertEquals(List.of(1, 1), callCounts());
+    Thread.sleep(1100);
+    pay();
+    assertEquals(List.of(2, 1), callCounts());
+  }
+
+  @Test
+  void itLeavesAPausedNodeUntilThatWakes() throws InterruptedException {
+    home.setPaused(true);
+    assertEquals(FRESHLY_SETTLED, pay());
+    Thread.sleep(1100);
+    pay();
+    assertEquals(List.of(1, 2), callCounts());
+    home.setPaused(false);
+    while (home.calls.size() == 1) {
+      pay();
+    }
+  }
+
+  @Test
+  void afterAFalseAlarmTheLateReplyCounts() {
+    home.setPaused(true);
+    home.says(SETTLED);
+    other.script =
+        call -> {
+          home.setPaused(false);
+          return null;
+        };
+    assertEquals(FRESHLY_SETTLED, pay());
+  }
+
+  @Test
+  void itLeavesANodeThatAnswersPingsAndNothingElse() {
+    home.script = call -> null;
+    long start = System.nanoTime();
+    assertEquals(FRESHLY_SETTLED, pay());
+    assertTrue(System.nanoTime() - start >= 1e9, "a node that answers pings is not silent");
+  }
+
+  @Test
+  void overItsRateLimitItWaitsAsToldAndStays() {
+    home.says(reply("retry {reason: REASON_RATE_LIMITED retry_after_ms: 800}"), SETTLED);
+    long start = System.nanoTime();
+    assertEquals(FRESHLY_SETTLED, pay());
+    assertTrue(System.nanoTime() - start >= 800e6);
+    assertEquals(List.of(2, 0), callCounts());
+  }
+
+  @Test
+  void pastTheDeadlineTheOutcomeIsUnknown() {
+    home.script = other.script = call -> reply("retry {reason: REASON_NO_QUORUM}");
+    Client hasty = client.withTimeout(Duration.ofMillis(200));
+    assertInstanceOf(Outcome.Unknown.class, hasty.transfer(PAYMENT).join());
+    assertInstanceOf(MeridianException.NoAnswer.class, failureOf(hasty.account(1)));
+  }
+
+  @Test
+  void closingLeavesNoCallWaiting() {
+    home.script = other.script = call -> null;
+    var outcome = client.transfer(PAYMENT);
+    client.close();
+    assertEquals(new Outcome.Unknown("the client is closed"), outcome.join());
+    assertEquals(new Outcome.Unknown("the client is closed"), pay());
+  }
+
+  @Test
+  void aCallbackMayWaitForAnotherCall() {
+    home.setPaused(true);
+    assertEquals(FRESHLY_SETTLED, client.transfer(PAYMENT).thenApply(first -> pay()).join());
+  }
+
+  @Test
+  void aRefusedReadSaysWhyAndAnUnusedIdIsNoError() {
+    home.says(reply("unknown_transfer {}"), reply("forbidden {reason: 'forbidden'}"));
+    assertEquals(Optional.empty(), client.lookUp(PAYMENT.id()).join());
+    assertEquals(
+        "forbidden", ((MeridianException.Refused) failureOf(client.lookUp(PAYMENT.id()))).reason());
+  }
+
+  @Test
+  void theFeedGoesOnFromItsCursorAtTheOtherSite() {
+    String page = "feed {postings {transfer: '0123456789abcdef'} %s}";
+    home.says(
+        reply(page.formatted("next: 'b' more: true")),
+        reply("feed {next: 'c' complete_through: 2}"),
+        reply("feed {next: 'd'}"));
+    other.says(reply(page.formatted("next: 'e' complete_through: 1")));
+    var seen =
+        client
+            .follow(7, "a")
+            .limit(3)
+            .map(it -> it.postings().size() + it.next() + it.completeThrough());
+    assertEquals(List.of("1b0", "0c2", "1e2"), seen.toList());
+    var cursors =
+        Stream.concat(home.calls.stream(), other.calls.stream())
+            .map(call -> call.getFeed().getAfter());
+    assertEquals(List.of("a", "b", "c", "d", "d"), cursors.toList());
+  }
+
+  @Test
+  void aStatementGoesOnPastAnEmptyPage() {
+    home.says(reply("statement {next: 'b'}"), reply("statement {opening_balance: 0}"));
+    var openings = client.statement(1, 0, 3).map(StatementPage::openingBalance);
+    assertEquals(List.of(OptionalLong.empty(), OptionalLong.of(0)), openings.toList());
+    assertEquals("b", home.calls.get(1).getStatement().getCursor());
+  }
+}

@@ -1,0 +1,105 @@
+"""A bank's day in four commands.
+
+    pay FILE.csv          the header is id,debit,credit,amount; safe to run again
+    lookup ID             what became of a transfer
+    statement ACCOUNT     the balance, and the postings behind it
+    reconcile MEMBER N    follows the feed until cut-off N, and checks the position
+
+All read MERIDIAN_HOME and MERIDIAN_OTHER (each site's host:port, with commas between), and
+MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files).
+"""
+
+import asyncio
+import csv
+import sys
+from os import environ
+from uuid import UUID
+
+from meridian import Client, Conflict, Declined, Outcome, Rejected, Settled, Transfer, Unknown
+
+
+def describe(outcome: Outcome) -> str:
+    match outcome:
+        case Settled():
+            return "settled"
+        case Declined(reason):
+            return f"declined {reason.name.lower()}"
+        case Conflict():
+            return "conflict"
+        case Rejected(reason):
+            return f"rejected {reason}"
+        case Unknown(message):
+            return f"unknown, so run this again: {message}"
+
+
+def parse(row: dict[str, str]) -> Transfer:
+    return Transfer(
+        id=UUID(row["id"]), debit=int(row["debit"]), credit=int(row["credit"]), amount=int(row["amount"])
+    )
+
+
+async def pay(client: Client, path: str) -> bool:
+    all_final = True
+    with open(path, newline="") as file:
+        async for transfer, outcome in client.transfer_all(map(parse, csv.DictReader(file))):
+            print(transfer.id, describe(outcome))
+            all_final &= not isinstance(outcome, Unknown)
+    return all_final
+
+
+async def lookup(client: Client, id: UUID) -> bool:
+    if decision := await client.look_up(id):
+        transfer = decision.transfer
+        print(transfer.debit, transfer.credit, transfer.amount, describe(decision.outcome))
+    return decision is not None
+
+
+async def statement(client: Client, number: int) -> bool:
+    print("balance", (await client.account(number)).balance)
+    async for page in client.statement(number):
+        for posting in page.postings:
+            print(posting.transfer, posting.amount, posting.balance)
+        if page.opening_balance is not None:
+            print("opening", page.opening_balance)
+    return True
+
+
+async def reconcile(client: Client, member: int, number: int) -> bool:
+    moved = 0
+    async for page in client.feed(member, follow=True):
+        for posting in page.postings:
+            if posting.cutoff <= number:
+                print(posting.transfer, posting.account, posting.amount)
+                moved += posting.amount
+        if page.complete_through >= number:
+            break
+    while (cutoff := await client.cutoff(number)) is None:
+        await asyncio.sleep(0.1)
+    position = cutoff.positions[member]
+    print("opening", position.opening_balance, "moved", moved, "position", position.balance)
+    return position.opening_balance + moved == position.balance
+
+
+async def main() -> bool:
+    async with Client(
+        home=environ["MERIDIAN_HOME"].split(","),
+        other=environ["MERIDIAN_OTHER"].split(","),
+        ca=environ["MERIDIAN_CA"],
+        cert=environ["MERIDIAN_CERT"],
+        key=environ["MERIDIAN_KEY"],
+        timeout=60,
+    ) as client:
+        match sys.argv[1:]:
+            case ["pay", path]:
+                return await pay(client, path)
+            case ["lookup", id]:
+                return await lookup(client, UUID(id))
+            case ["statement", account]:
+                return await statement(client, int(account))
+            case ["reconcile", member, number]:
+                return await reconcile(client, int(member), int(number))
+        sys.exit(__doc__)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if asyncio.run(main()) else 1)

@@ -1,0 +1,47 @@
+"""A member bank's client for the Meridian clearing ledger. Start with `Client`."""
+
+from meridian._client import Client
+from meridian._model import (
+    Account,
+    AccountStatus,
+    Conflict,
+    Cutoff,
+    Decision,
+    Declined,
+    DeclineReason,
+    FeedPage,
+    MeridianError,
+    NoAnswer,
+    Outcome,
+    Position,
+    Posting,
+    Refused,
+    Rejected,
+    Settled,
+    StatementPage,
+    Transfer,
+    Unknown,
+)
+
+__all__ = [
+    "Account",
+    "AccountStatus",
+    "Client",
+    "Conflict",
+    "Cutoff",
+    "Decision",
+    "DeclineReason",
+    "Declined",
+    "FeedPage",
+    "MeridianError",
+    "NoAnswer",
+    "Outcome",
+    "Position",
+    "Posting",
+    "Refused",
+    "Rejected",
+    "Settled",
+    "StatementPage",
+    "Transfer",
+    "Unknown",
+]

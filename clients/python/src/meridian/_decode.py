@@ -1,0 +1,73 @@
+"""From the generated messages to the library's own types."""
+
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from uuid import UUID
+
+from meridian import _model as model
+from meridian.v1 import ledger_pb2 as wire
+
+
+def outcome(reply: wire.Reply) -> model.Outcome:
+    match reply.WhichOneof("kind"):
+        case "settled":
+            return model.Settled(reply.settled.replayed)
+        case "declined":
+            return _declined(reply.declined)
+        case "conflict":
+            return model.Conflict()
+        case "invalid" | "forbidden" as kind:
+            return model.Rejected(getattr(reply, kind).reason, getattr(reply, kind).message)
+    return model.Unknown(str(failure(reply)))
+
+
+def failure(reply: wire.Reply) -> model.MeridianError:
+    """What a reply means that is not the one asked for."""
+    problem = getattr(reply, reply.WhichOneof("kind") or "tag")
+    if isinstance(problem, wire.Problem):
+        return model.Refused(problem.reason, problem.message)
+    return model.NoAnswer("the node sent a reply that this version cannot read")
+
+
+def decision(message: wire.Decision) -> model.Decision:
+    sent = message.transfer
+    transfer = model.Transfer(
+        id=UUID(bytes=sent.id), debit=sent.debit, credit=sent.credit, amount=sent.amount
+    )
+    settled = message.HasField("settled")
+    return model.Decision(transfer, model.Settled(False) if settled else _declined(message.declined))
+
+
+def account(message: wire.Account) -> model.Account:
+    status = model.AccountStatus(message.status)
+    return model.Account(message.account, message.member, message.balance, message.overdraft_limit, status)
+
+
+def feed_page(page: wire.FeedPage) -> model.FeedPage:
+    return model.FeedPage(_postings(page.postings), page.next, page.complete_through)
+
+
+def statement_page(page: wire.StatementPage) -> model.StatementPage:
+    opening_balance = page.opening_balance if page.HasField("opening_balance") else None
+    return model.StatementPage(_postings(page.postings), opening_balance)
+
+
+def cutoff(message: wire.Cutoff) -> model.Cutoff:
+    positions = {
+        each.member: model.Position(int(each.balance), int(each.opening_balance))
+        for each in message.positions
+    }
+    return model.Cutoff(
+        message.cutoff, datetime.fromtimestamp(message.asked_at_unix_ms / 1000, UTC), positions
+    )
+
+
+def _declined(message: wire.Declined) -> model.Declined:
+    return model.Declined(model.DeclineReason(message.reason), message.replayed)
+
+
+def _postings(postings: Iterable[wire.Posting]) -> tuple[model.Posting, ...]:
+    return tuple(
+        model.Posting(UUID(bytes=each.transfer), each.account, each.amount, each.balance, each.cutoff)
+        for each in postings
+    )

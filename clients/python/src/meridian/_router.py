@@ -1,0 +1,108 @@
+"""Sends a call until it has a final reply, and chooses the node for each attempt.
+
+Every call is safe to repeat, so a wrong guess about a node can cost time and nothing else. A node that
+fails a call is shunned for a while and not for good, which is how a client finds its way home.
+"""
+
+import asyncio
+import itertools
+import random
+from collections.abc import Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass
+from typing import Any
+
+from meridian._link import SILENT, Attempt, Dial, Link, Setback
+from meridian._model import NoAnswer
+from meridian.v1 import ledger_pb2 as wire
+
+PATIENCE_SECONDS = 1.0  # For a node that answers pings and not the call, as when its disk hangs.
+SHUNNING_SECONDS = 1.0
+BACK_OFF_FIRST_SECONDS = 0.002
+BACK_OFF_MAX_SECONDS = 0.1
+
+
+@dataclass(slots=True)
+class Route:
+    link: Link
+    site: int
+    shunned_until: float = 0.0
+
+
+class Router:
+    def __init__(self, sites: Sequence[Sequence[str]], dial: Dial) -> None:
+        # Shuffled within each site, so that clients spread over its nodes.
+        self._routes = [
+            Route(Link(address, dial), site)
+            for site, addresses in enumerate(sites)
+            for address in random.sample(addresses, len(addresses))
+        ]
+        self._closed = False
+
+    async def call(self, call: wire.Call, timeout: float) -> wire.Reply:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout
+        answer: asyncio.Future[wire.Reply] = loop.create_future()
+
+        async def listen(seconds: float, *others: asyncio.Future[Any]) -> None:
+            if not answer.done():
+                seconds = min(seconds, deadline - loop.time())
+                await asyncio.wait([answer, *others], timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+
+        failed_site = None
+        with ExitStack() as attempts:
+            for number in itertools.count():
+                if self._closed:
+                    break
+                route = self._choose(failed_site, loop.time())
+                attempt = Attempt(call, answer, loop.create_future())
+                attempts.callback(route.link.forget, route.link.send(attempt))
+                await listen(PATIENCE_SECONDS, attempt.setback)
+                if answer.done():
+                    return answer.result()
+                setback = attempt.setback.result() if attempt.setback.done() else SILENT
+                if pause := _retry_after(setback):
+                    # The node is well, and the limit is ours: another node is no cure.
+                    await listen(pause * random.uniform(1, 1.5))
+                else:
+                    failed_site = route.site
+                    self._shun(route, setback, loop.time())
+                    await listen(_back_off(number))
+                if answer.done():
+                    return answer.result()
+                if loop.time() >= deadline:
+                    raise NoAnswer(f"no answer in {timeout:g} s ({route.link.address}: {_describe(setback)})")
+        raise NoAnswer("the client is closed")
+
+    async def close(self) -> None:
+        self._closed = True
+        await asyncio.gather(*(route.link.close() for route in self._routes))
+
+    def _choose(self, failed_site: int | None, now: float) -> Route:
+        """After a failure the other site comes first, since the trouble may be a whole site's."""
+        return min(
+            self._routes,
+            key=lambda route: (route.link.is_down, max(route.shunned_until, now), route.site == failed_site),
+        )
+
+    def _shun(self, failed: Route, setback: Setback, now: float) -> None:
+        whole_site = isinstance(setback, wire.Retry) and setback.reason == wire.Retry.REASON_OTHER_SITE_SERVES
+        for route in self._routes:
+            if route is failed or (whole_site and route.site == failed.site):
+                route.shunned_until = now + SHUNNING_SECONDS
+
+
+def _retry_after(setback: Setback) -> float:
+    return setback.retry_after_ms / 1000 if isinstance(setback, wire.Retry) else 0
+
+
+def _back_off(attempt: int) -> float:
+    """Random, so that clients which failed together do not return together."""
+    return random.uniform(0, min(BACK_OFF_FIRST_SECONDS * (1 << min(attempt, 16)), BACK_OFF_MAX_SECONDS))
+
+
+def _describe(setback: Setback) -> str:
+    if isinstance(setback, str):
+        return setback
+    known = wire.Retry.Reason.DESCRIPTOR.values_by_number.get(setback.reason)
+    return known.name.removeprefix("REASON_").lower() if known else "retry"

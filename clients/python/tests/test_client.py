@@ -1,0 +1,224 @@
+"""The client against scripted nodes. The repository's tests/ folder runs it against real ones."""
+
+import asyncio
+import os
+import time
+from collections.abc import AsyncIterator
+from uuid import UUID
+
+import grpc
+import pytest
+
+import meridian
+from meridian import Client, Settled, Transfer, Unknown
+from meridian.v1 import ledger_pb2 as wire
+from meridian.v1 import ledger_pb2_grpc as services
+
+pytestmark = pytest.mark.anyio
+PAYMENT = Transfer(
+    id=UUID("975835de-1c97-46ce-8000-0a0000000001"), debit=2**64 - 1, credit=2, amount=2**63 - 1
+)
+SETTLED = wire.Reply(settled=wire.Settled())
+
+
+class Node(services.LedgerServicer):
+    """Replies to each call with what `script` returns. `None` is no reply, and an error breaks the stream."""
+
+    def __init__(self):
+        self.script = lambda call: SETTLED
+        self.calls, self.batch_max, self.streams = [], 0, 0
+        self.awake = asyncio.Event()
+        self.awake.set()
+
+    def says(self, *replies):
+        queue = iter(replies)
+        self.script = lambda call: next(queue)
+
+    async def Exchange(self, batches, context):
+        self.streams += 1
+        async for batch in batches:
+            await self.awake.wait()
+            self.calls += batch.calls
+            self.batch_max = max(self.batch_max, len(batch.calls))
+            answer = wire.Replies()
+            for call in reversed(batch.calls):
+                if reply := self.script(call):
+                    answer.replies.append(reply)
+                    answer.replies[-1].tag = call.tag
+            if answer.replies or not batch.calls:
+                yield answer
+
+
+@pytest.fixture
+def anyio_backend():
+    return "asyncio"
+
+
+@pytest.fixture
+def home():
+    return Node()
+
+
+@pytest.fixture
+def other():
+    return Node()
+
+
+@pytest.fixture
+async def client(home, other, monkeypatch) -> AsyncIterator[Client]:
+    """The home site has three addresses, all of them `home`. No clock moves a call unless a test sets it."""
+    monkeypatch.setattr(
+        grpc.aio, "secure_channel", lambda to, _, options: grpc.aio.insecure_channel(to, options)
+    )
+    monkeypatch.setattr("meridian._router.PATIENCE_SECONDS", 3600)
+    monkeypatch.setattr("meridian._link.SILENT_TICKS", 10**9)
+    monkeypatch.setattr("meridian._link.HANG_UP_TICKS", 10**9)
+    servers, sites = [grpc.aio.server(), grpc.aio.server()], []
+    for server, node in zip(servers, [home, other], strict=True):
+        services.add_LedgerServicer_to_server(node, server)
+        sites.append([f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"] * 3)
+        await server.start()
+    files = dict.fromkeys(["ca", "cert", "key"], os.devnull)
+    async with Client(home=sites[0], other=sites[1], timeout=60, **files) as client:
+        yield client
+    await asyncio.gather(*(server.stop(None) for server in servers))
+
+
+def retry(reason, **fields):
+    return wire.Reply(retry=wire.Retry(reason=f"REASON_{reason}", **fields))
+
+
+def feed(*amounts, **fields):
+    postings = [wire.Posting(transfer=PAYMENT.id.bytes, amount=amount) for amount in amounts]
+    return wire.Reply(feed=wire.FeedPage(postings=postings, **fields))
+
+
+async def test_each_of_many_calls_on_one_stream_gets_its_own_answer(client, home):
+    home.script = lambda call: wire.Reply(account=wire.Account(balance=-call.account.account))
+    accounts = await asyncio.gather(*map(client.account, range(2500)))
+    assert [-account.balance for account in accounts] == list(range(2500))
+    assert (home.streams, home.batch_max) == (1, 1000)
+
+
+async def test_a_long_run_of_transfers_is_taken_a_window_at_a_time_and_reported_in_order(client, home):
+    home.script = lambda call: wire.Reply(settled=wire.Settled(replayed=call.transfer.amount % 2))
+    rest = iter(range(100))
+    transfers = (Transfer(id=UUID(int=number), debit=1, credit=2, amount=number) for number in rest)
+    reported = 0
+    async for transfer, outcome in client.transfer_all(transfers, window=8):
+        assert (transfer.amount, outcome) == (reported, Settled(reported % 2 == 1))
+        assert 100 - rest.__length_hint__() == min(reported + 8, 100)
+        reported += 1
+    assert reported == 100
+
+
+@pytest.mark.parametrize(
+    ("reply", "outcome"),
+    [
+        ({"settled": {"replayed": True}}, Settled(replayed=True)),
+        ({"declined": {"reason": 3}}, meridian.Declined(meridian.DeclineReason.ACCOUNT_BLOCKED, False)),
+        ({"declined": {"reason": 99}}, meridian.Declined(meridian.DeclineReason.OTHER, False)),
+        ({"conflict": {}}, meridian.Conflict()),
+        ({"invalid": {"reason": "same_account"}}, meridian.Rejected("same_account", "")),
+        ({"forbidden": {"reason": "forbidden"}}, meridian.Rejected("forbidden", "")),
+        ({}, Unknown("the node sent a reply that this version cannot read")),
+    ],
+)
+async def test_each_answer_has_its_type(client, home, reply, outcome):
+    home.says(wire.Reply(**reply))
+    assert await client.transfer(PAYMENT) == outcome
+
+
+async def test_a_transfer_whose_reply_is_lost_goes_to_the_other_site_unchanged(client, home, other):
+    home.script = lambda call: 1 / 0
+    assert await client.transfer(PAYMENT) == Settled(False)
+    sent = wire.Transfer(id=PAYMENT.id.bytes, debit=2**64 - 1, credit=2, amount=2**63 - 1)
+    assert [[call.transfer for call in node.calls] for node in (home, other)] == [[sent], [sent]]
+
+
+async def test_it_leaves_a_site_that_refuses_and_comes_back_later(client, home, other):
+    home.says(retry("OTHER_SITE_SERVES"), SETTLED)
+    await client.transfer(PAYMENT)
+    assert (len(home.calls), len(other.calls)) == (1, 1)
+    await asyncio.sleep(1.1)
+    await client.transfer(PAYMENT)
+    assert (len(home.calls), len(other.calls)) == (2, 1)
+
+
+async def test_it_leaves_a_paused_node(client, home, monkeypatch):
+    monkeypatch.setattr("meridian._link.SILENT_TICKS", 9)
+    home.awake.clear()
+    assert await client.transfer(PAYMENT) == Settled(False)
+
+
+async def test_after_a_false_alarm_the_late_reply_counts(client, home, other, monkeypatch):
+    monkeypatch.setattr("meridian._link.SILENT_TICKS", 9)
+    home.awake.clear()
+    home.script = lambda call: None if home.calls[1:] else SETTLED
+    other.script = lambda call: home.awake.set()
+    assert await client.transfer(PAYMENT) == Settled(False)
+
+
+async def test_it_leaves_a_node_that_answers_pings_and_nothing_else(client, home, monkeypatch):
+    monkeypatch.setattr("meridian._router.PATIENCE_SECONDS", 0.3)
+    home.script = lambda call: None
+    assert await client.transfer(PAYMENT) == Settled(False)
+
+
+async def test_over_its_rate_limit_it_waits_as_told_and_stays(client, home, other):
+    home.says(retry("RATE_LIMITED", retry_after_ms=400), SETTLED)
+    start = time.monotonic()
+    assert await client.transfer(PAYMENT) == Settled(False)
+    assert time.monotonic() - start >= 0.4
+    assert (home.streams, other.calls) == (1, [])
+
+
+async def test_past_the_deadline_the_outcome_is_unknown(client, home, other):
+    home.script = other.script = lambda call: retry("NO_QUORUM")
+    assert isinstance(await client.with_timeout(0.2).transfer(PAYMENT), Unknown)
+    with pytest.raises(meridian.NoAnswer):
+        await client.with_timeout(0.2).account(1)
+
+
+async def test_closing_leaves_no_call_waiting(client, home):
+    arrived = asyncio.Event()
+    home.script = lambda call: arrived.set()
+    outcome = asyncio.create_task(client.transfer(PAYMENT))
+    await arrived.wait()
+    await client.close()
+    assert await outcome == await client.transfer(PAYMENT) == Unknown("the client is closed")
+
+
+async def test_a_refused_read_says_why_and_an_unused_id_is_no_error(client, home):
+    home.says(wire.Reply(unknown_transfer={}), wire.Reply(forbidden={"reason": "forbidden"}))
+    assert await client.look_up(PAYMENT.id) is None
+    with pytest.raises(meridian.Refused, match="forbidden"):
+        await client.look_up(PAYMENT.id)
+
+
+async def test_the_feed_goes_on_from_its_cursor_at_the_other_site(client, home, other):
+    home.says(feed(1, next="b", more=True), feed(next="c", complete_through=2), feed(next="d"))
+    other.says(feed(2, next="e", complete_through=1))
+    pages = client.feed(7, after="a", follow=True)
+    seen = [await anext(pages) for _ in range(3)]
+    assert [(len(page.postings), page.next, page.complete_through) for page in seen] == [
+        (1, "b", 0),
+        (0, "c", 2),
+        (1, "e", 2),
+    ]
+    assert [call.feed.after for call in home.calls + other.calls] == list("abcdd")
+
+
+async def test_a_statement_goes_on_past_an_empty_page(client, home):
+    home.says(wire.Reply(statement={"next": "b"}), wire.Reply(statement={"opening_balance": 0}))
+    assert [page.opening_balance async for page in client.statement(1, through_cutoff=3)] == [None, 0]
+    assert [(call.statement.cursor, call.statement.through_cutoff) for call in home.calls] == [
+        ("", 3),
+        ("b", 3),
+    ]
+
+
+@pytest.mark.parametrize("amount", [2.5, "5", -1, 2**64, True])
+def test_money_is_a_whole_number(amount):
+    with pytest.raises(ValueError, match="amount"):
+        Transfer(id=PAYMENT.id, debit=1, credit=2, amount=amount)
