@@ -118,8 +118,8 @@ impl Session {
     fn admit(&self, call: &Call) -> Result<OwnedSemaphorePermit, Reply> {
         // A large call, or one with a large reply, counts as many small ones.
         let weight = match call {
-            Call::Transfer(_) | Call::Balance(_) => 1,
-            Call::Status | Call::Cutoff(_) => 64,
+            Call::Transfer(_) | Call::Balance(_) | Call::Lookup(_) => 1,
+            Call::Feed(_) | Call::Statement(_) | Call::Status | Call::Cutoff(_) => 64,
             Call::OpenAccounts(..) | Call::DeclareLost(_) | Call::Order(_) | Call::Audit { .. }
                 if self.operator().is_some() =>
             {

@@ -7,11 +7,12 @@
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::backend::{Answer, Session};
+use crate::follow::follow;
 use crate::proto::ledger_server::{Ledger, LedgerServer};
 use crate::proto::{self, call, reply};
 use crate::{BATCH_MAX, Problem, wire};
@@ -24,7 +25,7 @@ pub(crate) fn service(session: Session) -> LedgerServer<Session> {
 }
 
 type Unary = Result<Response<proto::Reply>, Status>;
-type Pages = futures_util::stream::BoxStream<'static, Result<proto::Reply, Status>>;
+type Pages = stream::BoxStream<'static, Result<proto::Reply, Status>>;
 
 #[tonic::async_trait]
 impl Ledger for Session {
@@ -58,8 +59,11 @@ impl Ledger for Session {
     }
 
     async fn follow_feed(&self, request: Request<proto::FeedQuery>) -> Result<Response<Pages>, Status> {
-        let reply = self.get_feed(request).await?.into_inner();
-        Ok(Response::new(futures_util::stream::iter([Ok(reply)]).boxed()))
+        let encode = |reply| Ok(proto::Reply { tag: 0, kind: Some(wire::encode_reply(reply)) });
+        Ok(Response::new(match wire::pages::decode_feed_query(request.into_inner()) {
+            Ok(query) => follow(self.clone(), query).map(encode).boxed(),
+            Err(problem) => stream::iter([Ok(invalid(0, problem))]).boxed(),
+        }))
     }
 
     async fn open_accounts(&self, request: Request<proto::Openings>) -> Unary {

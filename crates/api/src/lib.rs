@@ -5,6 +5,7 @@
 //! caller get through, and only so many at a time. The interface is published in `proto/`.
 
 mod backend;
+mod follow;
 mod grpc;
 mod http;
 pub mod office_json;
@@ -14,6 +15,8 @@ pub mod text;
 pub mod wire;
 
 pub use backend::{Backend, Responder};
+pub use follow::SIGN_OF_LIFE;
+pub use http::postings::{CSV_HEADER, DecisionJson, FeedJson, StatementJson, csv_row};
 pub use http::{AccountJson, TransferResult};
 pub use port::serve;
 pub use problem::Problem;

@@ -4,7 +4,7 @@
 
 use ledger::Invalid;
 use serde::Serialize;
-use service::RetryReason;
+use service::{BadCursor, RetryReason};
 
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, thiserror::Error)]
 #[error("{message}")]
@@ -22,7 +22,6 @@ pub(crate) enum Class {
     NotFound,
     WrongMethod,
     Conflict,
-    NotImplemented,
     Retry,
     RateLimited,
 }
@@ -54,6 +53,10 @@ impl Problem {
         Self::new(Class::NotFound, "unknown_account", "there is no such account")
     }
 
+    pub fn unknown_transfer() -> Self {
+        Self::new(Class::NotFound, "unknown_transfer", "no transfer has used this ID so far")
+    }
+
     pub fn unknown_cutoff() -> Self {
         Self::new(Class::NotFound, "unknown_cutoff", "no such cut-off has been taken")
     }
@@ -79,6 +82,22 @@ impl From<Invalid> for Problem {
             Invalid::SameAccount => "same_account",
         };
         Self::invalid(reason, invalid.to_string())
+    }
+}
+
+impl From<BadCursor> for Problem {
+    fn from(why: BadCursor) -> Self {
+        match why {
+            BadCursor::Invalid => Self::invalid(
+                "invalid_cursor",
+                "this cursor was not given out for this query; use a page's `next` unchanged",
+            ),
+            BadCursor::Lost => {
+                let message = "an operator's override has given up postings that came before this cursor; go \
+                               back to an earlier cursor, and reconcile";
+                Self::new(Class::Conflict, "cursor_lost", message)
+            }
+        }
     }
 }
 

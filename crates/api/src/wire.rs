@@ -1,6 +1,7 @@
 //! Calls and replies as protocol buffers, in both directions, so that node and client cannot disagree.
 
 mod office;
+pub(crate) mod pages;
 
 use bytes::Bytes;
 use ledger::{
@@ -9,18 +10,17 @@ use ledger::{
 };
 use service::{Call, Loss, LossAnswer, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
 
+pub use self::pages::statement_query;
 use crate::Problem;
 use crate::proto::{self, account, call, changed, declined, opened, reply, retry};
 
 pub fn encode_call(call: &Call) -> call::Kind {
     match call {
-        Call::Transfer(transfer) => call::Kind::Transfer(proto::Transfer {
-            id: encode_id(transfer.id),
-            debit: transfer.debit.get(),
-            credit: transfer.credit.get(),
-            amount: transfer.amount.get(),
-        }),
+        Call::Transfer(transfer) => call::Kind::Transfer(encode_transfer(transfer)),
         Call::Balance(account) => call::Kind::Account(proto::AccountQuery { account: account.get() }),
+        Call::Lookup(id) => call::Kind::Lookup(proto::TransferQuery { id: encode_id(*id) }),
+        Call::Feed(query) => call::Kind::Feed(query.into()),
+        Call::Statement(query) => call::Kind::Statement(pages::encode_statement_query(query)),
         Call::OpenAccounts(openings, _) => {
             call::Kind::Openings(proto::Openings { openings: openings.iter().map(encode_opening).collect() })
         }
@@ -39,15 +39,12 @@ pub fn encode_call(call: &Call) -> call::Kind {
 pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
     Ok(
         match call.ok_or_else(|| Problem::invalid("unknown_call", "this node knows no such kind of call"))? {
-            call::Kind::Transfer(proto::Transfer { id, debit, credit, amount }) => {
-                let id = decode_id(&id)?;
-                Call::Transfer(Transfer::new(id, debit.try_into()?, credit.try_into()?, amount.try_into()?)?)
-            }
+            call::Kind::Transfer(transfer) => Call::Transfer(decode_transfer(transfer)?),
             call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
             call::Kind::Openings(proto::Openings { openings }) => open_accounts(openings, decode_opening)?,
-            call::Kind::Lookup(_) | call::Kind::Feed(_) | call::Kind::Statement(_) => {
-                return decode_call(None);
-            }
+            call::Kind::Lookup(query) => Call::Lookup(decode_id(&query.id)?),
+            call::Kind::Feed(query) => Call::Feed(pages::decode_feed_query(query)?),
+            call::Kind::Statement(query) => pages::decode_statement_query(query)?,
             call::Kind::Status(_) => Call::Status,
             call::Kind::Loss(proto::Loss { nodes, confirmed_epoch }) => {
                 Call::DeclareLost(Loss { nodes, confirmed_epoch })
@@ -63,6 +60,16 @@ pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             call::Kind::Audit(proto::AuditQuery { after, limit }) => Call::Audit { after, limit },
         },
     )
+}
+
+fn encode_transfer(&Transfer { id, debit, credit, amount, .. }: &Transfer) -> proto::Transfer {
+    proto::Transfer { id: encode_id(id), debit: debit.get(), credit: credit.get(), amount: amount.get() }
+}
+
+fn decode_transfer(
+    proto::Transfer { id, debit, credit, amount }: proto::Transfer,
+) -> Result<Transfer, Problem> {
+    Ok(Transfer::new(decode_id(&id)?, debit.try_into()?, credit.try_into()?, amount.try_into()?)?)
 }
 
 fn encode_id(id: TransferId) -> Bytes {
@@ -121,6 +128,11 @@ pub(crate) fn encode_reply(reply: Reply) -> reply::Kind {
             status: account.status.number(),
         }),
         Reply::UnknownAccount => reply::Kind::UnknownAccount(Problem::unknown_account().into()),
+        Reply::Decision(decision) => reply::Kind::Decision(pages::encode_decision(*decision)),
+        Reply::UnknownTransfer => reply::Kind::UnknownTransfer(Problem::unknown_transfer().into()),
+        Reply::Feed(page) => reply::Kind::Feed(pages::encode_feed(*page)),
+        Reply::Statement(page) => reply::Kind::Statement(pages::encode_statement(*page)),
+        Reply::BadCursor(why) => reply::Kind::BadCursor(Problem::from(why).into()),
         Reply::Opened(results) => reply::Kind::Opened(proto::Opened {
             effects: results.into_iter().map(Numbered::number).collect(),
         }),
@@ -194,11 +206,11 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         reply::Kind::Retry(retry) => {
             Reply::Retry(Numbered::of(retry.reason).unwrap_or(RetryReason::OutcomeUnknown))
         }
-        reply::Kind::Decision(_)
-        | reply::Kind::UnknownTransfer(_)
-        | reply::Kind::Feed(_)
-        | reply::Kind::Statement(_)
-        | reply::Kind::BadCursor(_) => return None,
+        reply::Kind::Decision(decision) => pages::decode_decision(decision)?,
+        reply::Kind::UnknownTransfer(_) => Reply::UnknownTransfer,
+        reply::Kind::Feed(page) => pages::decode_feed(page)?,
+        reply::Kind::Statement(page) => pages::decode_statement(page)?,
+        reply::Kind::BadCursor(problem) => pages::decode_bad_cursor(&problem),
         reply::Kind::Invalid(_) => return None,
     })
 }

@@ -42,9 +42,15 @@ pub struct Client {
     pub(crate) deadline: Duration,
 }
 
-struct Route {
+pub(crate) struct Route {
     link: Link,
     shunned_until: Mutex<Instant>,
+}
+
+impl Route {
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.link.endpoint
+    }
 }
 
 impl Client {
@@ -107,7 +113,7 @@ impl Client {
     }
 
     /// After a failure the other site comes first, since the trouble may be a whole site's.
-    fn choose(&self, failed_at: Option<Site>) -> &Route {
+    pub(crate) fn choose(&self, failed_at: Option<Site>) -> &Arc<Route> {
         let now = Instant::now();
         let rank = |route: &&Arc<Route>| {
             let shunned_until = *route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner);
@@ -116,7 +122,7 @@ impl Client {
         self.routes.iter().min_by_key(rank).expect("a cluster has nodes")
     }
 
-    fn shun(&self, failed: &Route, failure: &Failure) {
+    pub(crate) fn shun(&self, failed: &Route, failure: &Failure) {
         let until = Instant::now() + SHUNNING;
         let whole_site = matches!(failure, Failure::Retry(RetryReason::OtherSiteServes));
         let site = self
@@ -129,13 +135,13 @@ impl Client {
     }
 }
 
-enum Failure {
+pub(crate) enum Failure {
     Retry(RetryReason),
     Broken(Broken),
 }
 
 impl Failure {
-    fn at(self, Endpoint { name, address, .. }: &Endpoint, deadline: Duration) -> NoAnswer {
+    pub fn at(self, Endpoint { name, address, .. }: &Endpoint, deadline: Duration) -> NoAnswer {
         let what = match &self {
             Self::Retry(reason) => reason.message(),
             Self::Broken(broken) => &broken.0,
@@ -171,6 +177,6 @@ fn patience(call: &Call) -> Duration {
 }
 
 /// Random, so that clients which failed together do not return together.
-fn back_off(attempt: u32) -> Duration {
+pub(crate) fn back_off(attempt: u32) -> Duration {
     BACK_OFF_FIRST.saturating_mul(2_u32.saturating_pow(attempt)).min(BACK_OFF_MAX).mul_f64(rand::random())
 }

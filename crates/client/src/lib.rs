@@ -26,16 +26,20 @@
 mod accounts_file;
 mod answer;
 mod client;
+mod follower;
 mod import;
 mod link;
 mod office;
+mod past;
 mod status;
 mod stream;
 
 pub use accounts_file::{AccountsFile, BadFile};
 pub use answer::{BalanceAnswer, NoAnswer, TransferAnswer};
 pub use client::{Client, Options};
+pub use follower::Follower;
 pub use import::{ImportError, Tally, import};
 pub use office::{ChangeAnswer, OfficeError};
+pub use past::ReadError;
 pub use status::status;
 pub use stream::{Broken, Calls, Endpoint, NotSent, Replies};

@@ -13,16 +13,19 @@ use cluster::{Cluster, Node, Site};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use hyper::Uri;
+use hyper::body::Incoming;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use service::{Call, Caller, OPENINGS_MAX, Reply};
+use service::{Call, Caller, FeedQuery, OPENINGS_MAX, Reply};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio_rustls::TlsConnector;
 use tonic::Streaming;
+use tonic::body::Body;
+use tonic::client::GrpcService;
 
 use crate::link::silent;
 
@@ -109,6 +112,22 @@ impl Endpoint {
     }
 
     async fn dial(self, outgoing: mpsc::Receiver<Outgoing>) -> Result<Streaming<proto::Replies>, Broken> {
+        let messages = Messages { outgoing, due: Vec::new(), packed: VecDeque::new() };
+        Ok(self.stub().await?.exchange(messages).await.map_err(Broken::because)?.into_inner())
+    }
+
+    /// A live feed, on a connection of its own.
+    pub(crate) async fn follow(&self, query: &FeedQuery) -> Result<Streaming<proto::Reply>, Broken> {
+        let pages = self.clone().stub().await?.follow_feed(proto::FeedQuery::from(query)).await;
+        Ok(pages.map_err(Broken::because)?.into_inner())
+    }
+
+    async fn stub(
+        self,
+    ) -> Result<
+        LedgerClient<impl GrpcService<Body, ResponseBody = Incoming, Error = hyper::Error, Future: Send>>,
+        Broken,
+    > {
         let socket = TcpStream::connect(&self.address).await.map_err(Broken::because)?;
         socket.set_nodelay(true).map_err(Broken::because)?;
         let mut secured =
@@ -122,10 +141,7 @@ impl Endpoint {
         tokio::spawn(connection);
         let transport = tower::service_fn(move |request| requests.send_request(request));
         let origin = Uri::try_from(format!("https://{}", self.address)).map_err(Broken::because)?;
-        let mut ledger =
-            LedgerClient::with_origin(transport, origin).max_decoding_message_size(REPLIES_BYTES_MAX);
-        let messages = Messages { outgoing, due: Vec::new(), packed: VecDeque::new() };
-        Ok(ledger.exchange(messages).await.map_err(Broken::because)?.into_inner())
+        Ok(LedgerClient::with_origin(transport, origin).max_decoding_message_size(REPLIES_BYTES_MAX))
     }
 }
 
@@ -199,7 +215,7 @@ impl Replies {
 
 impl Broken {
     /// The innermost cause is the one that tells people something.
-    fn because(error: impl Error + 'static) -> Self {
+    pub(crate) fn because(error: impl Error + 'static) -> Self {
         let error: &dyn Error = &error;
         let cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
         let words = cause

@@ -129,7 +129,7 @@ impl Partition {
         require(status != AccountStatus::Closed, Refusal::AccountClosed)?;
         require(status == AccountStatus::Open, Refusal::AccountBlocked)?;
         let balance = account.balance.credit(amount).ok_or(Refusal::Overflow)?;
-        book(account, Cause::Funding(order), balance, &mut self.state.positions, &mut self.records);
+        book(account, Cause::Funding(order), balance, &mut self.state, &mut self.records);
         self.state.debits.note_credit(id, amount);
         Ok(())
     }

@@ -52,6 +52,10 @@ impl Home {
         self.claims.len()
     }
 
+    pub fn recalls_since(&self) -> ArchivePosition {
+        self.older.since
+    }
+
     pub fn state(&self, id: TransferId) -> IdState {
         if let Some(claim) = self.claims.get(&id) {
             return IdState::Claimed(claim.transfer);

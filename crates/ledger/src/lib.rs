@@ -23,6 +23,7 @@ mod command;
 mod cutoff;
 mod debits;
 mod expected;
+mod feed;
 mod fence;
 mod foresight;
 mod home;
@@ -35,8 +36,10 @@ mod order;
 mod partition;
 mod placement;
 mod read;
+mod reading;
 mod record;
 mod register;
+mod statement;
 mod transfer;
 
 pub use account::{Account, AccountId, AccountStatus, MemberId, Opening, OpeningResult};
@@ -46,6 +49,7 @@ pub use command::{Command, Event, Origin, Prior, Request, Ruling};
 pub use cutoff::{Cutoff, Epoch, Position};
 pub use debits::EndedDebit;
 pub use expected::Expected;
+pub use feed::{FeedExcerpt, FeedPlace, FeedRequest};
 pub use foresight::Foresight;
 pub use home::IdState;
 pub use image::Image;
@@ -56,8 +60,10 @@ pub use order::{Action, AuditEntry, Deed, Order, OrderId, Signature};
 pub use partition::Partition;
 pub use placement::{PartitionId, Placement};
 pub use read::Reads;
+pub use reading::{Excerpt, Movement, Reading};
 pub use record::{ArchiveBatch, ArchivePosition, DamagedRecord, Posting, Record};
 pub use register::Register;
+pub use statement::{Period, Rest, StatementExcerpt, StatementPlace, StatementRequest};
 pub use transfer::{Decision, DeclineReason, Invalid, Outcome, Transfer, TransferId};
 
 /// Clients choose the keys, so the hash is seeded at random. The order of iteration follows from the

@@ -13,6 +13,7 @@ use crate::account_table::{AccountTable, Row};
 use crate::command::Message;
 use crate::cutoff::Positions;
 use crate::debits::Debits;
+use crate::feed::Feeds;
 use crate::fence::{self, Fence, Fenced};
 use crate::home::Home;
 use crate::join::{DebitVote, HomeVote, Join, Meeting};
@@ -35,6 +36,7 @@ pub struct Partition {
 pub(crate) struct State {
     pub home: Home,
     pub debits: Debits,
+    pub feeds: Feeds,
     pub join: Join,
     pub fence: Fence,
     expected: Expected,
@@ -97,6 +99,7 @@ impl Partition {
         let state = State {
             home: Home::new(recall),
             debits: Debits::default(),
+            feeds: Feeds::default(),
             join: Join::default(),
             fence: Fence::default(),
             expected: Expected::default(),
@@ -253,7 +256,7 @@ impl Partition {
             return Outcome::Declined(DeclineReason::Overflow);
         };
         let cause = Cause::Transfer(transfer.id, self.state.positions.epoch());
-        book(account, cause, balance, &mut self.state.positions, &mut self.records);
+        book(account, cause, balance, &mut self.state, &mut self.records);
         self.state.debits.note_credit(account.id, transfer.amount);
         self.state.debits.review(account.account(&self.state.suspended), self.state.post.debit_votes());
         Outcome::Settled
@@ -272,7 +275,7 @@ impl Partition {
             let balance = account.balance.debit(transfer.amount, account.limit).expect("it was reserved");
             let committed_in = self.state.post.placement.of_account(transfer.credit);
             let cause = Cause::Transfer(transfer.id, self.state.positions.epoch_of(committed_in));
-            book(account, cause, balance, &mut self.state.positions, &mut self.records);
+            book(account, cause, balance, &mut self.state, &mut self.records);
         }
         self.state.debits.review(account.account(&self.state.suspended), self.state.post.debit_votes());
     }
@@ -314,7 +317,7 @@ pub(crate) fn book(
     account: &mut Row,
     cause: Cause,
     balance: Balance,
-    positions: &mut Positions,
+    State { positions, feeds, .. }: &mut State,
     records: &mut ArchiveBatch,
 ) {
     let Row { id, member, last_record: previous, .. } = *account;
@@ -333,6 +336,7 @@ pub(crate) fn book(
     let posting = Posting { transfer, account: id, member, change, balance, epoch, late, funding, previous };
     account.last_record = records.push(&Record::Posted(posting));
     account.balance = balance;
+    feeds.note(member, account.last_record, records);
 }
 
 /// What the node around a partition needs to see of it.
@@ -359,6 +363,11 @@ impl Partition {
 
     pub fn id_state(&self, id: TransferId) -> IdState {
         self.state.home.state(id)
+    }
+
+    /// [`Self::id_state`] knows of every decision from this position in the archive on.
+    pub fn recalls_since(&self) -> ArchivePosition {
+        self.state.home.recalls_since()
     }
 
     pub fn channel(&self, other: PartitionId) -> &Channel {

@@ -44,6 +44,11 @@ impl Placement {
         self.hash(b"fingerprint") as u32
     }
 
+    /// A tag that only the cluster can make. It tells nothing of where an account or an ID is placed.
+    pub fn sign(&self, bytes: &[u8]) -> u64 {
+        SipHasher13::new_with_keys(self.hash(b"sign 0"), self.hash(b"sign 1")).hash(bytes)
+    }
+
     pub(crate) fn hash(&self, bytes: &[u8]) -> u64 {
         SipHasher13::new_with_key(&self.key).hash(bytes)
     }

@@ -7,6 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::feed::FAN_OUT;
 use crate::{AccountId, Balance, Decision, Epoch, MemberId, Opening, TransferId};
 
 /// An offset in bytes from the start of a partition's archive.
@@ -19,6 +20,8 @@ pub enum Record {
     Posted(Posting),
     /// Written by the ID's home, once for each ID.
     Decided(Decision),
+    /// Part of a member's `feed`: how many bytes before this record each of its children begins.
+    Index([u64; FAN_OUT]),
 }
 
 /// One leg of a settled transfer, or a funding.
@@ -48,7 +51,7 @@ const CHECKSUM_LEN: usize = 4;
 
 impl Record {
     /// No framed record is longer.
-    pub const LEN_MAX: usize = 96;
+    pub const LEN_MAX: usize = 168;
 
     /// Reads the record with which `bytes` begin, and returns it with its framed length.
     pub fn decode(bytes: &[u8], at: ArchivePosition) -> Result<(Self, usize), DamagedRecord> {

@@ -52,6 +52,10 @@ pub struct ClientArgs {
 }
 
 impl ClientArgs {
+    pub fn member(&self) -> Option<MemberId> {
+        self.caller.member
+    }
+
     pub fn client(&self) -> Result<Client, cluster::Error> {
         let options = Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };
         Client::new(&self.cluster.load()?, self.caller.caller(), options)

@@ -3,7 +3,10 @@
 //! A job that cannot be done because the disk is full or failing stops the process: there is no
 //! `Done` for it.
 
-use ledger::{ArchiveBatch, ArchivePosition, Decision, Image, Partition, PartitionId, TransferId};
+use ledger::{
+    ArchiveBatch, ArchivePosition, Decision, Excerpt, Image, Origin, Partition, PartitionId, Reading,
+    TransferId,
+};
 use replication::disk::{Entry, LogRead, LogWrite, StoredLog};
 use replication::{Applied, NodeId};
 
@@ -16,6 +19,8 @@ pub enum Job {
     /// next checkpoint.
     Archive(PartitionId, ArchiveBatch),
     LookUp(Vec<Lookup>),
+    /// Runs readings, which see every batch that came before them.
+    ReadArchive(Vec<(ArchiveRead, Reading)>),
     /// Makes the archive durable up to the image's end of it, and then the checkpoint, unless a later
     /// one is stored. A node has one of these in flight at a time.
     Checkpoint {
@@ -40,6 +45,8 @@ pub enum Done {
     Archived(PartitionId, ArchivePosition),
     /// Every lookup is answered once, in any order and grouping.
     LookedUp(Vec<(Lookup, Finding)>),
+    /// Likewise for readings. One that met with damage has no excerpt.
+    ArchiveRead(Vec<(ArchiveRead, Option<Excerpt>)>),
     Checkpointed {
         partition: PartitionId,
         index: u64,
@@ -61,6 +68,15 @@ pub struct Lookup {
     pub id: TransferId,
     /// The asker's own, returned untouched.
     pub token: u64,
+}
+
+/// Names a reading, and is returned untouched.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveRead {
+    pub partition: PartitionId,
+    pub origin: Origin,
+    /// See [`Reading::is_live`].
+    pub live: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

@@ -14,6 +14,7 @@ use replication::{Cause, Replicator};
 
 use crate::chaser::Chaser;
 use crate::courier::Courier;
+use crate::desk::Matter;
 use crate::entry::Backlog;
 use crate::mail::Mail;
 use crate::message::{Answer, Work};
@@ -39,7 +40,9 @@ pub(crate) struct Leader {
     /// Reads that wait for proof that this replica still leads, each with its round's number.
     unconfirmed: VecDeque<(u64, Origin, Query)>,
     /// Inquiries that wait until so many messages are applied, and with them all that had been foreseen.
-    inquiries: VecDeque<(u64, Origin, Inquiry)>,
+    inquiries: VecDeque<(u64, Origin, Query)>,
+    /// Matters that are proved current, for the replica to take to its desk.
+    pub matters: Vec<(Origin, Matter)>,
     reads: Reads<Origin>,
     /// The newer and the older half of the debits lately logged.
     reserves: [IndexSet<Transfer, foldhash::fast::RandomState>; 2],
@@ -50,6 +53,7 @@ pub(crate) struct Leader {
 pub(crate) enum Query {
     Balance(AccountId),
     Office(Inquiry),
+    Desk(Matter),
 }
 
 impl Leader {
@@ -66,6 +70,7 @@ impl Leader {
             chaser: Chaser::at_once(ledger, now),
             unconfirmed: VecDeque::new(),
             inquiries: VecDeque::new(),
+            matters: Vec::new(),
             reads: Reads::default(),
             reserves: Default::default(),
         }
@@ -87,6 +92,7 @@ impl Leader {
                 | Work::Expect(_) => true,
                 Work::Reserve(it) | Work::ReserveAgain(it) => !ledger.expected().lists(it.transfer.debit),
                 Work::Read(_, account) => !ledger.expected().lists(*account),
+                Work::Consult(_, matter) => !matter.needs_every_credit(),
                 Work::Order(..) | Work::Inquire(..) => false,
             }
     }
@@ -170,13 +176,15 @@ impl Leader {
 
     pub fn reads_confirmed(&mut self, through: u64, ledger: &Partition, mail: &mut Mail) {
         while let Some((_, origin, query)) = self.unconfirmed.pop_front_if(|(round, ..)| *round <= through) {
-            match query {
-                Query::Balance(account) => {
-                    self.reads.begin(ledger, &self.foresight, account, origin, |origin, account| {
-                        mail.answer(origin, Answer::Account(account))
-                    })
-                }
-                Query::Office(inquiry) => self.inquiries.push_back((self.foresight.taken(), origin, inquiry)),
+            let waits = match &query {
+                Query::Balance(_) => false,
+                Query::Office(_) => true,
+                Query::Desk(matter) => matter.needs_every_credit(),
+            };
+            if waits {
+                self.inquiries.push_back((self.foresight.taken(), origin, query));
+            } else {
+                self.answer(origin, query, ledger, mail);
             }
         }
         self.answer_inquiries(ledger, mail);
@@ -184,8 +192,20 @@ impl Leader {
 
     fn answer_inquiries(&mut self, ledger: &Partition, mail: &mut Mail) {
         let applied = self.foresight.applied();
-        while let Some((_, origin, inquiry)) = self.inquiries.pop_front_if(|(taken, ..)| *taken <= applied) {
-            mail.answer(origin, Answer::Office(inquiry.answer(ledger)));
+        while let Some((_, origin, query)) = self.inquiries.pop_front_if(|(taken, ..)| *taken <= applied) {
+            self.answer(origin, query, ledger, mail);
+        }
+    }
+
+    fn answer(&mut self, origin: Origin, query: Query, ledger: &Partition, mail: &mut Mail) {
+        match query {
+            Query::Balance(account) => {
+                self.reads.begin(ledger, &self.foresight, account, origin, |origin, account| {
+                    mail.answer(origin, Answer::Account(account))
+                })
+            }
+            Query::Office(inquiry) => mail.answer(origin, Answer::Office(inquiry.answer(ledger))),
+            Query::Desk(matter) => self.matters.push((origin, matter)),
         }
     }
 

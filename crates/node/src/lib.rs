@@ -10,6 +10,7 @@
 
 mod chaser;
 mod courier;
+mod desk;
 pub mod disk;
 mod entry;
 mod gateway;

@@ -4,10 +4,10 @@
 
 use std::collections::VecDeque;
 
-use ledger::{Origin, PartitionId};
+use ledger::{Origin, PartitionId, Reading};
 use replication::{NodeId, Route};
 
-use crate::disk::{Job, Lookup};
+use crate::disk::{ArchiveRead, Job, Lookup};
 use crate::message::{Answer, Era, Question, Work, gateway_of};
 use crate::{Effect, Message, Time};
 
@@ -22,6 +22,7 @@ pub(crate) struct Mail {
     pub local: VecDeque<Message>,
     /// They go to the disk together, at the end of the turn.
     pub lookups: Vec<Lookup>,
+    pub readings: Vec<(ArchiveRead, Reading)>,
     pub effects: Vec<Effect>,
 }
 
@@ -35,6 +36,7 @@ impl Mail {
             nearest: vec![None; partitions],
             local: VecDeque::new(),
             lookups: Vec::new(),
+            readings: Vec::new(),
             effects: Vec::new(),
         }
     }

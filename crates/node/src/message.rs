@@ -1,13 +1,14 @@
 //! What nodes tell each other. Any message may be lost, delayed, repeated or reordered.
 
 use ledger::{
-    Account, AccountId, ArchivePosition, Delivery, MemberId, Opening, OpeningResult, Order, Origin,
-    PartitionId, Prior, Request, Ruling, Signature, Transfer, TransferId,
+    Account, AccountId, ArchivePosition, Delivery, FeedRequest, MemberId, Opening, OpeningResult, Order,
+    Origin, PartitionId, Prior, Request, Ruling, Signature, Transfer, TransferId,
 };
 use replication::{Cause, NodeId, Packet};
 use serde::{Deserialize, Serialize};
 use service::CatchUp;
 
+use crate::desk::{Fact, Matter};
 use crate::office::{Inquiry, Report};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -33,6 +34,7 @@ pub struct Era(pub u64);
 pub enum Question {
     Owner(AccountId),
     Decision(TransferId),
+    Feed(FeedRequest),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -50,6 +52,7 @@ pub enum Work {
     Order(Origin, Box<Order>),
     Inquire(Origin, Inquiry),
     Read(Origin, AccountId),
+    Consult(Origin, Matter),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -65,6 +68,7 @@ pub enum Answer {
     Account(Option<Account>),
     Opened(PartitionId, Vec<OpeningResult>),
     Office(Report),
+    Fact(Box<Fact>),
 }
 
 /// An origin is the gateway's node in the top byte, and the call's number below that.

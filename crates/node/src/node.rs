@@ -152,6 +152,7 @@ impl Node {
             let lookups = mem::take(&mut self.mail.lookups);
             self.mail.disk(Job::LookUp(lookups));
         }
+        self.begin_readings();
         if self.replicator.is_fenced() {
             loss::withhold_answers(&mut self.mail.effects);
         }
@@ -242,6 +243,11 @@ impl Node {
                     held(replicas, lookup.partition).looked_up(lookup.token, finding, mail);
                 }
             }
+            Done::ArchiveRead(excerpts) => {
+                for (read, excerpt) in excerpts {
+                    held(replicas, read.partition).desk.was_read(read, excerpt, mail);
+                }
+            }
             Done::Checkpointed { partition, index } => {
                 self.checkpointing = false;
                 replicator.checkpointed(group(partition), index);
@@ -280,9 +286,7 @@ impl Node {
                 replication::Effect::ReadsConfirmed { group, through } => {
                     let replica = held(replicas, PartitionId(group.0));
                     replica.follow_role(replicator, config, mail);
-                    if let Some((leader, ledger)) = replica.leading() {
-                        leader.reads_confirmed(through, ledger, mail);
-                    }
+                    replica.reads_confirmed(through, mail);
                 }
             }
         }
@@ -355,6 +359,13 @@ impl Node {
         {
             self.checkpointing = true;
             replica.checkpoint(&self.replicator, &mut self.mail);
+        }
+    }
+
+    fn begin_readings(&mut self) {
+        if !self.mail.readings.is_empty() {
+            let readings = mem::take(&mut self.mail.readings);
+            self.mail.disk(Job::ReadArchive(readings));
         }
     }
 

@@ -12,6 +12,7 @@ use ledger::{
 };
 use replication::Replicator;
 
+use crate::desk::{Desk, Search};
 use crate::disk::{Finding, Job, Lookup};
 use crate::leader::{Leader, Query};
 use crate::mail::Mail;
@@ -36,6 +37,7 @@ pub(crate) struct Replica {
     /// `None` while it is lent out.
     ledger: Option<Box<Partition>>,
     leader: Option<Leader>,
+    pub desk: Desk,
     loan: Loan,
     /// Work for a leader that others have heard of before it was ready, with when it came.
     early: VecDeque<(Time, Work)>,
@@ -62,6 +64,7 @@ enum Asker {
     Gateway(Origin),
     /// This replica, as leader, before it logs the claim.
     Claim(Request),
+    Desk(Search),
 }
 
 impl Replica {
@@ -69,6 +72,7 @@ impl Replica {
         Self {
             id: ledger.id(),
             leader: None,
+            desk: Desk::default(),
             loan: Loan::default(),
             early: VecDeque::new(),
             lookups: Map::default(),
@@ -148,6 +152,35 @@ impl Replica {
             Work::Inquire(origin, inquiry) => {
                 leader.read(origin, Query::Office(inquiry), ledger.id(), replicator)
             }
+            Work::Consult(origin, matter) => {
+                leader.read(origin, Query::Desk(matter), ledger.id(), replicator)
+            }
+        }
+    }
+
+    pub fn reads_confirmed(&mut self, through: u64, mail: &mut Mail) {
+        if let Some((leader, ledger)) = self.leading() {
+            leader.reads_confirmed(through, ledger, mail);
+        }
+        self.consult(mail);
+    }
+
+    fn consult(&mut self, mail: &mut Mail) {
+        let Some(matters) = self.leader.as_mut().map(|leader| mem::take(&mut leader.matters)) else { return };
+        self.at_desk(mail, |desk, ledger, mail| {
+            matters.into_iter().for_each(|(origin, matter)| desk.consult(origin, matter, ledger, mail));
+        });
+    }
+
+    /// Lets the desk work, and gives the disk what that calls for. A reading needs the newest records there.
+    fn at_desk(&mut self, mail: &mut Mail, work: impl FnOnce(&mut Desk, &Partition, &mut Mail)) {
+        let (Some(ledger), readings) = (&self.ledger, mail.readings.len()) else { return };
+        work(&mut self.desk, ledger, mail);
+        if mail.readings.len() > readings {
+            self.archive(mail);
+        }
+        while let Some(search) = self.desk.searches.pop() {
+            self.look_up(search.id, Asker::Desk(search), mail);
         }
     }
 
@@ -169,6 +202,9 @@ impl Replica {
                 IdState::Ruled(ruling) => mail.answer(origin, Answer::Ruled(ruling)),
                 IdState::NotRecent => self.look_up(id, Asker::Gateway(origin), mail),
             },
+            Question::Feed(request) => {
+                self.at_desk(mail, |desk, ledger, mail| desk.feed(origin, request, ledger, mail));
+            }
         }
     }
 
@@ -192,6 +228,7 @@ impl Replica {
             (Asker::Gateway(origin), Finding::Unreadable) => {
                 return mail.answer(origin, Answer::Undecided(None));
             }
+            (Asker::Desk(search), finding) => return search.end(finding, mail),
             (Asker::Claim(_), Finding::Unreadable) => return,
             (Asker::Claim(request), Finding::AbsentBelow(position)) => {
                 (request, Prior::AbsentBelow(position))
@@ -235,6 +272,7 @@ impl Replica {
             if leader.has_caught_up(ledger) {
                 self.take_early_work(replicator, config, mail);
             }
+            self.consult(mail);
         }
         more
     }
@@ -304,6 +342,8 @@ impl Replica {
     pub fn sweep(&mut self, config: &Config, mail: &mut Mail) {
         self.archive(mail);
         while self.early.pop_front_if(|(came, _)| *came + config.tuning.resend_after <= mail.now).is_some() {}
+        let stale = mail.now.saturating_sub(config.tuning.resend_after);
+        self.at_desk(mail, |desk, ledger, mail| desk.sweep(stale, ledger, mail));
         self.loan.missed_sweep = self.ledger.is_none();
         if let Some((leader, ledger)) = self.leading() {
             leader.sweep(ledger, config, mail);

@@ -4,17 +4,19 @@
 //! in `api`, so that either can change without the other.
 
 mod loss;
+mod pages;
 mod status;
 
 use std::time::Duration;
 
 use ledger::{
-    Account, AccountId, AuditEntry, Cutoff, Epoch, MemberId, Opening, OpeningResult, Order, Outcome, Refusal,
-    Signature, Transfer,
+    Account, AccountId, AuditEntry, Cutoff, Decision, Epoch, MemberId, Opening, OpeningResult, Order,
+    Outcome, Refusal, Signature, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
 pub use loss::{Loss, LossAnswer};
+pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use status::{CatchUp, Mode, NodeStatus, PartitionStatus, Status};
 
 /// The most accounts that one call may open.
@@ -43,6 +45,10 @@ impl Caller {
 pub enum Call {
     Transfer(Transfer),
     Balance(AccountId),
+    /// For the members of the transfer's two accounts. It never executes anything.
+    Lookup(TransferId),
+    Feed(FeedQuery),
+    Statement(Box<StatementQuery>),
     /// For operators. Safe to repeat.
     OpenAccounts(Vec<Opening>, Signature),
     Status,
@@ -88,6 +94,13 @@ pub enum Reply {
     Account(Account),
     /// The account that was read does not exist.
     UnknownAccount,
+    /// What the ID that was looked up was used for.
+    Decision(Box<Decision>),
+    /// No transfer held the ID, at some instant during the call.
+    UnknownTransfer,
+    Feed(Box<FeedPage>),
+    Statement(Box<StatementPage>),
+    BadCursor(BadCursor),
     /// One result for each opening, in order.
     Opened(Vec<OpeningResult>),
     Status(Box<Status>),

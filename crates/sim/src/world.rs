@@ -211,6 +211,9 @@ impl<'run> World<'run> {
             Job::LookUp(lookups) => disk.look_up(*now, lookups, dice, |lookup, end| {
                 audit.truth(lookup.partition).find(lookup.id, end)
             }),
+            Job::ReadArchive(readings) => {
+                disk.read_archive(*now, readings, dice, |partition, at| audit.truth(partition).record(at).0)
+            }
             Job::Checkpoint { partition, applied, image } => {
                 disk.checkpoint(*now, partition, checkpoint_file(audit, partition, applied, image), dice)
             }

@@ -17,6 +17,7 @@ use replication::disk::{LogRead, LogWrite};
 use replication::{Applied, NodeId};
 
 use crate::archive::Place;
+use crate::archive::reader::{self, Readings};
 use crate::checkpoint::{Author, Header};
 use crate::control::Pacer;
 use crate::shelves::Shelves;
@@ -37,6 +38,8 @@ enum AppenderJob {
     Append(PartitionId, ArchiveBatch),
     /// It passes through the appender, so that it starts only after the batches before it are written.
     Checkpoint(CheckpointJob),
+    /// Likewise.
+    Read(Readings),
 }
 
 type CheckpointJob = (PartitionId, Applied, Box<Image>);
@@ -58,10 +61,12 @@ impl Queues {
         let purges = log_reads.clone();
         let checkpoints = crew.queue("store-checkpoint", write_checkpoints)?;
         let recalls = crew.queue("store-recall", recall)?;
+        let readers = [crew.queue("store-history", reader::serve)?, crew.queue("store-feed", reader::serve)?];
         Ok(Self {
             log_writes: crew.queue("store-log", move |shelves, jobs| write_log(shelves, jobs, &purges))?,
             log_reads,
-            appends: crew.queue("store-append", move |shelves, jobs| append(shelves, jobs, &checkpoints))?,
+            appends: crew
+                .queue("store-append", move |shelves, jobs| append(shelves, jobs, &checkpoints, &readers))?,
             lookups: crew.queue("store-lookup", move |shelves, jobs| look_up(shelves, jobs, &recalls))?,
             fetches: crew.queue("store-fetch", fetch)?,
         })
@@ -73,6 +78,7 @@ impl Queues {
             Job::ReadLog(read) => pass(&self.log_reads, ReaderJob::Read(read)),
             Job::Archive(partition, batch) => pass(&self.appends, AppenderJob::Append(partition, batch)),
             Job::LookUp(lookups) => pass(&self.lookups, lookups),
+            Job::ReadArchive(readings) => pass(&self.appends, AppenderJob::Read(readings)),
             Job::Checkpoint { partition, applied, image } => {
                 pass(&self.appends, AppenderJob::Checkpoint((partition, applied, image.into())));
             }
@@ -141,8 +147,10 @@ fn append(
     shelves: &Shelves,
     jobs: Receiver<AppenderJob>,
     checkpoints: &Sender<CheckpointJob>,
+    [history, feed]: &[Sender<Readings>; 2],
 ) -> io::Result<()> {
     while let Ok(first) = jobs.recv() {
+        let mut readings = Readings::new();
         for job in std::iter::once(first).chain(jobs.try_iter()) {
             match job {
                 AppenderJob::Append(partition, batch) => {
@@ -152,8 +160,14 @@ fn append(
                     }
                 }
                 AppenderJob::Checkpoint(job) => pass(checkpoints, job),
+                AppenderJob::Read(more) => readings.extend(more),
             }
         }
+        let (live, others) = readings.into_iter().partition::<Readings, _>(|(read, _)| read.live);
+        [(feed, live), (history, others)]
+            .into_iter()
+            .filter(|(_, it)| !it.is_empty())
+            .for_each(|(to, it)| pass(to, it));
         shelves.control.pause(APPEND_GAP)?;
     }
     Ok(())

@@ -6,6 +6,8 @@
 mod batch;
 mod health;
 mod office;
+mod pages;
+pub(crate) mod postings;
 mod request;
 mod response;
 
@@ -39,13 +41,10 @@ pub(crate) fn router() -> Router {
     let no_path = Problem::new(Class::NotFound, "not_found", "there is no such path; see /openapi.json");
     let no_method = "this path does not take that method; see /openapi.json";
     let no_method = Problem::new(Class::WrongMethod, "method_not_allowed", no_method);
-    // A 404 here would tell a bank that its transfer had never happened.
-    let no_lookup = "this version has no lookup; send the same transfer again to learn its outcome";
-    let no_lookup = Problem::new(Class::NotImplemented, "not_implemented", no_lookup);
     Router::new()
         .route("/v1/transfers", post(transfer))
         .route("/v1/transfers/batch", post(transfers))
-        .route("/v1/transfers/{id}", get(no_lookup))
+        .merge(pages::routes())
         .route("/v1/accounts", post(open_accounts))
         .route("/v1/accounts/{account}", get(account))
         .route("/v1/status", get(|session| async { status(session).await.map(Json) }))

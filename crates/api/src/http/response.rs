@@ -42,7 +42,7 @@ impl TransferResult {
             Class::Conflict => "conflict",
             Class::RateLimited => "retry",
             // Only a bug gives a transfer the others, and `retry` is never wrong.
-            Class::Retry | Class::NotFound | Class::WrongMethod | Class::NotImplemented => "retry",
+            Class::Retry | Class::NotFound | Class::WrongMethod => "retry",
         };
         Self {
             status: class.into(),
@@ -107,6 +107,8 @@ pub(super) fn refusal(reply: Reply) -> Problem {
         Reply::Forbidden => Problem::forbidden(),
         Reply::UnknownAccount => Problem::unknown_account(),
         Reply::Retry(reason) => reason.into(),
+        Reply::UnknownTransfer => Problem::unknown_transfer(),
+        Reply::BadCursor(why) => why.into(),
         Reply::UnknownCutoff => Problem::unknown_cutoff(),
         // Some other call's reply.
         _ => RetryReason::OutcomeUnknown.into(),
@@ -121,7 +123,6 @@ impl From<Class> for StatusCode {
             Class::NotFound => Self::NOT_FOUND,
             Class::WrongMethod => Self::METHOD_NOT_ALLOWED,
             Class::Conflict => Self::CONFLICT,
-            Class::NotImplemented => Self::NOT_IMPLEMENTED,
             Class::Retry => Self::SERVICE_UNAVAILABLE,
             Class::RateLimited => Self::TOO_MANY_REQUESTS,
         }

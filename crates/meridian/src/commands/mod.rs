@@ -10,11 +10,14 @@ mod cutoff;
 mod declare_lost;
 mod demo;
 mod drill;
+mod feed;
 mod init;
 mod lab;
+mod lookup;
 mod members;
 mod node;
 mod simulate;
+mod statement;
 mod status;
 mod transfer;
 
@@ -27,6 +30,9 @@ pub enum Command {
     Accounts(accounts::Args),
     Transfer(transfer::Args),
     Balance(balance::Args),
+    Lookup(lookup::Args),
+    Feed(feed::Args),
+    Statement(statement::Args),
     Cutoff(cutoff::Args),
     Members(members::Args),
     Audit(audit::Args),
@@ -50,6 +56,9 @@ impl Command {
             Self::Accounts(args) => accounts::run(args),
             Self::Transfer(args) => transfer::run(args),
             Self::Balance(args) => balance::run(args),
+            Self::Lookup(args) => lookup::run(args),
+            Self::Feed(args) => feed::run(args),
+            Self::Statement(args) => statement::run(args),
             Self::Cutoff(args) => cutoff::run(args),
             Self::Members(args) => members::run(args),
             Self::Audit(args) => audit::run(args),

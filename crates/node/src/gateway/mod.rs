@@ -7,6 +7,7 @@
 //! the cluster, they would slow it until every call looked lost, and the repeats would keep it slow for good.
 
 mod calls;
+mod queries;
 mod task;
 mod turns;
 
@@ -59,7 +60,7 @@ impl Gateway {
     }
 
     pub fn call(&mut self, id: CallId, caller: Caller, call: Call, config: &Config, mail: &mut Mail) {
-        let reply = match Task::new(call, caller, &config.placement) {
+        let reply = match Task::new(call, caller, &config.placement, mail.era) {
             Ok(task) if self.held < config.tuning.calls_max => {
                 let weight = task.weight();
                 self.held += weight;

@@ -10,8 +10,9 @@ use ledger::{
 };
 use service::{Call, Caller, Reply};
 
+use super::queries::{Feed, Lookup, Query, Statement};
 use crate::mail::Mail;
-use crate::message::{Answer, Question, Work};
+use crate::message::{Answer, Era, Question, Work};
 use crate::office::Errand;
 
 /// So many openings take about the memory and the work of one transfer.
@@ -29,6 +30,7 @@ pub(super) enum Task {
         account: AccountId,
         partition: PartitionId,
     },
+    Query(Box<dyn Query>),
     /// The openings whose results are still to come, and all the results so far.
     Open {
         shares: Vec<Share>,
@@ -54,7 +56,7 @@ pub(super) enum Step {
 
 impl Task {
     /// Fails with the reply, if the call needs no work.
-    pub fn new(call: Call, caller: Caller, placement: &Placement) -> Result<Self, Reply> {
+    pub fn new(call: Call, caller: Caller, placement: &Placement, era: Era) -> Result<Self, Reply> {
         match call {
             Call::Transfer(transfer) => Ok(Self::Transfer {
                 transfer,
@@ -64,6 +66,11 @@ impl Task {
                 permitted: false,
             }),
             Call::Balance(account) => Ok(Self::Balance { account, partition: placement.of_account(account) }),
+            Call::Lookup(id) => Ok(Self::Query(Box::new(Lookup::new(id, caller, *placement)))),
+            Call::Feed(query) => Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?))),
+            Call::Statement(query) => {
+                Ok(Self::Query(Box::new(Statement::new(*query, caller, *placement, era)?)))
+            }
             Call::OpenAccounts(..) | Call::Order(_) | Call::Audit { .. } if caller != Caller::Operator => {
                 Err(Reply::Forbidden)
             }
@@ -114,6 +121,7 @@ impl Task {
         match self {
             Self::Transfer { home, debit, credit, .. } => test(*home) || test(*debit) || test(*credit),
             Self::Balance { partition, .. } => test(*partition),
+            Self::Query(query) => query.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
             Self::Office(errand) => errand.involves(test),
         }
@@ -126,6 +134,7 @@ impl Task {
             }
             Self::Transfer { transfer, home, .. } => mail.ask(home, origin, Question::Decision(transfer.id)),
             Self::Balance { account, partition } => mail.work(partition, Work::Read(origin, account)),
+            Self::Query(ref query) => query.start(origin, mail),
             Self::Open { ref shares, ref signature, .. } => {
                 for share in shares {
                     mail.work(share.partition, Work::Open(origin, share.openings.clone(), **signature));
@@ -168,6 +177,7 @@ impl Task {
                 Some(_) => Reply::Forbidden,
                 None => Reply::UnknownAccount,
             }),
+            (Self::Query(query), answer) => query.hear(answer, origin, mail).map_or(Step::Wait, Step::Reply),
             (Self::Open { shares, results, .. }, Answer::Opened(partition, opened)) => {
                 for share in shares.extract_if(.., |share| share.partition == partition) {
                     share.places.iter().zip(&opened).for_each(|(&place, &result)| results[place] = result);

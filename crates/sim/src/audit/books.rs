@@ -48,7 +48,7 @@ fn audit_accounts(truth: &Truth) {
                 check!(posting.balance.spendable(opening.limit) >= 0, "P3: {posting:?} passes the limit");
                 (*last, *balance) = (position, posting.balance);
             }
-            Record::Decided(_) => {}
+            Record::Decided(_) | Record::Index(_) => {}
         }
     }
     for (id, (.., balance)) in accounts {

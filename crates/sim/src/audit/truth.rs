@@ -159,7 +159,7 @@ impl Truth {
         })
     }
 
-    fn record(&self, at: ArchivePosition) -> (Record, usize) {
+    pub fn record(&self, at: ArchivePosition) -> (Record, usize) {
         Record::decode(&self.archive[at.0 as usize..], at).expect("the true archive is whole")
     }
 }

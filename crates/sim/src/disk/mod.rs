@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ledger::{ArchivePosition, PartitionId};
+use ledger::{ArchivePosition, PartitionId, Reading, Record};
 use node::Time;
-use node::disk::{Done, Finding, Lookup};
+use node::disk::{ArchiveRead, Done, Finding, Lookup};
 use replication::NodeId;
 use replication::disk::{LogRead, LogWrite};
 
@@ -95,6 +95,25 @@ impl Disk {
             let some = findings.split_off(dice.within(0..findings.len()));
             let longest = if dice.percent(2) { ms(50) } else { self.sync / 4 };
             self.begin(now + dice.up_to(longest), Task::Report(Done::LookedUp(some)));
+        }
+    }
+
+    /// `record_at` reads the true archive, of which this disk has only what it has been given.
+    pub fn read_archive(
+        &mut self,
+        now: Time,
+        readings: Vec<(ArchiveRead, Reading)>,
+        dice: &mut Dice,
+        record_at: impl Fn(PartitionId, ArchivePosition) -> Record,
+    ) {
+        for (read @ ArchiveRead { partition, .. }, reading) in readings {
+            let accepted = self.accepted.get(&partition).copied().unwrap_or_default();
+            let held = self.contents.shelf(partition).archive_end.max(accepted);
+            let excerpt = reading.run(&mut |at| (at < held).then(|| record_at(partition, at)));
+            check!(excerpt.is_some(), "p{}: a reading strays from its records", partition.0);
+            let excerpt = excerpt.filter(|_| !dice.percent(self.unreadable_percent));
+            let takes = dice.up_to(self.sync + ms(10));
+            self.begin(now + takes, Task::Report(Done::ArchiveRead(vec![(read, excerpt)])));
         }
     }
 

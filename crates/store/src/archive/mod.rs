@@ -11,6 +11,7 @@
 mod growth;
 mod ids;
 mod lsm;
+pub mod reader;
 mod segments;
 
 use std::collections::BTreeSet;

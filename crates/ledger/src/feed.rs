@@ -1,0 +1,169 @@
+//! One partition's part of a member's feed: its postings, numbered in the order of the archive.
+//!
+//! A reader must find posting number n without passing over other members' records, in a file that is
+//! only ever appended to. So after every 16 postings of a member comes an index record that says where
+//! they are, after every 16 of those another, and so on. Memory holds only what no index record covers yet.
+//!
+//! Invariant: the numbers follow from the log alone. So a reader's place is a count, which means the same
+//! on every replica, and no count can lead to another member's posting.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ArchiveBatch, ArchivePosition, Epoch, Excerpt, Map, MemberId, Movement, Partition, PartitionId, Record,
+};
+
+pub(crate) const FAN_OUT: usize = 16;
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Feeds(Map<MemberId, Index>);
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+struct Index {
+    count: u64,
+    /// Oldest first: as many trees of each size as `count` has in that digit, in base `FAN_OUT`.
+    roots: Vec<ArchivePosition>,
+}
+
+/// Covers `len` postings from number `first`. If that is one, the record is the posting itself.
+#[derive(Clone, Copy, Debug)]
+struct Tree {
+    first: u64,
+    len: u64,
+    root: ArchivePosition,
+}
+
+/// How far a reader has come.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct FeedPlace {
+    count: u64,
+    /// Of the last posting read. If an override replaces that posting, the count alone would hide a gap.
+    mark: [u8; 4],
+}
+
+impl FeedPlace {
+    pub fn pass(&mut self, movement: &Movement) {
+        *self = Self { count: self.count + 1, mark: mark(movement) };
+    }
+}
+
+fn mark(movement: &Movement) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&movement.transfer.0.to_le_bytes());
+    hasher.update(&movement.balance.0.to_le_bytes());
+    hasher.finalize().to_le_bytes()
+}
+
+/// Asks for the postings after a place: all of them if they are at most `room`, or else `share` of them.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct FeedRequest {
+    pub member: MemberId,
+    pub after: FeedPlace,
+    pub room: u16,
+    pub share: u16,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct FeedExcerpt {
+    pub partition: PartitionId,
+    pub after: FeedPlace,
+    pub movements: Vec<Movement>,
+    /// If these are the last postings so far: the last cut-off of which no more will come.
+    pub complete_through: Option<Epoch>,
+}
+
+#[derive(Clone, Debug)]
+pub struct FeedReading {
+    member: MemberId,
+    /// The number after the last posting to be read.
+    end: u64,
+    /// What is still to be read, the oldest last.
+    trees: Vec<Tree>,
+    excerpt: FeedExcerpt,
+}
+
+impl Feeds {
+    pub fn note(&mut self, member: MemberId, posting: ArchivePosition, records: &mut ArchiveBatch) {
+        let Index { count, roots } = self.0.entry(member).or_default();
+        roots.push(posting);
+        *count += 1;
+        for _ in 0..count.trailing_zeros() / FAN_OUT.ilog2() {
+            let (oldest, here) = (roots.len() - FAN_OUT, records.end());
+            let distances = std::array::from_fn(|child| here.0 - roots[oldest + child].0);
+            roots.truncate(oldest);
+            roots.push(records.push(&Record::Index(distances)));
+        }
+    }
+}
+
+impl Index {
+    /// Newest first.
+    fn trees(&self) -> impl Iterator<Item = Tree> {
+        let mut end = self.count;
+        self.roots.iter().rev().map(move |&root| {
+            let len = (FAN_OUT as u64).pow(end.trailing_zeros() / FAN_OUT.ilog2());
+            end -= len;
+            Tree { first: end, len, root }
+        })
+    }
+}
+
+impl Partition {
+    /// A place that is ahead of this replica gets nothing, as one that is level with it does.
+    pub fn plan_feed(&self, FeedRequest { member, after, room, share }: FeedRequest) -> FeedReading {
+        let index = self.state.feeds.0.get(&member);
+        let left = index.map_or(0, |index| index.count).saturating_sub(after.count);
+        let taken = if left <= room.into() { left } else { left.min(share.into()) };
+        let trees = index.filter(|_| taken > 0).into_iter().flat_map(Index::trees);
+        let excerpt = FeedExcerpt {
+            partition: self.id(),
+            after,
+            movements: Vec::new(),
+            complete_through: (taken == left).then(|| self.closed_epoch()),
+        };
+        FeedReading { member, end: after.count + taken, trees: trees.collect(), excerpt }
+    }
+}
+
+impl FeedReading {
+    /// Whether it can be run without an archive.
+    pub fn is_empty(&self) -> bool {
+        self.trees.is_empty()
+    }
+
+    pub(crate) fn reaches_the_end(&self) -> bool {
+        self.excerpt.complete_through.is_some()
+    }
+
+    pub(crate) fn run(
+        self,
+        record_at: &mut impl FnMut(ArchivePosition) -> Option<Record>,
+    ) -> Option<Excerpt> {
+        let Self { member, end, mut trees, mut excerpt } = self;
+        let after = excerpt.after;
+        // It begins one early, with the posting that the mark is of.
+        while let Some(Tree { first, len, root }) = trees.pop().filter(|tree| tree.first < end) {
+            if first + len < after.count {
+                continue;
+            }
+            match record_at(root)? {
+                Record::Index(distances) if len > 1 => {
+                    let len = len / FAN_OUT as u64;
+                    for (child, distance) in distances.into_iter().enumerate().rev() {
+                        let root = ArchivePosition(root.0.checked_sub(distance)?);
+                        trees.push(Tree { first: first + child as u64 * len, len, root });
+                    }
+                }
+                Record::Posted(posting) if len == 1 && posting.member == member => {
+                    if first >= after.count {
+                        excerpt.movements.push(posting.into());
+                    } else if mark(&posting.into()) != after.mark {
+                        return Some(Excerpt::FeedLost);
+                    }
+                }
+                _ => return None,
+            }
+        }
+        Some(Excerpt::Feed(excerpt))
+    }
+}

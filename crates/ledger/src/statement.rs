@@ -1,0 +1,143 @@
+//! One account's postings between two cut-offs, newest first, by following each to the one before it.
+//!
+//! A debit is posted a little after its transfer commits, so it may be *late*: written after postings of
+//! the next cut-off. A statement leaves those out, and their balances with them. So it first works out the
+//! closing balance, and runs its own balance back from there.
+//! Invariant: the opening balance plus the postings shown is the closing balance.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, ArchivePosition, Balance, Epoch, Movement, Partition, Posting, Record};
+
+/// The most records that one page visits, which bounds how long it keeps a disk.
+const STEPS_MAX: usize = 4096;
+
+/// What came after one cut-off, up to and with another. Cut-off 0 is the beginning.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Period {
+    pub after: Epoch,
+    pub through: Option<Epoch>,
+}
+
+/// Where the next page goes on. It names a position in the archive, so it must not come from a stranger.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct StatementPlace {
+    at: ArchivePosition,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+enum Stage {
+    /// Looks for a balance that holds nothing from after the period. It keeps the sum of the late debits
+    /// that it passes, and the newest one's position.
+    Seeking {
+        late: i64,
+        newest: Option<ArchivePosition>,
+    },
+    Listing(Balance),
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct StatementRequest {
+    pub account: AccountId,
+    pub period: Period,
+    /// `None` for the first page.
+    pub from: Option<StatementPlace>,
+    pub limit: u16,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct StatementExcerpt {
+    pub movements: Vec<Movement>,
+    pub rest: Rest<StatementPlace>,
+}
+
+/// What follows a page of a statement.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Rest<Place> {
+    From(Place),
+    /// Nothing does. This was the balance before the oldest posting.
+    OpeningBalance(Balance),
+}
+
+#[derive(Clone, Debug)]
+pub struct StatementReading {
+    request: StatementRequest,
+    place: StatementPlace,
+}
+
+impl Partition {
+    /// `None` unless the account is known and the period's cut-offs are complete here.
+    pub fn plan_statement(&self, request: StatementRequest) -> Option<StatementReading> {
+        let Period { after, through } = request.period;
+        let at = self.accounts.get(request.account)?.last_record;
+        let first = StatementPlace { at, stage: Stage::Seeking { late: 0, newest: None } };
+        let is_complete = after.max(through.unwrap_or_default()) <= self.closed_epoch();
+        is_complete.then(|| StatementReading { request, place: request.from.unwrap_or(first) })
+    }
+}
+
+impl StatementReading {
+    pub(crate) fn run(
+        self,
+        record_at: &mut impl FnMut(ArchivePosition) -> Option<Record>,
+    ) -> Option<StatementExcerpt> {
+        let StatementRequest { account, period, limit, .. } = self.request;
+        let (mut place, mut movements) = (self.place, Vec::new());
+        for _ in 0..STEPS_MAX {
+            let step = match record_at(place.at)? {
+                Record::Opened(opening) if opening.account == account => place.stop(opening.balance),
+                Record::Posted(posting) if posting.account == account => place.pass(posting, period),
+                _ => return None,
+            };
+            match step {
+                Step::End(balance) => {
+                    return Some(StatementExcerpt { movements, rest: Rest::OpeningBalance(balance) });
+                }
+                Step::On(_, Some(_)) if movements.len() == usize::from(limit) => break,
+                Step::On(next, shown) => {
+                    place = next;
+                    movements.extend(shown);
+                }
+            }
+        }
+        Some(StatementExcerpt { movements, rest: Rest::From(place) })
+    }
+}
+
+enum Step {
+    On(StatementPlace, Option<Movement>),
+    End(Balance),
+}
+
+/// The sums wrap, since only their results are balances, and those fit.
+impl StatementPlace {
+    fn pass(self, posting: Posting, period: Period) -> Step {
+        let movement = Movement::from(posting);
+        let on = |stage, shown| Step::On(Self { at: posting.previous, stage }, shown);
+        match self.stage {
+            stage if period.through.is_some_and(|through| movement.cutoff > through) => on(stage, None),
+            Stage::Seeking { late, newest } if posting.late => {
+                let (late, newest) = (late.wrapping_add(posting.change), newest.or(Some(self.at)));
+                on(Stage::Seeking { late, newest }, None)
+            }
+            Stage::Listing(balance) if movement.cutoff > period.after => {
+                let before = Balance(balance.0.wrapping_sub(posting.change));
+                on(Stage::Listing(before), Some(Movement { balance, ..movement }))
+            }
+            stage if posting.late => on(stage, None),
+            _ => self.stop(posting.balance),
+        }
+    }
+
+    /// Ends a stage at a record with this balance, before which the stage has nothing to find.
+    fn stop(self, balance: Balance) -> Step {
+        match self.stage {
+            Stage::Seeking { late, newest } => {
+                let closing = Stage::Listing(Balance(balance.0.wrapping_add(late)));
+                Step::On(Self { at: newest.unwrap_or(self.at), stage: closing }, None)
+            }
+            Stage::Listing(opening) => Step::End(opening),
+        }
+    }
+}

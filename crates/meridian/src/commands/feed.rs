@@ -1,0 +1,93 @@
+//! `meridian feed`
+
+use std::io::{self, Write};
+
+use anyhow::Context;
+use api::{FeedJson, text};
+use client::{Follower, ReadError};
+use ledger::Movement;
+use service::{Cursor, FeedPage, FeedQuery, PAGE_MAX};
+
+use super::block_on;
+use super::lookup::unread;
+use crate::arguments::ClientArgs;
+use crate::report::Report;
+
+const AFTER_HELP: &str = "\
+Examples:
+  meridian feed --cluster lab/lab.json --member 7 --limit 20
+  meridian feed --cluster lab/lab.json --member 7 --after CURSOR --follow
+
+Each page ends with a cursor. Give it to --after to go on from there, at any time and at either site.";
+
+/// Show a member's debits and credits, each exactly once
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// Whose feed it is [default: that of --member]
+    #[arg(value_name = "MEMBER", value_parser = text::member)]
+    of: Option<ledger::MemberId>,
+    /// Go on from this cursor, and not from the beginning
+    #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
+    after: Option<String>,
+    /// The most postings in a page
+    #[arg(long, default_value_t = PAGE_MAX, value_parser = clap::value_parser!(u16).range(1..=PAGE_MAX.into()))]
+    limit: u16,
+    /// Print page after page as postings come, each as a line of JSON, until interrupted
+    #[arg(long, conflicts_with = "json")]
+    follow: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(Args { of, after, limit, follow, client }: Args) -> anyhow::Result<Report> {
+    let member = of.or(client.member()).context("say whose feed it is, as in `meridian feed 7`")?;
+    let query = FeedQuery { member, after: Cursor(after.unwrap_or_default()), limit };
+    let client = client.client()?;
+    Ok(if follow {
+        block_on(print_live(client.follow(query)))?
+    } else {
+        block_on(client.feed(query))?
+            .map_or_else(unread, |page| Report::new(&FeedJson::from(&page), describe(&page)))
+    })
+}
+
+/// It outlasts an outage, and ends only if it is refused or nobody reads what it prints.
+async fn print_live(mut follower: Follower) -> Report {
+    let mut complete_through = None;
+    loop {
+        match follower.next().await {
+            Ok(page) if page.postings.is_empty() && Some(page.complete_through) <= complete_through => {}
+            Ok(page) => {
+                complete_through = complete_through.max(Some(page.complete_through));
+                let line = serde_json::to_string(&FeedJson::from(&page)).expect("a page is plain data");
+                if writeln!(io::stdout(), "{line}").is_err() {
+                    return Report::new(&(), "");
+                }
+            }
+            Err(error @ ReadError::NoAnswer(_)) => eprintln!("{error}; still trying"),
+            Err(refusal) => return unread(refusal).could_not_run(),
+        }
+    }
+}
+
+fn describe(FeedPage { postings, next, more, complete_through }: &FeedPage) -> String {
+    let state = match (more, complete_through.0) {
+        (true, _) => "There is more".into(),
+        (false, 0) => "That is all so far".into(),
+        (false, cutoff) => format!("That is all so far, and all of cut-off {cutoff}"),
+    };
+    format!("{}{state}. Go on with --after {}", table(postings), next.0)
+}
+
+pub(super) fn table(postings: &[Movement]) -> String {
+    let line = |[transfer, account, amount, balance, cutoff]: [&str; 5]| {
+        format!("{transfer:36}  {account:>12}  {amount:>12}  {balance:>14}  {cutoff:>7}\n")
+    };
+    let row = |&Movement { transfer, account, change, balance, cutoff, .. }: &Movement| {
+        let (change, balance) = (format!("{change:+}"), balance.0.to_string());
+        line([&text::of_id(transfer), &account.to_string(), &change, &balance, &cutoff.to_string()])
+    };
+    line(["transfer", "account", "amount", "balance", "cut-off"])
+        + &postings.iter().map(row).collect::<String>()
+}

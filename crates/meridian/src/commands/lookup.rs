@@ -1,0 +1,46 @@
+//! `meridian lookup`
+
+use api::{DecisionJson, Problem, text};
+use client::ReadError;
+use ledger::TransferId;
+
+use super::block_on;
+use crate::arguments::ClientArgs;
+use crate::report::Report;
+
+const AFTER_HELP: &str = "\
+Example:
+  meridian lookup 975835de-1c97-46ce-8000-0a0000000001 --cluster lab/lab.json --member 7
+
+Exit status: 0 found, whether settled or declined; 1 unknown or forbidden; 2 no node could say.";
+
+/// Show what became of a transfer's ID, without any risk of executing it
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// The transfer's ID
+    #[arg(value_name = "UUID", value_parser = text::id)]
+    id: TransferId,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(Args { id, client }: Args) -> anyhow::Result<Report> {
+    let found = block_on(client.client()?.look_up(id))?;
+    let found = found.and_then(|decision| Ok(decision.ok_or_else(Problem::unknown_transfer)?));
+    Ok(found
+        .map(DecisionJson::from)
+        .map_or_else(unread, |decision| Report::new(&decision, describe(&decision))))
+}
+
+pub(super) fn unread(error: ReadError) -> Report {
+    match error {
+        ReadError::Refused(problem) => Report::new(&problem, problem.to_string()).answer(false),
+        ReadError::NoAnswer(_) => Report::failure("unavailable", error.to_string()),
+    }
+}
+
+fn describe(DecisionJson { debit, credit, amount, outcome, reason, .. }: &DecisionJson) -> String {
+    let reason = reason.map(|reason| format!(" ({})", reason.replace('_', " "))).unwrap_or_default();
+    format!("{outcome}{reason}: {amount} from account {debit} to account {credit}")
+}

@@ -1,0 +1,80 @@
+//! `meridian statement`
+
+use api::{CSV_HEADER, StatementJson, csv_row, text, wire};
+use client::{Client, ReadError};
+use ledger::{AccountId, Rest};
+use service::{PAGE_MAX, StatementPage, StatementQuery};
+
+use super::block_on;
+use super::feed::table;
+use super::lookup::unread;
+use crate::arguments::ClientArgs;
+use crate::report::Report;
+
+const AFTER_HELP: &str = "\
+Examples:
+  meridian statement 12 --cluster lab/lab.json --member 7 --limit 20
+  meridian statement 12 --cluster lab/lab.json --after-cutoff 2 --through-cutoff 3 --csv > day.csv";
+
+/// Show an account's postings with their running balances, newest first
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// The account's number
+    #[arg(value_parser = text::account)]
+    account: AccountId,
+    /// Leave out what this cut-off and the earlier ones hold
+    #[arg(long, value_name = "N")]
+    after_cutoff: Option<u64>,
+    /// Leave out what came after this cut-off
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    through_cutoff: Option<u64>,
+    /// Go on from where the same command stopped
+    #[arg(long, allow_hyphen_values = true)]
+    cursor: Option<String>,
+    /// Stop after this many postings
+    #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1..))]
+    limit: u64,
+    /// Print CSV
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<Report> {
+    let cutoffs = [args.after_cutoff, args.through_cutoff].map(Option::unwrap_or_default);
+    let query = wire::statement_query(args.account, cutoffs, args.cursor.unwrap_or_default(), args.limit)?;
+    let statement = match block_on(gather(args.client.client()?, query, args.limit))? {
+        Ok(statement) => statement,
+        // Words on stdout would end up in somebody's file.
+        Err(error) if args.csv => return Ok(unread(error).could_not_run()),
+        Err(error) => return Ok(unread(error)),
+    };
+    let ending = match &statement.rest {
+        Rest::From(cursor) => format!("There may be more. Go on with --cursor {}", cursor.0),
+        Rest::OpeningBalance(balance) => format!("Opening balance: {}", balance.0),
+    };
+    let text = if args.csv {
+        eprintln!("{ending}");
+        CSV_HEADER.to_owned() + &statement.postings.iter().map(csv_row).collect::<String>()
+    } else {
+        table(&statement.postings) + &ending
+    };
+    Ok(Report::new(&StatementJson::from(&statement), text))
+}
+
+/// Joins pages into one of up to `limit` postings.
+async fn gather(client: Client, mut query: StatementQuery, limit: u64) -> Result<StatementPage, ReadError> {
+    let mut postings = Vec::new();
+    loop {
+        let page = client.statement(query.clone()).await?;
+        postings.extend(page.postings);
+        match (page.rest, limit.saturating_sub(postings.len() as u64)) {
+            (Rest::From(cursor), room @ 1..) => {
+                (query.cursor, query.limit) = (cursor, room.min(PAGE_MAX.into()) as u16);
+            }
+            (rest, _) => return Ok(StatementPage { postings, rest }),
+        }
+    }
+}

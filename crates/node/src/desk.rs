@@ -1,0 +1,134 @@
+//! What a replica tells of the past: an ID's decision, an account's owner, a feed, a statement.
+//!
+//! Any replica serves a feed, since one that is behind only gives less. A [`Matter`] can have "no" for
+//! its answer, so it comes here only once this replica has proved that it leads, as for a balance read.
+//! Nothing here writes to the log. What does not fit is dropped, and the gateway asks again.
+
+use std::mem;
+
+use ledger::{
+    AccountId, ArchivePosition, Decision, Excerpt, FeedRequest, IdState, MemberId, Origin, Partition,
+    Reading, StatementRequest, TransferId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+use crate::disk::{ArchiveRead, Finding};
+use crate::mail::Mail;
+use crate::message::Answer;
+
+const CLAIMED_MAX: usize = 1 << 13;
+/// Readings for followers that keep up are bounded apart, so that no backlog can crowd them out.
+const LIVE_READINGS_MAX: usize = 1 << 10;
+const OTHER_READINGS_MAX: usize = 1 << 7;
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Matter {
+    Decision(TransferId),
+    Owner(AccountId),
+    Statement(Box<StatementRequest>),
+}
+
+impl Matter {
+    /// Whether it must wait for the credits that have been acknowledged and are not applied yet.
+    pub(crate) fn needs_every_credit(&self) -> bool {
+        matches!(self, Self::Statement(_))
+    }
+}
+
+/// Each "no" was true at some instant since the matter was sent.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Fact {
+    Decision(Option<Decision>),
+    Owner(AccountId, Option<MemberId>),
+    Excerpt(Excerpt),
+    UnknownCutoff,
+}
+
+/// A lookup that the archive must answer. The ledger has no decision for it from `since` on.
+#[derive(Debug)]
+pub(crate) struct Search {
+    pub id: TransferId,
+    origin: Origin,
+    since: ArchivePosition,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Desk {
+    /// Lookups that found an open claim, each with when it did.
+    claimed: Vec<(Time, Origin, TransferId)>,
+    /// For the replica to pass to its disk.
+    pub searches: Vec<Search>,
+    /// How many readings the disk has: the others, and the live ones.
+    readings: [usize; 2],
+}
+
+impl Desk {
+    /// The ledger must be proved current.
+    pub fn consult(&mut self, origin: Origin, matter: Matter, ledger: &Partition, mail: &mut Mail) {
+        match matter {
+            Matter::Decision(id) => self.look_up((mail.now, origin, id), ledger, mail),
+            Matter::Owner(account) => {
+                tell(origin, Fact::Owner(account, ledger.account(account).map(|it| it.member)), mail);
+            }
+            Matter::Statement(request) => match ledger.plan_statement(*request) {
+                Some(reading) => self.read(origin, Reading::Statement(reading), ledger, mail),
+                None => tell(origin, Fact::UnknownCutoff, mail),
+            },
+        }
+    }
+
+    /// Looks again at the claims that were open, but for those found before `stale`, which will be repeated.
+    pub fn sweep(&mut self, stale: Time, ledger: &Partition, mail: &mut Mail) {
+        let waiting = mem::take(&mut self.claimed).into_iter().filter(|&(found, ..)| found >= stale);
+        waiting.for_each(|lookup| self.look_up(lookup, ledger, mail));
+    }
+
+    /// A transfer can be acknowledged while its claim is open, so an open claim is waited for.
+    fn look_up(&mut self, lookup: (Time, Origin, TransferId), ledger: &Partition, mail: &mut Mail) {
+        let (_, origin, id) = lookup;
+        match ledger.id_state(id) {
+            IdState::Ruled(ruling) => tell(origin, Fact::Decision(Some(ruling.decision)), mail),
+            IdState::Claimed(_) => self.claimed.extend((self.claimed.len() < CLAIMED_MAX).then_some(lookup)),
+            IdState::NotRecent => self.searches.push(Search { id, origin, since: ledger.recalls_since() }),
+        }
+    }
+
+    pub fn feed(&mut self, origin: Origin, request: FeedRequest, ledger: &Partition, mail: &mut Mail) {
+        let reading = ledger.plan_feed(request);
+        if !reading.is_empty() {
+            self.read(origin, Reading::Feed(reading), ledger, mail);
+        } else if let Some(excerpt) = Reading::Feed(reading).run(&mut |_| None) {
+            tell(origin, Fact::Excerpt(excerpt), mail);
+        }
+    }
+
+    fn read(&mut self, origin: Origin, reading: Reading, ledger: &Partition, mail: &mut Mail) {
+        let live = reading.is_live();
+        let count = &mut self.readings[usize::from(live)];
+        if *count < if live { LIVE_READINGS_MAX } else { OTHER_READINGS_MAX } {
+            *count += 1;
+            mail.readings.push((ArchiveRead { partition: ledger.id(), origin, live }, reading));
+        }
+    }
+
+    pub fn was_read(&mut self, read: ArchiveRead, excerpt: Option<Excerpt>, mail: &mut Mail) {
+        self.readings[usize::from(read.live)] -= 1;
+        excerpt.into_iter().for_each(|excerpt| tell(read.origin, Fact::Excerpt(excerpt), mail));
+    }
+}
+
+impl Search {
+    pub fn end(self, finding: Finding, mail: &mut Mail) {
+        let decision = match finding {
+            Finding::Decided(decision) => Some(decision),
+            Finding::AbsentBelow(searched) if searched >= self.since => None,
+            Finding::AbsentBelow(_) | Finding::Unreadable => return,
+        };
+        tell(self.origin, Fact::Decision(decision), mail);
+    }
+}
+
+fn tell(origin: Origin, fact: Fact, mail: &mut Mail) {
+    mail.answer(origin, Answer::Fact(Box::new(fact)));
+}

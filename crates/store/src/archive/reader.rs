@@ -1,0 +1,59 @@
+//! Runs the readings for feeds and statements, on threads of their own.
+//!
+//! Followers of many members ask at the same moment, and all for the same few newest kilobytes. So the
+//! archive is read in blocks, which are kept for as long as one round of readings lasts.
+
+use std::io;
+use std::sync::mpsc::Receiver;
+
+use foldhash::HashMap;
+use ledger::{ArchivePosition, PartitionId, Reading, Record};
+use node::disk::{ArchiveRead, Done};
+
+use super::Archive;
+use crate::shelves::Shelves;
+
+const BLOCK_LEN: u64 = 8 << 10;
+const BLOCKS_MAX: usize = 512;
+
+pub type Readings = Vec<(ArchiveRead, Reading)>;
+
+/// A reading must come only after the batches that it is about have been appended.
+pub fn serve(shelves: &Shelves, jobs: Receiver<Readings>) -> io::Result<()> {
+    while let Ok(mut readings) = jobs.recv() {
+        readings.extend(jobs.try_iter().flatten());
+        let (mut blocks, mut done) = (Blocks::default(), Vec::new());
+        for (read, reading) in readings {
+            shelves.control.check()?;
+            let archive = &shelves[read.partition].archive;
+            done.push((read, reading.run(&mut |at| blocks.record(archive, at))));
+            // One that may be long does not wait for the rest of its round.
+            if !read.live {
+                shelves.control.done(Done::ArchiveRead(std::mem::take(&mut done)));
+            }
+        }
+        if !done.is_empty() {
+            shelves.control.done(Done::ArchiveRead(done));
+        }
+    }
+    Ok(())
+}
+
+/// Each runs a little into the next, so that it holds whole every record that begins in it.
+#[derive(Default)]
+struct Blocks(HashMap<(PartitionId, u64), Vec<u8>>);
+
+impl Blocks {
+    fn record(&mut self, archive: &Archive, at: ArchivePosition) -> Option<Record> {
+        let end = Some(archive.confirmed()).filter(|&end| at < end)?.0;
+        if self.0.len() == BLOCKS_MAX {
+            self.0.clear();
+        }
+        let start = at.0 - at.0 % BLOCK_LEN;
+        let range = start..end.min(start + BLOCK_LEN + Record::LEN_MAX as u64);
+        let read = || archive.segments.read(range).unwrap_or_default();
+        let block = self.0.entry((archive.partition, start)).or_insert_with(read);
+        let decoded = Record::decode(block.get((at.0 - start) as usize..).unwrap_or_default(), at);
+        decoded.inspect_err(|_| archive.note_damage(at)).ok().map(|(record, _)| record)
+    }
+}
