@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use ledger::PartitionId;
-use node::disk::{Done, Job, Stored};
+use node::disk::{Done, Finding, Job, Lookup, Stored};
 
 use control::Control;
 pub use error::Error;
@@ -90,6 +90,12 @@ impl Store {
     /// Never blocks, and never touches the disk.
     pub fn submit(&self, job: Job) {
         self.queues.as_ref().expect("they are there until the drop").submit(job);
+    }
+
+    /// Answers a lookup on the caller's thread if memory alone shows that the ID is new, as it nearly
+    /// always does. It never blocks. Submit the others.
+    pub fn look_up_at_once(&self, lookup: &Lookup) -> Option<Finding> {
+        self.shelves[lookup.partition].archive.rule_out(lookup.id).map(Finding::AbsentBelow)
     }
 
     /// Answers a peer that called [`Peers::connect`], on the caller's thread. It can take minutes.

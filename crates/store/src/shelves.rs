@@ -14,7 +14,7 @@ use replication::GroupId;
 use replication::disk::StoredLog;
 
 use crate::Peers;
-use crate::archive::{Archive, Budget};
+use crate::archive::{Archive, Runs};
 use crate::checkpoint::Checkpoints;
 use crate::control::Control;
 use crate::error::{damage, is_damage};
@@ -22,6 +22,8 @@ use crate::files::Reaper;
 use crate::folder::Folder;
 use crate::log::Log;
 
+/// The memory for all of a node's ID filters, which is enough for 270 million IDs.
+const FILTER_BYTES_MAX: u64 = 512 << 20;
 const LOG_FILE_LEN: u64 = 64 << 20;
 /// The witness logs no payloads, and its folder should stay small.
 pub const WITNESS_LOG_FILE_LEN: u64 = 256 << 10;
@@ -48,8 +50,7 @@ impl Shelves {
         peers: Box<dyn Peers>,
         control: Arc<Control>,
     ) -> io::Result<(Self, Stored)> {
-        let (reaper, budget) = (Reaper::start()?, Budget::default());
-        let start = Start { folder: &folder, partitions, control: &control, reaper, budget };
+        let start = Start { folder: &folder, partitions, control: &control, reaper: Reaper::start()? };
         let (log, by_partition, stored) = match start.load() {
             Err(error) if is_damage(&error) => {
                 // The log goes first: checkpoints without a log are what a fetch leaves on an empty disk.
@@ -90,7 +91,6 @@ struct Start<'a> {
     partitions: &'a [PartitionId],
     control: &'a Arc<Control>,
     reaper: Reaper,
-    budget: Budget,
 }
 
 impl Start<'_> {
@@ -143,7 +143,9 @@ impl Start<'_> {
     ) -> io::Result<(Shelf, Option<Checkpoint>)> {
         let newest = checkpoints.newest();
         let checkpointed = newest.as_ref().map_or(ArchivePosition(0), |newest| newest.header.archive_end);
-        let archive = Archive::open(self.folder, partition, checkpointed, self.budget.clone())?;
+        let filter_bytes_max = FILTER_BYTES_MAX / self.partitions.len() as u64;
+        let runs = Runs::open(self.folder.index(partition), filter_bytes_max, self.reaper.clone())?;
+        let archive = Archive::open(self.folder, partition, checkpointed, runs)?;
         let checkpoint = newest.map(|newest| newest.load(partition)).transpose()?;
         Ok((Shelf { archive, checkpoints }, checkpoint))
     }

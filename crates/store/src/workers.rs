@@ -10,14 +10,14 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use ledger::{ArchiveBatch, ArchivePosition, Image, PartitionId};
+use ledger::{ArchiveBatch, Image, PartitionId};
 use node::disk::{Done, Finding, Job, Lookup};
 use raft_engine::LogBatch;
 use replication::disk::{LogRead, LogWrite};
 use replication::{Applied, NodeId};
 
-use crate::archive::Place;
 use crate::archive::reader::{self, Readings};
+use crate::archive::{Leads, Place};
 use crate::checkpoint::{Author, Header};
 use crate::control::Pacer;
 use crate::shelves::Shelves;
@@ -187,7 +187,7 @@ fn write_checkpoints(shelves: &Shelves, jobs: Receiver<CheckpointJob>) -> io::Re
     Ok(())
 }
 
-type Recalls = Vec<(Lookup, ArchivePosition)>;
+type Recalls = Vec<(Lookup, Leads)>;
 
 /// New IDs are answered here. Old ones go on to `recall`, so that no new transfer waits while a retry's
 /// record is read from a cold segment.
@@ -196,7 +196,7 @@ fn look_up(shelves: &Shelves, jobs: Receiver<Vec<Lookup>>, recalls: &Sender<Reca
         let (mut answered, mut found) = (Vec::with_capacity(lookups.len()), Vec::new());
         for lookup in lookups {
             match shelves[lookup.partition].archive.find(lookup.id) {
-                Place::At(position) => found.push((lookup, position)),
+                Place::At(leads) => found.push((lookup, leads)),
                 Place::NotBelow(position) => answered.push((lookup, Finding::AbsentBelow(position))),
                 Place::Unknown => answered.push((lookup, Finding::Unreadable)),
             }
@@ -213,8 +213,9 @@ fn look_up(shelves: &Shelves, jobs: Receiver<Vec<Lookup>>, recalls: &Sender<Reca
 
 fn recall(shelves: &Shelves, jobs: Receiver<Recalls>) -> io::Result<()> {
     for found in jobs {
-        let recall =
-            |(lookup, at): (Lookup, _)| (lookup, shelves[lookup.partition].archive.recall(lookup.id, at));
+        let recall = |(lookup, leads): (Lookup, _)| {
+            (lookup, shelves[lookup.partition].archive.recall(lookup.id, leads))
+        };
         shelves.control.done(Done::LookedUp(found.into_iter().map(recall).collect()));
     }
     Ok(())

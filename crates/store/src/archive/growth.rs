@@ -66,7 +66,7 @@ impl Archive {
         let end = self.end();
         if batch.end() > end {
             self.segments.write(end.0, bytes_from(batch, end))?;
-            self.ids.add(batch);
+            self.index.add(batch);
             self.end.store(batch.end().0, Ordering::SeqCst);
         }
         Ok(())
@@ -77,7 +77,7 @@ impl Archive {
         let (partition, bytes) = (self.partition.0, self.end().0 - to.0);
         tracing::warn!(partition, bytes, "cutting off an end of the archive that the cluster does not have");
         let _tending = self.tending.lock();
-        self.ids.clear()?;
+        self.index.cut_back(to)?;
         self.end.store(to.0, Ordering::SeqCst);
         self.synced.fetch_min(to.0, Ordering::SeqCst);
         self.damage.lock().retain(|&at| at < to);

@@ -1,4 +1,4 @@
-//! One partition's archive: its records in `segments`, and the index of its IDs in `ids`.
+//! One partition's archive: its records in `segments`, and the index of its IDs in `index`.
 //!
 //! The log and the checkpoint can make any unsynced part again, so an append need not be durable.
 //! Invariant: the segments are durable as far as the stored checkpoint and the stored index reach. A
@@ -9,8 +9,7 @@
 //! and gives way where it differs.
 
 mod growth;
-mod ids;
-mod lsm;
+mod index;
 pub mod reader;
 mod segments;
 
@@ -26,9 +25,8 @@ use crate::error::{damage, is_damage};
 use crate::files::STEP_LEN;
 use crate::folder::Folder;
 pub use growth::Edition;
-use ids::Ids;
-pub use ids::Place;
-pub use lsm::Budget;
+use index::Index;
+pub use index::{Leads, Runs};
 use segments::Segments;
 
 /// An index that is further behind than this says `Unreadable`, since its "absent" would be of no use.
@@ -36,10 +34,17 @@ const INDEX_LAG_MAX: u64 = 1 << 20;
 /// More damage than this is found again once some has been repaired.
 const DAMAGE_NOTED_MAX: usize = 64;
 
+/// What the index says of an ID.
+pub enum Place {
+    At(Leads),
+    NotBelow(ArchivePosition),
+    Unknown,
+}
+
 pub struct Archive {
     pub partition: PartitionId,
     segments: Segments,
-    ids: Ids,
+    index: Index,
     /// The node's batches and a fetch may append at the same time.
     appending: Mutex<Edition>,
     /// Held while the index is changed on disk.
@@ -57,26 +62,26 @@ impl Archive {
         folder: &Folder,
         partition: PartitionId,
         checkpointed: ArchivePosition,
-        budget: Budget,
+        runs: Runs,
     ) -> io::Result<Self> {
         let segments = Segments::open(folder.archive(partition))?;
-        let ids = Ids::open(folder.index(partition), budget)?;
+        let index = Index::new(runs);
         let len = segments.unbroken_len()?;
-        if len < checkpointed.max(ids.through()).0 {
+        if len < checkpointed.max(index.through()).0 {
             let stranded = segments.files_beyond(len)?;
             if !stranded.is_empty() {
                 let place = folder.set_aside(&stranded)?;
                 tracing::warn!(place = %place.display(), "set aside the segments that follow a missing one");
             }
-            ids.clear()?;
+            index.cut_back(ArchivePosition(len))?;
         }
         if len < checkpointed.0 {
             return Err(damage(format!("the archive of partition {} breaks off at byte {len}", partition.0)));
         }
-        let trusted = checkpointed.max(ids.through());
+        let trusted = checkpointed.max(index.through());
         let (appending, tending, damage) = Default::default();
         let [end, confirmed, synced] = [len, checkpointed.0, trusted.0].map(AtomicU64::new);
-        let archive = Self { partition, segments, ids, appending, tending, end, confirmed, synced, damage };
+        let archive = Self { partition, segments, index, appending, tending, end, confirmed, synced, damage };
         archive.cut_torn_tail(trusted)?;
         archive.index_from_segments()?;
         Ok(archive)
@@ -109,28 +114,39 @@ impl Archive {
         Ok(())
     }
 
-    /// Reads no segment: if the ID is there, `recall` does that.
+    /// Reads no segment: if the ID may be there, `recall` does that.
     pub fn find(&self, id: TransferId) -> Place {
         let confirmed = self.confirmed();
-        match self.ids.find(id) {
-            Place::At(position) if position >= confirmed => Place::NotBelow(confirmed),
-            Place::NotBelow(through) if through.0 + INDEX_LAG_MAX < confirmed.0 => Place::Unknown,
-            Place::NotBelow(through) => Place::NotBelow(through.min(confirmed)),
-            place => place,
+        let Some(Leads { mut positions, through }) = self.index.find(id) else { return Place::Unknown };
+        positions.retain(|&position| position < confirmed);
+        match positions[..] {
+            [] => of_use(through, confirmed).map_or(Place::Unknown, Place::NotBelow),
+            _ => Place::At(Leads { positions, through: through.min(confirmed) }),
         }
     }
 
-    pub fn recall(&self, id: TransferId, at: ArchivePosition) -> Finding {
-        let end = self.end().0.min(at.0 + Record::LEN_MAX as u64);
-        let bytes = self.segments.read(at.0..end).unwrap_or_default();
-        match Record::decode(&bytes, at) {
-            Ok((Record::Decided(decision), _)) if decision.transfer.id == id => {
-                return Finding::Decided(decision);
+    /// Like `find` for nearly every new ID, but it never reads or waits.
+    pub fn rule_out(&self, id: TransferId) -> Option<ArchivePosition> {
+        let confirmed = self.confirmed();
+        of_use(self.index.rule_out(id)?, confirmed)
+    }
+
+    pub fn recall(&self, id: TransferId, leads: Leads) -> Finding {
+        for at in leads.positions {
+            let end = self.end().0.min(at.0 + Record::LEN_MAX as u64);
+            let bytes = self.segments.read(at.0..end).unwrap_or_default();
+            match Record::decode(&bytes, at) {
+                Ok((Record::Decided(decision), _)) if decision.transfer.id == id => {
+                    return Finding::Decided(decision);
+                }
+                // Another ID has the same hash.
+                Ok((Record::Decided(_), _)) => continue,
+                Ok(_) => self.index.condemn(&damage("an ID leads to a record that is no decision")),
+                Err(_) => self.note_damage(at),
             }
-            Ok(_) => self.ids.condemn(&damage("an ID leads to another's record")),
-            Err(_) => self.note_damage(at),
+            return Finding::Unreadable;
         }
-        Finding::Unreadable
+        Finding::AbsentBelow(leads.through)
     }
 
     /// Reads up to one step of whole, verified records. It is empty at the end of what is confirmed, and
@@ -158,38 +174,32 @@ impl Archive {
     }
 
     pub fn is_index_level(&self) -> bool {
-        self.end() <= self.ids.through() && !self.ids.is_full()
+        self.end() <= self.index.through() && !self.index.is_full()
     }
 
     /// Does one step of the index's upkeep, and returns whether there may be more to do at once. Only
     /// one thread may call it.
     pub fn tend_index(&self) -> io::Result<bool> {
         let _tending = self.tending.lock();
-        if self.ids.is_condemned() {
-            self.ids.clear()?;
+        if self.index.take_condemnation() {
+            self.index.cut_back(ArchivePosition(0))?;
         }
         self.index_from_segments()?;
-        // Merging comes first, so that tables never pile up.
-        let tended = self.ids.merge().and_then(|merged| {
-            let flush = !merged && self.ids.is_flush_due();
-            if flush {
-                self.ids.flush(|through| self.sync(through))?;
-            }
-            Ok(merged || flush)
-        });
-        match tended {
-            Err(error) if is_damage(&error) => self.ids.condemn(&error),
-            other => return other,
+        let flushes = self.index.is_flush_due();
+        let flushed = if flushes { self.index.flush(|through| self.sync(through)) } else { Ok(()) };
+        match flushed.and_then(|()| self.index.merge()) {
+            Err(error) if is_damage(&error) => self.index.condemn(&error),
+            other => other?,
         }
-        Ok(false)
+        Ok(flushes)
     }
 
     fn index_from_segments(&self) -> io::Result<()> {
-        while !self.ids.is_flush_due()
-            && let batch = self.read(self.ids.through(), self.end())?
+        while !self.index.is_flush_due()
+            && let batch = self.read(self.index.through(), self.end())?
             && !batch.bytes.is_empty()
         {
-            self.ids.add(&batch);
+            self.index.add(&batch);
         }
         Ok(())
     }
@@ -223,6 +233,11 @@ impl Archive {
         // The damage may go on.
         self.read_confirmed(range.end).map(drop)
     }
+}
+
+/// How far an index that reaches `through` can speak for what is confirmed, unless it lags too much.
+fn of_use(through: ArchivePosition, confirmed: ArchivePosition) -> Option<ArchivePosition> {
+    (through.0 + INDEX_LAG_MAX >= confirmed.0).then(|| through.min(confirmed))
 }
 
 /// Keeps the whole records at the start of these bytes whose checksums hold.

@@ -17,10 +17,14 @@ fn sample(decisions: &[Settled], gap: usize) -> Vec<Settled> {
     decisions.iter().step_by(gap).copied().collect()
 }
 
-/// The index begins with an empty list of tables, `v0`, and deletes it once there is a later one.
-fn wait_for_a_table(machine: &Machine) -> PathBuf {
-    wait_until("the index has a table", || !machine.path("index/0/v0").exists());
-    files_in(&machine.path("index/0/tables")).remove(0)
+fn runs(machine: &Machine) -> Vec<PathBuf> {
+    let files = fs::read_dir(machine.path("index/0")).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == "run")).collect()
+}
+
+fn wait_for_a_run(machine: &Machine) -> PathBuf {
+    wait_until("the index has a run", || !runs(machine).is_empty());
+    runs(machine).into_iter().min().unwrap()
 }
 
 #[test]
@@ -29,9 +33,9 @@ fn every_id_is_found_while_the_index_is_flushed_and_merged_and_after_a_crash() {
         let (mut machine, mut books, mut decisions) = Machine::with_history(1);
         books.counting_ids = counting_ids;
         decisions.extend(sample(&machine.settle(&mut books, MANY), 97));
-        let first_table = wait_for_a_table(&machine);
-        while first_table.exists() {
-            assert!(decisions.len() < 50_000, "the first table is never merged");
+        let first_run = wait_for_a_run(&machine);
+        while first_run.exists() {
+            assert!(decisions.len() < 50_000, "the first run is never merged");
             decisions.extend(sample(&machine.settle(&mut books, 20_000), 97));
             machine.expect_to_recall(&decisions);
         }
@@ -86,25 +90,24 @@ fn a_missing_index_is_rebuilt() {
 #[test]
 fn no_flipped_bit_in_the_index_makes_an_id_absent() {
     let (mut machine, mut books, mut decisions) = Machine::with_history(MANY);
-    wait_for_a_table(&machine);
+    wait_for_a_run(&machine);
     decisions.extend(machine.settle(&mut books, MANY));
     machine.checkpoint(&books, 20);
-    wait_until("it has a second", || files_in(&machine.path("index/0/tables")).len() > 1);
+    wait_until("it has a second", || runs(&machine).len() > 1);
     machine.crash();
     let index = machine.path("index");
     let sound: Vec<_> = files_in(&index).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect();
     for (bytes, path) in &sound {
-        // A list of tables begins with counts, which a flip can turn from one to none. A table ends
-        // with its filter, its block index and its description.
-        let counts = (0..bytes.len().min(64)).filter(|&offset| bytes[offset] == 1);
-        let ends = (0..22).step_by(2).map(|power| bytes.len().saturating_sub(1 << power));
-        for offset in counts.chain(ends).map(|offset| offset as u64).collect::<BTreeSet<_>>() {
+        // Each field of the header, then places in the filter and in the entries, from both ends.
+        let (fields, gaps) = ((0..72).step_by(8), (0..21).step_by(2).map(|power| 1 << power));
+        let places = gaps.flat_map(|gap| [gap, bytes.len().saturating_sub(gap)]);
+        let offsets = fields.chain(places).filter(|&offset| offset < bytes.len());
+        for offset in offsets.map(|offset| offset as u64).collect::<BTreeSet<_>>() {
             flip(path, offset);
             machine.start();
             machine.expect_to_recall(&sample(&decisions, 101));
             machine.crash();
             files_in(&index).iter().for_each(|path| fs::remove_file(path).unwrap());
-            fs::create_dir_all(index.join("0/tables")).unwrap();
             sound.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         }
     }
@@ -156,7 +159,7 @@ fn an_index_that_knows_more_than_its_archive_is_thrown_away() {
     let (mut machine, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
     machine.submit(Job::Archive(PARTITION, opened));
     let decisions = machine.settle(&mut books, MANY);
-    wait_for_a_table(&machine);
+    wait_for_a_run(&machine);
     machine.crash();
     fs::remove_dir_all(machine.path("archive")).unwrap();
 

@@ -157,6 +157,11 @@ impl Machine {
         let lookup = |(id, token)| Lookup { partition: PARTITION, id, token };
         let lookups: Vec<_> = ids.into_iter().zip(0..).map(lookup).collect();
         let (count, mut findings) = (lookups.len(), Vec::new());
+        // Whatever is known at once is taken, so every story holds that path to the same promises.
+        let store = self.store.as_ref().unwrap();
+        let mut lookups = lookups;
+        lookups
+            .retain(|lookup| store.look_up_at_once(lookup).map(|it| findings.push((*lookup, it))).is_none());
         self.submit(Job::LookUp(lookups));
         while findings.len() < count {
             let Ok(Done::LookedUp(more)) = self.next() else { panic!("only lookups were asked for") };

@@ -17,7 +17,6 @@ use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Table};
 use parking_lot::RwLock;
 
-use super::ids::StoredIds;
 use crate::error::{damage, is_damage};
 use crate::files::create_dir;
 
@@ -35,12 +34,9 @@ pub struct Budget {
     open_files: Arc<DescriptorTable>,
 }
 
-impl Default for Budget {
-    fn default() -> Self {
-        Self {
-            cache: Cache::with_capacity_bytes(192 << 20).into(),
-            open_files: DescriptorTable::new(256).into(),
-        }
+impl Budget {
+    pub fn of(bytes: u64) -> Self {
+        Self { cache: Cache::with_capacity_bytes(bytes).into(), open_files: DescriptorTable::new(256).into() }
     }
 }
 
@@ -92,16 +88,12 @@ impl Lsm {
     }
 }
 
-impl StoredIds for Lsm {
-    fn through(&self) -> io::Result<ArchivePosition> {
-        Ok(self.read(THROUGH)?.unwrap_or_default())
-    }
-
-    fn get(&self, id: TransferId) -> io::Result<Option<ArchivePosition>> {
+impl Lsm {
+    pub fn get(&self, id: TransferId) -> io::Result<Option<ArchivePosition>> {
         self.read(&id.0.to_be_bytes())
     }
 
-    fn add(&self, sorted: &[(TransferId, ArchivePosition)], through: ArchivePosition) -> io::Result<()> {
+    pub fn add(&self, sorted: &[(TransferId, ArchivePosition)], through: ArchivePosition) -> io::Result<()> {
         guarded(|| {
             let mut table = self.tree.ingestion()?;
             let mut write = |key: &[u8], position: &ArchivePosition| {
@@ -116,7 +108,7 @@ impl StoredIds for Lsm {
         Ok(())
     }
 
-    fn merge(&self) -> io::Result<bool> {
+    pub fn merge(&self) -> io::Result<bool> {
         let strategy =
             Leveled::default().with_table_target_size(TABLE_LEN).with_l0_threshold(TABLES_BEFORE_MERGE);
         let before = self.tree.current_version().id();

@@ -1,0 +1,43 @@
+//! A blocked Bloom filter, which says of nearly every new ID that a run does not hold it.
+//!
+//! A hash sets one bit in each word of one block, and blocks are in the order of the hashes. So a filter
+//! is written as a merge goes, and one that is not in memory answers from a single page.
+
+use super::pages::{PAGE_WORDS, Page, spread};
+
+const BLOCK_WORDS: usize = 8;
+const PAGE_BLOCKS: u64 = (PAGE_WORDS / BLOCK_WORDS) as u64;
+/// Two bytes an ID, for about one false "perhaps" in a thousand.
+const PAGE_IDS: u64 = PAGE_BLOCKS * 32;
+
+pub fn pages_for(ids: u64) -> u64 {
+    ids / PAGE_IDS + 1
+}
+
+/// Where one hash is in a filter.
+pub struct Probe {
+    pub page: u64,
+    first_word: usize,
+    bits: u64,
+}
+
+impl Probe {
+    pub fn new(hash: u64, pages: u64) -> Self {
+        let block = spread(hash, pages * PAGE_BLOCKS);
+        let first_word = (block % PAGE_BLOCKS) as usize * BLOCK_WORDS;
+        // A block's hashes share their high bits, so the low ones are stirred into those.
+        Self { page: block / PAGE_BLOCKS, first_word, bits: hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16 }
+    }
+
+    pub fn set(&self, page: &mut Page) {
+        self.masks().for_each(|(word, mask)| page[word] |= mask);
+    }
+
+    pub fn is_set(&self, page: &Page) -> bool {
+        self.masks().all(|(word, mask)| page[word] & mask != 0)
+    }
+
+    fn masks(&self) -> impl Iterator<Item = (usize, u64)> {
+        (0..BLOCK_WORDS).map(|word| (self.first_word + word, 1 << (self.bits >> (6 * word) & 63)))
+    }
+}

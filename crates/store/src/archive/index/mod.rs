@@ -1,0 +1,165 @@
+//! Finds where in the archive an ID was decided: recent IDs in memory, and older ones in `runs`.
+//!
+//! Invariant: every decision below `Recent::through` is in `Recent` or in the runs, and an entry
+//! leaves memory only after lookups can see it on disk. That is what makes "absent" true.
+//!
+//! A batch is passed over when memory is full or the index is being rebuilt. `through` then stays
+//! where it was, and the indexer reads the rest back from the segments. So appending never waits.
+
+mod filter;
+#[cfg(test)]
+mod lsm;
+mod merge;
+mod pages;
+#[cfg(test)]
+mod race;
+mod run;
+mod runs;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use foldhash::{HashMap, HashMapExt};
+use ledger::{ArchiveBatch, ArchivePosition, TransferId};
+use parking_lot::{Mutex, RwLock};
+
+pub use runs::Runs;
+
+/// A flush is due at a count drawn from here, so that replicas do not all flush at the same moment.
+const FLUSH_AT_IDS: std::ops::Range<usize> = 64_000..96_000;
+/// It is due after this much archive too, which bounds what a start must read back.
+const FLUSH_AT_BYTES: u64 = 64 << 20;
+const RECENT_IDS_MAX: usize = 200_000;
+
+/// If an ID is decided below `through`, that is at one of these positions.
+pub struct Leads {
+    pub positions: Vec<ArchivePosition>,
+    pub through: ArchivePosition,
+}
+
+type Positions = HashMap<TransferId, ArchivePosition>;
+
+struct Recent {
+    through: ArchivePosition,
+    flushed_through: ArchivePosition,
+    flush_at_ids: usize,
+    filling: Positions,
+    flushing: Arc<Positions>,
+    /// How many IDs have come since the runs were last merged.
+    unmerged: u64,
+}
+
+impl Recent {
+    fn after(through: ArchivePosition) -> Self {
+        let (filling, flushing, unmerged) = Default::default();
+        let flush_at_ids = rand::random_range(FLUSH_AT_IDS);
+        Self { through, flushed_through: through, flush_at_ids, filling, flushing, unmerged }
+    }
+
+    fn get(&self, id: TransferId) -> Option<ArchivePosition> {
+        self.filling.get(&id).or_else(|| self.flushing.get(&id)).copied()
+    }
+}
+
+pub struct Index {
+    /// Locked for writing only to cut the index back.
+    runs: RwLock<Runs>,
+    /// Never held across I/O.
+    recent: Mutex<Recent>,
+    damaged: AtomicBool,
+}
+
+impl Index {
+    pub fn new(runs: Runs) -> Self {
+        Self { recent: Recent::after(runs.through()).into(), runs: runs.into(), damaged: false.into() }
+    }
+
+    pub fn through(&self) -> ArchivePosition {
+        self.recent.lock().through
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.recent.lock().filling.len() >= RECENT_IDS_MAX
+    }
+
+    /// `None` if the index cannot say.
+    pub fn find(&self, id: TransferId) -> Option<Leads> {
+        let runs = self.runs.try_read()?;
+        let recent = self.recent.lock();
+        let (position, through) = (recent.get(id), recent.through);
+        drop(recent);
+        let positions = position.map_or_else(|| runs.search(id), |position| Ok(vec![position]));
+        Some(Leads { positions: positions.inspect_err(|error| self.condemn(error)).ok()?, through })
+    }
+
+    /// A position below which the ID is not decided, if that is known without a read or a wait.
+    pub fn rule_out(&self, id: TransferId) -> Option<ArchivePosition> {
+        let runs = self.runs.try_read()?;
+        let through = self.recent.try_lock().filter(|recent| recent.get(id).is_none())?.through;
+        runs.rules_out(id).then_some(through)
+    }
+
+    pub fn add(&self, batch: &ArchiveBatch) {
+        let mut recent = self.recent.lock();
+        let through = recent.through;
+        if (batch.start..batch.end()).contains(&through) && recent.filling.len() < RECENT_IDS_MAX {
+            let new =
+                &batch.decisions[batch.decisions.partition_point(|&(_, position)| position < through)..];
+            recent.filling.extend(new.iter().copied());
+            recent.unmerged += new.len() as u64;
+            recent.through = batch.end();
+        }
+    }
+
+    pub fn is_flush_due(&self) -> bool {
+        let recent = self.recent.lock();
+        recent.filling.len() >= recent.flush_at_ids
+            || recent.through.0 - recent.flushed_through.0 >= FLUSH_AT_BYTES
+    }
+
+    /// Moves the recent IDs to disk, after `sync` has made the archive durable as far as they reach.
+    pub fn flush(&self, sync: impl FnOnce(ArchivePosition) -> io::Result<()>) -> io::Result<()> {
+        // Room enough that the map does not grow while lookups wait for the lock.
+        let filling = Positions::with_capacity(FLUSH_AT_IDS.end);
+        let (flushing, through) = {
+            let mut recent = self.recent.lock();
+            let (flushing, unmerged) = (Arc::new(mem::take(&mut recent.filling)), recent.unmerged);
+            *recent =
+                Recent { filling, flushing: flushing.clone(), unmerged, ..Recent::after(recent.through) };
+            (flushing, recent.through)
+        };
+        sync(through)?;
+        self.runs.read().add(flushing.iter().map(|(&id, &position)| (id, position)), through)?;
+        self.recent.lock().flushing = Arc::default();
+        Ok(())
+    }
+
+    pub fn merge(&self) -> io::Result<()> {
+        let new_ids = mem::take(&mut self.recent.lock().unmerged);
+        self.runs.read().merge(new_ids)
+    }
+
+    /// Asks the indexer to throw the index away. An error that is not damage will recur there, and
+    /// stop the node.
+    pub fn condemn(&self, error: &io::Error) {
+        if !self.damaged.swap(true, Ordering::SeqCst) {
+            tracing::warn!(%error, "rebuilding a damaged index");
+        }
+    }
+
+    pub fn take_condemnation(&self) -> bool {
+        self.damaged.swap(false, Ordering::SeqCst)
+    }
+
+    /// Forgets all from this position on, and perhaps more.
+    pub fn cut_back(&self, to: ArchivePosition) -> io::Result<()> {
+        let mut runs = self.runs.write();
+        let cut = runs.cut_back(to);
+        *self.recent.lock() = Recent::after(runs.through());
+        cut
+    }
+}
