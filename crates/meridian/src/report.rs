@@ -3,6 +3,7 @@
 //! Commands return a report and never print to stdout themselves. That is how `--json` can promise
 //! exactly one JSON value there, whatever happens. Progress goes to stderr.
 
+use std::any::Any;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
@@ -13,6 +14,7 @@ pub struct Report {
     json: String,
     text: String,
     exit: Exit,
+    service: Option<Box<dyn Any>>,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -26,7 +28,7 @@ impl Report {
     /// The same result twice: for scripts, and for people.
     pub fn new(json: &impl Serialize, text: impl Into<String>) -> Self {
         let json = serde_json::to_string(json).expect("a report is plain data");
-        Self { json, text: text.into(), exit: Exit::Done }
+        Self { json, text: text.into(), exit: Exit::Done, service: None }
     }
 
     /// Unless `yes`, the command ran and its answer is no: a transfer declined, a promise broken.
@@ -37,6 +39,11 @@ impl Report {
     /// The command came to no answer, and the report says why.
     pub fn could_not_run(self) -> Self {
         Self { exit: Exit::CouldNotRun, ..self }
+    }
+
+    /// The report tells of a service, which goes on until the process is stopped.
+    pub fn and_stay(self, service: impl Any) -> Self {
+        Self { service: Some(Box::new(service)), ..self }
     }
 
     pub fn failure(reason: &str, message: impl Into<String>) -> Self {
@@ -53,6 +60,11 @@ impl Report {
             let _ = writeln!(io::stdout(), "{}", self.json);
         } else if self.exit != Exit::CouldNotRun && !self.text.is_empty() {
             let _ = writeln!(io::stdout(), "{}", self.text.trim_end());
+        }
+        if self.service.is_some() {
+            loop {
+                std::thread::park();
+            }
         }
         ExitCode::from(self.exit as u8)
     }

@@ -149,8 +149,10 @@ pub fn obstacles(cluster: &Cluster) -> Vec<String> {
     for group in cluster.topology.groups().filter(|&group| serving_leader(cluster, group).is_none()) {
         groups_by_reason.entry(obstacle(cluster, group)).or_default().push(group.0.to_string());
     }
-    let line = |(reason, groups): (String, Vec<String>)| {
-        format!("{reason} (partition{} {})", if groups.len() == 1 { "" } else { "s" }, groups.join(", "))
+    let line = |(reason, groups): (String, Vec<String>)| match groups.len() {
+        1 => format!("{reason} (partition {})", groups[0]),
+        all if all == cluster.topology.groups().count() => format!("{reason} (every partition)"),
+        _ => format!("{reason} (partitions {})", groups.join(", ")),
     };
     groups_by_reason.into_iter().map(line).collect()
 }

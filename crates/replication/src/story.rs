@@ -53,8 +53,8 @@ impl Story {
         let (holder, other) = (cluster.grant.site, cluster.grant.site.other());
         match mode {
             Mode::Normal => tracing::info!(event = "normal", "every transfer is saved in both sites"),
-            Mode::Degraded => tracing::warn!(event = "degraded", "site {holder} serves alone"),
-            Mode::Recovering => tracing::info!(event = "recovering", "site {other} is catching up"),
+            Mode::Degraded => tracing::warn!(event = "degraded", %holder, "site {holder} serves alone"),
+            Mode::Recovering => tracing::info!(event = "recovering", %holder, "site {other} is catching up"),
             Mode::Unavailable => {}
         }
     }

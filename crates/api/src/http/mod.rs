@@ -4,6 +4,7 @@
 //! would refuse a request in words of its own.
 
 mod batch;
+mod console;
 mod health;
 mod office;
 mod pages;
@@ -54,6 +55,7 @@ pub(crate) fn router() -> Router {
         .route("/readyz", get(health::ready))
         .route("/metrics", get(health::metrics))
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI)))
+        .merge(console::routes())
         .method_not_allowed_fallback(|request| refuse(request, no_method))
         .fallback(|request| refuse(request, no_path))
         .with_state(())

@@ -6,6 +6,7 @@ mod balance;
 mod bench;
 mod certs;
 mod check;
+mod console;
 mod cutoff;
 mod declare_lost;
 mod demo;
@@ -37,6 +38,7 @@ pub enum Command {
     Members(members::Args),
     Audit(audit::Args),
     Status(status::Args),
+    Console(console::Args),
     Certs(certs::Args),
     DeclareLost(declare_lost::Args),
     Lab(lab::Args),
@@ -63,6 +65,7 @@ impl Command {
             Self::Members(args) => members::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Status(args) => status::run(args),
+            Self::Console(args) => console::run(args),
             Self::Certs(args) => certs::run(args),
             Self::DeclareLost(args) => declare_lost::run(args),
             Self::Lab(args) => lab::run(args),

@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cluster::Cluster;
+use console::Door;
 use lab::{Lab, Link, Plan, Target, Watch};
 use ledger::TransferId;
 use load::{Load, Pace, Population, Recording, Stream, Workload};
 
 use self::picture::Picture;
 use self::screen::Screen;
+use super::console::switches;
 use super::lab::bring_up;
 use crate::progress::Progress;
 use crate::report::Report;
@@ -42,6 +44,7 @@ pub struct Args {
 struct Demo {
     lab: Lab,
     cluster: Cluster,
+    console: Door,
     watch: Watch,
     stream: Stream,
     end: Duration,
@@ -69,8 +72,16 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
     drop(progress);
 
     let end = seconds.map_or(Duration::MAX, Duration::from_secs);
-    let demo =
-        Demo { watch: Watch::start(&cluster)?, lab, cluster, stream, end, id: TransferId(rand::random()) };
+    let console = Door::open(&cluster, 0, Some(switches(lab.clone())))?;
+    let demo = Demo {
+        watch: Watch::start(&cluster)?,
+        console,
+        lab,
+        cluster,
+        stream,
+        end,
+        id: TransferId(rand::random()),
+    };
     if io::stdin().is_terminal() && io::stdout().is_terminal() && io::stderr().is_terminal() {
         demo.show_live()?;
     } else {
@@ -113,10 +124,11 @@ impl Demo {
 
     /// For a pipe or a log file. It ends when nobody reads it any more.
     fn log(&self) -> Result<()> {
-        let folder = self.lab.folder().display();
+        let (folder, link) = (self.lab.folder().display(), self.console.link());
         let curl = self.picture()?.curl(&folder.to_string()).join(" ");
         let mut text = format!(
             "Meridian is running on this machine: two sites of three nodes, and a witness.\n\
+             Watch it, and break it, in a browser: {link}\n\
              Send a transfer; send it again, and the money still moves only once:\n{curl}\n\
              Lose a site:   meridian lab kill b --dir {folder}    (`start b` brings it back)\n\
              Cut the link:  meridian lab cut a:b --dir {folder}   (`heal` mends it)\n\

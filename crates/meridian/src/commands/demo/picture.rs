@@ -51,7 +51,8 @@ impl Picture<'_> {
         lines.extend(self.map());
         lines.extend([String::new(), format!(" {}", self.demo.stream.pulse().bold())]);
         lines.extend(self.chart());
-        lines.extend([String::new(), self.keys(), String::new()]);
+        let console = format!(" Console: {}", self.demo.console.link().underlined());
+        lines.extend([String::new(), self.keys(), console]);
         lines
             .push(" Paste this in another terminal. Paste it twice: the money moves once.".dim().to_string());
         lines.push(format!(" D='{}'", self.demo.lab.folder().display()));

@@ -1,0 +1,122 @@
+// Asks the nodes, draws what they say, and listens to the operator.
+//
+// Invariant: a picture that is no longer current says so, and is greyed. An old green is worse than nothing.
+
+import { followPointer, showCharts } from "./charts.js";
+import { Cluster, siteName } from "./cluster.js";
+import { byId, clock, html, sentence, show } from "./draw.js";
+import { lookUp, showCutoff, showHottest } from "./ledger.js";
+import { showCluster, showVerdict } from "./map.js";
+import { request } from "./request.js";
+import { showTimeline, spells, tell } from "./timeline.js";
+
+const VIEWS_EVERY_MS = 400;
+const CUTOFF_EVERY_MS = 3000;
+const SWITCHES = {
+  link: ["Cut the link", "Heal the link"],
+  a: ["Kill site A", "Start site A"],
+  b: ["Kill site B", "Start site B"],
+  witness: ["Kill the witness", "Start the witness"],
+};
+
+const cluster = new Cluster();
+const main = document.querySelector("main");
+const lab = { broken: null, busy: new Set(), complaint: null };
+/** The last picture that was current. */
+let drawn = { at: null, seconds: [], spells: [] };
+
+async function refresh() {
+  const { ok, status, body } = await request(`/console/views?since=${cluster.since}`);
+  lab.broken = body.lab;
+  showLab();
+  if (status === 401 || status === 403) {
+    return showStale("The console needs an operator's login", "Run “meridian console”, and open the link that it prints.");
+  }
+  if (!ok) return showStale("The console has lost its connection", `This says nothing of the cluster: ${body.message}.`);
+  cluster.take(body);
+  if (cluster.view) return draw();
+  const awaited = Object.entries(body.silent).map(([node, why]) => `${node}: ${why}`);
+  showStale("No node answers", "The cluster is down, or this machine cannot reach it.", awaited);
+}
+
+function draw() {
+  const story = tell(cluster);
+  drawn = { at: cluster.view.now_ms, seconds: cluster.seconds, spells: spells(story) };
+  main.hidden = false;
+  main.classList.remove("stale");
+  showViewpoints();
+  showCluster(cluster);
+  drawCharts();
+  showTimeline(cluster, story);
+  showHottest(cluster.hottest);
+}
+
+function drawCharts() {
+  showCharts(drawn.seconds, drawn.spells);
+}
+
+function showStale(title, text, awaited) {
+  main.classList.add("stale");
+  showVerdict({ tone: "bad", title, awaited, text: drawn.at ? `${text} The picture is from ${clock(drawn.at)} UTC.` : text });
+}
+
+function showViewpoints() {
+  const option = ({ name }) => html("option", { value: name, disabled: !cluster.views.has(name) }, name);
+  const group = (site) => html("optgroup", { label: sentence(siteName(site)) }, cluster.nodesOf(site).map(option));
+  const isChosen = cluster.views.has(cluster.chosen);
+  const alone = cluster.views.size + Object.keys(cluster.silent).length === 1;
+  const usual = alone ? `${viewpoint()} alone, with its own traffic` : `the best informed${isChosen ? "" : ` (${viewpoint()})`}`;
+  show("viewpoint", html("option", { value: "" }, usual), !alone && ["a", "b", "witness"].map(group));
+  byId("viewpoint").value = isChosen && !alone ? cluster.chosen : "";
+}
+
+function viewpoint() {
+  return cluster.status?.seen_by;
+}
+
+function showLab() {
+  const button = ([part, labels]) => {
+    const broken = lab.broken[part];
+    const attributes = { "data-part": part, "data-tone": broken && "good", disabled: lab.busy.has(part) };
+    return html("button", attributes, labels[Number(broken)]);
+  };
+  show(
+    "lab",
+    lab.broken && [html("span", { class: "muted" }, "This is a lab:"), Object.entries(SWITCHES).map(button)],
+    lab.complaint && html("span", { class: "note", "data-tone": "bad" }, lab.complaint),
+  );
+}
+
+async function flip(part) {
+  lab.busy.add(part);
+  showLab();
+  const { ok, body } = await request(`/console/lab/${part}`, { put: { broken: !lab.broken[part] } });
+  lab.complaint = ok ? null : body.message;
+  lab.busy.delete(part);
+}
+
+async function repeat(work, pauseMs) {
+  try {
+    await work();
+  } catch (error) {
+    showStale("The console has failed", `“meridian status” still works. ${error}.`);
+    reportError(error);
+  }
+  setTimeout(repeat, pauseMs, work, pauseMs);
+}
+
+addEventListener("click", ({ target: { dataset } }) => {
+  if (dataset.part) flip(dataset.part);
+  if (dataset.account) lookUp(dataset.account, viewpoint());
+});
+byId("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  lookUp(event.target.elements.what.value.trim(), viewpoint());
+});
+byId("viewpoint").addEventListener("change", ({ target }) => {
+  cluster.chosen = target.value;
+});
+followPointer(drawCharts);
+
+await repeat(refresh, VIEWS_EVERY_MS);
+await repeat(() => viewpoint() && showCutoff(viewpoint()), CUTOFF_EVERY_MS);

@@ -1,0 +1,147 @@
+// The state of the cluster: the verdict in words, the sites and the links between them, and the leaders.
+
+import { siteName } from "./cluster.js";
+import { byId, count, duration, html, sentence, show, svg } from "./draw.js";
+
+const OTHER = { a: "b", b: "a" };
+
+export function showVerdict({ tone, mode, title, text, awaited = [] }) {
+  byId("verdict").dataset.tone = tone;
+  document.title = `${title} · Meridian`;
+  show(
+    "verdict",
+    html("div", {}, html("h1", {}, mode && html("span", { class: "badge" }, mode), title), html("p", {}, text)),
+    awaited.length > 0 &&
+      html("div", { class: "awaited" }, html("h2", {}, "Waiting for"), html("ul", {}, awaited.map((it) => html("li", {}, it)))),
+  );
+}
+
+export function showCluster(cluster) {
+  showVerdict({ mode: cluster.status.mode, awaited: cluster.status.waiting_for, ...verdict(cluster, cluster.status) });
+  show("map", site(cluster, "a"), middle(cluster), site(cluster, "b"));
+  show("partitions", cluster.status.partitions.map((it) => partition(cluster, it)));
+}
+
+function verdict(cluster, { mode, grant, seen_by, nodes }) {
+  const [holder, other] = grant ? [siteName(grant), siteName(OTHER[grant])] : [];
+  if (mode === "normal") {
+    const tone = nodes.every((node) => node.ready) ? "good" : "warn";
+    return { tone, title: "Both sites serve", text: "Every transfer is saved in both sites before it is acknowledged." };
+  }
+  if (mode === "degraded") {
+    const text = `The witness has granted it service. New transfers are saved in ${holder} only.`;
+    return { tone: "warn", title: sentence(`${holder} serves alone`), text };
+  }
+  if (mode === "recovering") {
+    const text = sentence(`${holder} holds the grant until then, and members are served meanwhile.`);
+    return { tone: "busy", title: sentence(`${other} is catching up`), text };
+  }
+  const here = cluster.siteOf(seen_by);
+  const whole = cluster.statusesOf(here).every((status) => status.mode === "unavailable");
+  const title = here === "witness" ? "Some accounts cannot be served" : `${whole ? sentence(siteName(here)) : seen_by} refuses calls`;
+  return { tone: "bad", title, text: `${whyRefusing(cluster, here, cluster.status)} Members are told to retry.` };
+}
+
+function whyRefusing(cluster, here, { grant, nodes, partitions }) {
+  if (grant && grant !== here && !nodes.some((node) => node.site === grant && node.up)) {
+    return `It cannot reach ${siteName(grant)}, which holds the grant, so any balance here could be out of date.`;
+  }
+  const leaderless = partitions.filter((it) => !it.leader).length;
+  return `It reaches no leader for ${leaderless} of ${partitions.length} partitions, and will not guess.`;
+}
+
+function site(cluster, name) {
+  const [nodes, own] = [cluster.nodesOf(name), cluster.statusesOf(name)];
+  const refuses = own.length > 0 && own.every((status) => status.mode === "unavailable");
+  const [tone, state] = refuses ? ["bad", "refusing"]
+    : !nodes.some((node) => cluster.isAlive(node.name)) ? ["bad", "no contact"]
+    : !own.length && !nodes.some((node) => node.up) ? ["warn", "out of reach"]
+    : cluster.status.grant === OTHER[name] ? ["busy", "catching up"]
+    : ["good", "serving"];
+  return html(
+    "article",
+    { class: "panel site", "data-site": name, "data-tone": tone },
+    html(
+      "div",
+      { class: "heading" },
+      html("h2", {}, sentence(siteName(name))),
+      cluster.status.grant === name && html("span", { class: "badge", "data-tone": "warn" }, "holds the grant"),
+      html("span", { class: "badge" }, state),
+    ),
+    html("ul", { class: nodes.length > 4 ? "nodes many" : "nodes" }, nodes.map((node) => machine(cluster, node))),
+    refuses && html("p", { class: "why" }, whyRefusing(cluster, name, own[0])),
+  );
+}
+
+function machine(cluster, node) {
+  const [tone, state] = condition(cluster, node);
+  // A node without leaders does not know where the logs end.
+  const knowsLag = cluster.status.mode !== "unavailable";
+  const lag = node.ready ? "level" : knowsLag && `${count(node.entries_behind)} entries behind`;
+  const sync = node.disk_sync_us != null && `sync ${duration(node.disk_sync_us / 1000)}`;
+  const details = [lag, sync].filter(Boolean).join(" · ");
+  return html(
+    "li",
+    { "data-tone": tone, title: [state, details, cluster.silent[node.name]].filter(Boolean).join("\n") },
+    html("b", { class: "dot" }, node.name),
+    html("span", {}, state),
+    html("small", {}, details),
+  );
+}
+
+function condition(cluster, { name, site, up, ready, catch_up }) {
+  const { mode, seen_by, partitions } = cluster.status;
+  if (!up && cluster.isAlive(name)) return ["warn", `cut off from ${seen_by}`];
+  if (!up) return ["bad", name in cluster.silent ? "no answer" : "no contact"];
+  if (catch_up) {
+    const left = catch_up.seconds_left == null ? "" : `, ${catch_up.seconds_left} s left`;
+    return ["busy", `copying: ${catch_up.percent}%${left}`];
+  }
+  if (!ready && site !== "witness") return mode === "unavailable" ? ["warn", "waiting"] : ["busy", "catching up"];
+  const led = partitions.filter((it) => it.leader === name).map((it) => it.id);
+  return ["good", led.length > 4 ? `leads ${led.length} partitions` : led.length ? `leads ${led.join(", ")}` : "ready"];
+}
+
+const LINKS = {
+  up: ["good", (ms) => `${duration(ms)} round trip`],
+  partial: ["warn", () => "partly cut"],
+  cut: ["bad", () => "cut"],
+  silent: ["quiet", () => "no contact"],
+  unknown: ["quiet", () => "not known"],
+};
+
+function middle(cluster) {
+  const link = (one, other, d, x, y) => {
+    const { state, roundTripMs } = cluster.link(one, other);
+    const [tone, words] = LINKS[state];
+    const label = svg("text", { x, y }, words(roundTripMs));
+    return svg("g", { class: "link", "data-link": `${one}:${other}`, "data-state": state, "data-tone": tone }, svg("path", { d }), label);
+  };
+  const witness = cluster.nodesOf("witness")[0];
+  const [tone, state] = condition(cluster, witness);
+  const grant = cluster.status.grant;
+  return svg(
+    "svg",
+    { viewBox: "0 0 380 170", class: "links" },
+    link("a", "b", "M0 40H380", 190, 28),
+    link("a", "witness", "M0 124H120", 60, 113),
+    link("b", "witness", "M260 124H380", 320, 113),
+    svg(
+      "g",
+      { class: "witness", "data-tone": tone },
+      svg("rect", { x: 120, y: 94, width: 140, height: 60, rx: 10 }),
+      svg("circle", { cx: 157, cy: 114, r: 4 }),
+      svg("text", { x: 196, y: 119, class: "name" }, "Witness"),
+      svg("text", { x: 190, y: 140 }, !witness.up ? state : grant ? `has chosen ${siteName(grant)}` : "no grant is held"),
+    ),
+  );
+}
+
+function partition(cluster, { id, leader, term, voters }) {
+  return html(
+    "li",
+    { "data-site": cluster.siteOf(leader), "data-tone": !leader && "bad", title: `term ${term}; voters ${voters.join(", ")}` },
+    html("small", {}, id),
+    html("b", {}, leader ?? "no leader"),
+  );
+}

@@ -1,0 +1,30 @@
+// Every request of the page, and the login that goes with it.
+//
+// The link's key is moved out of the address bar, and kept for this tab alone. A page that a node served has
+// none: there the browser's certificate is the login.
+
+const PATIENCE_MS = 4000;
+
+function takeKey() {
+  if (!location.hash) return;
+  sessionStorage.setItem("key", location.hash.slice(1));
+  history.replaceState(null, "", location.pathname);
+}
+takeKey();
+addEventListener("hashchange", takeKey);
+
+/** Never throws. A `status` of 0 means that no answer came. `node` is the node that should answer a read. */
+export async function request(path, { node = "", put } = {}) {
+  const headers = {
+    authorization: `Bearer ${sessionStorage.getItem("key")}`,
+    "content-type": "application/json",
+    "meridian-node": node,
+  };
+  try {
+    const signal = AbortSignal.timeout(PATIENCE_MS);
+    const response = await fetch(path, { headers, signal, method: put ? "PUT" : "GET", body: JSON.stringify(put) });
+    return { ok: response.ok, status: response.status, body: await response.json() };
+  } catch {
+    return { ok: false, status: 0, body: { message: "no answer came" } };
+  }
+}
