@@ -102,11 +102,28 @@ impl Workload {
 
     /// A transfer that fits, and involves no other partition.
     pub fn probe_transfer(&mut self, partition: PartitionId) -> Transfer {
-        let [debit, credit] = self.probes[partition.index()].map(|opening| opening.account);
+        self.probe_transfer_between(partition, partition)
+    }
+
+    /// Its ID is at home with its debit.
+    pub fn probe_transfer_between(&mut self, from: PartitionId, to: PartitionId) -> Transfer {
+        self.transfer_homed_with_debit(self.probes[from.index()][0].account, self.probe_account(to), 1)
+    }
+
+    /// Pays back what the partition's probes have credited, or more.
+    pub fn spend_probe_account(&mut self, partition: PartitionId, units: u64) -> Transfer {
+        self.transfer_homed_with_debit(
+            self.probe_account(partition),
+            self.probes[partition.index()][0].account,
+            units,
+        )
+    }
+
+    fn transfer_homed_with_debit(&mut self, debit: AccountId, credit: AccountId, units: u64) -> Transfer {
         loop {
             let id = self.new_id();
-            if self.placement.of_id(id) == partition {
-                let transfer = Transfer::new(id, debit, credit, amount(1)).expect("the accounts differ");
+            if self.placement.of_id(id) == self.placement.of_account(debit) {
+                let transfer = Transfer::new(id, debit, credit, amount(units)).expect("the accounts differ");
                 self.transfers.push(transfer);
                 return transfer;
             }

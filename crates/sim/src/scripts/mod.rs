@@ -7,6 +7,7 @@
 
 mod degraded;
 mod disks;
+mod foresight;
 mod grants;
 mod outages;
 mod overrides;
@@ -28,6 +29,7 @@ impl Script {
             degraded::SCRIPTS,
             disks::SCRIPTS,
             races::SCRIPTS,
+            foresight::SCRIPTS,
             grants::SCRIPTS,
             overrides::SCRIPTS,
         ]
