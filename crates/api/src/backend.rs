@@ -1,20 +1,20 @@
 //! Hands calls to the node, and gets their replies back.
 //!
-//! Invariant: every call gets exactly one reply, and a connection never has more than `IN_FLIGHT_MAX` of
-//! work between the two. A call counts until its reply is collected, so a client that stops reading
-//! uses up only its own allowance. That is also what bounds the channels here.
+//! Invariant: every call gets exactly one reply, and none reaches the node without a ticket from `share`.
+//! The tickets are also what bounds the channels here.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use cluster::Identity;
+use cluster::{Certificate, Identity, Serial};
 use ledger::{OperatorName, Signature};
 use monitor::Timer;
 use service::{Call, Caller, Reply, RetryReason};
 use tokio::sync::mpsc::{self, UnboundedSender};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-pub(crate) const IN_FLIGHT_MAX: usize = 16_384;
+use crate::callers::Seat;
+use crate::share::{Allowance, Kind, Ticket};
+
 /// The node answers far sooner by itself, unless it is stuck.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -22,6 +22,9 @@ pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 pub trait Backend: Send + Sync + 'static {
     /// Starts the calls, in any order. This runs on a network thread, and must not block.
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>);
+
+    /// How many calls it can hold. The front shares that among the callers.
+    fn calls_max(&self) -> usize;
 }
 
 /// The way back for one call's reply. It never blocks, and works on any thread. Dropping it answers
@@ -30,7 +33,7 @@ pub trait Backend: Send + Sync + 'static {
 pub struct Responder {
     tag: u64,
     timer: Timer,
-    way_back: Option<(UnboundedSender<Answer>, OwnedSemaphorePermit)>,
+    way_back: Option<(UnboundedSender<Answer>, Ticket)>,
 }
 
 impl Responder {
@@ -39,7 +42,8 @@ impl Responder {
     }
 
     fn answer(&mut self, reply: Reply) {
-        if let Some((answers, allowance)) = self.way_back.take() {
+        if let Some((answers, mut allowance)) = self.way_back.take() {
+            allowance.answered();
             self.timer.stop(&reply);
             // A client that has gone will ask again.
             let _ = answers.send(Answer { tag: self.tag, reply, _allowance: Some(allowance) });
@@ -56,7 +60,7 @@ impl Drop for Responder {
 pub(crate) struct Answer {
     pub tag: u64,
     pub reply: Reply,
-    _allowance: Option<OwnedSemaphorePermit>,
+    _allowance: Option<Ticket>,
 }
 
 /// One connection's access to the backend.
@@ -64,14 +68,27 @@ pub(crate) struct Answer {
 pub(crate) struct Session {
     caller: Caller,
     operator: Option<OperatorName>,
+    serial: Serial,
     backend: Arc<dyn Backend>,
-    allowance: Arc<Semaphore>,
+    allowance: Arc<Allowance>,
 }
 
 impl Session {
-    pub fn new(caller: Caller, identity: Identity, backend: Arc<dyn Backend>) -> Self {
-        let operator = if let Identity::Operator(name) = identity { Some(name) } else { None };
-        Self { caller, operator, backend, allowance: Arc::new(Semaphore::new(IN_FLIGHT_MAX)) }
+    pub fn new(seat: &Seat, backend: Arc<dyn Backend>) -> Self {
+        let Certificate { identity, serial, .. } = &seat.certificate;
+        let operator = if let Identity::Operator(name) = *identity { Some(name) } else { None };
+        Self {
+            caller: seat.caller,
+            operator,
+            serial: *serial,
+            backend,
+            allowance: Allowance::new(seat.share.clone()),
+        }
+    }
+
+    /// That of the caller's certificate.
+    pub fn serial(&self) -> Serial {
+        self.serial
     }
 
     /// The name in the caller's certificate, if it is an operator's.
@@ -115,7 +132,7 @@ impl Session {
         Signature { operator: self.operator.unwrap_or_default(), at_unix_ms: now.as_millis() as u64 }
     }
 
-    fn admit(&self, call: &Call) -> Result<OwnedSemaphorePermit, Reply> {
+    fn admit(&self, call: &Call) -> Result<Ticket, Reply> {
         // A large call, or one with a large reply, counts as many small ones.
         let weight = match call {
             Call::Transfer(_) | Call::Balance(_) | Call::Lookup(_) => 1,
@@ -129,7 +146,7 @@ impl Session {
                 return Err(Reply::Forbidden);
             }
         };
-        let allowance = self.allowance.clone().try_acquire_many_owned(weight);
-        allowance.map_err(|_| Reply::Retry(RetryReason::Overloaded))
+        let kind = if matches!(call, Call::Transfer(_)) { Kind::Transfer } else { Kind::Read };
+        self.allowance.admit(kind, weight).map_err(Reply::Retry)
     }
 }

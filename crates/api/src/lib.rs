@@ -5,12 +5,15 @@
 //! caller get through, and only so many at a time. The interface is published in `proto/`.
 
 mod backend;
+mod callers;
+mod connection;
 mod follow;
 mod grpc;
 mod http;
 pub mod office_json;
 mod port;
 mod problem;
+mod share;
 pub mod text;
 pub mod wire;
 
@@ -32,4 +35,4 @@ pub const BATCH_MAX: usize = 1_000;
 /// HTTP/2's window for a whole connection, at both ends. `h2` hangs up once its unread small frames, at up
 /// to 256 bytes each, fill half of it. This leaves room for a frame for each call that may be in flight,
 /// so that the backlog after a stall is not taken for an attack.
-pub const CONNECTION_WINDOW: u32 = 2 * 256 * backend::IN_FLIGHT_MAX as u32;
+pub const CONNECTION_WINDOW: u32 = 2 * 256 * share::IN_FLIGHT_MAX as u32;

@@ -13,10 +13,11 @@ use time::{Duration, OffsetDateTime};
 use uuid::Uuid;
 
 use crate::error::OfFile;
-use crate::{Cluster, Error, Identity};
+use crate::{Cluster, Error, Identity, Serial};
 
 const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
-const CERTIFICATE_LIFETIME: Duration = Duration::days(5 * 365);
+/// How long a certificate lasts, unless the operator says otherwise.
+pub const CERTIFICATE_DAYS: u16 = 5 * 365;
 /// A certificate is good at once, even on a machine whose clock is behind.
 const BACKDATING: Duration = Duration::days(1);
 
@@ -45,8 +46,15 @@ impl Authority {
         Issuer::from_ca_cert_pem(&cert, key.of_file(ACTION, ca_key)?).of_file(ACTION, ca).map(Self)
     }
 
-    pub fn issue(&self, identity: &Identity, hosts: Vec<String>) -> Result<Issued, Error> {
-        let mut terms = terms(identity.to_string(), hosts, CERTIFICATE_LIFETIME)?;
+    pub fn issue(
+        &self,
+        identity: &Identity,
+        hosts: Vec<String>,
+        days: u16,
+    ) -> Result<(Serial, Issued), Error> {
+        let mut terms = terms(identity.to_string(), hosts, Duration::days(days.into()))?;
+        let serial = Serial::random();
+        terms.serial_number = Some(serial.0.to_be_bytes().to_vec().into());
         terms.is_ca = IsCa::ExplicitNoCa;
         terms.use_authority_key_identifier_extension = true;
         terms.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -55,7 +63,7 @@ impl Authority {
             terms.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let key = KeyPair::generate()?;
-        Ok(Issued { cert: terms.signed_by(&key, &self.0)?.pem(), key: key.serialize_pem() })
+        Ok((serial, Issued { cert: terms.signed_by(&key, &self.0)?.pem(), key: key.serialize_pem() }))
     }
 }
 

@@ -4,27 +4,22 @@
 //! cluster.json  ca.pem    everyone; no secrets
 //! nodes/NAME/             that machine alone: its certificate, its key and its data
 //! sites/placement.key     the machines of the two sites, and not the witness
-//! operator/               operators
+//! operator/NAME.pem .key  that operator alone
+//! issued/                 operators: a copy of every certificate; no secrets
 //! members/N.pem  N.key    that member alone
 //! authority/ca.key        nobody: it can make any certificate, so it belongs offline
 //! ```
 
-use std::fs::{self, File, OpenOptions};
-use std::io::Write;
 use std::num::NonZeroU16;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path};
 
-use ledger::MemberId;
 use uuid::Uuid;
 
-use crate::authority::{Authority, Issued};
+use crate::authority::{Authority, CERTIFICATE_DAYS};
 use crate::error::OfFile;
+use crate::files::{PUBLIC, SECRET, replace};
 use crate::node::check_layout;
 use crate::{Cluster, Credentials, Error, Identity, Node, Site};
-
-const PUBLIC: u32 = 0o644;
-const SECRET: u32 = 0o600;
 
 /// What must be chosen about a node before its cluster is created.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -49,45 +44,22 @@ impl Cluster {
         }
 
         let (authority, issued) = Authority::generate(cluster.id)?;
-        issued.write(&cluster.ca, &cluster.ca_key)?;
-        authority
-            .issue(&Identity::Operator(Default::default()), Vec::new())?
-            .write(&cluster.operator.cert, &cluster.operator.key)?;
-        for node in &cluster.nodes {
-            let issued = authority.issue(&Identity::Node(node.name.clone()), node.certified_names())?;
-            issued.write(&node.cert, &node.key)?;
-        }
-        write(&cluster.placement_key, &format!("{:032x}\n", rand::random::<u128>()), SECRET)?;
-        // A certificate can be issued again after a power loss. These cannot.
-        for path in [&cluster.ca, &cluster.ca_key, &cluster.placement_key] {
-            path.ancestors()
-                .take(2)
-                .try_for_each(|path| File::open(path)?.sync_all())
-                .of_file("sync", path)?;
+        replace(&cluster.ca_key, &issued.key, SECRET)?;
+        replace(&cluster.ca, &issued.cert, PUBLIC)?;
+        replace(&cluster.placement_key, &format!("{:032x}\n", rand::random::<u128>()), SECRET)?;
+        let nodes = cluster.nodes.iter().map(|node| Identity::Node(node.name.clone()));
+        for holder in nodes.chain([Identity::Operator(Default::default())]) {
+            cluster.issue_by(&authority, &holder, CERTIFICATE_DAYS)?;
         }
         cluster.save()?;
         Ok(cluster)
-    }
-
-    /// Gives a certificate to each of `members` that has none, and saves the cluster file.
-    pub fn issue_members(&mut self, members: impl IntoIterator<Item = MemberId>) -> Result<(), Error> {
-        let authority = Authority::load(self)?;
-        for member in members {
-            if !self.members.contains_key(&member) {
-                let credentials = credentials(&self.folder().join("members"), &member.to_string());
-                let issued = authority.issue(&Identity::Member(member), Vec::new())?;
-                issued.write(&credentials.cert, &credentials.key)?;
-                self.members.insert(member, credentials);
-            }
-        }
-        self.save()
     }
 
     fn lay_out(file: &Path, partitions: NonZeroU16, nodes: Vec<NodePlan>) -> Self {
         let beside = |name: &str| file.with_file_name(name);
         let node = |NodePlan { name, site, api, peer }| {
             let folder = beside("nodes").join(&name);
-            let Credentials { cert, key } = credentials(&folder, "node");
+            let Credentials { cert, key } = Credentials::named(&folder, "node");
             Node { name, site, api, peer, cert, key, data: folder.join("data"), pid: None }
         };
         Self {
@@ -97,34 +69,10 @@ impl Cluster {
             ca: beside("ca.pem"),
             ca_key: beside("authority").join("ca.key"),
             placement_key: beside("sites").join("placement.key"),
-            operator: credentials(&beside("operator"), "operator"),
+            operator: Credentials::named(&beside("operator"), "operator"),
+            acting_operator: None,
             nodes: nodes.into_iter().map(node).collect(),
             members: Default::default(),
         }
     }
-}
-
-impl Issued {
-    fn write(&self, cert: &Path, key: &Path) -> Result<(), Error> {
-        write(key, &self.key, SECRET)?;
-        write(cert, &self.cert, PUBLIC)
-    }
-}
-
-fn credentials(folder: &Path, name: &str) -> Credentials {
-    Credentials { cert: folder.join(format!("{name}.pem")), key: folder.join(format!("{name}.key")) }
-}
-
-fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
-    let write = || {
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        OpenOptions::new()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(mode)
-            .open(path)?
-            .write_all(text.as_bytes())
-    };
-    write().of_file("write", path)
 }

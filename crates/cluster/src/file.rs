@@ -4,19 +4,17 @@
 //! every path is absolute, so that nobody has to remember to resolve one.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Permissions};
-use std::io::Write;
+use std::fs;
 use std::num::NonZeroU16;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 
 use ledger::{MemberId, Placement};
 use serde::{Deserialize, Serialize};
 use service::Caller;
-use tempfile::NamedTempFile;
 use uuid::Uuid;
 
 use crate::error::OfFile;
+use crate::files::{PUBLIC, replace};
 use crate::node::check_layout;
 use crate::{Error, Node, Site};
 
@@ -34,7 +32,11 @@ pub struct Cluster {
     pub ca_key: PathBuf,
     /// Needed only by the nodes of the two sites.
     pub placement_key: PathBuf,
+    /// The operator that the cluster was created with. Others have their files in `operator/`.
     pub operator: Credentials,
+    /// See [`Self::acting_as`].
+    #[serde(skip)]
+    pub acting_operator: Option<Credentials>,
     /// Their order is part of the cluster's identity: a node is known to the others by its place.
     pub nodes: Vec<Node>,
     /// Needed only to act as a member. Nodes trust the certificate, and never read this list.
@@ -69,15 +71,8 @@ impl Cluster {
                 *path = relative.to_owned();
             }
         }
-        let replace = || -> std::io::Result<()> {
-            let mut draft = NamedTempFile::new_in(self.folder())?;
-            draft.write_all((serde_json::to_string_pretty(&portable)? + "\n").as_bytes())?;
-            draft.as_file().set_permissions(Permissions::from_mode(0o644))?;
-            draft.as_file().sync_all()?;
-            draft.persist(&self.file)?;
-            File::open(self.folder())?.sync_all()
-        };
-        replace().of_file("write the cluster file", &self.file)
+        let json = serde_json::to_string_pretty(&portable).of_file("write", &self.file)?;
+        replace(&self.file, &(json + "\n"), PUBLIC)
     }
 
     /// The folder of the cluster file.
@@ -99,7 +94,7 @@ impl Cluster {
 
     pub fn credentials(&self, caller: Caller) -> Result<&Credentials, Error> {
         match caller {
-            Caller::Operator => Ok(&self.operator),
+            Caller::Operator => Ok(self.acting_operator.as_ref().unwrap_or(&self.operator)),
             Caller::Member(member) => self.members.get(&member).ok_or(Error::UnknownMember(member)),
         }
     }

@@ -3,11 +3,10 @@
 use std::fmt;
 
 use ledger::{MemberId, OperatorName};
-use rustls::pki_types::CertificateDer;
 use service::Caller;
 
 /// Written in a certificate's common name, as `member 7`, `operator alice` or `node a1`.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Identity {
     Member(MemberId),
     Operator(OperatorName),
@@ -15,10 +14,7 @@ pub enum Identity {
 }
 
 impl Identity {
-    /// Whom the certificate claims to name. Only a finished handshake makes that true.
-    pub fn of(certificate: &CertificateDer) -> Option<Self> {
-        let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
-        let name = certificate.subject().iter_common_name().next()?.as_str().ok()?;
+    pub(crate) fn parse(name: &str) -> Option<Self> {
         match name.split_once(' ') {
             Some(("member", number)) => number.parse::<u64>().ok()?.try_into().ok().map(Self::Member),
             Some(("node", name)) => Some(Self::Node(name.to_owned())),

@@ -1,19 +1,29 @@
-//! The cluster file, and the certificates that say who is who.
+//! The cluster file, the certificates that say who is who, and the policy that revokes and limits them.
 //!
 //! One JSON file describes a cluster to its nodes, its operators and its members, in production and in
 //! a lab alike. It holds no secret, only the paths of secrets, and each is read only when it is needed.
 //! So every machine gets the same file and just the keys that are its own.
 
 mod authority;
+mod certificate;
 mod create;
 mod error;
 mod file;
+mod files;
 mod identity;
+mod issuing;
 mod node;
+mod own;
+mod policy;
+mod policy_file;
 mod tls;
 
+pub use authority::CERTIFICATE_DAYS;
+pub use certificate::{Certificate, Serial};
 pub use create::NodePlan;
 pub use error::Error;
 pub use file::{Cluster, Credentials};
 pub use identity::Identity;
 pub use node::{Node, Site};
+pub use policy::{Amendment, Limit, LimitSet, Limited, Policy, Stamp};
+pub use policy_file::PolicyFile;

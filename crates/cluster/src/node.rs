@@ -8,7 +8,7 @@ use std::str::FromStr;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, Error};
+use crate::{Cluster, Credentials, Error};
 
 const SITE_MACHINES_MIN: usize = 3;
 const NODES_MAX: usize = 63;
@@ -40,6 +40,10 @@ impl Node {
     /// If `name` was changed to one that a cluster file may not hold.
     pub fn server_name(&self) -> ServerName<'static> {
         self.dns_name().try_into().expect("a node's name is a DNS label")
+    }
+
+    pub(crate) fn credentials(&self) -> Credentials {
+        Credentials { cert: self.cert.clone(), key: self.key.clone() }
     }
 
     /// Every name that its certificate vouches for.

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use meridian_cluster::{Cluster, Credentials, Error, Identity, NodePlan, Site};
+use meridian_cluster::{Certificate, Cluster, Credentials, Error, Identity, NodePlan, Site};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 use service::Caller;
@@ -56,7 +56,7 @@ fn handshake(
         }
         std::mem::swap(&mut from, &mut to);
     }
-    Identity::of(&from.peer_certificates().unwrap()[0])
+    Certificate::of_peer(&from).map(|certificate| certificate.identity)
 }
 
 #[test]

@@ -22,6 +22,7 @@ pub(crate) type Replies = mpsc::UnboundedSender<Vec<(Responder, Reply)>>;
 pub(crate) fn start(
     port: TcpListener,
     tls: Arc<rustls::ServerConfig>,
+    policy: Arc<cluster::PolicyFile>,
     inbox: Arc<Inbox>,
 ) -> Result<(Runtime, Replies)> {
     let workers = std::thread::available_parallelism().map_or(1, usize::from).min(WORKERS_MAX);
@@ -29,7 +30,7 @@ pub(crate) fn start(
         Builder::new_multi_thread().worker_threads(workers).thread_name("api").enable_all().build()?;
     port.set_nonblocking(true)?;
     let port = runtime.block_on(async { tokio::net::TcpListener::from_std(port) })?;
-    runtime.spawn(api::serve(port, tls, inbox));
+    runtime.spawn(api::serve(port, tls, policy, inbox));
 
     let (replies, mut turns): (Replies, _) = mpsc::unbounded_channel();
     runtime.spawn(async move {

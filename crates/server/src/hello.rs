@@ -8,13 +8,15 @@ use std::io::{self, Read, Write};
 use node::Config;
 use replication::Location;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Purpose {
     Messages = 1,
     /// One store copying from another.
     Copy = 2,
+    /// Only to pass on a change of the policy.
+    Gossip = 3,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +63,9 @@ impl Hello {
         if key != self.placement_key && ![key, self.placement_key].contains(&[0; 4]) {
             return refuse("it has another placement key than this node");
         }
-        Ok([Purpose::Messages, Purpose::Copy].into_iter().find(|&known| known as u8 == purpose))
+        Ok([Purpose::Messages, Purpose::Copy, Purpose::Gossip]
+            .into_iter()
+            .find(|&known| known as u8 == purpose))
     }
 }
 

@@ -86,6 +86,10 @@ impl Inbox {
 }
 
 impl api::Backend for Inbox {
+    fn calls_max(&self) -> usize {
+        node::Tuning::default().calls_max
+    }
+
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {
         let mut queue = self.lock();
         if queue.calls < CALLS_MAX {

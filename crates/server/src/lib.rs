@@ -11,6 +11,7 @@
 
 mod engine;
 mod front;
+mod gossip;
 mod hello;
 mod inbox;
 mod link;
@@ -24,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use cluster::Cluster;
+use cluster::{Cluster, PolicyFile};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::Store;
 
@@ -51,7 +52,8 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     allow_all_open_files();
     let me = cluster.node(&options.name)?;
     let config = setup::config(cluster, me)?;
-    let peers = Peers::new(cluster, &config, &options.via)?;
+    let policy = Arc::new(PolicyFile::open(options.data.as_ref().unwrap_or(&me.data))?);
+    let peers = Peers::new(cluster, &config, &options.via, policy.clone())?;
     let api_tls = cluster.api_server_tls(me)?;
     let inbox = Arc::new(Inbox::new()?);
 
@@ -70,7 +72,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
 
     // Only now, so that while the disk is being read, callers are refused at once and go elsewhere.
     let (api_port, peer_port) = (listen(&me.api, "members")?, listen(&me.peer, "peers")?);
-    let (_workers, replies) = front::start(api_port, api_tls, inbox.clone())?;
+    let (_workers, replies) = front::start(api_port, api_tls, policy, inbox.clone())?;
     peers.start(peer_port, inbox.clone(), store.clone());
     spawn("monitor", move || monitor::keep_watch(&data));
     tracing::info!(event = "started", name = me.name, api = me.api, peer = me.peer, "started");

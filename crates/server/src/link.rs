@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 use node::Message;
 use rustix::event::{PollFd, PollFlags};
 
+use crate::gossip::Pass;
+
 const FRAME_LEN_MAX: usize = 64 << 20;
 const UNSENT_BYTES_MAX: usize = 32 << 20;
 /// Peers ping many times a second. A cut sends no reset, and after a long one TCP would take long to
@@ -23,6 +25,7 @@ pub(crate) struct Link {
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
     heard: Instant,
+    _pass: Pass,
     /// The thread that dialled waits for this to be dropped, and then dials again.
     _dialler: Option<mpsc::Sender<()>>,
 }
@@ -31,6 +34,7 @@ impl Link {
     pub fn new(
         socket: TcpStream,
         mut tls: rustls::Connection,
+        pass: Pass,
         dialler: Option<mpsc::Sender<()>>,
     ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
@@ -41,6 +45,7 @@ impl Link {
             incoming: Vec::new(),
             outgoing: Vec::new(),
             heard: Instant::now(),
+            _pass: pass,
             _dialler: dialler,
         })
     }

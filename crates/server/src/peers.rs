@@ -11,7 +11,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use cluster::{Cluster, Identity};
+use cluster::{Certificate, Cluster, Identity, PolicyFile};
 use ledger::PartitionId;
 use node::Config;
 use replication::{Location, NodeId};
@@ -19,6 +19,7 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection, StreamOwned};
 use store::Store;
 
+use crate::gossip::{Gossip, Pass};
 use crate::hello::{Hello, Purpose};
 use crate::inbox::{Arrival, Inbox};
 use crate::link::Link;
@@ -38,13 +39,19 @@ pub(crate) struct Peers(Arc<Directory>);
 struct Directory {
     config: Config,
     hello: Hello,
+    gossip: Gossip,
     addresses: BTreeMap<NodeId, (String, ServerName<'static>)>,
     client_tls: Arc<ClientConfig>,
     server_tls: Arc<ServerConfig>,
 }
 
 impl Peers {
-    pub fn new(cluster: &Cluster, config: &Config, via: &BTreeMap<String, String>) -> Result<Self> {
+    pub fn new(
+        cluster: &Cluster,
+        config: &Config,
+        via: &BTreeMap<String, String>,
+        policy: Arc<PolicyFile>,
+    ) -> Result<Self> {
         via.keys().try_for_each(|name| cluster.node(name).map(drop))?;
         let me = cluster.node(config.topology.name(config.me))?;
         let address =
@@ -52,6 +59,7 @@ impl Peers {
         Ok(Self(Arc::new(Directory {
             config: config.clone(),
             hello: Hello::new(config),
+            gossip: Gossip::start(policy)?,
             addresses: config.topology.nodes().zip(cluster.nodes.iter().map(address)).collect(),
             server_tls: cluster.peer_server_tls(me)?,
             client_tls: cluster.peer_client_tls(me)?,
@@ -59,6 +67,10 @@ impl Peers {
     }
 
     pub fn start(self, port: TcpListener, inbox: Arc<Inbox>, store: Arc<Store>) {
+        for peer in self.0.config.topology.nodes().filter(|&peer| peer != self.0.config.me) {
+            let directory = self.0.clone();
+            self.0.gossip.on_each_change(move || directory.dial(peer, Purpose::Gossip).map(drop));
+        }
         for peer in self.0.config.topology.nodes().filter(|&peer| peer > self.0.config.me) {
             let (directory, inbox) = (self.0.clone(), inbox.clone());
             spawn("dial", move || directory.keep_linked(peer, &inbox));
@@ -90,7 +102,7 @@ impl Directory {
             let (alive, dropped) = mpsc::channel();
             let link = self
                 .dial(peer, Purpose::Messages)
-                .and_then(|it| Link::new(it.sock, it.conn.into(), Some(alive)));
+                .and_then(|(it, pass)| Link::new(it.sock, it.conn.into(), pass, Some(alive)));
             match link {
                 Ok(link) => {
                     inbox.push(Arrival::Link(peer, Box::new(link)));
@@ -107,7 +119,11 @@ impl Directory {
         }
     }
 
-    fn dial(&self, peer: NodeId, purpose: Purpose) -> io::Result<StreamOwned<ClientConnection, TcpStream>> {
+    fn dial(
+        &self,
+        peer: NodeId,
+        purpose: Purpose,
+    ) -> io::Result<(StreamOwned<ClientConnection, TcpStream>, Pass)> {
         let (address, name) = &self.addresses[&peer];
         let mut socket = Err(io::Error::other("the name has no address"));
         for address in address.to_socket_addrs()? {
@@ -117,7 +133,11 @@ impl Directory {
         let mut stream = StreamOwned::new(tls, socket?);
         set_timeout(&stream.sock, HANDSHAKE_TIMEOUT)?;
         self.hello.exchange(&mut stream, Some(purpose))?;
-        Ok(stream)
+        let pass = self.gossip.admit(&stream.conn, &stream.sock)?;
+        if purpose != Purpose::Copy {
+            self.gossip.tell(&mut stream).and_then(|()| self.gossip.hear(&mut stream))?;
+        }
+        Ok((stream, pass))
     }
 
     /// For as long as `handshake` is held, the socket can be closed through it.
@@ -130,12 +150,15 @@ impl Directory {
                 socket,
             );
             let purpose = self.hello.exchange(&mut stream, None)?;
+            let pass = self.gossip.admit(&stream.conn, &stream.sock)?;
             drop(handshake);
             match (self.identify(&stream.conn), purpose) {
+                (Some(_), Some(Purpose::Gossip)) => self.gossip.answer(&mut stream),
                 (Some(peer), Some(Purpose::Messages)) => {
+                    self.gossip.answer(&mut stream)?;
                     inbox.push(Arrival::Link(
                         peer,
-                        Box::new(Link::new(stream.sock, stream.conn.into(), None)?),
+                        Box::new(Link::new(stream.sock, stream.conn.into(), pass, None)?),
                     ));
                     Ok(())
                 }
@@ -156,7 +179,7 @@ impl Directory {
     }
 
     fn identify(&self, connection: &ServerConnection) -> Option<NodeId> {
-        let Identity::Node(name) = Identity::of(connection.peer_certificates()?.first()?)? else {
+        let Identity::Node(name) = Certificate::of_peer(connection)?.identity else {
             return None;
         };
         setup::id_of(&self.config.topology, &name).filter(|&peer| peer != self.config.me)
@@ -171,9 +194,9 @@ fn set_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
 
 impl store::Peers for Peers {
     fn connect(&self, node: NodeId) -> io::Result<Box<dyn store::Stream>> {
-        let stream = self.0.dial(node, Purpose::Copy)?;
+        let (stream, pass) = self.0.dial(node, Purpose::Copy)?;
         set_timeout(&stream.sock, COPY_TIMEOUT)?;
-        Ok(Box::new(stream))
+        Ok(Box::new(StreamOwned::new(stream.conn, pass)))
     }
 
     fn sources(&self, partition: PartitionId) -> Vec<NodeId> {

@@ -21,7 +21,11 @@ use crate::{BATCH_MAX, Problem};
 /// Nothing is started after this long. It lets a full batch from one account finish at 15 ms a transfer.
 const STARTING_TIME: Duration = Duration::from_secs(15);
 
-pub(super) async fn run(session: &Session, orders: Vec<Order>) -> Vec<TransferResult> {
+/// Fails as a whole only if the caller's rate limit let none of it start.
+pub(super) async fn run(
+    session: &Session,
+    orders: Vec<Order>,
+) -> Result<Vec<TransferResult>, TransferResult> {
     let last_start = Instant::now() + STARTING_TIME;
     let mut schedule = Schedule::new(orders.iter().map(|order| order.transfer.as_ref().ok().copied()));
     let (sender, mut answers) = mpsc::unbounded_channel();
@@ -37,7 +41,12 @@ pub(super) async fn run(session: &Session, orders: Vec<Order>) -> Vec<TransferRe
         }
         collected.drain(..).for_each(|answer| schedule.finish(answer.tag as usize, answer.reply));
     }
-    orders.into_iter().zip(schedule.items).map(|(order, item)| result(order, item.reply)).collect()
+    let limited = Reply::Retry(RetryReason::RateLimited);
+    let mut replies = schedule.items.iter().filter_map(|item| item.reply.as_ref()).peekable();
+    if replies.peek().is_some() && replies.all(|reply| *reply == limited) {
+        return Err(TransferResult::new(None, limited));
+    }
+    Ok(orders.into_iter().zip(schedule.items).map(|(order, item)| result(order, item.reply)).collect())
 }
 
 fn result(Order { id, transfer }: Order, reply: Option<Reply>) -> TransferResult {

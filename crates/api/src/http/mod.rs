@@ -8,9 +8,13 @@ mod console;
 mod health;
 mod office;
 mod pages;
+mod policy;
 pub(crate) mod postings;
 mod request;
 mod response;
+mod unparsed;
+
+use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
@@ -18,6 +22,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use cluster::PolicyFile;
 use ledger::Invalid;
 use serde_json::{Value, json};
 use service::{Call, LossAnswer, Reply, Status};
@@ -25,6 +30,7 @@ use service::{Call, LossAnswer, Reply, Status};
 use self::request::Order;
 pub use self::response::{AccountJson, TransferResult};
 use self::response::{BatchResults, refusal};
+pub(crate) use self::unparsed::{Explaining, last_words};
 use crate::backend::Session;
 use crate::problem::Class;
 use crate::{Problem, text};
@@ -38,7 +44,7 @@ const OPENINGS_BYTES_MAX: usize = 2 * 1024 * 1024;
 type Caller = Extension<Session>;
 
 /// Each request must carry its connection's [`Session`].
-pub(crate) fn router() -> Router {
+pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
     let no_path = Problem::new(Class::NotFound, "not_found", "there is no such path; see /openapi.json");
     let no_method = "this path does not take that method; see /openapi.json";
     let no_method = Problem::new(Class::WrongMethod, "method_not_allowed", no_method);
@@ -51,6 +57,7 @@ pub(crate) fn router() -> Router {
         .route("/v1/status", get(|session| async { status(session).await.map(Json) }))
         .route("/v1/losses", post(declare_lost))
         .merge(office::routes())
+        .route("/v1/policy", policy::route(policy))
         .route("/livez", get(health::live))
         .route("/readyz", get(health::ready))
         .route("/metrics", get(health::metrics))
@@ -81,7 +88,7 @@ async fn transfer(session: Caller, request: Request) -> TransferResult {
 async fn transfers(session: Caller, request: Request) -> Result<Json<BatchResults>, TransferResult> {
     let orders = request::body(request, BATCH_BYTES_MAX).await.and_then(|body| request::orders(&body));
     let orders = orders.map_err(|problem| TransferResult::refused(None, problem))?;
-    Ok(Json(BatchResults { results: batch::run(&session, orders).await }))
+    batch::run(&session, orders).await.map(|results| Json(BatchResults { results }))
 }
 
 async fn account(

@@ -7,7 +7,7 @@ use std::net::TcpListener;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-use cluster::{Cluster, NodePlan, Site};
+use cluster::{Cluster, NodePlan, PolicyFile, Site};
 use ledger::{
     Account, AccountId, AccountStatus, Balance, Decision, DeclineReason, Opening, OpeningResult, Outcome,
     Transfer, TransferId,
@@ -18,6 +18,8 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use super::api::{self, Backend, Responder};
+
+pub const CALLS_MAX: usize = 16_384;
 
 /// Account 1 is member 7's and holds 1,000. Accounts 2 to 9 are member 8's, and empty.
 pub struct World {
@@ -93,9 +95,10 @@ impl FakeNode {
         let desk = Desk { behaviour: Behaviour::Serve, held: Vec::new(), received: 0 }.into();
         let state = Arc::new(State { name: node.name.clone(), book: book.clone(), desk });
         let (tls, backend) = (cluster.api_server_tls(node).unwrap(), state.clone());
+        let policy = Arc::new(PolicyFile::open(&node.data).unwrap());
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
         port.set_nonblocking(true).unwrap();
-        runtime.spawn(async { api::serve(port.try_into().unwrap(), tls, backend).await });
+        runtime.spawn(async { api::serve(port.try_into().unwrap(), tls, policy, backend).await });
         let (handle, (life, death)) = (runtime.handle().clone(), oneshot::channel());
         std::thread::spawn(move || runtime.block_on(death));
         Self { state, runtime: handle, life: Some(life) }
@@ -126,6 +129,10 @@ impl FakeNode {
 }
 
 impl Backend for State {
+    fn calls_max(&self) -> usize {
+        CALLS_MAX
+    }
+
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {
         let mut desk = self.desk.lock().unwrap();
         desk.received += calls.len();
