@@ -9,7 +9,7 @@ use std::time::Duration;
 use cluster::{Cluster, Site};
 use ledger::{AccountId, Transfer};
 use rand::seq::SliceRandom;
-use service::{Call, Caller, Reply, RetryReason};
+use service::{Call, Caller, RETRY_AFTER, Reply, RetryReason};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Instant, timeout_at};
 
@@ -102,12 +102,19 @@ impl Client {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
             };
-            self.shun(route, &failure);
-            let next = deadline.min(Instant::now() + back_off(attempt));
+            // Being limited is no fault of the node's, and to try the next would only spread the flood.
+            let pause = if matches!(failure, Failure::Retry(RetryReason::RateLimited)) {
+                RETRY_AFTER
+            } else {
+                self.shun(route, &failure);
+                failed_at = Some(route.link.endpoint.site);
+                Duration::ZERO
+            };
+            let next = deadline.min(Instant::now() + pause + back_off(attempt));
             match listen(&mut news, None, next, &accept).await {
                 Ok(answer) => return Ok(answer),
                 Err(_) if next == deadline => return Err(failure.at(&route.link.endpoint, self.deadline)),
-                Err(_) => (failed_at, attempt) = (Some(route.link.endpoint.site), attempt + 1),
+                Err(_) => attempt += 1,
             }
         }
     }

@@ -31,6 +31,7 @@ mod import;
 mod link;
 mod office;
 mod past;
+mod policy;
 mod status;
 mod stream;
 
@@ -41,5 +42,6 @@ pub use follower::Follower;
 pub use import::{ImportError, Tally, import};
 pub use office::{ChangeAnswer, OfficeError};
 pub use past::ReadError;
+pub use policy::{NodePolicy, policies};
 pub use status::status;
 pub use stream::{Broken, Calls, Endpoint, NotSent, Replies};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use api::proto::ledger_client::LedgerClient;
 use api::{BATCH_MAX, proto, wire};
-use cluster::{Cluster, Node, Site};
+use cluster::{Certificate, Cluster, Node, Serial, Site};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use hyper::Uri;
@@ -31,7 +31,7 @@ use crate::link::silent;
 
 /// How many calls may wait to be written.
 const UNSENT_MAX: usize = 65_536;
-const REPLIES_BYTES_MAX: usize = 64 * 1024 * 1024;
+pub(crate) const REPLIES_BYTES_MAX: usize = 64 * 1024 * 1024;
 
 /// A node, and the certificate with which to call it.
 #[derive(Clone, Debug)]
@@ -111,6 +111,29 @@ impl Endpoint {
         (Calls(sender), Replies(replies.boxed()))
     }
 
+    /// A new connection, and the serial number of the node's certificate.
+    pub(crate) async fn speak_http2<B>(&self) -> Result<(http2::SendRequest<B>, Serial), Broken>
+    where
+        B: hyper::body::Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + Unpin + 'static,
+    {
+        let socket = TcpStream::connect(&self.address).await.map_err(Broken::because)?;
+        socket.set_nodelay(true).map_err(Broken::because)?;
+        let mut secured = TlsConnector::from(self.tls.clone())
+            .connect(self.server_name.clone(), socket)
+            .await
+            .map_err(Broken::because)?;
+        // In TLS 1.3, only the first read tells a client that its certificate was refused.
+        secured.fill_buf().await.map_err(Broken::because)?;
+        let node =
+            Certificate::of_peer(secured.get_ref().1).ok_or_else(|| Broken("it is not a node".into()))?;
+        let mut http = http2::Builder::new(TokioExecutor::new());
+        let handshake =
+            http.initial_connection_window_size(api::CONNECTION_WINDOW).handshake(TokioIo::new(secured));
+        let (requests, connection) = handshake.await.map_err(Broken::because)?;
+        tokio::spawn(connection);
+        Ok((requests, node.serial))
+    }
+
     async fn dial(self, outgoing: mpsc::Receiver<Outgoing>) -> Result<Streaming<proto::Replies>, Broken> {
         let messages = Messages { outgoing, due: Vec::new(), packed: VecDeque::new() };
         Ok(self.stub().await?.exchange(messages).await.map_err(Broken::because)?.into_inner())
@@ -128,17 +151,7 @@ impl Endpoint {
         LedgerClient<impl GrpcService<Body, ResponseBody = Incoming, Error = hyper::Error, Future: Send>>,
         Broken,
     > {
-        let socket = TcpStream::connect(&self.address).await.map_err(Broken::because)?;
-        socket.set_nodelay(true).map_err(Broken::because)?;
-        let mut secured =
-            TlsConnector::from(self.tls).connect(self.server_name, socket).await.map_err(Broken::because)?;
-        // In TLS 1.3, only the first read tells a client that its certificate was refused.
-        secured.fill_buf().await.map_err(Broken::because)?;
-        let mut http = http2::Builder::new(TokioExecutor::new());
-        let handshake =
-            http.initial_connection_window_size(api::CONNECTION_WINDOW).handshake(TokioIo::new(secured));
-        let (mut requests, connection) = handshake.await.map_err(Broken::because)?;
-        tokio::spawn(connection);
+        let (mut requests, _) = self.speak_http2().await?;
         let transport = tower::service_fn(move |request| requests.send_request(request));
         let origin = Uri::try_from(format!("https://{}", self.address)).map_err(Broken::because)?;
         Ok(LedgerClient::with_origin(transport, origin).max_decoding_message_size(REPLIES_BYTES_MAX))
@@ -221,7 +234,7 @@ impl Broken {
         let words = cause
             .downcast_ref()
             .map_or_else(|| cause.to_string(), |status: &tonic::Status| status.message().into());
-        if words.contains("certificate") || words.contains("fatal alert") {
+        if words.contains("peer certificate") || words.contains("fatal alert") {
             Self(format!("{words} (are the cluster file and its certificates this cluster's, and in date?)"))
         } else {
             Self(words)

@@ -49,6 +49,14 @@ impl Cluster {
         Ok(files)
     }
 
+    pub fn has_issued_to(&self, holder: &Identity) -> bool {
+        match holder {
+            Identity::Member(member) => self.members.contains_key(member),
+            Identity::Operator(name) => self.files_of_operator(*name).cert.exists(),
+            Identity::Node(name) => self.node(name).is_ok(),
+        }
+    }
+
     /// Where a holder's newest certificate is, or would be.
     pub fn files_of(&self, holder: &Identity) -> Result<Credentials, Error> {
         Ok(match holder {

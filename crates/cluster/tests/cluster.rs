@@ -36,12 +36,20 @@ fn member() -> Caller {
     Caller::Member(7.try_into().unwrap())
 }
 
-/// Whom the server takes the client for, if both ends finish the handshake.
 fn handshake(
     client: Arc<ClientConfig>,
     name: ServerName<'static>,
     server: Arc<ServerConfig>,
 ) -> Option<Identity> {
+    handshake_of(client, name, server).map(|certificate| certificate.identity)
+}
+
+/// What the server takes for the client's certificate, if both ends finish the handshake.
+fn handshake_of(
+    client: Arc<ClientConfig>,
+    name: ServerName<'static>,
+    server: Arc<ServerConfig>,
+) -> Option<Certificate> {
     let mut from = Connection::from(ClientConnection::new(client, name).unwrap());
     let mut to = Connection::from(ServerConnection::new(server).unwrap());
     for _ in 0..3 {
@@ -56,7 +64,7 @@ fn handshake(
         }
         std::mem::swap(&mut from, &mut to);
     }
-    Certificate::of_peer(&from).map(|certificate| certificate.identity)
+    Certificate::of_peer(&from)
 }
 
 #[test]
@@ -148,4 +156,22 @@ fn a_bad_layout_is_explained_before_anything_is_written() {
     refused("write HOST:PORT", |plans| plans[0].api = "10.0.0.1".into());
     refused("write HOST:PORT", |plans| plans[0].api = "fd00::1:7400".into());
     refused("used twice", |plans| plans[0].peer = plans[1].api.clone());
+}
+
+#[test]
+fn a_node_takes_up_its_new_certificate_but_not_half_of_it_nor_anothers() {
+    let (_folder, mut cluster) = create();
+    let (a1, a2) = (cluster.nodes[0].clone(), cluster.nodes[1].clone());
+    let (dialler, host) = (cluster.peer_client_tls(&a1).unwrap(), cluster.peer_server_tls(&a2).unwrap());
+    let presented = || handshake_of(dialler.clone(), a2.server_name(), host.clone()).unwrap();
+    let first = presented();
+    cluster.issue(&[first.identity.clone()].into(), 30).unwrap();
+    let second = presented();
+    assert!(second == Certificate::load(&a1.cert).unwrap() && second.serial != first.serial);
+
+    for (from, to) in [(&a2.key, &a1.key), (&a2.cert, &a1.cert)] {
+        fs::copy(from, to).unwrap();
+        assert_eq!(presented(), second);
+    }
+    assert!([first, second].iter().all(|certificate| cluster.issued().unwrap().contains(certificate)));
 }

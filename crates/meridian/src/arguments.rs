@@ -16,11 +16,14 @@ pub struct ClusterArgs {
     /// The cluster file: a lab's lab.json, or the one that `meridian init` wrote
     #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
     cluster: PathBuf,
+    /// Use this operator's certificate, from the folder `operator` beside the cluster file
+    #[arg(long = "as", env = "MERIDIAN_OPERATOR", value_name = "NAME")]
+    acting_as: Option<ledger::OperatorName>,
 }
 
 impl ClusterArgs {
     pub fn load(&self) -> Result<Cluster, cluster::Error> {
-        Cluster::load(&self.cluster)
+        Ok(Cluster::load(&self.cluster)?.acting_as(self.acting_as.unwrap_or_default()))
     }
 }
 

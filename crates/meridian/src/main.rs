@@ -3,6 +3,7 @@
 mod arguments;
 mod commands;
 mod orders;
+mod policy;
 mod progress;
 mod report;
 

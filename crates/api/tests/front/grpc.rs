@@ -6,10 +6,10 @@ use futures_util::{Stream, StreamExt, TryStreamExt};
 use meridian_api::proto::ledger_client::LedgerClient;
 use meridian_api::proto::{self, call, reply};
 use meridian_api::wire;
-use service::{Call, Reply, RetryReason};
+use service::Call;
 use tonic::{Code, Streaming};
 
-use crate::fake::{Behaviour, World, account, member, transfer, until};
+use crate::fake::{World, account, member, transfer, until};
 use crate::{Connection, order};
 
 /// The generated client, as a bank would use it.
@@ -23,7 +23,7 @@ macro_rules! ledger {
     }};
 }
 
-async fn exchange(
+pub async fn exchange(
     connection: &Connection,
     batches: impl Stream<Item = Vec<proto::Call>> + Send + 'static,
 ) -> Streaming<proto::Replies> {
@@ -34,7 +34,7 @@ fn tagged(tag: u64, call: Call) -> proto::Call {
     proto::Call { tag, kind: Some(wire::encode_call(&call)) }
 }
 
-fn reads(count: usize) -> Vec<proto::Call> {
+pub fn reads(count: usize) -> Vec<proto::Call> {
     vec![tagged(0, Call::Balance(account(1))); count]
 }
 
@@ -85,21 +85,6 @@ async fn an_oversized_batch_ends_the_stream_after_the_earlier_replies() {
         assert_eq!(replies.message().await.unwrap_err().code(), code);
     }
     assert_eq!(world.nodes[0].received(), 2);
-}
-
-#[tokio::test]
-async fn a_connection_past_its_allowance_gets_retry_and_others_do_not() {
-    let world = World::start();
-    world.nodes[0].behave(Behaviour::Hold);
-    let greedy = Connection::open(&world, member(7)).await;
-    let mut replies = exchange(&greedy, stream::repeat(reads(1_000)).take(17)).await;
-    let first = replies.message().await.unwrap().unwrap().replies.remove(0);
-    assert_eq!(wire::decode_reply(first.kind), Some(Reply::Retry(RetryReason::Overloaded)));
-    assert_eq!(world.nodes[0].received(), 16_384);
-
-    let modest = Connection::open(&world, member(7)).await;
-    let _replies = exchange(&modest, stream::iter([reads(1)])).await;
-    until(async || world.nodes[0].received() == 16_385).await;
 }
 
 #[tokio::test]

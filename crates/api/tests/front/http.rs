@@ -211,6 +211,25 @@ async fn plain_http_is_told_to_use_tls() {
 }
 
 #[tokio::test]
+async fn what_is_not_even_http_gets_its_error_in_json() {
+    let world = World::start();
+    for (words, status, reason) in [
+        ("HELLO\r\n\r\n".to_owned(), 400, "malformed_request"),
+        ("POST /v1/transfers HTTP/1.1\r\ncontent-length: many\r\n\r\n".into(), 400, "malformed_request"),
+        (format!("GET /{} HTTP/1.1\r\n\r\n", "a".repeat(1 << 20)), 431, "head_too_large"),
+        (format!("GET / HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(1_000)), 431, "head_too_large"),
+    ] {
+        let mut stream = crate::secure(&world, member(7), b"http/1.1").await.into_inner();
+        stream.write_all(words.as_bytes()).await.and(stream.flush().await).unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with(&format!("HTTP/1.1 {status}")), "{response}");
+        let problem: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+        assert_eq!(problem["reason"], reason);
+    }
+}
+
+#[tokio::test]
 async fn an_http1_connection_outlives_a_refused_body() {
     let world = World::start();
     let (mut requests, connection) =

@@ -1,6 +1,7 @@
 //! What callers see of the front, through real sockets and mutual TLS.
 
 mod batches;
+mod fairness;
 mod fake;
 mod grpc;
 mod http;

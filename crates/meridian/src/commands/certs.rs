@@ -1,16 +1,26 @@
 //! `meridian certs`
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use ledger::MemberId;
+use anyhow::{Result, bail, ensure};
+use clap::{ArgGroup, value_parser};
+use cluster::{Amendment, CERTIFICATE_DAYS, Certificate, Cluster, Identity, Serial};
+use ledger::{MemberId, OperatorName};
 use serde_json::json;
 
 use crate::arguments::ClusterArgs;
+use crate::policy::{Answers, amend};
 use crate::report::Report;
 
-const EXAMPLE: &str = "Example:\n  meridian certs issue --cluster prod/cluster.json --member 7 --member 8";
+const EXAMPLE: &str = "\
+Example:
+  export MERIDIAN_CLUSTER=prod/cluster.json
+  meridian certs issue --member 7 --member 8 --operator alice
+  meridian certs rotate --member 7
+  meridian certs revoke --member 7 --superseded
+  meridian certs list";
 
-/// Issue certificates
+/// Issue, rotate and revoke certificates, with no restart
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -20,26 +30,141 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Give members their certificates, which running nodes accept at once
+    /// Give members and operators their certificates, which running nodes accept at once
     ///
-    /// This needs the authority's key. A member that already has a certificate keeps it.
+    /// This needs the authority's key. A holder that already has a certificate keeps it.
     #[command(after_help = EXAMPLE)]
-    Issue {
-        #[command(flatten)]
-        cluster: ClusterArgs,
-        /// The member's number; repeat it for several
-        #[arg(long = "member", value_name = "N", required = true, value_parser = api::text::member)]
-        members: Vec<MemberId>,
-    },
+    Issue(Issuing),
+    /// Put a new key and certificate in a holder's files
+    ///
+    /// This needs the authority's key. The old certificate stays good until it is revoked. A node uses
+    /// its new one as soon as the two files are on its machine.
+    #[command(after_help = EXAMPLE)]
+    Rotate(Issuing),
+    /// Shut certificates out of every node for good, and end their open connections
+    ///
+    /// The exit status is 1 if fewer than half of the nodes could be reached.
+    #[command(after_help = EXAMPLE)]
+    Revoke(Revoking),
+    /// List the certificates that were issued from this folder, and whether each is revoked
+    #[command(after_help = EXAMPLE)]
+    List(ClusterArgs),
 }
 
-pub fn run(Args { action: Action::Issue { cluster, members } }: Args) -> anyhow::Result<Report> {
-    let mut cluster = cluster.load()?;
-    cluster.issue_members(members.iter().copied())?;
-    let issued: BTreeMap<_, _> = members.iter().map(|member| (member, &cluster.members[member])).collect();
-    let mut text = format!("Give each member {}, and its own two files:\n", cluster.ca.display());
-    for (member, files) in &issued {
-        text += &format!("  member {member}: {}  {}\n", files.cert.display(), files.key.display());
+#[derive(clap::Args)]
+struct Holders {
+    /// A member's number; each of these options may be repeated
+    #[arg(long = "member", value_name = "N", group = "whom", value_parser = api::text::member)]
+    members: Vec<MemberId>,
+    /// An operator's name, as the audit log will show it
+    #[arg(long = "operator", value_name = "NAME", group = "whom")]
+    operators: Vec<OperatorName>,
+    /// A node's name
+    #[arg(long = "node", value_name = "NAME", group = "whom")]
+    nodes: Vec<String>,
+}
+
+#[derive(clap::Args)]
+#[command(group = ArgGroup::new("whom").required(true).multiple(true))]
+struct Issuing {
+    #[command(flatten)]
+    holders: Holders,
+    /// How long the certificates last
+    #[arg(long, value_name = "N", default_value_t = CERTIFICATE_DAYS, value_parser = value_parser!(u16).range(1..))]
+    days: u16,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+#[derive(clap::Args)]
+#[command(group = ArgGroup::new("whom").required(true).multiple(true))]
+struct Revoking {
+    #[command(flatten)]
+    holders: Holders,
+    /// One certificate, by its serial number
+    #[arg(long = "serial", value_name = "HEX", group = "whom")]
+    serials: Vec<Serial>,
+    /// Spare each holder's newest certificate: the last step of a rotation
+    #[arg(long, conflicts_with = "serials")]
+    superseded: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub fn run(Args { action }: Args) -> Result<Report> {
+    match action {
+        Action::Issue(args) => issue(args, false),
+        Action::Rotate(args) => issue(args, true),
+        Action::Revoke(args) => revoke(args),
+        Action::List(cluster) => list(&cluster.load()?),
     }
-    Ok(Report::new(&json!({ "ca": cluster.ca, "members": issued }), text))
+}
+
+impl Holders {
+    fn identities(self) -> BTreeSet<Identity> {
+        let members = self.members.into_iter().map(Identity::Member);
+        let operators = self.operators.into_iter().map(Identity::Operator);
+        members.chain(operators).chain(self.nodes.into_iter().map(Identity::Node)).collect()
+    }
+}
+
+fn issue(Issuing { holders, days, cluster }: Issuing, is_rotation: bool) -> Result<Report> {
+    let (mut cluster, holders) = (cluster.load()?, holders.identities());
+    let lacking: BTreeSet<_> =
+        holders.iter().filter(|holder| !cluster.has_issued_to(holder)).cloned().collect();
+    if let Some(stranger) = lacking.first().filter(|_| is_rotation) {
+        bail!("{stranger} has no certificate to rotate; `meridian certs issue` gives it its first");
+    }
+    cluster.issue(if is_rotation { &holders } else { &lacking }, days)?;
+
+    let mut json = json!({ "ca": cluster.ca, "members": {}, "operators": {}, "nodes": {} });
+    let mut text = format!("Give each holder {}, and its own two files:\n", cluster.ca.display());
+    for holder in &holders {
+        let files = cluster.files_of(holder)?;
+        text += &format!("  {holder}: {}  {}\n", files.cert.display(), files.key.display());
+        let (kind, name) = match holder {
+            Identity::Member(member) => ("members", member.to_string()),
+            Identity::Operator(name) => ("operators", name.to_string()),
+            Identity::Node(name) => ("nodes", name.clone()),
+        };
+        json[kind][name] = json!(files);
+    }
+    if is_rotation {
+        text += "Once they have changed over, end the old ones with `meridian certs revoke --superseded`.\n";
+    }
+    Ok(Report::new(&json, text))
+}
+
+fn revoke(Revoking { holders, mut serials, superseded, cluster }: Revoking) -> Result<Report> {
+    let cluster = cluster.load()?;
+    for holder in holders.identities() {
+        let newest = superseded.then(|| Certificate::load(&cluster.files_of(&holder)?.cert)).transpose()?;
+        let mut doomed = cluster.issued()?;
+        doomed.retain(|it| it.identity == holder && Some(it) != newest.as_ref());
+        ensure!(!doomed.is_empty(), "{holder} has no such certificate; see `meridian certs list`");
+        serials.extend(doomed.iter().map(|certificate| certificate.serial));
+    }
+    if superseded {
+        for (name, node) in Answers::gather(&cluster, None)?.heard {
+            ensure!(
+                !serials.contains(&node.serial),
+                "{name} still uses its old certificate; give it the new files first"
+            );
+        }
+    }
+    let done = format!("Revoked {}.", serials.iter().map(Serial::to_string).collect::<Vec<_>>().join(", "));
+    amend(&cluster, &Amendment { revoke: serials, ..Amendment::default() }, &done)
+}
+
+fn list(cluster: &Cluster) -> Result<Report> {
+    let revoked = Answers::gather(cluster, None)?.merged().revoked;
+    let (mut json, mut text) = (Vec::new(), format!("{:20} {:32}  expires\n", "holder", "serial"));
+    for Certificate { identity, serial, expires } in cluster.issued()? {
+        let (holder, expires, stamp) =
+            (identity.to_string(), expires.date().to_string(), revoked.get(&serial));
+        let state = stamp.map_or(String::new(), |stamp| format!("  revoked by {}", stamp.by));
+        text += &format!("{holder:20} {serial}  {expires}{state}\n");
+        json.push(json!({ "holder": holder, "serial": serial, "expires": expires, "revoked": stamp }));
+    }
+    Ok(Report::new(&json!({ "certificates": json }), text))
 }

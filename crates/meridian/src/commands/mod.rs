@@ -14,6 +14,7 @@ mod drill;
 mod feed;
 mod init;
 mod lab;
+mod limits;
 mod lookup;
 mod members;
 mod node;
@@ -40,6 +41,7 @@ pub enum Command {
     Status(status::Args),
     Console(console::Args),
     Certs(certs::Args),
+    Limits(limits::Args),
     DeclareLost(declare_lost::Args),
     Lab(lab::Args),
     Bench(bench::Args),
@@ -67,6 +69,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Console(args) => console::run(args),
             Self::Certs(args) => certs::run(args),
+            Self::Limits(args) => limits::run(args),
             Self::DeclareLost(args) => declare_lost::run(args),
             Self::Lab(args) => lab::run(args),
             Self::Bench(args) => bench::run(args),

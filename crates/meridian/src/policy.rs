@@ -1,0 +1,64 @@
+//! What `certs` and `limits` share: reading the cluster's policy, and amending it.
+
+use anyhow::{Result, bail};
+use client::{Broken, NodePolicy};
+use cluster::{Amendment, Cluster, Policy};
+use serde_json::{Map, json};
+
+use crate::commands::block_on;
+use crate::report::Report;
+
+/// What each node answered, by name.
+pub struct Answers {
+    pub heard: Vec<(String, NodePolicy)>,
+    unheard: Vec<(String, Broken)>,
+}
+
+impl Answers {
+    /// Fails if no node answers.
+    pub fn gather(cluster: &Cluster, amendment: Option<&Amendment>) -> Result<Self> {
+        let mut answers = Self { heard: Vec::new(), unheard: Vec::new() };
+        for (name, answer) in block_on(client::policies(cluster, amendment))?? {
+            match answer {
+                Ok(policy) => answers.heard.push((name, policy)),
+                Err(why) => answers.unheard.push((name, why)),
+            }
+        }
+        if answers.heard.is_empty() {
+            bail!("no node obliged:\n{}", answers.troubles().trim_end());
+        }
+        Ok(answers)
+    }
+
+    /// All that any of them knows.
+    pub fn merged(&self) -> Policy {
+        let mut merged = Policy::default();
+        self.heard.iter().for_each(|(_, answer)| merged.merge(answer.policy.clone()));
+        merged
+    }
+
+    fn troubles(&self) -> String {
+        self.unheard.iter().map(|(name, why)| format!("  {name}: {why}\n")).collect()
+    }
+}
+
+/// The answer is yes once most nodes have it on disk. `done` says in words what the amendment does.
+pub fn amend(cluster: &Cluster, amendment: &Amendment, done: &str) -> Result<Report> {
+    let answers = Answers::gather(cluster, Some(amendment))?;
+    let saved_at: Vec<_> = answers.heard.iter().map(|(name, _)| name.as_str()).collect();
+    let mut text = format!("{done}\nIt is in force and on disk at {}.\n", saved_at.join(", "));
+    if !answers.unheard.is_empty() {
+        text += &format!(
+            "The others will have it once they are in touch with one of those:\n{}",
+            answers.troubles()
+        );
+    }
+    let is_safe = answers.heard.len() > answers.unheard.len();
+    if !is_safe {
+        text += "That is fewer than half of the nodes. Run this again when more can be reached.\n";
+    }
+    let unreached: Map<_, _> =
+        answers.unheard.iter().map(|(name, why)| (name.clone(), why.to_string().into())).collect();
+    let json = json!({ "amendment": amendment, "saved_at": saved_at, "unreached": unreached });
+    Ok(Report::new(&json, text).answer(is_safe))
+}

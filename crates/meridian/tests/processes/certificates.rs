@@ -1,0 +1,119 @@
+//! Certificates come and go while the cluster runs, and one that has gone stays gone.
+
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use client::Endpoint;
+use cluster::Cluster;
+use lab::Machine;
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{LIGHT_LOAD, PATIENCE, Room, https};
+
+const NODES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
+
+fn bank() -> Caller {
+    Caller::Member(1.try_into().unwrap())
+}
+
+/// The cluster as a thief sees it, who has copied the bank's files as they are now.
+fn steal(room: &Room) -> Cluster {
+    let mut cluster = room.cluster();
+    let files = cluster.members.values_mut().next().unwrap();
+    for path in [&mut files.cert, &mut files.key] {
+        let copy = room.folder().join(path.file_name().unwrap());
+        fs::copy(&path, &copy).unwrap();
+        *path = copy;
+    }
+    cluster
+}
+
+fn reason_at(cluster: &Cluster, node: &str) -> Value {
+    https(cluster, bank(), node, "GET /livez", &Value::Null).unwrap().1["reason"].clone()
+}
+
+fn until(mut condition: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !condition() {
+        assert!(started.elapsed() < PATIENCE, "it never happened");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn a_rotation_overlaps_and_a_revocation_told_to_one_node_ends_connections_to_another() {
+    let room = Room::with_lab();
+    let (thief, runtime) = (steal(&room), tokio::runtime::Runtime::new().unwrap());
+    let b2 = Endpoint::new(&thief, thief.node("b2").unwrap(), bank()).unwrap();
+    let (_calls, mut replies) = runtime.block_on(b2.connect()).unwrap();
+    let old = cluster::Certificate::load(&thief.credentials(bank()).unwrap().cert).unwrap().serial;
+
+    room.succeed("certs rotate --member 1 --cluster lab.json");
+    assert_eq!([reason_at(&thief, "a1"), reason_at(&room.cluster(), "a1")], [Value::Null, Value::Null]);
+
+    let revocation = json!({ "revoke": [old] });
+    assert_eq!(https(&thief, Caller::Operator, "a1", "POST /v1/policy", &revocation).unwrap().0, 200);
+    let heard = runtime.block_on(async { tokio::time::timeout(PATIENCE, replies.next()).await });
+    assert!(heard.expect("the stream is still open").is_err());
+    let refusal = runtime.block_on(b2.connect()).err().unwrap().to_string();
+    assert!(refusal.contains("has been revoked"), "{refusal}");
+    for node in NODES {
+        until(|| reason_at(&thief, node) == "certificate_revoked");
+        assert_eq!(reason_at(&room.cluster(), node), Value::Null);
+    }
+}
+
+#[test]
+fn a_node_that_missed_a_revocation_or_forgot_it_never_serves_the_thief() {
+    let room = Room::with_lab();
+    let thief = steal(&room);
+    let a2 = Machine::all().find(|machine| machine.name() == "a2").unwrap();
+    room.lab().copy_disk(a2).unwrap();
+    room.succeed("lab up --dir .");
+    room.succeed("lab kill b1 --dir .");
+    room.succeed("certs issue --operator alice --cluster lab.json");
+    let revoked = room.succeed("certs revoke --member 1 --as alice --cluster lab.json");
+    assert_eq!(revoked["saved_at"].as_array().unwrap().len(), 6);
+    room.succeed("limits set 2 --reads 9 --cluster lab.json");
+
+    room.succeed("lab kill all --dir .");
+    room.lab().restore_disk(a2).unwrap();
+    room.succeed("lab wipe a3 --dir .");
+    room.succeed("lab start all --dir .");
+    // The thief is at each door as it opens. A 403 for the account itself would mean that it had been read.
+    thread::scope(|scope| {
+        for node in ["b1", "a2", "a3", "b2"] {
+            let read = || https(&thief, bank(), node, "GET /v1/accounts/1", &Value::Null);
+            scope.spawn(move || {
+                until(|| {
+                    read().map(|(_, answer)| assert_eq!(answer["reason"], "certificate_revoked")).is_ok()
+                })
+            });
+        }
+    });
+    let (_, policy) = https(&thief, Caller::Operator, "a3", "GET /v1/policy", &Value::Null).unwrap();
+    assert_eq!(policy["limits"]["2"]["limit"]["reads_per_s"], 9);
+    assert_eq!(policy["revoked"].as_object().unwrap().values().next().unwrap()["by"], "alice");
+}
+
+#[test]
+fn every_nodes_certificate_is_replaced_under_load_and_a_revoked_node_is_shut_out() {
+    let room = Room::with_lab();
+    let all: String = NODES.iter().map(|node| format!(" --node {node}")).collect();
+    let bench = room.spawn(&format!("bench --cluster lab.json --seconds 6 {LIGHT_LOAD}")).under_way();
+    room.succeed(&format!("certs rotate {all} --cluster lab.json"));
+    room.succeed(&format!("certs revoke {all} --superseded --cluster lab.json"));
+    bench.keeps_the_promises();
+
+    let b3_is_up = || {
+        let (_, status) = https(&room.cluster(), bank(), "a1", "GET /v1/status", &Value::Null).unwrap();
+        status["nodes"][5]["up"] == true
+    };
+    until(b3_is_up);
+    room.succeed("certs revoke --node b3 --cluster lab.json");
+    until(|| !b3_is_up());
+    room.succeed("certs rotate --node b3 --cluster lab.json");
+    until(b3_is_up);
+    room.refuse("certs revoke --operator operator --cluster lab.json", "rotate it first");
+}
