@@ -136,7 +136,7 @@ impl Session {
         // A large call, or one with a large reply, counts as many small ones.
         let weight = match call {
             Call::Transfer(_) | Call::Balance(_) | Call::Lookup(_) => 1,
-            Call::Feed(_) | Call::Statement(_) | Call::Status | Call::Cutoff(_) => 64,
+            Call::Feed(_) | Call::Statement(_) | Call::Status | Call::Cutoff(_) => 16,
             Call::OpenAccounts(..) | Call::DeclareLost(_) | Call::Order(_) | Call::Audit { .. }
                 if self.operator().is_some() =>
             {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::{Stream, stream};
 use ledger::Epoch;
-use service::{Call, FeedQuery, Reply};
+use service::{Call, FeedQuery, Reply, RetryReason};
 use tokio::time::{Instant, sleep_until};
 
 use crate::backend::Session;
@@ -45,6 +45,12 @@ impl Follower {
                 sleep_until(next_beat()).await;
             }
             let reply = self.session.call(Call::Feed(self.query.clone())).await;
+            // A follower over its member's limit is slowed, and is ended only if it is starved.
+            if reply == Reply::Retry(RetryReason::RateLimited) && Instant::now() < self.tell_by + SIGN_OF_LIFE
+            {
+                self.has_more = false;
+                continue;
+            }
             let Reply::Feed(page) = &reply else { return reply };
             (self.query.after, self.has_more) = (page.next.clone(), page.more);
             let now = Instant::now();

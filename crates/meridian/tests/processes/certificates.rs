@@ -5,7 +5,6 @@ use std::{fs, thread};
 
 use client::Endpoint;
 use cluster::Cluster;
-use lab::Machine;
 use serde_json::{Value, json};
 use service::Caller;
 
@@ -68,7 +67,7 @@ fn a_rotation_overlaps_and_a_revocation_told_to_one_node_ends_connections_to_ano
 fn a_node_that_missed_a_revocation_or_forgot_it_never_serves_the_thief() {
     let room = Room::with_lab();
     let thief = steal(&room);
-    let a2 = Machine::all().find(|machine| machine.name() == "a2").unwrap();
+    let a2 = "a2".parse().unwrap();
     room.lab().copy_disk(a2).unwrap();
     room.succeed("lab up --dir .");
     room.succeed("lab kill b1 --dir .");
