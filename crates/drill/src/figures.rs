@@ -62,6 +62,8 @@ pub struct Figures {
     pub grants: u64,
     #[serde(flatten)]
     pub fault: Option<FaultFigures>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub flood: Option<load::FloodFigures>,
     pub violations: u64,
     /// Targets of speed or size that were not met.
     pub missed: Vec<String>,
@@ -163,6 +165,7 @@ impl Figures {
             grants: seen.grants,
             plot: Plot::new(&timeline, span, &marks),
             fault: FaultFigures::new(&timeline, span, marks),
+            flood: None,
             violations: verdict.violations(),
             missed: seen.missed,
             failures: seen.failures,

@@ -15,6 +15,7 @@ mod trial;
 use std::time::Duration;
 
 use anyhow::Result;
+use load::Flood;
 
 pub use drills::{Drill, DrillOptions};
 pub use figures::Figures;
@@ -23,12 +24,16 @@ pub use stage::{Progress, Settings, Stage, open_accounts};
 /// What the contract allows the slowest transfers.
 const LATENCY_LIMIT: Duration = Duration::from_millis(20);
 
-/// Offers the contract workload, and does nothing to the cluster.
-pub fn bench(stage: Stage) -> Result<Figures> {
+/// Offers the contract workload, and does nothing to the cluster. With `flood`, one member sends that
+/// many lookups a second on top.
+pub fn bench(stage: Stage, flood: Option<u64>) -> Result<Figures> {
     let (workload, span) = (stage.workload(), stage.settings.span);
+    let flood = flood.map(|rate| Flood::start(&stage.cluster, &stage.population, workload.clone(), rate));
+    let flood = flood.transpose()?;
     let mut trial = trial::Trial::start(stage, workload)?;
     trial.stream.end_at(span);
     trial.wait_until(span);
+    let flood = flood.map(Flood::stop);
     trial.require_pace(Duration::ZERO..span);
-    trial.finish()
+    Ok(Figures { flood, ..trial.finish()? })
 }

@@ -33,6 +33,7 @@ pub struct Settings {
 }
 
 pub struct Stage {
+    pub(crate) cluster: Cluster,
     pub(crate) settings: Settings,
     pub(crate) population: Population,
     pub(crate) load: Load,
@@ -69,6 +70,7 @@ impl Stage {
         Ok(Self {
             brief: Brief { cluster: cluster.id, accounts_seed, accounts, shape, seed, rate, span },
             crew: Crew::default(),
+            cluster: cluster.clone(),
             load_time: started.elapsed(),
             load: Load::new(cluster, population.clone(), Recording::On(history))?,
             watch: Watch::start(cluster)?,

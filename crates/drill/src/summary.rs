@@ -59,6 +59,10 @@ impl Figures {
                 format!("{generators}, whose clocks blur the checker's view by {blur} (p99)"),
             ));
         }
+        if let Some(load::FloodFigures { sent_per_s, answered_per_s, rate_limited_per_s }) = self.flood {
+            let fates = format!("{answered_per_s}/s answered, {rate_limited_per_s}/s told to wait");
+            rows.push(("Flood", format!("{sent_per_s} lookups/s from one member: {fates}")));
+        }
         rows.extend(self.costs().into_iter().flatten());
         if let Some(fault) = &self.fault {
             let recovered = fault.recovered_ms.map_or("never".to_owned(), |time| format!("after {time} ms"));

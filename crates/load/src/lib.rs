@@ -11,6 +11,7 @@
 mod alarm;
 mod book;
 mod crew;
+mod flood;
 mod lane;
 mod lines;
 mod population;
@@ -23,6 +24,7 @@ mod timeline;
 mod workload;
 
 pub use crew::{Brief, Crew, Share, join};
+pub use flood::{Flood, FloodFigures};
 pub use population::{ACCOUNTS_MIN, Population};
 pub use run::{Load, Pace, Recording, Stream};
 pub use shape::Shape;

@@ -27,6 +27,7 @@ a request was never answered, or the cluster fell behind.
 Example:
   meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg
   meridian bench --rate 5000 --seconds 20 --accounts 140 --near-limits
+  meridian bench --flood 200000
   meridian bench --cluster cluster.json --rate 200000 --generators 2 --listen 0.0.0.0:7500
   meridian bench --cluster cluster.json --join first.example.com:7500      on a second machine";
 
@@ -38,6 +39,9 @@ const SEVERAL: &str = "Several generators";
 pub struct Args {
     #[command(flatten)]
     run: Run,
+    /// Have the largest member also send this many lookups a second, whatever it is told
+    #[arg(long, value_name = "N", conflicts_with = "join", value_parser = value_parser!(u64).range(1..=10_000_000))]
+    flood: Option<u64>,
     /// Share the rate among this many generators: this one, and others that --join it
     #[arg(long, value_name = "N", requires_all = ["cluster", "listen"], help_heading = SEVERAL)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
@@ -107,7 +111,7 @@ struct Traffic {
     structured: bool,
 }
 
-pub fn run(Args { run, generators, listen, join }: Args) -> Result<Report> {
+pub fn run(Args { run, flood, generators, listen, join }: Args) -> Result<Report> {
     if let (Some(first), Some(file)) = (join, &run.cluster) {
         let progress = Progress::start();
         let attempts = load::join(&Cluster::load(file)?, &first, &|line| progress.show(line))?;
@@ -118,7 +122,7 @@ pub fn run(Args { run, generators, listen, join }: Args) -> Result<Report> {
     let crew = listen.map(bind).transpose()?.zip(generators);
     run.perform(false, |mut stage| {
         crew.map(|(port, generators)| stage.gather_crew(&port, generators)).transpose()?;
-        drill::bench(stage)
+        drill::bench(stage, flood)
     })
 }
 
