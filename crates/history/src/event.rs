@@ -11,12 +11,17 @@ use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply, RetryReason};
 use uuid::Uuid;
 
+use crate::OfficeAttempt;
+
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Event {
     /// An account as it stood before the first attempt. Repeats cost only memory.
     Opening(Opening),
     Attempt(Attempt),
     Fault(Time, Fault),
+    Office(Box<OfficeAttempt>),
+    /// No money has ever moved in this ledger but as the history records. So it explains each cut-off.
+    WholeLedger,
 }
 
 /// Nanoseconds on the recorder's clock, from any origin. Equal times are taken as concurrent.

@@ -7,7 +7,8 @@
 //! A verdict is sound if the recorder keeps four rules. Events may come in any order.
 //! 1. Record the terms of each existing account that an attempt names, as they stood before the
 //!    first attempt. An account without terms is taken not to exist.
-//! 2. Record every attempt, the unanswered ones too. Nobody else may use those accounts or IDs.
+//! 2. Record every attempt, the unanswered ones too. Nobody else may use those accounts or IDs, or
+//!    suspend their members.
 //! 3. Use one clock. `sent` may be early and an answer's time late, never the reverse.
 //! 4. Note a cut only for the time in which nothing could cross the link, in either direction.
 //!
@@ -18,10 +19,13 @@ mod check;
 mod event;
 mod file;
 mod lines;
+mod office;
+mod office_lines;
 mod verdict;
 
 pub use check::Checker;
 pub use event::{Answer, Attempt, Event, Fault, Request, Site, Time};
 pub use file::{ReadError, Reader, Writer};
 pub use lines::{read_lines, write_line};
+pub use office::{OfficeAnswer, OfficeAttempt, OfficeRequest};
 pub use verdict::{Coverage, Promise, Verdict, Violations};

@@ -20,6 +20,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use service::{Caller, RetryReason};
 use uuid::Uuid;
 
+use crate::office_lines::OfficeLine;
 use crate::{Answer, Attempt, Event, Fault, ReadError, Request, Site, Time};
 
 const LINE_LEN_MAX: u64 = 1 << 20;
@@ -51,6 +52,8 @@ enum Line {
     Opening(Terms),
     Transfer(TransferLine),
     Read(ReadLine),
+    Office(OfficeLine),
+    WholeLedger,
     LinkCut { at: Time },
     LinkHealed { at: Time },
     Note { at: Time, text: String },
@@ -151,6 +154,8 @@ impl From<&Event> for Line {
                     }
                 }
             }
+            Event::Office(ref attempt) => Self::Office(attempt.as_ref().into()),
+            Event::WholeLedger => Self::WholeLedger,
             Event::Fault(at, Fault::LinkCut) => Self::LinkCut { at },
             Event::Fault(at, Fault::LinkHealed) => Self::LinkHealed { at },
             Event::Fault(at, Fault::Other(ref text)) => Self::Note { at, text: text.clone() },
@@ -184,6 +189,8 @@ impl TryFrom<Line> for Event {
             Line::Read(ReadLine { caller, site, account, sent, answer }) => {
                 attempt(caller, site, Request::Balance(account.try_into()?), sent, answer)
             }
+            Line::Office(line) => Ok(Self::Office(Box::new(line.try_into()?))),
+            Line::WholeLedger => Ok(Self::WholeLedger),
             Line::LinkCut { at } => Ok(Self::Fault(at, Fault::LinkCut)),
             Line::LinkHealed { at } => Ok(Self::Fault(at, Fault::LinkHealed)),
             Line::Note { at, text } => Ok(Self::Fault(at, Fault::Other(text))),

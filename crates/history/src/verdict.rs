@@ -18,10 +18,24 @@ pub enum Promise {
     P6,
     /// A refusal's reason is true, and only an account's owner may debit or read it.
     Answers,
+    /// A change takes effect once, in order with the transfers around it, or is refused for a true reason.
+    Changes,
+    /// A cut-off is of one instant, adds up to zero, and is the same whenever it is fetched.
+    Cutoffs,
 }
 
 impl Promise {
-    const ALL: [Self; 7] = [Self::P2, Self::P3, Self::P4, Self::P5, Self::P6, Self::Answers, Self::Recording];
+    const ALL: [Self; 9] = [
+        Self::P2,
+        Self::P3,
+        Self::P4,
+        Self::P5,
+        Self::P6,
+        Self::Answers,
+        Self::Changes,
+        Self::Cutoffs,
+        Self::Recording,
+    ];
 
     fn wording(self) -> &'static str {
         match self {
@@ -31,6 +45,8 @@ impl Promise {
             Self::P5 => "P5 only one site accepts transfers during a cut",
             Self::P6 => "P6 no false decline",
             Self::Answers => "refusals are true, and only owners debit or read",
+            Self::Changes => "an operator's change binds once, and in order",
+            Self::Cutoffs => "a cut-off is one instant, and adds up to zero",
             Self::Recording => "the history agrees with itself",
         }
     }
@@ -71,6 +87,17 @@ pub struct Coverage {
     pub cuts: u64,
     /// Final answers to transfers that were first sent, and answered, within one cut.
     pub answers_in_cuts: u64,
+    /// IDs, not attempts.
+    pub changes: u64,
+    pub changes_refused: u64,
+    /// Transfers that were declined for a block, a suspension or a closed account.
+    pub declined_for_status: u64,
+    pub cutoffs: u64,
+    pub cutoffs_fetched: u64,
+    /// Members' positions that were held against their transfers.
+    pub positions: u64,
+    /// Those with no transfer in flight, which were checked to the unit.
+    pub positions_exact: u64,
 }
 
 impl Coverage {
@@ -96,6 +123,14 @@ impl Coverage {
                     self.forbidden
                 )
             }
+            Promise::Changes => format!(
+                "{} changes, {} refused; {} transfers barred",
+                self.changes, self.changes_refused, self.declined_for_status
+            ),
+            Promise::Cutoffs => format!(
+                "{} taken, {} fetched; {} positions, {} to the unit",
+                self.cutoffs, self.cutoffs_fetched, self.positions, self.positions_exact
+            ),
             Promise::Recording => format!("{} attempts, {} inconclusive", self.attempts, self.inconclusive),
         }
     }
@@ -108,6 +143,8 @@ impl Coverage {
             Promise::P5 => self.cuts,
             Promise::P6 => self.declined_for_funds,
             Promise::Answers => self.attempts - self.inconclusive,
+            Promise::Changes => self.changes,
+            Promise::Cutoffs => self.cutoffs,
             Promise::Recording => self.attempts,
         }
     }

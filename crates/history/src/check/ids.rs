@@ -5,10 +5,11 @@
 
 use std::fmt;
 
-use ledger::{DeclineReason, MemberId, Outcome, Transfer};
+use ledger::{AccountId, AccountStatus, DeclineReason, MemberId, Outcome, Transfer};
 use service::Caller;
 
 use super::accounts::Books;
+use super::terms::Span;
 use crate::{Answer, Promise, Request, Site, Time, Verdict};
 
 /// An attempt at a transfer, packed for tens of millions.
@@ -22,7 +23,7 @@ pub(super) struct Submission {
     pub told: Told,
     /// These two are looked up once the whole history is in.
     pub debit_owner: Option<MemberId>,
-    pub has_credit: bool,
+    pub credit_owner: Option<MemberId>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -47,7 +48,7 @@ impl Submission {
             Some((at, Answer::Forbidden)) => (at, Told::Forbidden),
             _ => (Time::NEVER, Told::Nothing),
         };
-        Self { transfer, caller, site, sent, answered, told, debit_owner: None, has_credit: false }
+        Self { transfer, caller, site, sent, answered, told, debit_owner: None, credit_owner: None }
     }
 
     /// Whether its answer could come only from a decision that the cluster had saved.
@@ -64,7 +65,7 @@ impl Submission {
     }
 
     fn has_both_accounts(&self) -> bool {
-        self.debit_owner.is_some() && self.has_credit
+        self.debit_owner.is_some() && self.credit_owner.is_some()
     }
 }
 
@@ -145,15 +146,24 @@ fn judge_outcome(first: &Submission, outcome: Outcome, sent: Time, books: &mut B
     };
     verdict.checked.declined += 1;
     verdict.checked.declined_for_funds += u64::from(reason == DeclineReason::InsufficientFunds);
+    verdict.checked.declined_for_status +=
+        u64::from(matches!(reason, DeclineReason::AccountBlocked | DeclineReason::AccountClosed));
+    let span = Span { from: sent, to: answered };
+    let either = |test: &dyn Fn(AccountId, MemberId) -> bool| {
+        let sides = [(transfer.debit, first.debit_owner), (transfer.credit, first.credit_owner)];
+        sides.iter().any(|&(id, owner)| owner.is_some_and(|owner| test(id, owner)))
+    };
     match reason {
         DeclineReason::UnknownAccount if !first.has_both_accounts() => {}
         DeclineReason::InsufficientFunds if first.debit_owner.is_some() => {
             books.enter_decline(transfer.debit, transfer, sent, answered)
         }
-        DeclineReason::Overflow if first.has_credit => {
+        DeclineReason::Overflow if first.credit_owner.is_some() => {
             books.enter_decline(transfer.credit, transfer, sent, answered)
         }
-        // Every account of a history is open throughout.
+        DeclineReason::AccountBlocked if either(&|id, owner| books.terms.may_be_barred(id, owner, span)) => {}
+        DeclineReason::AccountClosed
+            if either(&|id, owner| books.terms.may_be(id, owner, AccountStatus::Closed, span)) => {}
         _ => verdict.report(Promise::Answers, format_args!("{first}, which is not true of its accounts")),
     }
 }

@@ -2,24 +2,30 @@
 //!
 //! The first goes ID by ID (`ids`, `cuts`), and boils each one's attempts down to what it did to two
 //! accounts, and between which times. The second goes account by account (`accounts`, `reads`).
+//! Operators' `orders` are few, and are judged before both: they say what each account's `terms` can have been.
 //! Nothing searches for one order of everything: no promise asks for one, and there may be none.
 //!
 //! Invariant: every doubt favours the ledger. A transfer whose outcome nobody learnt may take effect
 //! at any time after its sending, or never. So a violation is a proof, never a suspicion.
 
 mod accounts;
+mod changes;
+mod cutoffs;
 mod cuts;
 mod ids;
+mod orders;
 mod reads;
 mod shards;
+mod terms;
 mod timeline;
 
 use self::accounts::Books;
+use self::cutoffs::Cutoffs;
 use self::cuts::{Cuts, LinkChange};
 use self::ids::Submission;
 use self::reads::Read;
 use self::shards::Shards;
-use crate::{Answer, Attempt, Event, Promise, Request, Time, Verdict};
+use crate::{Answer, Attempt, Event, OfficeAttempt, Promise, Request, Time, Verdict};
 
 type Submissions = Shards<Vec<Submission>>;
 
@@ -29,6 +35,8 @@ pub struct Checker {
     by_debit: Submissions,
     books: Books,
     link_changes: Vec<LinkChange>,
+    office: Vec<OfficeAttempt>,
+    is_whole_ledger: bool,
     verdict: Verdict,
 }
 
@@ -37,12 +45,20 @@ impl Checker {
         match event {
             Event::Opening(opening) => self.books.open(*opening),
             Event::Attempt(attempt) => self.record_attempt(attempt),
+            Event::Office(attempt) => self.office.push(OfficeAttempt::clone(attempt)),
+            Event::WholeLedger => self.is_whole_ledger = true,
             Event::Fault(at, fault) => self.link_changes.extend(LinkChange::of(*at, fault)),
         }
     }
 
     pub fn verdict(self) -> Verdict {
-        let Self { by_debit, mut books, link_changes, mut verdict } = self;
+        let Self { by_debit, mut books, link_changes, office, is_whole_ledger, mut verdict } = self;
+        let mut cutoffs = Cutoffs::default();
+        orders::judge(&office, &mut cutoffs, &mut verdict)
+            .into_iter()
+            .for_each(|it| books.enter_amendment(it));
+        office.iter().for_each(|attempt| cutoffs.judge_fetch(attempt, &mut verdict));
+        let mut gains = cutoffs.into_gains(is_whole_ledger, &mut verdict);
         let mut cuts = Cuts::new(link_changes);
         for mut shard in look_up_accounts(by_debit, &books) {
             shard.sort_unstable_by_key(|submission| (submission.transfer.id, submission.sent));
@@ -52,7 +68,8 @@ impl Checker {
             }
         }
         cuts.judge(&mut verdict);
-        books.judge(&mut verdict);
+        books.judge(&mut gains, &mut verdict);
+        gains.judge(&mut verdict);
         verdict
     }
 
@@ -109,7 +126,7 @@ fn look_up_accounts(by_debit: Submissions, books: &Books) -> Submissions {
     }
     for (shard, owners) in by_credit.into_iter().zip(books.owners_by_shard()) {
         for mut submission in shard {
-            submission.has_credit = owners.contains_key(&submission.transfer.credit);
+            submission.credit_owner = owners.get(&submission.transfer.credit).copied();
             by_id.of(submission.transfer.id.0).push(submission);
         }
     }

@@ -11,6 +11,7 @@ use ledger::{AccountId, AccountStatus, Balance, MemberId, Opening, OverdraftLimi
 use service::Caller;
 
 use super::accounts::Account;
+use super::terms::{Span, Terms};
 use super::timeline::Turnover;
 use crate::{Answer, Promise, Time, Verdict};
 
@@ -51,12 +52,15 @@ impl Read {
     }
 
     /// Judges all that it was told, bar the balance.
-    pub fn judge_terms(&self, opening: Option<&Opening>, verdict: &mut Verdict) {
+    pub fn judge_terms(&self, opening: Option<&Opening>, terms: &Terms, verdict: &mut Verdict) {
         verdict.checked.forbidden += u64::from(matches!(self.told, Told::Forbidden));
         let is_true = match (self.told, opening) {
             (Told::Account { member, limit, status, .. }, Some(opening)) => {
-                self.caller.acts_for(opening.member)
-                    && (member, limit, status) == (opening.member, opening.limit, AccountStatus::Open)
+                let span = Span { from: self.sent, to: self.answered };
+                self.caller.acts_for(member)
+                    && member == opening.member
+                    && terms.limits(opening, span).any(|possible| possible == limit)
+                    && terms.may_be(self.account, member, status, span)
             }
             (Told::Forbidden, Some(opening)) => !self.caller.acts_for(opening.member),
             (Told::Forbidden, None) => self.caller != Caller::Operator,
@@ -67,7 +71,7 @@ impl Read {
             let (caller, told) = (crate::event::name(self.caller), self.told);
             verdict.report(
                 Promise::Answers,
-                format_args!("{self} told {caller} {told:?}; its terms are {opening:?}"),
+                format_args!("{self} told {caller} {told:?}; it opened with {opening:?}"),
             );
         }
     }
@@ -83,10 +87,10 @@ impl fmt::Display for Read {
 pub(super) fn judge_balances(account: &Account<'_>, reads: &[Read], verdict: &mut Verdict) {
     let mut sweep = Sweep::default();
     for read in reads {
-        let Some(balance) = read.balance() else { continue };
+        let Told::Account { balance, limit, .. } = read.told else { continue };
         verdict.checked.reads += 1;
         let shown = balance.0;
-        if balance.spendable(account.opening.limit) < 0 {
+        if balance.spendable(limit) < 0 {
             verdict.report(Promise::P3, format_args!("{read} showed {shown}, which is past the limit"));
         }
         match sweep.explain(account, read, balance) {

@@ -1,6 +1,8 @@
 //! A checker must catch every kind of broken promise, and never accuse an honest ledger.
 
 mod files;
+#[rustfmt::skip]
+mod office;
 #[rustfmt::skip] // It would double the length of each story.
 mod planted;
 mod reference;

@@ -4,6 +4,8 @@
 //! 10-15 7@a t1 1>2 60 => settled     sent at 10 by member 7 to site A, and answered at 15
 //! 20-25 op@b read 1 => 40            the operator reads account 1
 //! 30 cut
+//! 40-45 op o1 block 1 => done        an order, with the ID 1
+//! 50-55 op o2 cutoff => 1 7:-60 8:60 cut-off 1, by which member 7 has lost 60 and member 8 has gained it
 //! ```
 
 use ledger::{Account, AccountStatus, Balance, DeclineReason, Opening, Outcome, Transfer, TransferId};
@@ -55,6 +57,8 @@ pub fn events(story: &str) -> Vec<Event> {
                 )
                 .unwrap(),
             ),
+            ["whole", "ledger"] => Event::WholeLedger,
+            [_, who, _, _, _, ..] if !who.contains('@') => crate::office::event(&words),
             [at, "cut"] => Event::Fault(Time(number(at)), Fault::LinkCut),
             [at, "heal"] => Event::Fault(Time(number(at)), Fault::LinkHealed),
             [times, who, "read", account, "=>", ref told @ ..] => {
@@ -101,24 +105,34 @@ fn answer(told: &[&str]) -> Option<Answer> {
         "no-funds" => decided(Outcome::Declined(DeclineReason::InsufficientFunds)),
         "no-account" => decided(Outcome::Declined(DeclineReason::UnknownAccount)),
         "blocked" => decided(Outcome::Declined(DeclineReason::AccountBlocked)),
+        "closed" => decided(Outcome::Declined(DeclineReason::AccountClosed)),
         "overflow" => decided(Outcome::Declined(DeclineReason::Overflow)),
         other => panic!("not an answer: {other}"),
     })
 }
 
-/// A balance comes with the account's own terms, unless it is followed by `as` and another account.
+/// A balance comes with the account's own terms, unless it is followed by `as` and another account, by
+/// `limit` and a limit, or by `blocked`.
 fn read_answer(account: &str, told: &[&str], events: &[Event]) -> Option<Answer> {
     let Ok(balance) = told[0].parse().map(Balance) else { return answer(told) };
-    let id = number(told.get(2).unwrap_or(&account));
+    let after = |word| told.iter().position(|&it| it == word).map(|place| told[place + 1]);
+    let id = number(after("as").unwrap_or(account));
     let terms = events.iter().find_map(|event| match event {
         Event::Opening(opening) if opening.account == id => Some((opening.member, opening.limit)),
         _ => None,
     });
     let (member, limit) = terms.unwrap_or((number("7"), number("0")));
-    Some(Answer::Account(Account { id, member, balance, limit, status: AccountStatus::Open }))
+    let status = if told.contains(&"blocked") { AccountStatus::Blocked } else { AccountStatus::Open };
+    Some(Answer::Account(Account {
+        id,
+        member,
+        balance,
+        limit: after("limit").map_or(limit, number),
+        status,
+    }))
 }
 
-fn number<T: TryFrom<u64>>(word: &str) -> T {
+pub fn number<T: TryFrom<u64>>(word: &str) -> T {
     word.parse::<u64>()
         .ok()
         .and_then(|number| number.try_into().ok())

@@ -159,6 +159,7 @@ fn the_verdict_says_what_was_really_checked() {
         accounts_reconciled: 1,
         cuts: 1,
         answers_in_cuts: 4,
+        ..Coverage::default()
     };
     assert_eq!(passes(&(crowd() + story)).checked, expected);
     assert!(!passes("").to_string().contains("kept"));
