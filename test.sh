@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-PARTS=(rust python java alerts)
+PARTS=(rust python java alerts console)
 TOOLS=$PWD/target/tools
 
 # Each part has two functions: needs_PART names the programs that it needs, and test_PART runs it.
@@ -51,6 +51,16 @@ test_alerts() {
   promtool check config --syntax-only monitoring/prometheus.yml
   promtool check rules --lint-fatal monitoring/alerts.yml
   promtool test rules monitoring/alerts.test.yml
+}
+
+needs_console() {
+  needs_lab
+  need "Chromium, on the PATH or named in CHROMIUM (Debian: chromium)" "${CHROMIUM:-chromium}" --version
+}
+
+test_console() {
+  prepare_lab
+  python -m pytest tests/test_console.py
 }
 
 missing=()

@@ -31,7 +31,7 @@ export function showHottest(hottest) {
 export async function showCutoff(node) {
   const { ok, status, body } = await request("/v1/cutoffs/latest", { node });
   if (!ok) return show("cutoff", note(status === 404 ? "None has been taken yet." : `${node} cannot say: ${body.message}.`));
-  const [balances, at] = [BigInt(body.total) === 0n, Number(body.asked_at_unix_ms)];
+  const [balances, at] = [BigInt(body.total) === 0n, Date.parse(body.asked_at)];
   show(
     "cutoff",
     html("p", { class: "total" }, html("b", {}, money(body.total)), balances ? badge("the books balance", "good") : badge("out of balance", "bad")),

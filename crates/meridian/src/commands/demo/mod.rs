@@ -8,14 +8,17 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
+use client::Client;
 use cluster::Cluster;
 use console::Door;
 use lab::{Lab, Link, Plan, Target, Watch};
 use ledger::TransferId;
 use load::{Load, Pace, Population, Recording, Stream, Workload};
+use service::Caller;
 
 use self::picture::Picture;
 use self::screen::Screen;
+use super::block_on;
 use super::console::switches;
 use super::lab::bring_up;
 use crate::progress::Progress;
@@ -24,6 +27,7 @@ use crate::report::Report;
 const AFTER_HELP: &str = "Example:\n  meridian demo";
 const ACCOUNTS_UNDER_LOAD: u64 = 10_000;
 const ACCOUNTS_TO_TRY: usize = 100;
+const CUTOFF_INTERVAL: Duration = Duration::from_secs(15);
 const FRAME: Duration = Duration::from_millis(200);
 const LOG_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -69,6 +73,7 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
     let workload = Workload::new(population.clone(), rand::random(), rate);
     let stream =
         Load::new(&cluster, population, Recording::Off)?.offer(workload, Pace::open_loop(rate).for_ever())?;
+    take_cutoffs(Client::new(&cluster, Caller::Operator, client::Options::default())?);
     drop(progress);
 
     let end = seconds.map_or(Duration::MAX, Duration::from_secs);
@@ -90,6 +95,17 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
     let requests = demo.stream.timeline().ended;
     let text = format!("The demo answered {requests} requests, and has left nothing behind.");
     Ok(Report::new(&serde_json::json!({ "requests": requests }), text))
+}
+
+/// So that the console has one to show. One that a fault swallows is not missed.
+fn take_cutoffs(operator: Client) {
+    let for_ever = async move {
+        loop {
+            let _ = operator.take_cutoff(TransferId(rand::random())).await;
+            tokio::time::sleep(CUTOFF_INTERVAL).await;
+        }
+    };
+    thread::spawn(|| block_on(for_ever));
 }
 
 impl Demo {

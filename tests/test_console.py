@@ -1,0 +1,219 @@
+"""The console, in a real browser, before real labs."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import threading
+import urllib.error
+import urllib.request
+from contextlib import contextmanager
+
+import pytest
+from conftest import PATIENCE_SECONDS
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=PATIENCE_SECONDS * 1000)
+
+LINK = re.compile(r"(http://127\.0\.0\.1:\d+)/console/#(\w+)")
+TRANSFER = {"id": "975835de-1c97-46ce-8000-0a0000000001", "debit": "1", "credit": "2", "amount": "1"}
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which(os.environ.get("CHROMIUM", "chromium")))
+
+
+@contextmanager
+def visit(browser, address, **options):
+    """The page must throw nothing, and ask for nothing from anywhere else."""
+    with browser.new_context(**options) as context:
+        page, mishaps = context.new_page(), []
+        home = address[: address.index("/console") + 1]
+        page.on("pageerror", mishaps.append)
+        page.on("request", lambda request: request.url.startswith(home) or mishaps.append(request.url))
+        page.on("console", lambda line: "Content Security Policy" in line.text and mishaps.append(line.text))
+        page.goto(address)
+        yield page
+        assert mishaps == []
+
+
+@contextmanager
+def link_from(*words):
+    """Runs `meridian WORDS`, and gives the link that it prints."""
+    command = [os.environ["MERIDIAN"], *words]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+        try:
+            link = next(filter(None, map(LINK.search, process.stdout)))
+            threading.Thread(target=process.stdout.read, daemon=True).start()
+            yield link
+        finally:
+            process.terminate()
+
+
+def door_to(lab):
+    return link_from("console", "--cluster", lab.folder / "lab.json")
+
+
+def press(page, button):
+    page.get_by_role("button", name=button).click()
+
+
+def look_up(page, what):
+    page.get_by_role("search").get_by_role("textbox").fill(what)
+    press(page, "Look up")
+    return page.locator("#found")
+
+
+def refusing_site(page):
+    expect(page.locator("#verdict")).to_contain_text("serves alone")
+    return "b" if "Site A serves alone" in page.inner_text("#verdict") else "a"
+
+
+def test_a_link_that_is_cut_from_the_demos_console_goes_degraded_and_returns_once_healed(browser):
+    with link_from("demo", "--rate", "200") as link, visit(browser, link[0]) as page:
+        verdict, between_sites = page.locator("#verdict"), page.locator('[data-link="a:b"]')
+        expect(verdict).to_contain_text("Both sites serve")
+        expect(page.locator("#rate-legend")).to_contain_text(re.compile(r"[1-9]\d+ settled"))
+        expect(page.locator("#latency-legend")).to_contain_text(re.compile(r"\d m?s p99"))
+        expect(page.locator("#hottest li").first).to_be_visible()
+        expect(page.locator("#cutoff")).to_contain_text("the books balance")
+
+        press(page, "Cut the link")
+        expect(between_sites).to_have_attribute("data-state", "cut")
+        expect(verdict).to_contain_text("degraded")
+        site = refusing_site(page)
+        expect(page.locator(f'.site[data-site="{site}"]')).to_contain_text("which holds the grant")
+        expect(page.locator("#timeline")).to_contain_text(f"Site {site.upper()} began to refuse calls")
+
+        page.get_by_label("As seen by").select_option(f"{site}1")
+        expect(verdict).to_contain_text(f"Site {site.upper()} refuses calls")
+        expect(look_up(page, "1")).to_contain_text(f"{site}1 cannot say")
+
+        press(page, "Heal the link")
+        expect(verdict).to_contain_text("Both sites serve")
+        expect(between_sites).to_have_attribute("data-state", "up")
+        expect(page.locator("#timeline")).to_contain_text("The grant is released")
+        expect(look_up(page, "1")).to_contain_text("Balance")
+
+
+def test_the_console_outlives_the_site_that_it_was_watching_however_many_machines_that_has(browser, lab):
+    lab.run("up", "--machines", "5")
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        expect(page.locator(".nodes li")).to_have_count(10)
+        page.get_by_label("As seen by").select_option("a5")
+        press(page, "Kill site A")
+        expect(page.locator("#verdict")).to_contain_text("Site B serves alone")
+        expect(page.locator('.site[data-site="a"] li', has_text="no answer")).to_have_count(5)
+        press(page, "Start site A")
+        expect(page.locator("#verdict")).to_contain_text("Both sites serve")
+
+
+def test_an_old_picture_is_never_shown_as_current(browser, lab):
+    lab.run("up")
+    with browser.new_page() as page:
+        with door_to(lab) as link:
+            page.goto(link[0])
+            expect(page.locator("#verdict")).to_contain_text("Both sites serve")
+            lab.run("pause", "all")
+            expect(page.locator("#verdict")).to_contain_text("No node answers")
+            expect(page.locator("main")).to_have_class("stale")
+            lab.run("resume", "all")
+            expect(page.locator("main")).not_to_have_class("stale")
+        expect(page.locator("#verdict")).to_contain_text("lost its connection")
+        expect(page.locator("main")).to_have_class("stale")
+
+
+def test_transfers_and_accounts_are_looked_up_to_the_last_digit(browser, lab, tmp_path):
+    accounts = tmp_path / "accounts.csv"
+    accounts.write_text(f"account,member,opening_balance,overdraft_limit\n1,7,{2**63 - 1},0\n2,8,0,0\n")
+    lab.run("up", "--accounts", accounts)
+    lab.ask("a", "POST", "/v1/transfers", TRANSFER)
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        expect(page.locator("#cutoff")).to_contain_text("None has been taken")
+        expect(look_up(page, TRANSFER["id"])).to_contain_text("settled")
+        page.locator("#found").get_by_role("button", name="1").click()
+        expect(page.locator("#found")).to_contain_text("9,223,372,036,854,775,806")
+        expect(look_up(page, "3")).to_contain_text("no such account")
+        expect(look_up(page, "../status")).to_contain_text("neither")
+        lab.ask("b", "POST", "/v1/cutoffs")
+        expect(page.locator("#cutoff")).to_contain_text("cut-off 1, over 2 members")
+
+
+def test_a_node_serves_the_console_itself_to_operators_alone_even_at_the_refusing_site(browser, lab):
+    def as_caller(member, site):
+        origin, (_, cert, key) = f"https://{lab.addresses(site)[0]}", lab.files(member)
+        login = [{"origin": origin, "certPath": cert, "keyPath": key}]
+        return visit(browser, f"{origin}/console", client_certificates=login, ignore_https_errors=True)
+
+    lab.run("up", "--sample", "10")
+    with as_caller(7, "a") as page:
+        expect(page.locator("body")).to_contain_text("needs an operator's certificate")
+        assert page.request.get(f"https://{lab.addresses('a')[0]}/console/views").status == 403
+    lab.run("cut", "a:b")
+    with as_caller(None, "a") as at_a, as_caller(None, "b") as at_b:
+        expect(at_a.locator("#verdict")).to_contain_text(re.compile("serves alone|refuses"))
+        page = at_b if "serves alone" in at_a.inner_text("#verdict") else at_a
+        expect(page.locator("#verdict")).to_contain_text(re.compile("refuses calls.*which holds the grant"))
+        expect(page.locator("#lab")).to_be_empty()
+
+
+def status_of(link, method, path, body=None, key=None):
+    headers = {"content-type": "application/json", "meridian-node": "a1", "authorization": f"Bearer {key}"}
+    request = urllib.request.Request(
+        link[1] + path, body and json.dumps(body).encode(), headers, method=method
+    )
+    try:
+        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).status
+    except urllib.error.HTTPError as refusal:
+        return refusal.code
+
+
+def test_without_the_key_there_is_nothing_and_with_it_no_money_moves(browser, lab):
+    lab.run("up", "--sample", "10")
+    with door_to(lab) as link, visit(browser, f"{link[1]}/console/") as page:
+        expect(page.locator("#verdict")).to_contain_text("needs an operator's login")
+        for key in [None, "", link[2][:-1], "0" * 32]:
+            assert status_of(link, "GET", "/console/views", key=key) == 401
+            assert status_of(link, "GET", "/v1/accounts/1", key=key) == 401
+            assert status_of(link, "PUT", "/console/lab/a", {"broken": True}, key) == 401
+        assert status_of(link, "GET", "/console/views", key=link[2]) == 200
+        for path in ["/v1/transfers", "/v1/transfers/batch", "/v1/cutoffs", "/v1/changes", "/v1/losses"]:
+            assert status_of(link, "POST", path, TRANSFER, link[2]) in (404, 405)
+
+        page.goto(link[0])
+        expect(page.locator("#verdict")).to_contain_text("Both sites serve")
+        assert link[2] not in page.url
+        assert page.context.cookies() == []
+
+
+def test_another_site_can_do_nothing_with_an_operator_who_is_logged_in(browser, lab):
+    attack = """async ([door, key]) => {
+        const headers = { authorization: `Bearer ${key}`, "content-type": "application/json" };
+        const tries = [
+            fetch("/console/"),
+            fetch(`${door}/console/views`, { credentials: "include" }),
+            fetch(`${door}/console/lab/a`, { method: "PUT", headers, body: '{"broken": true}' }),
+        ];
+        return (await Promise.allSettled(tries)).map((it) => it.status);
+    }"""
+    lab.run("up")
+    with door_to(lab) as link, door_to(lab) as other, visit(browser, link[0]) as page:
+        expect(page.locator("#verdict")).to_contain_text("Both sites serve")
+        # A page on another port of this machine: the nearest that a stranger can come.
+        stranger = page.context.new_page()
+        stranger.goto(f"{other[1]}/v1/accounts/1")
+        assert stranger.evaluate(attack, [link[1], link[2]]) == ["fulfilled", "rejected", "rejected"]
+        assert all(node["up"] for node in lab.ask("a", "GET", "/v1/status")["nodes"][:3])
+
+
+def test_a_real_cluster_has_no_switches(browser, lab, tmp_path):
+    lab.run("up")
+    for name in ["lab.json", "ca.pem", "operator"]:
+        (tmp_path / name).symlink_to(lab.folder / name)
+    with link_from("console", "--cluster", tmp_path / "lab.json") as link, visit(browser, link[0]) as page:
+        expect(page.locator("#verdict")).to_contain_text("Both sites serve")
+        expect(page.locator("#lab")).to_be_empty()
+        assert status_of(link, "PUT", "/console/lab/a", {"broken": True}, link[2]) == 404
