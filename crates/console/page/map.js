@@ -33,7 +33,7 @@ function verdict(cluster, { mode, grant, seen_by, nodes }) {
     return { tone: "warn", title: sentence(`${holder} serves alone`), text };
   }
   if (mode === "recovering") {
-    const text = sentence(`${holder} holds the grant until then, and members are served meanwhile.`);
+    const text = sentence(`${holder} holds the grant, and serves the members meanwhile.`);
     return { tone: "busy", title: sentence(`${other} is catching up`), text };
   }
   const here = cluster.siteOf(seen_by);

@@ -84,7 +84,7 @@ function words(cluster, { event, message, tellers, peers, pauseMs, epoch }) {
     case "started": return `${who} started`;
     case "contact_lost": return `${who} lost contact with ${names(cluster, peers)}`;
     case "contact_made": return `${who} regained contact with ${names(cluster, peers)}`;
-    case "resumed": return `${who} served again, ${duration(pauseMs)} after noticing`;
+    case "resumed": return `${who} resumed, after ${duration(pauseMs)} without a leader`;
     case "unavailable": return `${who} began to refuse calls`;
   }
   const text = sentence(message.replace(/\bsite ([ab])\b/g, (_, site) => siteName(site)));
