@@ -41,6 +41,11 @@ impl Partition {
         &self.state.register
     }
 
+    /// The epoch in which a transfer would commit here now.
+    pub fn epoch(&self) -> Epoch {
+        self.state.positions.epoch()
+    }
+
     /// Every posting of this epoch or an earlier one is below [`Self::archive_end`]. It is 0 at first.
     pub fn closed_epoch(&self) -> Epoch {
         self.state.positions.closed_epoch()

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use history::{Answer, Attempt, Checker, Event, Request, Verdict};
-use ledger::{DeclineReason, OpeningResult, Outcome, Transfer};
+use history::{Answer, Attempt, Checker, Event, OfficeAttempt, Request, Verdict};
+use ledger::{DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
 use node::{CallId, Input, Time};
 use replication::NodeId;
 use service::{Call, Caller, Reply, RetryReason};
@@ -93,7 +93,9 @@ impl Clients {
         let openings = self.workload.openings().into_iter().map(Event::Opening);
         let cuts = self.cuts.iter().map(|(at, fault)| Event::Fault((*at).into(), fault.clone()));
         let attempts = self.calls.iter().filter_map(Sent::attempt).map(Event::Attempt);
+        let office = self.calls.iter().filter_map(Sent::office_attempt).map(|it| Event::Office(it.into()));
         let mut checker = Checker::default();
+        office.chain([Event::WholeLedger]).for_each(|event| checker.record(&event));
         openings.chain(cuts).chain(attempts).for_each(|event| checker.record(&event));
         checker.verdict()
     }
@@ -104,6 +106,11 @@ impl Clients {
 }
 
 impl Sent {
+    fn office_attempt(&self) -> Option<OfficeAttempt> {
+        let reply = self.reply.as_ref().map(|(at, reply)| ((*at).into(), reply));
+        OfficeAttempt::of(self.caller, &self.call, self.at.into(), reply)
+    }
+
     fn attempt(&self) -> Option<Attempt> {
         let request = match self.call {
             Call::Transfer(transfer) => Request::Transfer(transfer),
@@ -203,6 +210,7 @@ impl World<'_> {
                 check!(opened, "new accounts were answered with {results:?}");
                 openings.iter().for_each(|opening| self.audit_opening(opening.account));
             }
+            (Call::Order(order), reply) => self.audit_order(order, reply),
             _ => {}
         }
         seen(&reply).for_each(|seen| self.trace.tally.note(seen));
@@ -226,8 +234,14 @@ fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
             DeclineReason::InsufficientFunds => Some(Seen::DeclinedForFunds),
             DeclineReason::UnknownAccount => Some(Seen::DeclinedForUnknownAccount),
             DeclineReason::Overflow => Some(Seen::DeclinedForOverflow),
-            _ => None,
+            DeclineReason::AccountBlocked => Some(Seen::DeclinedForBlock),
+            DeclineReason::AccountClosed => Some(Seen::DeclinedForClosure),
         },
+        Reply::Changed { replayed: true, .. } => Some(Seen::ChangeReplayed),
+        Reply::Changed { refusal: None, .. } => Some(Seen::Changed),
+        Reply::Changed { refusal: Some(Refusal::LimitInUse), .. } => Some(Seen::RefusedForLimitInUse),
+        Reply::Changed { refusal: Some(Refusal::DebitsInFlight), .. } => Some(Seen::RefusedForDebitsInFlight),
+        Reply::Cutoff(_) => Some(Seen::Cutoff),
         Reply::Conflict => Some(Seen::Conflict),
         Reply::Forbidden => Some(Seen::Forbidden),
         Reply::Account(_) => Some(Seen::Read),

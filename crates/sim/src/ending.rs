@@ -41,6 +41,7 @@ impl World<'_> {
         // Before anything is sent again: a transfer whose client has gone must finish by itself.
         self.await_quiet();
         self.resolve_transfers();
+        self.repeat_orders();
         self.retries_write_nothing();
         self.read_accounts();
         self.await_quiet();
@@ -54,6 +55,7 @@ impl World<'_> {
         });
         self.compare_replicas();
         self.audit.books();
+        self.audit_office();
         let verdict = self.clients.verdict();
         check!(
             verdict.violations() == 0 || self.audit.gave_up_commits,
@@ -141,6 +143,14 @@ impl World<'_> {
         }
         open.into_iter().for_each(|it| self.clients.insist(self.now, Caller::Operator, Call::Transfer(it)));
         self.await_quiet();
+    }
+
+    /// As late as can be, and before the last reads, which would show it if one took effect again.
+    fn repeat_orders(&mut self) {
+        for call in self.clients.workload.operator.orders().collect::<Vec<_>>() {
+            self.clients.insist(self.now, Caller::Operator, call);
+            self.await_that("an order is answered", |world| world.clients.are_done());
+        }
     }
 
     /// Every ID has a stored outcome by now.

@@ -24,6 +24,7 @@ mod faults;
 mod machine;
 mod network;
 mod nodes;
+mod operator;
 mod run;
 mod schedule;
 mod scripts;

@@ -17,7 +17,7 @@ use crate::world::World;
 /// All that decides a run, but for its seed.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
-    /// Without one, the cluster and its faults are random.
+    /// Without one, the cluster and its faults are random, and odd seeds have an operator at work.
     pub script: Option<&'static Script>,
     /// A safety rule to go without, in order to see the simulator catch that.
     pub removed: Option<Rule>,
@@ -49,6 +49,9 @@ impl Plan {
             match self.script {
                 Some(script) => script.play(&mut world),
                 None => {
+                    if seed % 2 == 1 {
+                        world.clients.workload.add_operator(&mut world.dice);
+                    }
                     world.begin();
                     random_faults(&mut world);
                 }

@@ -5,6 +5,7 @@ use ledger::{AccountId, Amount, Balance, MemberId, Opening, PartitionId, Placeme
 use service::{Call, Caller};
 
 use crate::dice::Dice;
+use crate::operator::Operator;
 
 const MEMBERS: u64 = 3;
 const AMOUNT_MAX: u64 = 120;
@@ -13,6 +14,7 @@ const LATE_ACCOUNTS: u64 = 1 << 40;
 const UNKNOWN_ACCOUNT: u64 = u64::MAX;
 
 pub struct Workload {
+    pub operator: Operator,
     placement: Placement,
     contended: Vec<Opening>,
     /// How often the first of them is chosen outright.
@@ -54,6 +56,7 @@ impl Workload {
         let probes = probes.collect();
         let (hot_percent, doomed_percent) = (dice.pick(&[0, 50]), dice.pick(&[0, 0, 60]));
         Self {
+            operator: Operator::default(),
             placement,
             contended,
             hot_percent,
@@ -63,6 +66,12 @@ impl Workload {
             ids: 0,
             late_accounts: LATE_ACCOUNTS,
         }
+    }
+
+    /// Call it before the accounts are opened. One more is empty, so that some can be closed.
+    pub fn add_operator(&mut self, dice: &mut Dice) {
+        self.operator.percent = dice.pick(&[3, 15]);
+        self.contended.push(opening(13, 0, 0));
     }
 
     /// The accounts that exist before the first transfer.
@@ -83,6 +92,9 @@ impl Workload {
 
     pub fn next(&mut self, dice: &mut Dice) -> (Caller, Call) {
         use Errand::*;
+        if self.operator.percent > 0 && dice.percent(self.operator.percent) {
+            return self.operator.next(dice.pick(&self.contended), account(UNKNOWN_ACCOUNT), dice);
+        }
         let errand = dice.weighted(&[(50, Transfer), (12, Repeat), (6, OtherContent), (30, Read), (2, Open)]);
         let transfer = match (errand, self.earlier_transfer(dice)) {
             (Read, _) => {

@@ -1,12 +1,14 @@
 //! The checks that run all the time, with a view that no client has: of every replica and every disk.
 //!
 //! `logs` watches elections and commits, and from them builds each partition's `truth`. `durability`
-//! holds each acknowledgement against the disks (P1). `books` audits the archives at the end.
+//! holds each acknowledgement against the disks (P1). `books` audits the archives at the end,
+//! and `office` the cut-offs and the audit log.
 //! What clients can see for themselves (P2 to P6) is judged by the `history` crate.
 
 mod books;
 mod durability;
 mod logs;
+mod office;
 mod truth;
 
 use std::collections::BTreeMap;

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use std::mem;
 
 use ledger::{
-    AccountId, ArchiveBatch, ArchivePosition, Command, Decision, Event, IdState, Partition, Record, Request,
-    Transfer, TransferId,
+    AccountId, ArchiveBatch, ArchivePosition, Command, Decision, Epoch, Event, IdState, Partition, Record,
+    Request, Transfer, TransferId,
 };
 use node::disk::Finding;
 use replication::Position;
@@ -58,6 +58,7 @@ impl Truth {
 
     pub fn commit(&mut self, entry: Entry, in_term: u64) {
         let (index, mut events) = (entry.index, Vec::new());
+        let (archive_end, closed_epoch) = (self.ledger.archive_end(), self.ledger.closed_epoch());
         // Replication's own entries have no payload.
         let payload = Some(&entry.data[..]).filter(|payload| !payload.is_empty());
         for command in payload.into_iter().flat_map(node::commands) {
@@ -98,7 +99,18 @@ impl Truth {
                 check!(self.archived.insert(id, position).is_none(), "P2: {id:?} is decided twice");
             }
         }
+        self.audit_postings(archive_end, closed_epoch);
         self.entries.push((entry, in_term));
+    }
+
+    /// The limit in force binds each new posting, and none belongs to a cut-off that was complete here.
+    fn audit_postings(&self, from: ArchivePosition, closed_epoch: Epoch) {
+        for (_, record) in self.records_from(from) {
+            let Record::Posted(posting) = record else { continue };
+            let account = self.ledger.account(posting.account).expect("it has a posting");
+            check!(account.balance.spendable(account.limit) >= 0, "P3: {account:?} is past its limit");
+            check!(posting.epoch > closed_epoch, "{posting:?} comes after its cut-off was complete");
+        }
     }
 
     /// Forgets the entries above an index.
@@ -150,7 +162,10 @@ impl Truth {
     }
 
     pub fn records(&self) -> impl Iterator<Item = (ArchivePosition, Record)> {
-        let mut next = ArchivePosition(0);
+        self.records_from(ArchivePosition(0))
+    }
+
+    fn records_from(&self, mut next: ArchivePosition) -> impl Iterator<Item = (ArchivePosition, Record)> {
         std::iter::from_fn(move || {
             let position = next;
             let (record, len) = (position.0 < self.archive.len() as u64).then(|| self.record(position))?;

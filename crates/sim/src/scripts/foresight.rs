@@ -14,32 +14,38 @@ scripts![credit_answered_by_a_lost_leader_is_read, credit_answered_by_a_lost_lea
 
 const P1: PartitionId = PartitionId(1);
 
-/// Partition 0 gets a new leader, which the votes from partition 1 do not reach.
-fn answer_a_credit_and_lose_its_leader(world: &mut World) -> Transfer {
+/// The partition `to` gets a new leader, which the votes from the partition `from` do not reach.
+pub(super) fn answer_a_credit_and_lose_its_leader(
+    world: &mut World,
+    from: PartitionId,
+    to: PartitionId,
+) -> Transfer {
     world.level_out();
-    let sender = Nodes::from_iter(world.leader(P1));
+    let [sender, leader] = [from, to].map(|partition| Nodes::from_iter(world.leader(partition)));
     let votes = move |packet: &Envelope| {
-        packet.goes(sender, ALL) && matches!(packet.message, Message::Work(_, P0, _))
+        packet.goes(sender, ALL)
+            && matches!(packet.message, Message::Work(_, partition, _) if partition == to)
     };
+    let appends = move |packet: &Envelope| append(packet, leader, ALL);
     world.hold(votes);
-    let transfer = world.clients.workload.probe_transfer_between(P1, P0);
-    let call = world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+    let transfer = world.clients.workload.probe_transfer_between(from, to);
+    let call = world.call(leader.id(), Caller::Operator, Call::Transfer(transfer));
     world.reach("the credit is expected", |world| {
-        world.audit.truth(P0).ledger.expected().lists(transfer.credit)
+        world.audit.truth(to).ledger.expected().lists(transfer.credit)
     });
-    world.hold(|packet| append(packet, A1, ALL));
+    world.hold(appends);
     world.release(votes);
-    world.reach("a1 answers", |world| world.is_answered(call));
-    world.hold(move |packet| votes(packet) || append(packet, A1, ALL));
-    world.kill(A1);
-    world.reach("another leads", |world| world.leader(P0).is_some());
+    world.reach("the leader answers", |world| world.is_answered(call));
+    world.hold(move |packet| votes(packet) || appends(packet));
+    world.kill(leader);
+    world.reach("another leads", |world| world.leader(to).is_some());
     world.wait(20..=30);
-    world.require("the credit is not in the log", world.audit.truth(P0).ruling(transfer.id).is_none());
+    world.require("the credit is not in the log", world.audit.truth(to).ruling(transfer.id).is_none());
     transfer
 }
 
 fn credit_answered_by_a_lost_leader_is_read(world: &mut World) {
-    answer_a_credit_and_lose_its_leader(world);
+    answer_a_credit_and_lose_its_leader(world, P1, P0);
     world.read(A2);
     world.wait(300..=400);
     world.read(A2);
@@ -48,7 +54,7 @@ fn credit_answered_by_a_lost_leader_is_read(world: &mut World) {
 }
 
 fn credit_answered_by_a_lost_leader_is_spent(world: &mut World) {
-    let credit = answer_a_credit_and_lose_its_leader(world);
+    let credit = answer_a_credit_and_lose_its_leader(world, P1, P0);
     let balance = world.audit.truth(P0).ledger.account(credit.credit).expect("it is open").balance;
     let all = world.clients.workload.spend_probe_account(P0, balance.0 as u64 + credit.amount.get());
     world.call(A2.id(), Caller::Operator, Call::Transfer(all));

@@ -9,6 +9,7 @@ mod degraded;
 mod disks;
 mod foresight;
 mod grants;
+mod office;
 mod outages;
 mod overrides;
 mod races;
@@ -30,6 +31,7 @@ impl Script {
             disks::SCRIPTS,
             races::SCRIPTS,
             foresight::SCRIPTS,
+            office::SCRIPTS,
             grants::SCRIPTS,
             overrides::SCRIPTS,
         ]

@@ -1,0 +1,88 @@
+//! What an operator does amid the load: cut-offs, and changes to the very accounts that contend, with late
+//! repeats of old orders, reused IDs, and members who try to give orders.
+
+use history::OfficeRequest;
+use ledger::{AccountId, Action, Amount, Change, Epoch, MemberId, Opening, OrderId, TransferId};
+use service::{Call, Caller};
+
+use crate::dice::Dice;
+
+#[derive(Default)]
+pub struct Operator {
+    /// How many of a hundred requests are the operator's.
+    pub percent: u32,
+    orders: Vec<(OrderId, Action)>,
+    cutoffs: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Errand {
+    Change,
+    CutOff,
+    Repeat,
+    OtherContent,
+    Impostor,
+    Fetch,
+}
+
+impl Operator {
+    pub fn orders(&self) -> impl Iterator<Item = Call> {
+        self.orders.iter().map(|&(id, action)| OfficeRequest::Order(id, action).into())
+    }
+
+    /// Its IDs are those of the transfers too, which must do no harm.
+    pub fn order(&mut self, action: Action) -> Call {
+        self.cutoffs += u64::from(action == Action::CutOff);
+        self.order_with_id(TransferId(self.orders.len() as u128 + 1), action)
+    }
+
+    pub fn next(&mut self, target: Opening, unknown: AccountId, dice: &mut Dice) -> (Caller, Call) {
+        use Errand::*;
+        let errand = dice.weighted(&[
+            (50, Change),
+            (16, CutOff),
+            (18, Repeat),
+            (3, OtherContent),
+            (3, Impostor),
+            (10, Fetch),
+        ]);
+        let account = if dice.percent(3) { unknown } else { target.account };
+        let change = Action::Change(change(account, target.member, dice));
+        let earlier = (!self.orders.is_empty()).then(|| dice.pick(&self.orders));
+        let call = match (errand, earlier) {
+            (Fetch, _) => {
+                let number = dice.percent(70).then(|| Epoch(dice.within(1..=self.cutoffs + 1)));
+                return (dice.pick(&[Caller::Operator, Caller::Member(target.member)]), Call::Cutoff(number));
+            }
+            (Impostor, _) => {
+                return (Caller::Member(target.member), OfficeRequest::Order(TransferId(0), change).into());
+            }
+            (Repeat, Some((id, action))) => OfficeRequest::Order(id, action).into(),
+            (OtherContent, Some((id, _))) => self.order_with_id(id, change),
+            (CutOff, _) => self.order(Action::CutOff),
+            _ => self.order(change),
+        };
+        (Caller::Operator, call)
+    }
+
+    fn order_with_id(&mut self, id: OrderId, action: Action) -> Call {
+        self.orders.push((id, action));
+        OfficeRequest::Order(id, action).into()
+    }
+}
+
+/// Bars are lifted more often than they are set, so that most transfers still contend for funds.
+fn change(account: AccountId, member: MemberId, dice: &mut Dice) -> Change {
+    let limit = dice.pick(&[0, 0, 20, 50, 200, 400]).try_into().expect("a valid limit");
+    let amount =
+        if dice.percent(5) { Amount::MAX } else { dice.within(1..=100).try_into().expect("a valid amount") };
+    dice.weighted(&[
+        (2, Change::Block(account)),
+        (6, Change::Unblock(account)),
+        (2, Change::Close(account)),
+        (7, Change::SetLimit(account, limit)),
+        (4, Change::Fund(account, amount)),
+        (1, Change::Suspend(member)),
+        (3, Change::Reinstate(member)),
+    ])
+}
