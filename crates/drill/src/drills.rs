@@ -68,6 +68,7 @@ impl Drill {
             build_backlog(&mut stage, options)?;
         }
         let fault_at = Duration::from_secs((stage.settings.span.as_secs() / 5).clamp(1, 10));
+        stage.settings.feeds |= matches!(self, Self::Chaos);
         let (workload, seed) = (stage.workload(), stage.settings.seed);
         let mut trial = match self {
             Self::RetryStorm => {

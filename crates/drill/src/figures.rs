@@ -38,6 +38,9 @@ pub struct Figures {
     pub read_p50_ms: Option<f64>,
     pub read_p99_ms: Option<f64>,
     pub read_p999_ms: Option<f64>,
+    /// With feeds followed: from a transfer's acknowledgement until its credit is in the paid member's feed.
+    pub feed_p50_ms: Option<f64>,
+    pub feed_p99_ms: Option<f64>,
     pub resubmissions: u64,
     pub resubmission_p99_ms: Option<f64>,
     /// Attempts at a transfer that met `retry` or silence.
@@ -100,6 +103,7 @@ pub(crate) struct Observations {
     pub span: Duration,
     pub timeline: Timeline,
     pub floor: Latencies,
+    pub feed_lags: Latencies,
     pub usage: Option<Usage>,
     pub elections: u64,
     pub grants: u64,
@@ -111,7 +115,17 @@ pub(crate) struct Observations {
 
 impl Figures {
     pub(crate) fn new(seen: Observations) -> Self {
-        let Observations { settings, span, mut timeline, mut floor, usage, marks, verdict, .. } = seen;
+        let Observations {
+            settings,
+            span,
+            mut timeline,
+            mut floor,
+            mut feed_lags,
+            usage,
+            marks,
+            verdict,
+            ..
+        } = seen;
         let all = Duration::ZERO..Duration::MAX;
         let [mut transfers, mut reads, mut repeats] =
             [Timeline::transfers, Timeline::reads, Timeline::repeats]
@@ -146,6 +160,8 @@ impl Figures {
             read_p50_ms: reads.quantile(0.5).map(ms),
             read_p99_ms: reads.quantile(0.99).map(ms),
             read_p999_ms: reads.quantile(0.999).map(ms),
+            feed_p50_ms: feed_lags.quantile(0.5).map(ms),
+            feed_p99_ms: feed_lags.quantile(0.99).map(ms),
             resubmissions: repeats.count(),
             resubmission_p99_ms: repeats.quantile(0.99).map(ms),
             retries: timeline.retries,

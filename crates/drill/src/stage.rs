@@ -28,6 +28,8 @@ pub struct Settings {
     pub accounts: u64,
     pub shape: Shape,
     pub seed: u64,
+    /// Whether every bank follows its feed, and some look transfers up.
+    pub feeds: bool,
     /// Whether the lab was made for this run, so that nobody else uses it or does things to it.
     pub owns_lab: bool,
 }
@@ -69,8 +71,8 @@ impl Stage {
         let Settings { rate, span, accounts, shape, seed, .. } = settings;
         Ok(Self {
             brief: Brief { cluster: cluster.id, accounts_seed, accounts, shape, seed, rate, span },
-            crew: Crew::default(),
             cluster: cluster.clone(),
+            crew: Crew::default(),
             load_time: started.elapsed(),
             load: Load::new(cluster, population.clone(), Recording::On(history))?,
             watch: Watch::start(cluster)?,

@@ -52,6 +52,10 @@ impl Figures {
             ),
             ("Unrest", format!("elections {elections}, grants {grants}, attempts retried {retries}")),
         ];
+        if self.feed_p50_ms.is_some() {
+            let [p50, p99] = [self.feed_p50_ms, self.feed_p99_ms].map(millis);
+            rows.push(("Feeds", format!("p50 {p50}, p99 {p99} from the payer's answer to the payee's feed")));
+        }
         if self.generators > 1 {
             let (generators, blur) = (self.generators, millis(self.widened_p99_ms));
             rows.push((

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use load::{Job, Pace, Stream, Timeline};
+use load::{Job, Pace, Readers, Stream, Timeline};
 use service::Status;
 
 use crate::figures::{Figures, Mark, Observations};
@@ -32,13 +32,18 @@ pub(crate) struct Trial {
     paced: Vec<Range<Duration>>,
     floor: Option<JoinHandle<Result<Vec<Duration>>>>,
     probing: Arc<AtomicBool>,
+    readers: Option<Readers>,
 }
 
 impl Trial {
     pub fn start(mut stage: Stage, jobs: impl Iterator<Item = Job> + Clone + Send + 'static) -> Result<Self> {
         (stage.progress)("connecting the members");
         let pace = if stage.lab.is_some() { Pace::open_loop } else { Pace::on_own_machine };
-        let stream = stage.load.offer(jobs, pace(stage.settings.rate / u64::from(stage.crew.share().of)))?;
+        let readers =
+            stage.settings.feeds.then(|| Readers::connect(&stage.cluster, &stage.load)).transpose()?;
+        let stream =
+            stage.load.offer(jobs.clone(), pace(stage.settings.rate / u64::from(stage.crew.share().of)))?;
+        readers.iter().for_each(|readers| readers.look_up(jobs.clone(), &stream));
         stage.crew.start(&stage.load);
         stage.meter.iter_mut().for_each(lab::Meter::restart);
         let probing = Arc::new(AtomicBool::new(true));
@@ -56,6 +61,7 @@ impl Trial {
             paced: Vec::new(),
             floor,
             probing,
+            readers,
         })
     }
 
@@ -125,9 +131,10 @@ impl Trial {
         }
         self.stage.look_now();
         self.probing.store(false, Relaxed);
-        let Self { mut stage, stream, marks, terms, epochs, paced, floor, .. } = self;
+        let Self { mut stage, stream, marks, terms, epochs, paced, floor, readers, .. } = self;
         let usage = stage.meter.as_ref().map(lab::Meter::usage);
         let floor = floor.map(|floor| floor.join().expect("the probe does not panic")).transpose()?;
+        let started = Instant::now() - stream.elapsed();
         let (span, mut timeline, generators) = (stream.end(), stream.finish()?, stage.crew.share().of);
         (stage.progress)("gathering the history");
         std::mem::take(&mut stage.crew).finish(&mut timeline)?;
@@ -140,7 +147,10 @@ impl Trial {
                 .and_then(|(audit, len)| stage.see_through(audit, len, "reading the accounts back")),
             count => Err(anyhow!("{count} requests were never answered")),
         };
-        stage.failures.extend(audited.err().map(|error| format!("{error:#}")));
+        let read = readers.map_or(Ok(()), Readers::finish);
+        stage
+            .failures
+            .extend([audited, read].into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
         stage.look_now();
         (stage.progress)("checking the history");
         Ok(Figures::new(Observations {
@@ -150,6 +160,7 @@ impl Trial {
             span,
             timeline,
             floor: floor.unwrap_or_default().into_iter().collect(),
+            feed_lags: stage.load.feed_lags(started.elapsed()),
             usage,
             elections: terms.values().map(|seen| seen.end - seen.start).sum(),
             grants: epochs.map_or(0, |seen| seen.end - seen.start),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply, RetryReason};
 use uuid::Uuid;
 
-use crate::OfficeAttempt;
+use crate::{Lookup, OfficeAttempt, Page};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Event {
@@ -22,6 +22,8 @@ pub enum Event {
     Office(Box<OfficeAttempt>),
     /// No money has ever moved in this ledger but as the history records. So it explains each cut-off.
     WholeLedger,
+    Lookup(Lookup),
+    Page(Page),
 }
 
 /// Nanoseconds on the recorder's clock, from any origin. Equal times are taken as concurrent.

@@ -21,6 +21,8 @@ mod file;
 mod lines;
 mod office;
 mod office_lines;
+mod past;
+mod past_lines;
 mod verdict;
 
 pub use check::Checker;
@@ -28,4 +30,5 @@ pub use event::{Answer, Attempt, Event, Fault, Request, Site, Time};
 pub use file::{ReadError, Reader, Writer};
 pub use lines::{read_lines, write_line};
 pub use office::{OfficeAnswer, OfficeAttempt, OfficeRequest};
+pub use past::{Found, Lookup, Page};
 pub use verdict::{Coverage, Promise, Verdict, Violations};

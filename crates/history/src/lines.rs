@@ -21,6 +21,7 @@ use service::{Caller, RetryReason};
 use uuid::Uuid;
 
 use crate::office_lines::OfficeLine;
+use crate::past_lines::{LookupLine, PageLine};
 use crate::{Answer, Attempt, Event, Fault, ReadError, Request, Site, Time};
 
 const LINE_LEN_MAX: u64 = 1 << 20;
@@ -54,6 +55,8 @@ enum Line {
     Read(ReadLine),
     Office(OfficeLine),
     WholeLedger,
+    Lookup(LookupLine),
+    Page(PageLine),
     LinkCut { at: Time },
     LinkHealed { at: Time },
     Note { at: Time, text: String },
@@ -156,6 +159,8 @@ impl From<&Event> for Line {
             }
             Event::Office(ref attempt) => Self::Office(attempt.as_ref().into()),
             Event::WholeLedger => Self::WholeLedger,
+            Event::Lookup(lookup) => Self::Lookup(lookup.into()),
+            Event::Page(ref page) => Self::Page(page.into()),
             Event::Fault(at, Fault::LinkCut) => Self::LinkCut { at },
             Event::Fault(at, Fault::LinkHealed) => Self::LinkHealed { at },
             Event::Fault(at, Fault::Other(ref text)) => Self::Note { at, text: text.clone() },
@@ -191,6 +196,8 @@ impl TryFrom<Line> for Event {
             }
             Line::Office(line) => Ok(Self::Office(Box::new(line.try_into()?))),
             Line::WholeLedger => Ok(Self::WholeLedger),
+            Line::Lookup(line) => line.try_into().map(Self::Lookup),
+            Line::Page(line) => line.try_into().map(Self::Page),
             Line::LinkCut { at } => Ok(Self::Fault(at, Fault::LinkCut)),
             Line::LinkHealed { at } => Ok(Self::Fault(at, Fault::LinkHealed)),
             Line::Note { at, text } => Ok(Self::Fault(at, Fault::Other(text))),

@@ -22,10 +22,12 @@ pub enum Promise {
     Changes,
     /// A cut-off is of one instant, adds up to zero, and is the same whenever it is fetched.
     Cutoffs,
+    Lookups,
+    Feeds,
 }
 
 impl Promise {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 11] = [
         Self::P2,
         Self::P3,
         Self::P4,
@@ -34,6 +36,8 @@ impl Promise {
         Self::Answers,
         Self::Changes,
         Self::Cutoffs,
+        Self::Lookups,
+        Self::Feeds,
         Self::Recording,
     ];
 
@@ -47,6 +51,8 @@ impl Promise {
             Self::Answers => "refusals are true, and only owners debit or read",
             Self::Changes => "an operator's change binds once, and in order",
             Self::Cutoffs => "a cut-off is one instant, and adds up to zero",
+            Self::Lookups => "a lookup tells the truth, to the two members only",
+            Self::Feeds => "a feed has its member's postings, each once",
             Self::Recording => "the history agrees with itself",
         }
     }
@@ -84,6 +90,12 @@ pub struct Coverage {
     pub accounts_moved: u64,
     /// Those that were read after all their transfers were acknowledged.
     pub accounts_reconciled: u64,
+    pub lookups: u64,
+    pub lookups_of_nothing: u64,
+    /// Seen in feeds.
+    pub postings: u64,
+    /// Feeds that were read to their end, and so checked for what is missing there.
+    pub feeds_ended: u64,
     pub cuts: u64,
     /// Final answers to transfers that were first sent, and answered, within one cut.
     pub answers_in_cuts: u64,
@@ -131,6 +143,12 @@ impl Coverage {
                 "{} taken, {} fetched; {} positions, {} to the unit",
                 self.cutoffs, self.cutoffs_fetched, self.positions, self.positions_exact
             ),
+            Promise::Lookups => {
+                format!("{} lookups, {} of them found nothing", self.lookups, self.lookups_of_nothing)
+            }
+            Promise::Feeds => {
+                format!("{} postings, {} feeds read to the end", self.postings, self.feeds_ended)
+            }
             Promise::Recording => format!("{} attempts, {} inconclusive", self.attempts, self.inconclusive),
         }
     }
@@ -145,6 +163,8 @@ impl Coverage {
             Promise::Answers => self.attempts - self.inconclusive,
             Promise::Changes => self.changes,
             Promise::Cutoffs => self.cutoffs,
+            Promise::Lookups => self.lookups,
+            Promise::Feeds => self.postings,
             Promise::Recording => self.attempts,
         }
     }

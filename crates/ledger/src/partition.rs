@@ -255,7 +255,7 @@ impl Partition {
         let Some(balance) = account.balance.credit(transfer.amount) else {
             return Outcome::Declined(DeclineReason::Overflow);
         };
-        let cause = Cause::Transfer(transfer.id, self.state.positions.epoch());
+        let cause = Cause::Transfer(transfer, self.state.positions.epoch());
         book(account, cause, balance, &mut self.state, &mut self.records);
         self.state.debits.note_credit(account.id, transfer.amount);
         self.state.debits.review(account.account(&self.state.suspended), self.state.post.debit_votes());
@@ -274,7 +274,7 @@ impl Partition {
         if settled {
             let balance = account.balance.debit(transfer.amount, account.limit).expect("it was reserved");
             let committed_in = self.state.post.placement.of_account(transfer.credit);
-            let cause = Cause::Transfer(transfer.id, self.state.positions.epoch_of(committed_in));
+            let cause = Cause::Transfer(transfer, self.state.positions.epoch_of(committed_in));
             book(account, cause, balance, &mut self.state, &mut self.records);
         }
         self.state.debits.review(account.account(&self.state.suspended), self.state.post.debit_votes());
@@ -308,7 +308,7 @@ impl Partition {
 /// Why a balance changes.
 pub(crate) enum Cause {
     /// With the epoch in which it committed.
-    Transfer(TransferId, Epoch),
+    Transfer(Transfer, Epoch),
     Funding(OrderId),
 }
 
@@ -322,18 +322,19 @@ pub(crate) fn book(
 ) {
     let Row { id, member, last_record: previous, .. } = *account;
     let change = balance.0 - account.balance.0;
-    let (transfer, epoch, funding) = match cause {
-        Cause::Transfer(id, epoch) => {
+    let (transfer, epoch, counterparty) = match cause {
+        Cause::Transfer(transfer, epoch) => {
             positions.post(member, change, epoch);
-            (id, epoch, false)
+            (transfer.id, epoch, Some(if transfer.debit == id { transfer.credit } else { transfer.debit }))
         }
         Cause::Funding(id) => {
             positions.issue(member, change);
-            (id, positions.epoch(), true)
+            (id, positions.epoch(), None)
         }
     };
     let late = epoch < positions.epoch();
-    let posting = Posting { transfer, account: id, member, change, balance, epoch, late, funding, previous };
+    let posting =
+        Posting { transfer, account: id, member, change, balance, epoch, late, counterparty, previous };
     account.last_record = records.push(&Record::Posted(posting));
     account.balance = balance;
     feeds.note(member, account.last_record, records);

@@ -14,18 +14,18 @@ use crate::{AccountId, ArchivePosition, Balance, Epoch, Posting, Record, Transfe
 pub struct Movement {
     pub transfer: TransferId,
     pub account: AccountId,
+    /// `None` for a funding: the money came from the issuer, and `transfer` is the operator's order.
+    pub counterparty: Option<AccountId>,
     /// Negative for a debit.
     pub change: i64,
     pub balance: Balance,
     /// The first cut-off that holds it.
     pub cutoff: Epoch,
-    /// The money came from the issuer, and `transfer` is the ID of an operator's order.
-    pub funding: bool,
 }
 
 impl From<Posting> for Movement {
-    fn from(Posting { transfer, account, change, balance, epoch, funding, .. }: Posting) -> Self {
-        Self { transfer, account, change, balance, cutoff: epoch, funding }
+    fn from(Posting { transfer, account, change, balance, epoch, counterparty, .. }: Posting) -> Self {
+        Self { transfer, account, change, balance, cutoff: epoch, counterparty }
     }
 }
 

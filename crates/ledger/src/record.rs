@@ -37,8 +37,8 @@ pub struct Posting {
     pub epoch: Epoch,
     /// A debit that was posted after its partition had entered a later epoch.
     pub late: bool,
-    /// The money came from the issuer, and `transfer` is the ID of an operator's order.
-    pub funding: bool,
+    /// The transfer's other account. For a funding there is none, and `transfer` is the operator's order.
+    pub counterparty: Option<AccountId>,
     /// The account's previous posting, or its opening.
     pub previous: ArchivePosition,
 }

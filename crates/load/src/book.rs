@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use history::{Answer, Attempt, Checker, Event, Request, Verdict, Writer};
+use history::{Answer, Attempt, Checker, Event, Request, Time, Verdict, Writer};
 use ledger::TransferId;
 
 use crate::population::scramble;
-use crate::{Job, Population};
+use crate::{Job, Latencies, Population};
 
 /// One transfer in so many is submitted again at the end. A forgotten decline moves no money, so no
 /// balance would show it.
@@ -27,6 +27,9 @@ pub(crate) struct Book {
     /// One bit for each account.
     named: Vec<u64>,
     to_ask_again: Vec<Request>,
+    /// For the same sample: each outcome told, and each credit seen in a feed.
+    told: Vec<(TransferId, Time)>,
+    fed: Vec<(TransferId, Time)>,
 }
 
 impl Book {
@@ -38,14 +41,18 @@ impl Book {
             file: file.map(Writer::new),
             named,
             to_ask_again: Vec::new(),
+            told: Vec::new(),
+            fed: Vec::new(),
         }
     }
 
     pub fn record_attempt(&mut self, attempt: Attempt) {
         let accounts = match attempt.request {
             Request::Transfer(transfer) => {
-                let is_decided = matches!(attempt.answer, Some((_, Answer::Decided { .. })));
-                if is_decided && is_asked_again(transfer.id) {
+                if let Some((at, Answer::Decided { .. })) = attempt.answer
+                    && is_asked_again(transfer.id)
+                {
+                    self.told.push((transfer.id, at));
                     self.to_ask_again.push(attempt.request);
                 }
                 [transfer.debit, transfer.credit]
@@ -62,6 +69,10 @@ impl Book {
     }
 
     pub fn record(&mut self, event: &Event) {
+        if let Event::Page(page) = event {
+            let sample = page.postings.iter().filter(|it| it.change > 0 && is_asked_again(it.transfer));
+            self.fed.extend(sample.map(|credit| (credit.transfer, page.answered)));
+        }
         self.checker.record(event);
         if let Some(Ok(writer)) = &mut self.file
             && let Err(error) = writer.record(event)
@@ -81,6 +92,18 @@ impl Book {
         let requests = (0..again.len()).map(move |place| again[place]).chain(reads);
         let job = |(place, request)| Job { due: Duration::ZERO, request, is_repeat: true, site: place % 2 };
         (requests.enumerate().map(job), len)
+    }
+
+    /// A credit that is in its feed before the payer has heard counts as no lag.
+    pub fn feed_lags(&self, since: Time) -> Latencies {
+        let mut told = self.told.clone();
+        told.sort_unstable();
+        let lag = |&(id, fed): &(TransferId, Time)| {
+            let &(_, first) =
+                told.get(told.partition_point(|it| it.0 < id)).filter(|it| it.0 == id && it.1 >= since)?;
+            Some(Duration::from_nanos(fed.0.saturating_sub(first.0)))
+        };
+        self.fed.iter().filter_map(lag).collect()
     }
 
     pub fn close(self) -> Result<Verdict> {

@@ -85,6 +85,11 @@ impl Population {
         (account.get() - self.first_number) / self.stride
     }
 
+    pub(crate) fn has(&self, account: AccountId) -> bool {
+        let offset = account.get().checked_sub(self.first_number);
+        offset.is_some_and(|offset| offset.is_multiple_of(self.stride) && offset / self.stride < self.len)
+    }
+
     /// The position in [`Self::members`] of the bank that holds this account.
     pub(crate) fn bank(&self, index: u64) -> usize {
         if self.shape.near_limits {

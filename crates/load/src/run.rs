@@ -20,7 +20,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::book::Book;
 use crate::lane::Lane;
 use crate::lines::Directory;
-use crate::{Job, Population, Share, Timeline};
+use crate::{Job, Latencies, Population, Share, Timeline};
 
 /// Several seconds' worth.
 const NOTE_BATCHES_MAX: usize = 16_384;
@@ -103,8 +103,8 @@ pub enum Recording {
 /// The clients of one population, and all that they have seen.
 #[derive(Clone)]
 pub struct Load {
-    population: Population,
-    directory: Arc<Directory>,
+    pub(crate) population: Population,
+    pub(crate) directory: Arc<Directory>,
     placement: Option<Placement>,
     pub(crate) clock: Clock,
     book: Arc<Mutex<Option<Book>>>,
@@ -207,6 +207,18 @@ impl Load {
         } else if let Some(book) = &mut *lock(&self.book) {
             attempts.into_iter().for_each(|attempt| book.record_attempt(attempt));
         }
+    }
+
+    pub(crate) fn record_events(&self, events: impl Iterator<Item = Event>) {
+        if let Some(book) = &mut *lock(&self.book) {
+            events.for_each(|event| book.record(&event));
+        }
+    }
+
+    /// For a sample of the credits of the last `span`: the time from their acknowledgement to their feed.
+    pub fn feed_lags(&self, span: Duration) -> Latencies {
+        let since = Time::from(self.clock.0.elapsed().saturating_sub(span));
+        lock(&self.book).as_ref().map(|book| book.feed_lags(since)).unwrap_or_default()
     }
 
     pub(crate) fn take_attempts(&self) -> Vec<Attempt> {

@@ -89,7 +89,7 @@ impl Clients {
         })
     }
 
-    pub fn verdict(&self) -> Verdict {
+    pub fn verdict(&self, read: &[Event]) -> Verdict {
         let openings = self.workload.openings().into_iter().map(Event::Opening);
         let cuts = self.cuts.iter().map(|(at, fault)| Event::Fault((*at).into(), fault.clone()));
         let attempts = self.calls.iter().filter_map(Sent::attempt).map(Event::Attempt);
@@ -97,6 +97,7 @@ impl Clients {
         let mut checker = Checker::default();
         office.chain([Event::WholeLedger]).for_each(|event| checker.record(&event));
         openings.chain(cuts).chain(attempts).for_each(|event| checker.record(&event));
+        read.iter().for_each(|event| checker.record(event));
         checker.verdict()
     }
 
@@ -180,6 +181,7 @@ impl World<'_> {
         if self.clients.next_request <= self.now {
             let count = self.dice.weighted(&[(6, 1), (2, 3), (1, 12)]);
             self.request(count);
+            self.read_something();
             self.clients.next_request = self.now + self.dice.up_to(2 * self.setup.request_gap * count as u32);
         }
         let now = self.now;
@@ -199,8 +201,8 @@ impl World<'_> {
         say!(self, Calls, "reply {} from {}: {reply:?}", id.0, name(node));
         let process = self.machines[nodes::index(node)].process.as_mut().expect("only a process replies");
         check!(process.calls.remove(&id).is_some(), "{} replied to call {} twice", name(node), id.0);
-        let Sent { caller, call, .. } = &self.clients.calls[id.0 as usize];
-        let (caller, call) = (*caller, call.clone());
+        let Sent { caller, call, at, .. } = &self.clients.calls[id.0 as usize];
+        let (caller, call, sent) = (*caller, call.clone(), *at);
         match (&call, &reply) {
             (&Call::Transfer(transfer), &Reply::Decided { outcome, .. }) => {
                 self.audit_outcome(transfer, outcome)
@@ -221,6 +223,7 @@ impl World<'_> {
         } else {
             self.clients.errands.retain(|errand| !same(errand));
         }
+        self.hear_as_reader(caller, &call, sent, &reply);
         self.clients.calls[id.0 as usize].reply = Some((self.now, reply));
         self.clients.find_due();
     }

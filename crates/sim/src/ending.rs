@@ -44,6 +44,7 @@ impl World<'_> {
         self.repeat_orders();
         self.retries_write_nothing();
         self.read_accounts();
+        self.finish_feeds();
         self.await_quiet();
         self.await_that("the logs are short", Self::logs_are_short);
         self.await_that("no ledger is lent out", |world| {
@@ -56,7 +57,7 @@ impl World<'_> {
         self.compare_replicas();
         self.audit.books();
         self.audit_office();
-        let verdict = self.clients.verdict();
+        let verdict = self.clients.verdict(&self.readers.history);
         check!(
             verdict.violations() == 0 || self.audit.gave_up_commits,
             "the history breaks a promise\n{verdict}"

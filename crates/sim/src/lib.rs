@@ -25,6 +25,7 @@ mod machine;
 mod network;
 mod nodes;
 mod operator;
+mod readers;
 mod run;
 mod schedule;
 mod scripts;

@@ -18,6 +18,7 @@ use crate::failure::fail;
 use crate::machine::Machine;
 use crate::network::{Envelope, Network};
 use crate::nodes::{self, name};
+use crate::readers::Readers;
 use crate::setup::Setup;
 use crate::tally::Seen;
 use crate::trace::{Trace, say, take_node_log};
@@ -35,6 +36,7 @@ pub struct World<'run> {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub clients: Clients,
+    pub readers: Readers,
     pub audit: Audit,
     pub trace: &'run mut Trace,
     effects: Vec<Effect>,
@@ -60,6 +62,7 @@ impl<'run> World<'run> {
             machines: setup.nodes.iter().map(machine).collect(),
             network: Network::new(&setup),
             clients: Clients::new(&setup, &mut dice),
+            readers: Readers::default(),
             audit: Audit::new(&setup),
             topology: setup.topology(),
             now: Time::ZERO,

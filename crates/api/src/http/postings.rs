@@ -33,6 +33,7 @@ struct PostingJson {
     balance: String,
     cutoff: String,
     funding: bool,
+    counterparty: Option<String>,
 }
 
 impl From<&Movement> for PostingJson {
@@ -43,17 +44,19 @@ impl From<&Movement> for PostingJson {
             amount: posting.change.to_string(),
             balance: posting.balance.0.to_string(),
             cutoff: posting.cutoff.to_string(),
-            funding: posting.funding,
+            funding: posting.counterparty.is_none(),
+            counterparty: posting.counterparty.map(|account| account.to_string()),
         }
     }
 }
 
-pub const CSV_HEADER: &str = "transfer,account,amount,balance,cutoff,funding\n";
+pub const CSV_HEADER: &str = "transfer,account,amount,balance,cutoff,funding,counterparty\n";
 
 /// No field can hold a comma or a quote.
 pub fn csv_row(posting: &Movement) -> String {
-    let PostingJson { transfer, account, amount, balance, cutoff, funding } = posting.into();
-    format!("{transfer},{account},{amount},{balance},{cutoff},{funding}\n")
+    let PostingJson { transfer, account, amount, balance, cutoff, funding, counterparty } = posting.into();
+    let counterparty = counterparty.unwrap_or_default();
+    format!("{transfer},{account},{amount},{balance},{cutoff},{funding},{counterparty}\n")
 }
 
 #[derive(Clone, Debug, Serialize)]

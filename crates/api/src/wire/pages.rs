@@ -128,7 +128,8 @@ fn encode_postings(postings: &[Movement]) -> Vec<proto::Posting> {
         amount: posting.change,
         balance: posting.balance.0,
         cutoff: posting.cutoff.0,
-        funding: posting.funding,
+        funding: posting.counterparty.is_none(),
+        counterparty: posting.counterparty.map_or(0, AccountId::get),
     };
     postings.iter().map(encode).collect()
 }
@@ -141,7 +142,7 @@ fn decode_postings(postings: Vec<proto::Posting>) -> Option<Vec<Movement>> {
             change: posting.amount,
             balance: Balance(posting.balance),
             cutoff: Epoch(posting.cutoff),
-            funding: posting.funding,
+            counterparty: posting.counterparty.try_into().ok(),
         })
     };
     postings.into_iter().map(decode).collect()

@@ -8,6 +8,7 @@ use super::cutoffs::Gains;
 use super::orders::Amendment;
 use super::reads::{self, Read};
 use super::shards::Shards;
+use super::take_while;
 use super::terms::{Span, Terms};
 use super::timeline::{Leg, Timeline};
 use crate::{Promise, Request, Time, Verdict};
@@ -48,6 +49,10 @@ impl Books {
         self.shards
             .iter()
             .map(|book| book.openings.iter().map(|opening| (opening.account, opening.member)).collect())
+    }
+
+    pub fn openings_by_shard(&self) -> impl Iterator<Item = &[Opening]> {
+        self.shards.iter().map(|book| &*book.openings)
     }
 
     /// Enters a transfer that settled; or, if it was never acknowledged, one that may have.
@@ -163,12 +168,6 @@ fn next_account(
     let read = reads.first().map(|read| read.account);
     let amendment = amendments.first().and_then(|amendment| amendment.change.account());
     [leg, decline, read, amendment].into_iter().flatten().min()
-}
-
-fn take_while<'a, T>(items: &mut &'a [T], belongs: impl Fn(&T) -> bool) -> &'a [T] {
-    let (taken, rest) = items.split_at(items.iter().take_while(|item| belongs(item)).count());
-    *items = rest;
-    taken
 }
 
 pub(super) struct Account<'a> {

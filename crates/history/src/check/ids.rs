@@ -56,11 +56,11 @@ impl Submission {
         matches!(self.told, Told::Decided { .. } | Told::Conflict)
     }
 
-    fn outcome(&self) -> Option<Outcome> {
+    pub fn outcome(&self) -> Option<Outcome> {
         if let Told::Decided { outcome, .. } = self.told { Some(outcome) } else { None }
     }
 
-    fn is_entitled(&self) -> bool {
+    pub fn is_entitled(&self) -> bool {
         self.debit_owner.map_or(self.caller == Caller::Operator, |owner| self.caller.acts_for(owner))
     }
 

@@ -1,6 +1,6 @@
 //! Judges a history in two passes, each a sort and a scan.
 //!
-//! The first goes ID by ID (`ids`, `cuts`), and boils each one's attempts down to what it did to two
+//! The first goes ID by ID (`ids`, `cuts`, `past`), and boils each one's attempts down to what it did to two
 //! accounts, and between which times. The second goes account by account (`accounts`, `reads`).
 //! Operators' `orders` are few, and are judged before both: they say what each account's `terms` can have been.
 //! Nothing searches for one order of everything: no promise asks for one, and there may be none.
@@ -12,8 +12,11 @@ mod accounts;
 mod changes;
 mod cutoffs;
 mod cuts;
+mod feeds;
 mod ids;
+mod lookups;
 mod orders;
+mod past;
 mod reads;
 mod shards;
 mod terms;
@@ -23,6 +26,7 @@ use self::accounts::Books;
 use self::cutoffs::Cutoffs;
 use self::cuts::{Cuts, LinkChange};
 use self::ids::Submission;
+use self::past::Past;
 use self::reads::Read;
 use self::shards::Shards;
 use crate::{Answer, Attempt, Event, OfficeAttempt, Promise, Request, Time, Verdict};
@@ -34,6 +38,7 @@ type Submissions = Shards<Vec<Submission>>;
 pub struct Checker {
     by_debit: Submissions,
     books: Books,
+    past: Past,
     link_changes: Vec<LinkChange>,
     office: Vec<OfficeAttempt>,
     is_whole_ledger: bool,
@@ -47,12 +52,14 @@ impl Checker {
             Event::Attempt(attempt) => self.record_attempt(attempt),
             Event::Office(attempt) => self.office.push(OfficeAttempt::clone(attempt)),
             Event::WholeLedger => self.is_whole_ledger = true,
+            Event::Lookup(lookup) => self.past.lookups.of(lookup.id.0).push(*lookup),
+            Event::Page(page) => self.past.feeds.record(page),
             Event::Fault(at, fault) => self.link_changes.extend(LinkChange::of(*at, fault)),
         }
     }
 
     pub fn verdict(self) -> Verdict {
-        let Self { by_debit, mut books, link_changes, office, is_whole_ledger, mut verdict } = self;
+        let Self { by_debit, mut books, past, link_changes, office, is_whole_ledger, mut verdict } = self;
         let mut cutoffs = Cutoffs::default();
         orders::judge(&office, &mut cutoffs, &mut verdict)
             .into_iter()
@@ -60,8 +67,10 @@ impl Checker {
         office.iter().for_each(|attempt| cutoffs.judge_fetch(attempt, &mut verdict));
         let mut gains = cutoffs.into_gains(is_whole_ledger, &mut verdict);
         let mut cuts = Cuts::new(link_changes);
-        for mut shard in look_up_accounts(by_debit, &books) {
+        let judges = past.judges(&books, &mut verdict);
+        for (mut shard, judge_past) in look_up_accounts(by_debit, &books).into_iter().zip(judges) {
             shard.sort_unstable_by_key(|submission| (submission.transfer.id, submission.sent));
+            judge_past(&shard, &mut verdict);
             for same_id in shard.chunk_by(|one, next| one.transfer.id == next.transfer.id) {
                 ids::judge(same_id, &mut books, &mut verdict);
                 cuts.observe(same_id);
@@ -131,4 +140,10 @@ fn look_up_accounts(by_debit: Submissions, books: &Books) -> Submissions {
         }
     }
     by_id
+}
+
+fn take_while<'a, T>(items: &mut &'a [T], belongs: impl Fn(&T) -> bool) -> &'a [T] {
+    let (taken, rest) = items.split_at(items.iter().take_while(|item| belongs(item)).count());
+    *items = rest;
+    taken
 }

@@ -4,6 +4,7 @@ mod files;
 #[rustfmt::skip]
 mod office;
 #[rustfmt::skip] // It would double the length of each story.
+mod past;
 mod planted;
 mod reference;
 mod story;

@@ -6,10 +6,17 @@
 //! 30 cut
 //! 40-45 op o1 block 1 => done        an order, with the ID 1
 //! 50-55 op o2 cutoff => 1 7:-60 8:60 cut-off 1, by which member 7 has lost 60 and member 8 has gained it
+//! 40-45 8 finds t1 1>2 60 settled    member 8 looks t1 up
+//! 50 feed 8 t1 2<1 60 = 60 in 3      its feed shows 60 for account 2 from account 1, in cut-off 3
 //! ```
 
-use ledger::{Account, AccountStatus, Balance, DeclineReason, Opening, Outcome, Transfer, TransferId};
-use meridian_history::{Answer, Attempt, Checker, Event, Fault, Promise, Request, Site, Time, Verdict};
+use ledger::{
+    Account, AccountStatus, Balance, Decision, DeclineReason, Epoch, Movement, Opening, Outcome, Transfer,
+    TransferId,
+};
+use meridian_history::{
+    Answer, Attempt, Checker, Event, Fault, Found, Lookup, Page, Promise, Request, Site, Time, Verdict,
+};
 use service::{Caller, RetryReason};
 
 /// Every story starts from these.
@@ -57,6 +64,8 @@ pub fn events(story: &str) -> Vec<Event> {
                 )
                 .unwrap(),
             ),
+            [times, who, "finds", id, ref found @ ..] => lookup(times, who, id, found),
+            [at, "feed", member, ref shown @ ..] => page(at, member, shown),
             ["whole", "ledger"] => Event::WholeLedger,
             [_, who, _, _, _, ..] if !who.contains('@') => crate::office::event(&words),
             [at, "cut"] => Event::Fault(Time(number(at)), Fault::LinkCut),
@@ -65,14 +74,7 @@ pub fn events(story: &str) -> Vec<Event> {
                 attempt(times, who, Request::Balance(number(account)), read_answer(account, told, &events))
             }
             [times, who, id, accounts, amount, "=>", ref told @ ..] => {
-                let (debit, credit) = accounts.split_once('>').unwrap();
-                let transfer = Transfer::new(
-                    TransferId(number(&id[1..])),
-                    number(debit),
-                    number(credit),
-                    number(amount),
-                );
-                attempt(times, who, Request::Transfer(transfer.unwrap()), answer(told))
+                attempt(times, who, Request::Transfer(transfer(id, accounts, amount)), answer(told))
             }
             _ => panic!("not an event: {line}"),
         };
@@ -81,11 +83,60 @@ pub fn events(story: &str) -> Vec<Event> {
     events
 }
 
+fn transfer(id: &str, accounts: &str, amount: &str) -> Transfer {
+    let (debit, credit) = accounts.split_once('>').unwrap();
+    Transfer::new(TransferId(number(&id[1..])), number(debit), number(credit), number(amount)).unwrap()
+}
+
+fn caller(who: &str) -> Caller {
+    if who == "op" { Caller::Operator } else { Caller::Member(number(who)) }
+}
+
+fn lookup(times: &str, who: &str, id: &str, found: &[&str]) -> Event {
+    let found = match *found {
+        ["nothing"] => Found::Nothing,
+        ["forbidden"] => Found::Forbidden,
+        [accounts, amount, told] => {
+            let Some(Answer::Decided { outcome, .. }) = answer(&[told]) else {
+                panic!("not an outcome: {told}")
+            };
+            Found::Decision(Decision { transfer: transfer(id, accounts, amount), outcome })
+        }
+        _ => panic!("not a finding: {found:?}"),
+    };
+    let (sent, answered) = times.split_once('-').unwrap();
+    let (sent, answered) = (Time(number(sent)), Time(number(answered)));
+    Event::Lookup(Lookup { caller: caller(who), id: TransferId(number(&id[1..])), sent, answered, found })
+}
+
+/// Pages are in the order of their times.
+fn page(at: &str, member: &str, shown: &[&str]) -> Event {
+    let (mut postings, mut complete_through) = (Vec::new(), Epoch(0));
+    match *shown {
+        ["ends"] => {}
+        ["completes", cutoff] => complete_through = Epoch(number(cutoff)),
+        [id, accounts, change, "=", balance, ref cutoff @ ..] => {
+            let (account, other) = accounts.split_once('<').unwrap();
+            postings.push(Movement {
+                transfer: TransferId(number(&id[1..])),
+                account: number(account),
+                counterparty: Some(number(other)),
+                change: change.parse().unwrap(),
+                balance: Balance(balance.parse().unwrap()),
+                cutoff: Epoch(cutoff.last().map_or(1, |cutoff| number(cutoff))),
+            });
+        }
+        _ => panic!("not a page: {shown:?}"),
+    }
+    let (member, answered, is_last) = (number(member), Time(number(at)), shown == ["ends"]);
+    Event::Page(Page { member, number: number(at), answered, postings, complete_through, is_last })
+}
+
 fn attempt(times: &str, who: &str, request: Request, answer: Option<Answer>) -> Event {
     let (sent, answered) = times.split_once('-').unwrap();
     let (caller, site) = who.split_once('@').unwrap();
     Event::Attempt(Attempt {
-        caller: if caller == "op" { Caller::Operator } else { Caller::Member(number(caller)) },
+        caller: self::caller(caller),
         site: if site == "a" { Site::A } else { Site::B },
         request,
         sent: Time(number(sent)),

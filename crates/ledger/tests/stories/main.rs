@@ -1,6 +1,7 @@
 //! The ledger's rules, one story each. The simulator tries them in random orders and under faults.
 
 mod bank;
+mod feeds;
 mod one_round;
 
 use meridian_ledger::DeclineReason::{InsufficientFunds, Overflow, UnknownAccount};
@@ -251,7 +252,7 @@ fn the_longest_record_is_read_back_and_any_damage_to_it_is_found() {
         balance: Balance(-i64::MAX),
         epoch: Epoch(u64::MAX),
         late: true,
-        funding: false,
+        counterparty: u64::MAX.try_into().ok(),
         previous: ArchivePosition(u64::MAX),
     });
     let mut batch = ArchiveBatch::at(at);

@@ -51,7 +51,7 @@ pub struct Args {
     listen: Option<String>,
     /// Send a share of the run that is led from there, on its settings, and hand in the history
     #[arg(long, value_name = "HOST:PORT", requires = "cluster", help_heading = SEVERAL)]
-    #[arg(conflicts_with_all = ["generators", "rate", "seconds", "accounts", "seed", "history", "plot", "Traffic"])]
+    #[arg(conflicts_with_all = ["generators", "rate", "seconds", "accounts", "seed", "feeds", "history", "plot", "Traffic"])]
     join: Option<String>,
 }
 
@@ -70,6 +70,9 @@ pub struct Run {
     /// Repeats an earlier run's payments and faults [default: a fresh one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Follow every member's feed and look transfers up, check those too, and time credits to their feeds
+    #[arg(long)]
+    feeds: bool,
     /// Keep what the clients saw, for `meridian check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -161,6 +164,7 @@ impl Run {
         let Traffic { burst, near_limits, structured, .. } = self.traffic;
         Settings {
             shape: load::Shape { hot_debit_percent, hot_credit_percent, burst, near_limits, structured },
+            feeds: self.feeds,
             rate: self.rate,
             span: Duration::from_secs(self.seconds),
             accounts: self.accounts,

@@ -81,13 +81,14 @@ fn describe(FeedPage { postings, next, more, complete_through }: &FeedPage) -> S
 }
 
 pub(super) fn table(postings: &[Movement]) -> String {
-    let line = |[transfer, account, amount, balance, cutoff]: [&str; 5]| {
-        format!("{transfer:36}  {account:>12}  {amount:>12}  {balance:>14}  {cutoff:>7}\n")
+    let line = |[transfer, account, amount, other, balance, cutoff]: [&str; 6]| {
+        format!("{transfer:36}  {account:>12}  {amount:>12}  {other:>12}  {balance:>14}  {cutoff:>7}\n")
     };
-    let row = |&Movement { transfer, account, change, balance, cutoff, .. }: &Movement| {
+    let row = |&Movement { transfer, account, counterparty, change, balance, cutoff }: &Movement| {
         let (change, balance) = (format!("{change:+}"), balance.0.to_string());
-        line([&text::of_id(transfer), &account.to_string(), &change, &balance, &cutoff.to_string()])
+        let other = counterparty.map_or("the issuer".into(), |account| account.to_string());
+        line([&text::of_id(transfer), &account.to_string(), &change, &other, &balance, &cutoff.to_string()])
     };
-    line(["transfer", "account", "amount", "balance", "cut-off"])
+    line(["transfer", "account", "amount", "counterparty", "balance", "cut-off"])
         + &postings.iter().map(row).collect::<String>()
 }

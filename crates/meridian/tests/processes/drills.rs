@@ -58,5 +58,9 @@ fn service_returns_by_itself_after_a_power_loss() {
 
 #[test]
 fn service_returns_by_itself_after_chaos() {
-    drill("chaos --seed 1 --seconds 15");
+    let checked = &drill("chaos --seed 1 --seconds 15")["verdict"]["checked"];
+    assert!(
+        checked["lookups"] != 0 && checked["postings"] != 0 && checked["feeds_ended"] == 140,
+        "{checked}"
+    );
 }

@@ -154,16 +154,28 @@ pub fn https_once(
     request: &str,
     body: &str,
 ) -> io::Result<(u16, String)> {
+    let response = io::read_to_string(https_stream(cluster, caller, node, request, "", body)?)?;
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    Ok((head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned()))
+}
+
+/// The response as it comes, with its head.
+pub fn https_stream(
+    cluster: &Cluster,
+    caller: Caller,
+    node: &str,
+    request: &str,
+    more_headers: &str,
+    body: &str,
+) -> io::Result<impl Read + use<>> {
     let address: SocketAddr = cluster.node(node).unwrap().api.parse().unwrap();
     let mut config = (*cluster.api_client_tls(caller).unwrap()).clone();
     config.alpn_protocols.clear();
-    let headers = format!("host: {address}\r\nconnection: close\r\ncontent-type: application/json");
+    let headers =
+        format!("{more_headers}host: {address}\r\nconnection: close\r\ncontent-type: application/json");
     let tls = ClientConnection::new(config.into(), address.ip().into()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(address)?);
     stream.sock.set_read_timeout(Some(PATIENCE))?;
     write!(stream, "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
-    let mut response = String::new();
-    stream.read_to_string(&mut response)?;
-    let (head, body) = response.split_once("\r\n\r\n").unwrap();
-    Ok((head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned()))
+    Ok(stream)
 }

@@ -11,6 +11,7 @@ mod monitoring;
 mod office;
 mod overrides;
 mod payments;
+mod reading;
 mod scale;
 mod shapes;
 mod strangers;

@@ -14,9 +14,12 @@ pub fn audit(truths: &[Truth]) {
     let (mut posted, mut owed) = (Vec::<Leg>::new(), Vec::<Leg>::new());
     for (_, record) in truths.iter().flat_map(Truth::records) {
         match record {
-            Record::Posted(posting) => {
-                posted.push((posting.transfer, posting.account, posting.change, posting.funding))
-            }
+            Record::Posted(posting) => posted.push((
+                posting.transfer,
+                posting.account,
+                posting.change,
+                posting.counterparty.is_none(),
+            )),
             Record::Decided(Decision { transfer, outcome: Outcome::Settled }) => {
                 let amount = transfer.amount.get() as i64;
                 owed.extend([

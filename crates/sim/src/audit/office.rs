@@ -73,7 +73,7 @@ impl World<'_> {
 
         let postings: Vec<_> = postings(truths).collect();
         let mut epochs = BTreeMap::new();
-        for leg in postings.iter().filter(|posting| !posting.funding) {
+        for leg in postings.iter().filter(|posting| posting.counterparty.is_some()) {
             let epoch = *epochs.entry(leg.transfer).or_insert(leg.epoch);
             check!(epoch == leg.epoch, "a cut-off parts {leg:?} from its other leg, in epoch {epoch}");
         }

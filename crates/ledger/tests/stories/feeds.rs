@@ -1,0 +1,142 @@
+//! Reading one partition's archive back, and what that costs.
+
+use meridian_ledger::{
+    ArchivePosition, Balance, Command, Excerpt, FeedPlace, FeedRequest, Movement, Opening, Origin, Partition,
+    PartitionId, Period, Placement, Prior, Reading, Record, Request, Rest, StatementRequest,
+};
+
+use crate::bank::transfer;
+
+/// A ledger of one partition, in which member n has account n.
+struct Shelf {
+    partition: Partition,
+    archive: Vec<u8>,
+}
+
+impl Shelf {
+    fn new() -> Self {
+        let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
+        let mut partition = Partition::new(PartitionId(0), placement);
+        let opening = |number: u64| {
+            let (account, member) = (number.try_into().unwrap(), number.try_into().unwrap());
+            Opening::new(account, member, Balance(1 << 40), Default::default()).unwrap()
+        };
+        partition
+            .apply(Command::Open(Origin(0), (1..=3).map(opening).collect(), Default::default()), &mut vec![]);
+        Self { partition, archive: Vec::new() }
+    }
+
+    fn pay(&mut self, ids: impl IntoIterator<Item = u128>, debit: u64, credit: u64) {
+        for id in ids {
+            let request = Request { transfer: transfer(id, debit, credit, 1), origin: Origin(0) };
+            let claim = Command::Claim(request, Prior::AbsentBelow(self.partition.archive_end()));
+            self.partition.apply(claim, &mut Vec::new());
+            self.partition.apply(Command::Reserve(request), &mut Vec::new());
+        }
+        self.archive.extend(self.partition.take_records().unwrap().bytes);
+    }
+
+    /// Also says how many records it took.
+    fn run(&self, reading: Reading) -> (Excerpt, usize) {
+        let mut visits = 0;
+        let excerpt = reading.run(&mut |at: ArchivePosition| {
+            visits += 1;
+            Some(Record::decode(&self.archive[at.0 as usize..], at).unwrap().0)
+        });
+        (excerpt.unwrap(), visits)
+    }
+
+    fn feed(&self, member: u64, after: FeedPlace, room: u16) -> (Excerpt, usize) {
+        let request = FeedRequest { member: member.try_into().unwrap(), after, room, share: room };
+        self.run(Reading::Feed(self.partition.plan_feed(request)))
+    }
+
+    fn turn_page(&self, member: u64, place: &mut FeedPlace, room: u16) -> (Vec<Movement>, usize) {
+        let (Excerpt::Feed(excerpt), visits) = self.feed(member, *place, room) else { panic!("it is lost") };
+        excerpt.movements.iter().for_each(|movement| place.pass(movement));
+        (excerpt.movements, visits)
+    }
+}
+
+fn ids(movements: &[Movement]) -> Vec<u128> {
+    movements.iter().map(|movement| movement.transfer.0).collect()
+}
+
+#[test]
+fn a_feed_has_every_posting_once_whatever_the_size_of_its_pages() {
+    let mut shelf = Shelf::new();
+    shelf.pay(0..4_400, 1, 2);
+    for room in [1, 15, 16, 17, 256, 1_000] {
+        let mut place = FeedPlace::default();
+        let pages = std::iter::repeat_with(|| shelf.turn_page(2, &mut place, room).0);
+        let read: Vec<_> = pages.take_while(|page| !page.is_empty()).flatten().collect();
+        assert_eq!(ids(&read), Vec::from_iter(0..4_400), "in pages of {room}");
+    }
+}
+
+#[test]
+fn a_follower_gets_each_posting_as_it_comes_and_costs_nothing_in_between() {
+    let (mut shelf, mut place) = (Shelf::new(), FeedPlace::default());
+    for id in 0..300 {
+        shelf.pay([id], 1, 2);
+        assert_eq!(ids(&shelf.turn_page(2, &mut place, 10).0), [id]);
+        assert_eq!(shelf.turn_page(2, &mut place, 10), (Vec::new(), 0));
+    }
+}
+
+#[test]
+fn a_page_costs_what_its_own_postings_do_however_busy_others_are_and_however_old_it_is() {
+    let mut shelf = Shelf::new();
+    for id in 0..5 {
+        shelf.pay([id], 1, 3);
+        shelf.pay((1..=1_000).map(|other| other << 8 | id), 1, 2);
+    }
+    let (quiet, visits) = shelf.turn_page(3, &mut FeedPlace::default(), 100);
+    assert_eq!((ids(&quiet), visits), (vec![0, 1, 2, 3, 4], 5));
+    let (oldest, visits) = shelf.turn_page(2, &mut FeedPlace::default(), 10);
+    assert_eq!((oldest.len(), visits), (10, 13));
+}
+
+#[test]
+fn a_place_in_a_history_that_was_given_up_is_told_so_and_never_skips() {
+    let (mut lost, mut kept, mut place) = (Shelf::new(), Shelf::new(), FeedPlace::default());
+    lost.pay([1, 2, 3], 1, 2);
+    lost.turn_page(2, &mut place, 10);
+    kept.pay([1], 1, 2);
+    assert_eq!(kept.turn_page(2, &mut place, 10).0, [], "so far it might only be behind");
+    kept.pay([7, 8, 9], 1, 2);
+    assert!(matches!(kept.feed(2, place, 10).0, Excerpt::FeedLost));
+}
+
+#[test]
+fn any_place_at_all_gives_only_the_members_own_postings() {
+    let mut shelf = Shelf::new();
+    shelf.pay(0..40, 1, 2);
+    for count in [0, 1, 39, 40, 41, u64::MAX] {
+        let place = postcard::from_bytes(&postcard::to_stdvec(&(count, [0_u8; 4])).unwrap()).unwrap();
+        assert_eq!(shelf.turn_page(3, &mut { place }, 1_000).0, []);
+        if let (Excerpt::Feed(excerpt), _) = shelf.feed(2, place, 1_000) {
+            assert_eq!(excerpt.movements.len(), if count == 0 { 40 } else { 0 });
+        }
+    }
+}
+
+#[test]
+fn a_statement_runs_back_from_the_newest_posting_to_the_opening_balance() {
+    let mut shelf = Shelf::new();
+    shelf.pay(0..5, 1, 2);
+    let (mut from, mut pages) = (None, Vec::new());
+    let opening = loop {
+        let request =
+            StatementRequest { account: 2.try_into().unwrap(), period: Period::default(), from, limit: 2 };
+        let reading = Reading::Statement(shelf.partition.plan_statement(request).unwrap());
+        let (Excerpt::Statement(page), _) = shelf.run(reading) else { panic!("it is no statement") };
+        pages.push(ids(&page.movements));
+        match page.rest {
+            Rest::From(place) => from = Some(place),
+            Rest::OpeningBalance(balance) => break balance,
+        }
+        shelf.pay([100 + pages.len() as u128], 1, 2);
+    };
+    assert_eq!((pages, opening), (vec![vec![4, 3], vec![2, 1], vec![0]], Balance(1 << 40)));
+}

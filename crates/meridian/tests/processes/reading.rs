@@ -1,0 +1,193 @@
+//! A bank reads its past: lookups, its feed and its statements.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+
+use client::{Client, Options};
+use cluster::{Cluster, Site};
+use serde_json::{Value, json};
+use service::{Caller, Cursor, FeedQuery};
+
+use crate::harness::{Room, https, https_once, https_stream};
+
+const ACCOUNTS: &str = "\
+account,member,opening_balance,overdraft_limit
+1,7,1000,0
+2,8,50,0
+3,8,0,0
+4,9,0,0
+";
+
+struct Banks {
+    room: Room,
+    cluster: Cluster,
+}
+
+fn member(number: u64) -> Caller {
+    Caller::Member(number.try_into().unwrap())
+}
+
+fn id(number: u64) -> String {
+    format!("975835de-1c97-46ce-8000-{number:012}")
+}
+
+fn column(page: &Value, name: &str) -> Vec<String> {
+    page["postings"].as_array().unwrap().iter().map(|it| it[name].as_str().unwrap().to_owned()).collect()
+}
+
+impl Banks {
+    fn open() -> Self {
+        let room = Room::new();
+        fs::write(room.folder().join("accounts.csv"), ACCOUNTS).unwrap();
+        room.succeed("lab up --dir . --accounts accounts.csv");
+        Self { cluster: room.cluster(), room }
+    }
+
+    fn run(&self, words: &str) -> Value {
+        self.room.succeed(&format!("{words} --cluster lab.json --timeout 60"))
+    }
+
+    /// The amount is the ID too.
+    fn pay(&self, debit: u64, credit: u64, amount: u64) {
+        let [debit, credit, units] = [debit, credit, amount].map(|number| number.to_string());
+        let body = json!({ "id": id(amount), "debit": debit, "credit": credit, "amount": units });
+        assert_eq!(https(&self.cluster, Caller::Operator, "b1", "POST /v1/transfers", &body).unwrap().0, 200);
+    }
+
+    fn get(&self, caller: u64, node: &str, path: &str) -> (u16, Value) {
+        https(&self.cluster, member(caller), node, &format!("GET /v1/{path}"), &Value::Null).unwrap()
+    }
+
+    fn refusal(&self, caller: u64, path: &str) -> String {
+        let (status, problem) = self.get(caller, "b2", path);
+        format!("{status} {}", problem["reason"].as_str().unwrap())
+    }
+}
+
+#[test]
+fn a_lookup_shows_a_transfer_to_its_two_members_and_executes_nothing() {
+    let banks = Banks::open();
+    let path = |amount| format!("transfers/{}", id(amount));
+    assert_eq!(banks.refusal(7, &path(30)), "404 unknown_transfer");
+    banks.pay(1, 2, 30);
+    banks.pay(1, 2, 5_000);
+    let settled = json!({ "id": id(30), "debit": "1", "credit": "2", "amount": "30", "outcome": "settled", "reason": null });
+    assert_eq!(banks.get(7, "a1", &path(30)), (200, settled.clone()));
+    assert_eq!(banks.get(8, "b3", &path(30)), (200, settled.clone()));
+    assert_eq!(banks.run(&format!("lookup {}", id(30))), settled);
+    assert_eq!(banks.get(7, "a2", &path(5_000)).1["reason"], "insufficient_funds");
+    assert_eq!(banks.refusal(9, &path(30)), "403 forbidden");
+    assert_eq!(banks.refusal(7, "transfers/30"), "400 invalid_id");
+    assert_eq!(banks.room.spawn(&format!("lookup {} --cluster lab.json", id(31))).finish().0, Some(1));
+    assert_eq!(banks.get(7, "a1", "accounts/1").1["balance"], "970");
+}
+
+#[test]
+fn a_cursor_goes_on_at_the_other_site_and_after_a_restart_and_for_nobody_else() {
+    let banks = Banks::open();
+    (1..=20).for_each(|amount| banks.pay(1, 2 + amount % 2, amount));
+    let cutoff = banks.run("cutoff take");
+    let (mut amounts, mut cursor) = (Vec::<i64>::new(), String::new());
+    for (turn, node) in ["a1", "b2", "a3", "b1"].into_iter().cycle().enumerate() {
+        if turn == 2 {
+            banks.room.succeed("lab down --dir .");
+            banks.room.succeed("lab up --dir . --accounts accounts.csv");
+        }
+        let (_, page) = banks.get(8, node, &format!("members/8/feed?after={cursor}&limit=3"));
+        assert!(column(&page, "amount").len() <= 3);
+        amounts.extend(column(&page, "amount").iter().map(|amount| amount.parse::<i64>().unwrap()));
+        cursor = page["next"].as_str().unwrap().to_owned();
+        if page["complete_through"] == "1" {
+            break;
+        }
+    }
+    amounts.sort_unstable();
+    assert_eq!(amounts, Vec::from_iter(1..=20));
+    let position = cutoff["positions"].as_array().unwrap().iter().find(|it| it["member"] == 8).unwrap();
+    assert_eq!(position["balance"], (50 + amounts.iter().sum::<i64>()).to_string());
+    assert_eq!(banks.run(&format!("feed --member 8 --after {cursor}"))["postings"], json!([]));
+
+    assert_eq!(banks.refusal(7, "members/8/feed"), "403 forbidden");
+    assert_eq!(banks.refusal(7, &format!("members/7/feed?after={cursor}")), "400 invalid_cursor");
+    assert_eq!(banks.refusal(8, &format!("accounts/2/statement?cursor={cursor}")), "400 invalid_cursor");
+    for hostile in [&cursor[1..], &cursor[..8], "%00", "%FF%FF", &"A".repeat(20_000)] {
+        assert_eq!(banks.refusal(8, &format!("members/8/feed?after={hostile}")), "400 invalid_cursor");
+    }
+    assert_eq!(banks.refusal(8, &format!("members/8/feed?afer={cursor}")), "400 invalid_parameter");
+}
+
+#[test]
+fn a_live_feed_misses_nothing_when_its_site_is_lost() {
+    let banks = Banks::open();
+    let options = Options { site: Some(Site::A), deadline: crate::harness::PATIENCE };
+    let query = FeedQuery { member: 8.try_into().unwrap(), after: Cursor::default(), limit: 100 };
+    let mut follower = Client::new(&banks.cluster, member(8), options).unwrap().follow(query);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut next_balances = || loop {
+        let page = runtime.block_on(follower.next()).unwrap();
+        if !page.postings.is_empty() {
+            break page.postings.iter().map(|posting| posting.balance.0).collect::<Vec<_>>();
+        }
+    };
+    banks.pay(1, 2, 1);
+    assert_eq!(next_balances(), [51]);
+    banks.room.succeed("lab kill a --dir .");
+    banks.pay(1, 2, 2);
+    assert_eq!(next_balances(), [53]);
+
+    // The same over HTTP, as events. A reader that reconnects names the last one that it had.
+    let events = |last: &str| {
+        let headers = format!("accept: text/event-stream\r\nlast-event-id: {last}\r\n");
+        let stream = https_stream(&banks.cluster, member(8), "b2", "GET /v1/members/8/feed", &headers, "");
+        let lines = BufReader::new(stream.unwrap()).lines().map(Result::unwrap);
+        let pages = lines.filter_map(|line| serde_json::from_str::<Value>(line.strip_prefix("data: ")?).ok());
+        pages.filter(|page| page["postings"] != json!([]))
+    };
+    let mut live = events("");
+    let mut page = live.next().unwrap();
+    if column(&page, "balance") == ["51"] {
+        page = live.next().unwrap();
+    }
+    banks.pay(1, 2, 3);
+    assert_eq!(column(&live.next().unwrap(), "balance"), ["56"]);
+    assert_eq!(column(&events(page["next"].as_str().unwrap()).next().unwrap(), "balance"), ["56"]);
+}
+
+#[test]
+fn a_statement_is_current_and_adds_up_between_any_two_cutoffs() {
+    let banks = Banks::open();
+    banks.pay(1, 2, 10);
+    banks.run("cutoff take");
+    banks.pay(1, 2, 20);
+    banks.pay(2, 4, 5);
+    banks.run("accounts fund 2 --amount 100");
+    banks.run("cutoff take");
+    banks.pay(2, 1, 7);
+
+    let (_, first) = banks.get(8, "a1", "accounts/2/statement?limit=3");
+    assert_eq!(column(&first, "amount"), ["-7", "100", "-5"]);
+    assert_eq!(column(&first, "balance"), ["168", "175", "75"]);
+    let cursor = first["next"].as_str().unwrap();
+    let (_, last) = banks.get(8, "b3", &format!("accounts/2/statement?cursor={cursor}"));
+    assert_eq!(column(&last, "balance"), ["80", "60"]);
+    assert_eq!((&last["next"], &last["opening_balance"]), (&Value::Null, &json!("50")));
+
+    let day = banks.run("statement 2 --member 8 --after-cutoff 1 --through-cutoff 2");
+    assert_eq!(column(&day, "balance"), ["175", "75", "80"]);
+    assert_eq!((&day["opening_balance"], &day["postings"][0]["funding"]), (&json!("60"), &json!(true)));
+    let request = "GET /v1/accounts/2/statement?through_cutoff=1&format=csv";
+    let csv = format!(
+        "transfer,account,amount,balance,cutoff,funding,counterparty\n{},2,10,60,1,false,1\n",
+        id(10)
+    );
+    assert_eq!(https_once(&banks.cluster, member(8), "b1", request, "").unwrap(), (200, csv));
+
+    assert_eq!(banks.refusal(7, "accounts/2/statement"), "403 forbidden");
+    assert_eq!(banks.refusal(7, &format!("accounts/1/statement?cursor={cursor}")), "400 invalid_cursor");
+    assert_eq!(banks.refusal(8, "accounts/99/statement"), "404 unknown_account");
+    assert_eq!(banks.refusal(8, "accounts/2/statement?through_cutoff=3"), "404 unknown_cutoff");
+    assert_eq!(
+        banks.refusal(8, "accounts/2/statement?after_cutoff=2&through_cutoff=1"),
+        "400 invalid_period"
+    );
+}
