@@ -78,6 +78,8 @@ pub enum Event {
         ruling: Ruling,
         tell: Option<Origin>,
     },
+    /// This call's claim came while another held the ID, whose ruling is still to come.
+    Late(Request),
     /// A vote waits for its partner. If that lasts, send the `missing_half`.
     Lone(Transfer),
     DebitEnded(EndedDebit),

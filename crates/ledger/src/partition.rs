@@ -153,12 +153,14 @@ impl Partition {
     }
 
     fn claim(&mut self, request: Request, prior: Prior, events: &mut Vec<Event>) {
-        let Some(vote) = self.state.home.claim(request, prior) else { return };
-        self.state.post.send(Message::HomeVote(request, vote));
-        if vote == HomeVote::Denied
-            && let IdState::Ruled(ruling) = self.id_state(request.transfer.id)
-        {
-            events.push(Event::Ruled { ruling, tell: Some(request.origin) });
+        let vote = self.state.home.claim(request, prior);
+        vote.into_iter().for_each(|vote| self.state.post.send(Message::HomeVote(request, vote)));
+        if vote != Some(HomeVote::Granted) {
+            match self.id_state(request.transfer.id) {
+                IdState::Ruled(ruling) => events.push(Event::Ruled { ruling, tell: Some(request.origin) }),
+                IdState::Claimed(_) => events.push(Event::Late(request)),
+                IdState::NotRecent => {}
+            }
         }
     }
 

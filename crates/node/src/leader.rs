@@ -213,7 +213,7 @@ impl Leader {
     fn act_on(&mut self, event: Event, ledger: &Partition, config: &Config, mail: &mut Mail) {
         match event {
             Event::Ruled { ruling, tell: Some(origin) } => mail.answer(origin, Answer::Ruled(ruling)),
-            Event::Ruled { tell: None, .. } => {}
+            Event::Ruled { tell: None, .. } | Event::Late(_) => {}
             Event::Lone(transfer) => self.chaser.watch(transfer, mail.now + config.tuning.chase_after),
             Event::DebitEnded(ended) => {
                 self.reads.follow(&ended, |origin, account| mail.answer(origin, Answer::Account(account)));

@@ -14,6 +14,7 @@ mod desk;
 pub mod disk;
 mod entry;
 mod gateway;
+mod latecomers;
 mod leader;
 mod loss;
 mod mail;

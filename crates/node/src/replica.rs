@@ -14,6 +14,7 @@ use replication::Replicator;
 
 use crate::desk::{Desk, Search};
 use crate::disk::{Finding, Job, Lookup};
+use crate::latecomers::Latecomers;
 use crate::leader::{Leader, Query};
 use crate::mail::Mail;
 use crate::message::{Answer, Question, Work};
@@ -38,6 +39,7 @@ pub(crate) struct Replica {
     ledger: Option<Box<Partition>>,
     leader: Option<Leader>,
     pub desk: Desk,
+    latecomers: Latecomers,
     loan: Loan,
     /// Work for a leader that others have heard of before it was ready, with when it came.
     early: VecDeque<(Time, Work)>,
@@ -73,6 +75,7 @@ impl Replica {
             id: ledger.id(),
             leader: None,
             desk: Desk::default(),
+            latecomers: Latecomers::default(),
             loan: Loan::default(),
             early: VecDeque::new(),
             lookups: Map::default(),
@@ -97,7 +100,7 @@ impl Replica {
     pub fn install(&mut self, ledger: Partition, mail: &mut Mail) {
         self.archived(ledger.archive_end());
         (self.bytes_since_checkpoint, self.accounts_checkpointed) = (0, ledger.account_count() as u64);
-        self.leader = None;
+        (self.leader, self.latecomers) = (None, Latecomers::default());
         let place = if self.ledger.is_some() { &mut self.ledger } else { &mut self.loan.successor };
         mail.effects.extend(place.replace(Box::new(ledger)).map(Effect::Discard));
     }
@@ -198,7 +201,10 @@ impl Replica {
                 mail.answer(origin, Answer::Owner(ledger.account(account).map(|account| account.member)));
             }
             Question::Decision(id) => match ledger.id_state(id) {
-                IdState::Claimed(holder) => mail.answer(origin, Answer::Claimed(holder)),
+                IdState::Claimed(holder) => {
+                    self.latecomers.add(id, origin);
+                    mail.answer(origin, Answer::Claimed(holder));
+                }
                 IdState::Ruled(ruling) => mail.answer(origin, Answer::Ruled(ruling)),
                 IdState::NotRecent => self.look_up(id, Asker::Gateway(origin), mail),
             },
@@ -264,8 +270,13 @@ impl Replica {
             let mut events = Vec::new();
             replay::apply(ledger, &entries, &mut events);
             for event in &events {
-                if let &Event::Ruled { ruling, .. } = event {
-                    ruled(ruling, mail);
+                match *event {
+                    Event::Late(request) => self.latecomers.add(request.transfer.id, request.origin),
+                    Event::Ruled { ruling, .. } => {
+                        self.latecomers.tell(ruling, mail);
+                        ruled(ruling, mail);
+                    }
+                    _ => {}
                 }
             }
             leader.applied(events, replicator.cause(group(self.id)), ledger, config, mail);
@@ -306,9 +317,10 @@ impl Replica {
         for (origin, question) in mem::take(&mut self.loan.questions) {
             self.ask(origin, question, mail);
         }
-        events
-            .into_iter()
-            .filter_map(|event| if let Event::Ruled { ruling, .. } = event { Some(ruling) } else { None })
+        let ruling =
+            |event: &Event| if let Event::Ruled { ruling, .. } = *event { Some(ruling) } else { None };
+        events.iter().filter_map(ruling).for_each(|ruling| self.latecomers.tell(ruling, mail));
+        events.into_iter().filter_map(move |event| ruling(&event))
     }
 
     /// When the next entry or replay is due, if it waits for nothing but time.

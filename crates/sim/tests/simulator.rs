@@ -24,6 +24,14 @@ fn random_faults_break_no_promise_where_each_machine_holds_only_some_partitions(
 }
 
 #[test]
+fn a_gateway_that_holds_no_replica_is_told_the_ruling_on_a_transfer_sent_twice() {
+    let script = Script::named("one_transfer_at_two_gateways_at_once").expect("there is such a script");
+    let mut summary = Summary::default();
+    summary.soak(&Plan { script: Some(script), machines: Some(5), removed: None }, 0..4, cores(), |_, _| {});
+    assert_eq!(summary.failed, 0, "{summary}");
+}
+
+#[test]
 fn the_same_seed_gives_the_same_run_down_to_every_message() {
     for seed in 0..4 {
         let [first, second] = [(); 2].map(|()| Plan::default().run(seed, Detail::Everything));

@@ -283,7 +283,7 @@ impl Bank {
                 Event::DebitEnded(ended) => self.leaders[id.index()].reads.follow(&ended, |name, account| {
                     self.balances_read.push((name, account.unwrap().balance.0));
                 }),
-                Event::Lone(_) | Event::Registered { .. } => {}
+                Event::Lone(_) | Event::Late(_) | Event::Registered { .. } => {}
             }
         }
     }

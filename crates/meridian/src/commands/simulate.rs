@@ -46,8 +46,8 @@ pub struct Args {
     /// Remove a safety rule from the simulated nodes, which should make runs fail
     #[arg(long, value_name = "RULE", value_parser = rule())]
     without: Option<Rule>,
-    /// Give each site this many machines [default: three to five, drawn from the seed]
-    #[arg(long, value_name = "N", conflicts_with = "script")]
+    /// Give each site this many machines; most scripts need three [default: three to five, drawn from the seed]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(3..=sim::MACHINES_A_SITE_MAX.into()))]
     machines: Option<u32>,
     /// How many runs to do at once [default: one for each core]

@@ -8,6 +8,7 @@
 mod degraded;
 mod disks;
 mod foresight;
+mod gateways;
 mod grants;
 mod office;
 mod outages;
@@ -32,6 +33,7 @@ impl Script {
             races::SCRIPTS,
             foresight::SCRIPTS,
             office::SCRIPTS,
+            gateways::SCRIPTS,
             grants::SCRIPTS,
             overrides::SCRIPTS,
         ]
