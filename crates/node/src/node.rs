@@ -36,9 +36,11 @@ impl Config {
     pub fn replicas_by_distance(&self, partition: PartitionId) -> Vec<NodeId> {
         let mut replicas = self.topology.replicas(group(partition));
         let here = self.topology.location(self.me);
-        // The last part spreads a site's gateways over its replicas.
-        let distance = |node: NodeId| (self.topology.location(node) != here, node.0.wrapping_sub(self.me.0));
-        replicas.sort_by_key(|&node| distance(node));
+        replicas.sort_by_key(|&node| self.topology.location(node) != here);
+        // Spreads a site's gateways over its replicas, which matters where a hot account lives.
+        let in_a_site = replicas.len() / 2;
+        replicas[..in_a_site].rotate_left(usize::from(self.me.0) % in_a_site);
+        replicas.sort_by_key(|&node| node != self.me);
         replicas
     }
 }

@@ -20,7 +20,7 @@ use self::task::{Step, Task};
 use self::turns::{Kind, LineId, Turns};
 use crate::mail::Mail;
 use crate::message::Answer;
-use crate::{CallId, Config, Effect, Map, Time};
+use crate::{CallId, Config, Effect, Map, Message, Time};
 
 pub(crate) struct Gateway {
     calls: Calls<Pending>,
@@ -40,6 +40,8 @@ struct Pending {
     stage: Stage,
     weight: usize,
     task: Task,
+    /// It is delivered again later, as any message may be.
+    early: Option<Box<Message>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -74,6 +76,7 @@ impl Gateway {
                     stage: Stage::Waiting,
                     weight,
                     task,
+                    early: None,
                 });
                 return self.turns.join(line, origin);
             }
@@ -100,15 +103,19 @@ impl Gateway {
     }
 
     pub fn answer(&mut self, origin: Origin, answer: Answer, mail: &mut Mail) {
+        if let Some(pending) = self.calls.get(origin).filter(|pending| pending.task.is_early(&answer)) {
+            pending.early = Some(Box::new(Message::Answer(mail.era, origin, answer)));
+            return;
+        }
         if let Answer::Ruled(ruling) = answer {
             return self.ruled(ruling, mail);
         }
-        let Some(Pending { task, caller, .. }) = self.calls.get(origin) else { return };
+        let Some(Pending { task, caller, early, .. }) = self.calls.get(origin) else { return };
         match task.hear(answer, origin, *caller, mail) {
             Step::Wait => {}
             Step::Permitted(id) => {
                 self.listeners.entry(id).or_default().push(origin);
-                task.start(origin, mail);
+                mail.local.extend(early.take().map(|message| *message));
             }
             Step::Reply(reply) => self.finish(origin, reply, mail),
         }

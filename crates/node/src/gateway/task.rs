@@ -3,6 +3,7 @@
 //! A transfer is screened before anything is logged. First, does the caller own the debit account? An
 //! owner never changes, so the ledger need not know callers, and a transfer answered `forbidden` has left
 //! nothing behind that could settle later. Second, has the ID been decided? If so, a retry writes nothing.
+//! Both are asked at once, since either replica may be on another machine; the answers are heard in order.
 
 use ledger::{
     AccountId, MemberId, Opening, OpeningResult, Origin, PartitionId, Placement, Prior, Request, Signature,
@@ -49,7 +50,7 @@ pub(super) struct Share {
 
 pub(super) enum Step {
     Wait,
-    /// The caller may hear this ID's ruling. Start the task again.
+    /// The caller may hear this ID's ruling.
     Permitted(TransferId),
     Reply(Reply),
 }
@@ -129,10 +130,12 @@ impl Task {
 
     pub fn start(&self, origin: Origin, mail: &mut Mail) {
         match *self {
-            Self::Transfer { transfer, debit, permitted: false, .. } => {
-                mail.ask(debit, origin, Question::Owner(transfer.debit));
+            Self::Transfer { transfer, home, debit, permitted, .. } => {
+                if !permitted {
+                    mail.ask(debit, origin, Question::Owner(transfer.debit));
+                }
+                mail.ask(home, origin, Question::Decision(transfer.id));
             }
-            Self::Transfer { transfer, home, .. } => mail.ask(home, origin, Question::Decision(transfer.id)),
             Self::Balance { account, partition } => mail.work(partition, Work::Read(origin, account)),
             Self::Query(ref query) => query.start(origin, mail),
             Self::Open { ref shares, ref signature, .. } => {
@@ -142,6 +145,12 @@ impl Task {
             }
             Self::Office(ref errand) => errand.start(origin, mail),
         }
+    }
+
+    /// Whether this is the home's answer, and the caller is not yet known to have a right to it.
+    pub fn is_early(&self, answer: &Answer) -> bool {
+        matches!(self, Self::Transfer { permitted: false, .. })
+            && matches!(answer, Answer::Undecided(_) | Answer::Claimed(_) | Answer::Ruled(_))
     }
 
     pub fn hear(&mut self, answer: Answer, origin: Origin, caller: Caller, mail: &mut Mail) -> Step {
