@@ -55,12 +55,13 @@ impl Read {
     pub fn judge_terms(&self, opening: Option<&Opening>, terms: &Terms, verdict: &mut Verdict) {
         verdict.checked.forbidden += u64::from(matches!(self.told, Told::Forbidden));
         let is_true = match (self.told, opening) {
-            (Told::Account { member, limit, status, .. }, Some(opening)) => {
+            (Told::Account { member, balance, limit, status }, Some(opening)) => {
                 let span = Span { from: self.sent, to: self.answered };
                 self.caller.acts_for(member)
                     && member == opening.member
                     && terms.limits(opening, span).any(|possible| possible == limit)
                     && terms.may_be(self.account, member, status, span)
+                    && (status != AccountStatus::Closed || balance.0 == 0)
             }
             (Told::Forbidden, Some(opening)) => !self.caller.acts_for(opening.member),
             (Told::Forbidden, None) => self.caller != Caller::Operator,

@@ -1,9 +1,9 @@
 //! Four partitions with their channels carried by hand, so that a story can stop a transfer half way.
 
 use meridian_ledger::{
-    AccountId, ArchivePosition, Balance, Command, Decision, Event, Foresight, Image, MissingHalf, Opening,
-    OpeningResult, Origin, Outcome, Partition, PartitionId, Placement, Posting, Prior, Reads, Record,
-    Request, Transfer, TransferId,
+    AccountId, Action, ArchivePosition, Balance, Change, Command, Decision, Deed, Epoch, Event, Foresight,
+    Image, MissingHalf, Opening, OpeningResult, Order, Origin, Outcome, Partition, PartitionId, Placement,
+    Posting, Prior, Reads, Record, Refusal, Register, Request, Transfer, TransferId,
 };
 
 /// Few enough that a story soon leaves a decision to the archive alone.
@@ -45,7 +45,7 @@ pub fn transfer(id: u128, debit: u64, credit: u64, amount: u64) -> Transfer {
     Transfer::new(TransferId(id), account(debit), account(credit), amount.try_into().unwrap()).unwrap()
 }
 
-fn account(number: u64) -> AccountId {
+pub fn account(number: u64) -> AccountId {
     number.try_into().unwrap()
 }
 
@@ -54,7 +54,8 @@ fn request(transfer: Transfer) -> Request {
 }
 
 impl Bank {
-    /// Accounts 1, 2 and so on, each with its balance and limit. Accounts 1 to 3 lie in different partitions.
+    /// Accounts 1, 2 and so on, each with its balance and limit, and each of the member with its number.
+    /// Accounts 1 to 3 lie in different partitions.
     pub fn with(accounts: &[(i64, u64)]) -> Self {
         let placements = (0..).map(|key| Placement { key: [key; 16], partitions: 4.try_into().unwrap() });
         let apart = |it: &Placement| {
@@ -80,8 +81,12 @@ impl Bank {
     }
 
     pub fn open(&mut self, number: u64, balance: i64, limit: u64) -> OpeningResult {
-        let opening =
-            Opening::new(account(number), 7.try_into().unwrap(), Balance(balance), limit.try_into().unwrap());
+        let opening = Opening::new(
+            account(number),
+            number.try_into().unwrap(),
+            Balance(balance),
+            limit.try_into().unwrap(),
+        );
         self.apply(
             self.placement.of_account(account(number)),
             Command::Open(Origin(0), vec![opening.unwrap()], Default::default()),
@@ -254,6 +259,31 @@ impl Bank {
             _ => None,
         });
         postings.collect()
+    }
+
+    pub fn order(&mut self, id: u128, action: Action) {
+        self.apply(Register::KEEPER, Command::Order(Origin(0), Order::new(TransferId(id), action).into()));
+    }
+
+    /// Orders it, carries every message, and returns its refusal if any.
+    pub fn change(&mut self, id: u128, change: Change) -> Option<Refusal> {
+        self.order(id, Action::Change(change));
+        self.carry();
+        match self.register().outcome(TransferId(id)) {
+            Some((Deed::Changed { refusal, .. }, _)) => refusal,
+            other => panic!("{change} came to {other:?}"),
+        }
+    }
+
+    /// Each member's, once the cut-off is finished.
+    pub fn positions(&self, cutoff: u64) -> Option<Vec<i128>> {
+        let cutoff = self.register().cutoff(Some(Epoch(cutoff)))?;
+        assert_eq!(cutoff.total, 0);
+        Some(cutoff.positions.values().map(|position| position.balance).collect())
+    }
+
+    fn register(&self) -> &Register {
+        self.partitions[Register::KEEPER.index()].register()
     }
 
     pub fn images(&self) -> Vec<Image> {

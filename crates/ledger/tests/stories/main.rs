@@ -2,6 +2,7 @@
 
 mod bank;
 mod feeds;
+mod office;
 mod one_round;
 
 use meridian_ledger::DeclineReason::{InsufficientFunds, Overflow, UnknownAccount};
