@@ -19,6 +19,7 @@ const FAILOVER: Duration = Duration::from_secs(3);
 const EFFECT_PATIENCE: Duration = Duration::from_secs(60);
 /// A backlog is built at up to this many times the run's rate.
 const BACKLOG_HASTE: u64 = 6;
+const CHAOS_CUTOFF_EVERY: Duration = Duration::from_secs(1);
 const CATCH_UP_MAX_S: f64 = 180.0;
 const REJOIN_DISK_BYTES_MAX: u64 = 60_000_000_000;
 
@@ -42,7 +43,7 @@ pub enum Drill {
     OldDisk,
     /// Kill every process at once, and start them again. Their unsynced writes do survive
     PowerLoss,
-    /// Kills, pauses, cuts, flapping and bad disks, drawn from the seed
+    /// Kills, pauses, cuts, flapping and bad disks, drawn from the seed, amid cut-offs and account changes
     Chaos,
 }
 
@@ -66,6 +67,10 @@ impl Drill {
         })?;
         if self == Self::Rejoin {
             build_backlog(&mut stage, options)?;
+        }
+        if self == Self::Chaos {
+            stage.settings.changes = true;
+            stage.settings.cutoff_every.get_or_insert(CHAOS_CUTOFF_EVERY);
         }
         let fault_at = Duration::from_secs((stage.settings.span.as_secs() / 5).clamp(1, 10));
         stage.settings.feeds |= matches!(self, Self::Chaos);

@@ -8,7 +8,7 @@ use load::{Latencies, Timeline};
 use serde::{Serialize, Serializer};
 
 use crate::plot::Plot;
-use crate::{LATENCY_LIMIT, Settings};
+use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
 
 const WINDOW: Duration = Duration::from_secs(10);
 
@@ -65,6 +65,8 @@ pub struct Figures {
     pub grants: u64,
     #[serde(flatten)]
     pub fault: Option<FaultFigures>,
+    #[serde(flatten)]
+    pub cutoffs: Option<CutoffFigures>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub flood: Option<load::FloodFigures>,
     pub violations: u64,
@@ -102,6 +104,7 @@ pub(crate) struct Observations {
     pub load_time: Duration,
     pub span: Duration,
     pub timeline: Timeline,
+    pub cutoffs: Option<CutoffFigures>,
     pub floor: Latencies,
     pub feed_lags: Latencies,
     pub usage: Option<Usage>,
@@ -181,6 +184,7 @@ impl Figures {
             grants: seen.grants,
             plot: Plot::new(&timeline, span, &marks),
             fault: FaultFigures::new(&timeline, span, marks),
+            cutoffs: seen.cutoffs,
             flood: None,
             violations: verdict.violations(),
             missed: seen.missed,

@@ -4,6 +4,7 @@
 //! A run passes if no promise was broken, every request was answered, and no target was missed.
 
 mod chaos;
+mod cutoffs;
 mod drills;
 mod faults;
 mod figures;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use anyhow::Result;
 use load::Flood;
 
+pub use cutoffs::CutoffFigures;
 pub use drills::{Drill, DrillOptions};
 pub use figures::Figures;
 pub use stage::{Progress, Settings, Stage, open_accounts};
@@ -35,5 +37,7 @@ pub fn bench(stage: Stage, flood: Option<u64>) -> Result<Figures> {
     trial.wait_until(span);
     let flood = flood.map(Flood::stop);
     trial.require_pace(Duration::ZERO..span);
-    Ok(Figures { flood, ..trial.finish()? })
+    let mut figures = Figures { flood, ..trial.finish()? };
+    figures.missed.extend(figures.cutoffs.as_ref().and_then(CutoffFigures::missed));
+    Ok(figures)
 }

@@ -32,6 +32,9 @@ pub struct Settings {
     pub feeds: bool,
     /// Whether the lab was made for this run, so that nobody else uses it or does things to it.
     pub owns_lab: bool,
+    pub cutoff_every: Option<Duration>,
+    /// Whether an operator keeps changing the busiest accounts.
+    pub changes: bool,
 }
 
 pub struct Stage {

@@ -67,6 +67,7 @@ impl Figures {
             let fates = format!("{answered_per_s}/s answered, {rate_limited_per_s}/s told to wait");
             rows.push(("Flood", format!("{sent_per_s} lookups/s from one member: {fates}")));
         }
+        rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
         rows.extend(self.costs().into_iter().flatten());
         if let Some(fault) = &self.fault {
             let recovered = fault.recovered_ms.map_or("never".to_owned(), |time| format!("after {time} ms"));

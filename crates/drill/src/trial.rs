@@ -8,11 +8,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use load::{Job, Pace, Readers, Stream, Timeline};
+use load::{Duties, Job, Operator, Pace, Readers, Stream, Timeline};
 use service::Status;
 
+use crate::cutoffs::CutoffFigures;
 use crate::figures::{Figures, Mark, Observations};
-use crate::stage::{GLANCE, Stage};
+use crate::stage::{GLANCE, Settings, Stage};
 
 /// A cluster keeps up if it answers this share of what is due, in the same span.
 const KEEPING_UP_PERCENT: u64 = 97;
@@ -33,6 +34,7 @@ pub(crate) struct Trial {
     floor: Option<JoinHandle<Result<Vec<Duration>>>>,
     probing: Arc<AtomicBool>,
     readers: Option<Readers>,
+    operator: Option<Operator>,
 }
 
 impl Trial {
@@ -46,6 +48,9 @@ impl Trial {
         readers.iter().for_each(|readers| readers.look_up(jobs.clone(), &stream));
         stage.crew.start(&stage.load);
         stage.meter.iter_mut().for_each(lab::Meter::restart);
+        let Settings { cutoff_every, changes, owns_lab: is_alone, .. } = stage.settings;
+        let duties = Duties { cutoff_every, changes, is_alone };
+        let operator = Operator::start(&stage.cluster, &stage.load, &stream, stage.workload(), duties)?;
         let probing = Arc::new(AtomicBool::new(true));
         let floor = stage.lab.clone().map(|lab| {
             let probing = probing.clone();
@@ -62,6 +67,7 @@ impl Trial {
             floor,
             probing,
             readers,
+            operator,
         })
     }
 
@@ -129,6 +135,8 @@ impl Trial {
             self.observe();
             thread::sleep(GLANCE / 5);
         }
+        let cutoffs = self.operator.take().map_or(Ok(Vec::new()), Operator::finish);
+        self.stage.failures.extend(cutoffs.as_ref().err().map(|error| format!("the operator: {error:#}")));
         self.stage.look_now();
         self.probing.store(false, Relaxed);
         let Self { mut stage, stream, marks, terms, epochs, paced, floor, readers, .. } = self;
@@ -158,6 +166,7 @@ impl Trial {
             generators,
             load_time: stage.load_time,
             span,
+            cutoffs: CutoffFigures::new(&cutoffs.unwrap_or_default(), &timeline),
             timeline,
             floor: floor.unwrap_or_default().into_iter().collect(),
             feed_lags: stage.load.feed_lags(started.elapsed()),

@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use history::{Answer, Attempt, Checker, Event, Request, Time, Verdict, Writer};
-use ledger::TransferId;
+use history::{
+    Answer, Attempt, Checker, Event, OfficeAttempt, OfficeRequest, Request, Time, Verdict, Writer,
+};
+use ledger::{AccountId, Action, TransferId};
 
 use crate::population::scramble;
 use crate::{Job, Latencies, Population};
@@ -59,13 +61,23 @@ impl Book {
             }
             Request::Balance(account) => [account; 2],
         };
-        for index in accounts.map(|account| self.population.index(account)) {
-            if !is_set(&self.named, index) {
-                self.named[index as usize / 64] |= 1 << (index % 64);
-                self.record(&Event::Opening(self.population.opening(index)));
-            }
-        }
+        accounts.into_iter().for_each(|account| self.name(account));
         self.record(&Event::Attempt(attempt));
+    }
+
+    pub fn record_office(&mut self, attempt: OfficeAttempt) {
+        if let OfficeRequest::Order(_, Action::Change(change)) = attempt.request {
+            change.account().into_iter().for_each(|account| self.name(account));
+        }
+        self.record(&Event::Office(attempt.into()));
+    }
+
+    fn name(&mut self, account: AccountId) {
+        let index = self.population.index(account);
+        if !is_set(&self.named, index) {
+            self.named[index as usize / 64] |= 1 << (index % 64);
+            self.record(&Event::Opening(self.population.opening(index)));
+        }
     }
 
     pub fn record(&mut self, event: &Event) {

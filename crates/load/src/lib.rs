@@ -14,6 +14,7 @@ mod crew;
 mod flood;
 mod lane;
 mod lines;
+mod operator;
 mod population;
 mod readers;
 mod retries;
@@ -26,6 +27,7 @@ mod workload;
 
 pub use crew::{Brief, Crew, Share, join};
 pub use flood::{Flood, FloodFigures};
+pub use operator::{Duties, Operator};
 pub use population::{ACCOUNTS_MIN, Population};
 pub use readers::Readers;
 pub use run::{Load, Pace, Recording, Stream};

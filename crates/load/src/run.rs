@@ -13,7 +13,7 @@ use std::{io, panic};
 
 use anyhow::{Context, Result};
 use cluster::Cluster;
-use history::{Answer, Attempt, Event, Fault, Time, Verdict};
+use history::{Answer, Attempt, Event, Fault, OfficeAttempt, Time, Verdict};
 use ledger::Placement;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -28,7 +28,7 @@ const NOTE_BATCHES_MAX: usize = 16_384;
 const TRANSFERS_PER_LANE: u64 = 4_000;
 /// Lets every lane wake before its first job is due.
 const RUN_UP: Duration = Duration::from_millis(20);
-const OUTAGE_PATIENCE: Duration = Duration::from_secs(180);
+pub(crate) const OUTAGE_PATIENCE: Duration = Duration::from_secs(180);
 /// The latest transfers have no latency yet, so live figures look this far back.
 const LIVE_LAG: Duration = Duration::from_millis(200);
 
@@ -225,6 +225,16 @@ impl Load {
         self.to_hand_in.as_ref().map_or_else(Vec::new, |kept| std::mem::take(&mut lock(kept)))
     }
 
+    pub(crate) fn record_office(&self, attempt: OfficeAttempt) {
+        if let Some(book) = &mut *lock(&self.book) {
+            book.record_office(attempt);
+        }
+    }
+
+    pub(crate) fn note_whole_ledger(&self) {
+        lock(&self.book).iter_mut().for_each(|book| book.record(&Event::WholeLedger));
+    }
+
     pub fn note(&self, fault: Fault) {
         let event = Event::Fault(self.clock.now(), fault);
         lock(&self.book).iter_mut().for_each(|book| book.record(&event));
@@ -262,6 +272,10 @@ impl Shared {
 }
 
 impl Stream {
+    pub(crate) fn start(&self) -> Instant {
+        self.shared.start()
+    }
+
     pub fn elapsed(&self) -> Duration {
         self.shared.start().elapsed()
     }

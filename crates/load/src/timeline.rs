@@ -124,6 +124,15 @@ impl Timeline {
         self.gather(span, |slice| &slice.transfers)
     }
 
+    /// Those of every slice that one of the spans touches.
+    pub fn transfers_near(&self, spans: &[Range<Duration>]) -> Latencies {
+        let mut slices: Vec<_> =
+            spans.iter().flat_map(|span| slice_of(span.start)..=slice_of(span.end)).collect();
+        slices.dedup();
+        let slices = slices.into_iter().filter_map(|number| self.slices.get(number));
+        Latencies(slices.flat_map(|slice| &slice.transfers.0).copied().collect())
+    }
+
     pub fn reads(&self, span: Range<Duration>) -> Latencies {
         self.gather(span, |slice| &slice.reads)
     }

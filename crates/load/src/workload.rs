@@ -58,8 +58,8 @@ impl Job {
 
 #[derive(Clone, Debug)]
 pub struct Workload {
-    population: Population,
-    seed: u64,
+    pub(crate) population: Population,
+    pub(crate) seed: u64,
     /// Differs between generators that share the seed, and with it the hot accounts.
     own_seed: u64,
     rate: f64,
@@ -138,7 +138,7 @@ impl Workload {
         let Shape { hot_debit_percent, hot_credit_percent, .. } = self.population.shape;
         let [hot_debits, hot_credits] =
             [hot_debit_percent, hot_credit_percent].map(|it| f64::from(it) / 100.0);
-        let (hot_debtor, hot_creditor) = self.hot_accounts();
+        let (hot_debtor, hot_creditor) = self.hot_accounts_at(self.now);
         self.takings.advance(hot_creditor, self.now);
         let draw: f64 = self.random.random();
         let spends = draw < SPENDING_SHARE;
@@ -165,8 +165,8 @@ impl Workload {
     }
 
     /// An ordinary account to take the debits, and a thin one to take the credits.
-    fn hot_accounts(&self) -> (u64, u64) {
-        let draw = scramble(self.seed, self.now.as_secs() / HEAT.as_secs());
+    pub(crate) fn hot_accounts_at(&self, time: Duration) -> (u64, u64) {
+        let draw = scramble(self.seed, time.as_secs() / HEAT.as_secs());
         let first_thin = self.population.first_thin();
         (draw % first_thin, first_thin + draw.rotate_left(32) % (self.population.accounts() - first_thin))
     }

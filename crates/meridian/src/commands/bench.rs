@@ -28,6 +28,7 @@ Example:
   meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg
   meridian bench --rate 5000 --seconds 20 --accounts 140 --near-limits
   meridian bench --flood 200000
+  meridian bench --seconds 300 --cutoff-every 30
   meridian bench --cluster cluster.json --rate 200000 --generators 2 --listen 0.0.0.0:7500
   meridian bench --cluster cluster.json --join first.example.com:7500      on a second machine";
 
@@ -73,6 +74,12 @@ pub struct Run {
     /// Follow every member's feed and look transfers up, check those too, and time credits to their feeds
     #[arg(long)]
     feeds: bool,
+    /// Take a cut-off every so many seconds, and report how long they took
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=86_400))]
+    cutoff_every: Option<u64>,
+    /// Have an operator keep funding and blocking the busiest accounts, and changing their limits
+    #[arg(long)]
+    changes: bool,
     /// Keep what the clients saw, for `meridian check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -171,6 +178,8 @@ impl Run {
             // Few enough digits to survive any JSON reader.
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             owns_lab: self.cluster.is_none(),
+            cutoff_every: self.cutoff_every.map(Duration::from_secs),
+            changes: self.changes,
         }
     }
 }

@@ -63,4 +63,5 @@ fn service_returns_by_itself_after_chaos() {
         checked["lookups"] != 0 && checked["postings"] != 0 && checked["feeds_ended"] == 140,
         "{checked}"
     );
+    assert!(["changes", "positions", "cutoffs_fetched"].iter().all(|kind| checked[kind] != 0), "{checked:#}");
 }
