@@ -3,28 +3,24 @@
 //!
 //! Work that does not fit is dropped, since whoever sent it sends it again.
 
-use std::collections::VecDeque;
 use std::mem;
 
 use indexmap::IndexSet;
-use ledger::{
-    AccountId, Command, Delivery, Event, Foresight, Origin, Partition, PartitionId, Reads, Transfer,
-};
+use ledger::{AccountId, Command, Delivery, Event, Foresight, Origin, Partition, PartitionId, Transfer};
 use replication::{Cause, Replicator};
 
 use crate::chaser::Chaser;
+use crate::confirmation::{Queries, Query};
 use crate::courier::Courier;
-use crate::desk::Matter;
 use crate::entry::Backlog;
 use crate::mail::Mail;
 use crate::message::{Answer, Work};
-use crate::office::{Inquiry, Report};
+use crate::office::Report;
 use crate::{Config, Time, group};
 
 /// New work is dropped beyond the first bound, and even work that finishes a transfer beyond the second.
 const BACKLOG_BYTES_FOR_NEW_WORK: usize = 2 << 20;
 const BACKLOG_BYTES_MAX: usize = 8 << 20;
-const READS_MAX: usize = 1 << 16;
 const RESERVES_REMEMBERED: usize = 1 << 13;
 
 #[derive(Debug)]
@@ -37,23 +33,9 @@ pub(crate) struct Leader {
     foresight: Foresight,
     /// How many ageings of the expected accounts have been logged, and when the next is due.
     ageings: (u64, Time),
-    /// Reads that wait for proof that this replica still leads, each with its round's number.
-    unconfirmed: VecDeque<(u64, Origin, Query)>,
-    /// Inquiries that wait until so many messages are applied, and with them all that had been foreseen.
-    inquiries: VecDeque<(u64, Origin, Query)>,
-    /// Matters that are proved current, for the replica to take to its desk.
-    pub matters: Vec<(Origin, Matter)>,
-    reads: Reads<Origin>,
+    pub queries: Queries,
     /// The newer and the older half of the debits lately logged.
     reserves: [IndexSet<Transfer, foldhash::fast::RandomState>; 2],
-}
-
-/// What only a confirmed leader may answer.
-#[derive(Debug)]
-pub(crate) enum Query {
-    Balance(AccountId),
-    Office(Inquiry),
-    Desk(Matter),
 }
 
 impl Leader {
@@ -68,10 +50,7 @@ impl Leader {
             next_entry_at: now,
             courier: Courier::new(ledger, config.placement.all().count(), cause, now),
             chaser: Chaser::at_once(ledger, now),
-            unconfirmed: VecDeque::new(),
-            inquiries: VecDeque::new(),
-            matters: Vec::new(),
-            reads: Reads::default(),
+            queries: Queries::default(),
             reserves: Default::default(),
         }
     }
@@ -167,46 +146,21 @@ impl Leader {
         partition: PartitionId,
         replicator: &mut Replicator,
     ) {
-        if self.unconfirmed.len() + self.inquiries.len() + self.reads.waiting() < READS_MAX
+        if self.queries.has_room()
             && let Some(round) = replicator.confirm_read(group(partition))
         {
-            self.unconfirmed.push_back((round, origin, query));
+            self.queries.push(round, origin, query);
+        }
+    }
+
+    pub fn begin_reads(&mut self, ledger: &Partition, replicator: &Replicator, mail: &mut Mail) {
+        if replicator.has_applied_all(group(ledger.id())) {
+            self.queries.begin_reads(u64::MAX, ledger, &self.foresight, mail);
         }
     }
 
     pub fn reads_confirmed(&mut self, through: u64, ledger: &Partition, mail: &mut Mail) {
-        while let Some((_, origin, query)) = self.unconfirmed.pop_front_if(|(round, ..)| *round <= through) {
-            let waits = match &query {
-                Query::Balance(_) => false,
-                Query::Office(_) => true,
-                Query::Desk(matter) => matter.needs_every_credit(),
-            };
-            if waits {
-                self.inquiries.push_back((self.foresight.taken(), origin, query));
-            } else {
-                self.answer(origin, query, ledger, mail);
-            }
-        }
-        self.answer_inquiries(ledger, mail);
-    }
-
-    fn answer_inquiries(&mut self, ledger: &Partition, mail: &mut Mail) {
-        let applied = self.foresight.applied();
-        while let Some((_, origin, query)) = self.inquiries.pop_front_if(|(taken, ..)| *taken <= applied) {
-            self.answer(origin, query, ledger, mail);
-        }
-    }
-
-    fn answer(&mut self, origin: Origin, query: Query, ledger: &Partition, mail: &mut Mail) {
-        match query {
-            Query::Balance(account) => {
-                self.reads.begin(ledger, &self.foresight, account, origin, |origin, account| {
-                    mail.answer(origin, Answer::Account(account))
-                })
-            }
-            Query::Office(inquiry) => mail.answer(origin, Answer::Office(inquiry.answer(ledger))),
-            Query::Desk(matter) => self.matters.push((origin, matter)),
-        }
+        self.queries.confirm(through, ledger, &self.foresight, mail);
     }
 
     /// Every replica sees the events; only the leader acts on them.
@@ -215,9 +169,7 @@ impl Leader {
             Event::Ruled { ruling, tell: Some(origin) } => mail.answer(origin, Answer::Ruled(ruling)),
             Event::Ruled { tell: None, .. } | Event::Late(_) => {}
             Event::Lone(transfer) => self.chaser.watch(transfer, mail.now + config.tuning.chase_after),
-            Event::DebitEnded(ended) => {
-                self.reads.follow(&ended, |origin, account| mail.answer(origin, Answer::Account(account)));
-            }
+            Event::DebitEnded(ended) => self.queries.debit_ended(&ended, mail),
             Event::Opened(origin, results) => mail.answer(origin, Answer::Opened(ledger.id(), results)),
             Event::Registered { id, tell } => mail.answer(tell, Answer::Office(Report::on(id, ledger))),
         }
@@ -233,7 +185,7 @@ impl Leader {
     ) {
         self.foresight.follow(ledger, &mut events);
         events.into_iter().for_each(|event| self.act_on(event, ledger, config, mail));
-        self.answer_inquiries(ledger, mail);
+        self.queries.applied(ledger, &self.foresight, mail);
         self.courier.cause = cause;
         self.courier.send(ledger, mail);
     }

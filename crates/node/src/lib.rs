@@ -9,6 +9,7 @@
 //! whose ruling goes back to the gateway. `chaser` sends a lost half again.
 
 mod chaser;
+mod confirmation;
 mod courier;
 mod desk;
 pub mod disk;

@@ -142,6 +142,7 @@ impl Node {
         for replica in self.replicas.values_mut() {
             replica.follow_role(&mut self.replicator, &self.config, &mut self.mail);
             if let Some((leader, ledger)) = replica.leading() {
+                leader.begin_reads(ledger, &self.replicator, &mut self.mail);
                 leader.propose(ledger.id(), &mut self.replicator, &self.config, now);
             }
         }

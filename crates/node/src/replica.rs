@@ -12,10 +12,11 @@ use ledger::{
 };
 use replication::Replicator;
 
+use crate::confirmation::Query;
 use crate::desk::{Desk, Search};
 use crate::disk::{Finding, Job, Lookup};
 use crate::latecomers::Latecomers;
-use crate::leader::{Leader, Query};
+use crate::leader::Leader;
 use crate::mail::Mail;
 use crate::message::{Answer, Question, Work};
 use crate::replay::{self, Replay};
@@ -169,7 +170,9 @@ impl Replica {
     }
 
     fn consult(&mut self, mail: &mut Mail) {
-        let Some(matters) = self.leader.as_mut().map(|leader| mem::take(&mut leader.matters)) else { return };
+        let Some(matters) = self.leader.as_mut().map(|leader| mem::take(&mut leader.queries.matters)) else {
+            return;
+        };
         self.at_desk(mail, |desk, ledger, mail| {
             matters.into_iter().for_each(|(origin, matter)| desk.consult(origin, matter, ledger, mail));
         });

@@ -134,6 +134,10 @@ impl Replica {
         None
     }
 
+    pub fn has_applied_all(&self) -> bool {
+        self.log().applied().index >= self.raft.raft_log.committed
+    }
+
     pub fn leading(&self) -> Option<u64> {
         (self.leader.is_some() && self.log().applied().term == self.raft.term).then_some(self.raft.term)
     }

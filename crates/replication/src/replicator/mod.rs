@@ -185,6 +185,11 @@ impl Replicator {
         self.replicas.get_mut(group)?.next_committed(&self.cluster)
     }
 
+    /// Whether `next_committed` has returned all that is known here to be committed.
+    pub fn has_applied_all(&self, group: GroupId) -> bool {
+        self.replicas.get(group).is_some_and(Replica::has_applied_all)
+    }
+
     /// The position after the last call of `next_committed`.
     pub fn applied(&self, group: GroupId) -> Applied {
         let origin = || Applied::origin(self.cluster.topology.members(group));

@@ -1,0 +1,119 @@
+//! What a leader may answer only once a quorum has confirmed that it still leads (P4).
+//!
+//! A balance also waits for the debits in flight, and the two waits run side by side: it is taken as soon
+//! as the ledger has all that was committed when the read came, and withheld until the confirmation.
+
+use std::collections::VecDeque;
+
+use ledger::{Account, AccountId, EndedDebit, Foresight, Origin, Partition, Reads};
+
+use crate::desk::Matter;
+use crate::mail::Mail;
+use crate::message::Answer;
+use crate::office::Inquiry;
+
+const QUERIES_MAX: usize = 1 << 16;
+
+#[derive(Debug)]
+pub(crate) enum Query {
+    Balance(AccountId),
+    Office(Inquiry),
+    Desk(Matter),
+}
+
+/// A call, with the number of the round that will confirm it.
+#[derive(Clone, Copy, Debug)]
+struct Asker {
+    round: u64,
+    origin: Origin,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Queries {
+    confirmed: u64,
+    /// Balances, in the order of their stages.
+    arrived: VecDeque<(Asker, AccountId)>,
+    reads: Reads<Asker>,
+    withheld: Vec<(Asker, Option<Account>)>,
+    /// The rest. Once confirmed, some wait until so many messages are applied, and so all that was foreseen.
+    unconfirmed: VecDeque<(Asker, Query)>,
+    behind: VecDeque<(u64, Origin, Query)>,
+    /// Matters that are proved current, for the replica to take to its desk.
+    pub matters: Vec<(Origin, Matter)>,
+}
+
+impl Queries {
+    pub fn has_room(&self) -> bool {
+        let balances = self.arrived.len() + self.reads.waiting() + self.withheld.len();
+        balances + self.unconfirmed.len() + self.behind.len() < QUERIES_MAX
+    }
+
+    pub fn push(&mut self, round: u64, origin: Origin, query: Query) {
+        match query {
+            Query::Balance(account) => self.arrived.push_back((Asker { round, origin }, account)),
+            query => self.unconfirmed.push_back((Asker { round, origin }, query)),
+        }
+    }
+
+    /// The ledger must have all that is committed, or else the rounds up to `through` must be confirmed.
+    pub fn begin_reads(&mut self, through: u64, ledger: &Partition, foresight: &Foresight, mail: &mut Mail) {
+        while let Some((asker, account)) = self.arrived.pop_front_if(|(asker, _)| asker.round <= through) {
+            self.reads.begin(
+                ledger,
+                foresight,
+                account,
+                asker,
+                release(self.confirmed, &mut self.withheld, mail),
+            );
+        }
+    }
+
+    pub fn debit_ended(&mut self, ended: &EndedDebit, mail: &mut Mail) {
+        self.reads.follow(ended, release(self.confirmed, &mut self.withheld, mail));
+    }
+
+    pub fn confirm(&mut self, through: u64, ledger: &Partition, foresight: &Foresight, mail: &mut Mail) {
+        self.confirmed = through;
+        for (asker, account) in self.withheld.extract_if(.., |(asker, _)| asker.round <= through) {
+            mail.answer(asker.origin, Answer::Account(account));
+        }
+        self.begin_reads(through, ledger, foresight, mail);
+        while let Some((asker, query)) = self.unconfirmed.pop_front_if(|(asker, _)| asker.round <= through) {
+            match query {
+                Query::Desk(matter) if !matter.needs_every_credit() => {
+                    self.matters.push((asker.origin, matter))
+                }
+                query => self.behind.push_back((foresight.taken(), asker.origin, query)),
+            }
+        }
+        self.applied(ledger, foresight, mail);
+    }
+
+    pub fn applied(&mut self, ledger: &Partition, foresight: &Foresight, mail: &mut Mail) {
+        while let Some((_, origin, query)) =
+            self.behind.pop_front_if(|(taken, ..)| *taken <= foresight.applied())
+        {
+            match query {
+                Query::Office(inquiry) => mail.answer(origin, Answer::Office(inquiry.answer(ledger))),
+                Query::Desk(matter) => self.matters.push((origin, matter)),
+                Query::Balance(_) => {
+                    unreachable!("a balance counts what is foreseen, and need not wait for it")
+                }
+            }
+        }
+    }
+}
+
+fn release(
+    confirmed: u64,
+    withheld: &mut Vec<(Asker, Option<Account>)>,
+    mail: &mut Mail,
+) -> impl FnMut(Asker, Option<Account>) {
+    move |asker, account| {
+        if asker.round <= confirmed {
+            mail.answer(asker.origin, Answer::Account(account));
+        } else {
+            withheld.push((asker, account));
+        }
+    }
+}
