@@ -108,7 +108,7 @@ pub struct Coverage {
     pub cutoffs_fetched: u64,
     /// Members' positions that were held against their transfers.
     pub positions: u64,
-    /// Those with no transfer in flight, which were checked to the unit.
+    /// Those with a complete feed or with no transfer in flight, which were checked to the unit.
     pub positions_exact: u64,
 }
 

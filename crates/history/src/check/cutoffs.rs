@@ -1,7 +1,8 @@
 //! A cut-off adds up to zero, never changes, and is of an instant between its order and its answer.
 //!
 //! For the last, each member's position must hold all its legs that were acknowledged before the order, and
-//! none that was first sent after the answer. That can be judged only if the history has all of them.
+//! none that was first sent after the answer; and it must be the very sum of its feed up to that cut-off. Both
+//! can be judged only if the history has all of the member's legs.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +11,7 @@ use service::Caller;
 
 use super::terms::Span;
 use super::timeline::Leg;
-use crate::{OfficeAnswer, OfficeAttempt, OfficeRequest, Promise, Time, Verdict};
+use crate::{OfficeAnswer, OfficeAttempt, OfficeRequest, Page, Promise, Time, Verdict};
 
 #[derive(Debug, Default)]
 pub(super) struct Cutoffs(BTreeMap<Epoch, (Cutoff, Span)>);
@@ -21,6 +22,23 @@ pub(super) struct Gains {
     cutoffs: Vec<(Cutoff, Span)>,
     /// How the two bounds move from one cut-off to the next, with a last place for what is in none.
     steps: BTreeMap<MemberId, Vec<(i128, i128)>>,
+}
+
+/// What each member's feed adds up to in each epoch, and through which cut-off it is complete.
+#[derive(Debug, Default)]
+pub(super) struct FeedSums(BTreeMap<MemberId, (BTreeMap<Epoch, i128>, Epoch)>);
+
+impl FeedSums {
+    pub fn record(&mut self, page: &Page) {
+        let (sums, complete_through) = self.0.entry(page.member).or_default();
+        page.postings.iter().for_each(|it| *sums.entry(it.cutoff).or_default() += i128::from(it.change));
+        *complete_through = page.complete_through.max(*complete_through);
+    }
+
+    fn through(&self, member: MemberId, cutoff: Epoch) -> Option<i128> {
+        let (sums, _) = self.0.get(&member).filter(|(_, complete_through)| *complete_through >= cutoff)?;
+        Some(sums.range(..=cutoff).map(|(_, sum)| sum).sum())
+    }
 }
 
 impl Cutoffs {
@@ -109,7 +127,7 @@ impl Gains {
         }
     }
 
-    pub fn judge(self, verdict: &mut Verdict) {
+    pub fn judge(self, feeds: &FeedSums, verdict: &mut Verdict) {
         let mut bounds = BTreeMap::<MemberId, (i128, i128)>::new();
         for (place, (cutoff, span)) in self.cutoffs.iter().enumerate() {
             for &member in self.steps.keys().chain(cutoff.positions.keys()) {
@@ -121,7 +139,15 @@ impl Gains {
                 let position = cutoff.positions.get(member).copied().unwrap_or_default();
                 let gain = position.balance.saturating_sub(position.opening_balance);
                 verdict.checked.positions += 1;
-                verdict.checked.positions_exact += u64::from(least == most);
+                let fed = feeds.through(*member, cutoff.number);
+                verdict.checked.positions_exact += u64::from(least == most || fed.is_some());
+                if let Some(fed) = fed.filter(|&fed| fed != gain) {
+                    let explanation = format_args!(
+                        "by cut-off {}, member {member} gained {gain}, but its feed adds up to {fed}",
+                        cutoff.number
+                    );
+                    verdict.report(Promise::Cutoffs, explanation);
+                }
                 if !(*least..=*most).contains(&gain) {
                     let explanation = format_args!(
                         "by cut-off {}, taken {span}, member {member} gained {gain}, but its transfers allow only {least} to {most}",

@@ -23,7 +23,7 @@ mod terms;
 mod timeline;
 
 use self::accounts::Books;
-use self::cutoffs::Cutoffs;
+use self::cutoffs::{Cutoffs, FeedSums};
 use self::cuts::{Cuts, LinkChange};
 use self::ids::Submission;
 use self::past::Past;
@@ -42,6 +42,7 @@ pub struct Checker {
     link_changes: Vec<LinkChange>,
     office: Vec<OfficeAttempt>,
     is_whole_ledger: bool,
+    feed_sums: FeedSums,
     verdict: Verdict,
 }
 
@@ -53,13 +54,17 @@ impl Checker {
             Event::Office(attempt) => self.office.push(OfficeAttempt::clone(attempt)),
             Event::WholeLedger => self.is_whole_ledger = true,
             Event::Lookup(lookup) => self.past.lookups.of(lookup.id.0).push(*lookup),
-            Event::Page(page) => self.past.feeds.record(page),
+            Event::Page(page) => {
+                self.past.feeds.record(page);
+                self.feed_sums.record(page);
+            }
             Event::Fault(at, fault) => self.link_changes.extend(LinkChange::of(*at, fault)),
         }
     }
 
     pub fn verdict(self) -> Verdict {
-        let Self { by_debit, mut books, past, link_changes, office, is_whole_ledger, mut verdict } = self;
+        let Self { by_debit, mut books, past, link_changes, office, is_whole_ledger, feed_sums, mut verdict } =
+            self;
         let mut cutoffs = Cutoffs::default();
         orders::judge(&office, &mut cutoffs, &mut verdict)
             .into_iter()
@@ -78,7 +83,7 @@ impl Checker {
         }
         cuts.judge(&mut verdict);
         books.judge(&mut gains, &mut verdict);
-        gains.judge(&mut verdict);
+        gains.judge(&feed_sums, &mut verdict);
         verdict
     }
 

@@ -158,6 +158,13 @@ fn a_cutoff_has_all_that_came_before_it_nothing_that_came_after_and_no_half_of_a
 }
 
 #[test]
+fn a_members_feed_up_to_a_cutoff_adds_up_to_its_position() {
+    let feed = "40 feed 8 t1 2<1 1 = 1 in 1 \n 41 feed 8 t2 2<1 2 = 3 in 2 \n 42 feed 8 completes 1";
+    passes(&format!("{AROUND_A_CUTOFF} 1 7:-1 8:1 \n {feed}"));
+    breaks(&[Cutoffs], &format!("{AROUND_A_CUTOFF} 1 7:-3 8:3 \n {feed}"));
+}
+
+#[test]
 fn a_cutoff_is_kept_as_it_was_and_a_member_sees_only_its_own_part() {
     let story = format!("{AROUND_A_CUTOFF} 1 7:-1 8:1\n");
     for right in ["40-45 op fetch 1 => 1 7:-1 8:1", "40-45 8 fetch latest => 1 8:1", "29-45 8 fetch 1 => not-found", "40-45 op o2 cutoff => 2 7:-7 8:7"] {
