@@ -40,3 +40,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [32 What it found](32-what-the-simulator-found.md): an ID decided twice, the mistakes in its own checks, and 100,000 seeds.
 - [33 Power loss on real machines](33-power-loss-on-real-machines.md): an outside review, with its own checker, and what it found.
 - [34 The drills at full size](34-the-drills.md): outages, the rejoin, chaos, and a drift in ten quiet minutes.
+- [35 One round](35-one-round.md): two committed votes fix the outcome, and the fence that keeps it so.
