@@ -30,6 +30,8 @@ pub(crate) struct Row {
     pub limit: OverdraftLimit,
     pub status: AccountStatus,
     pub last_record: ArchivePosition,
+    /// Whether it has ever changed without a record, so that `last_record` does not say when it last did.
+    pub amended: bool,
     /// A hash of the opening terms, which tells a repeated opening from a different one.
     pub terms: [u8; 4],
 }
@@ -80,6 +82,14 @@ impl AccountTable {
         self.find(id).map(|number| self.aside.get(&number).unwrap_or_else(|| row(&self.pages, number)))
     }
 
+    /// For a change that writes no record.
+    pub fn get_to_amend(&mut self, id: AccountId) -> Option<&mut Row> {
+        let row = self.get_mut(id)?;
+        row.amended = true;
+        Some(row)
+    }
+
+    /// For a change that moves `last_record`.
     pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Row> {
         let number = self.find(id)?;
         self.put_one_back();

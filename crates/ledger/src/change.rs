@@ -97,14 +97,14 @@ impl Partition {
     }
 
     fn set_status(&mut self, id: AccountId, status: AccountStatus) -> Result<(), Refusal> {
-        let account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
+        let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
         account.status = status;
         Ok(())
     }
 
     fn close(&mut self, id: AccountId) -> Result<(), Refusal> {
-        let account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
+        let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         let (balance, reserved) = (i128::from(account.balance.0), self.state.debits.reserved(id));
         // A reserved debit may have committed, so the true balance is anywhere in this range.
         require((balance - reserved..=balance).contains(&0), Refusal::NotEmpty)?;
@@ -114,7 +114,7 @@ impl Partition {
     }
 
     fn set_limit(&mut self, id: AccountId, limit: OverdraftLimit) -> Result<(), Refusal> {
-        let account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
+        let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         let spendable = account.balance.spendable(limit);
         require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
         require(spendable >= 0, Refusal::LimitInUse)?;

@@ -2,17 +2,22 @@
 //!
 //! Taking one shares the pages of accounts rather than copying them, so the partition carries on while
 //! another thread writes. The bytes are the same on every replica. Checksums are the store's job.
+//!
+//! Few accounts move between two checkpoints, so an image can be written as the changes since an earlier
+//! one. Invariant: a row that changes gets a later `last_record`, or is marked as `amended`.
 
+use std::cmp::Ordering;
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::account_table::{AccountTable, Page};
+use crate::account_table::{AccountTable, Page, Row};
 use crate::partition::State;
 use crate::{ArchiveBatch, ArchivePosition, Partition};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 #[derive(Clone, Debug)]
 pub struct Image {
@@ -32,11 +37,63 @@ impl Image {
         self.head.archive_end
     }
 
-    /// Lets go of each page once it is written, so that the partition can change it in place again.
     pub fn write_to(self, writer: &mut impl Write) -> io::Result<()> {
+        self.write_changes(ArchivePosition(0), writer)
+    }
+
+    /// Writes enough to make this image from any earlier one whose archive reaches `since`. It lets go
+    /// of each page once that is written, so that the partition can change it in place again.
+    pub fn write_changes(self, since: ArchivePosition, writer: &mut impl Write) -> io::Result<()> {
         writer.write_all(&[VERSION])?;
-        write_piece(writer, &self.head)?;
-        self.pages.into_iter().try_for_each(|page| write_piece(writer, &page))
+        write_piece(writer, &(since, &self.head))?;
+        self.pages.into_iter().try_for_each(|page| write_piece(writer, &changes(&page, since)))
+    }
+
+    /// Reads what [`Image::write_changes`] wrote, over an earlier image if it needs one.
+    pub fn read_over(earlier: Option<Self>, reader: &mut impl Read) -> io::Result<Self> {
+        let mut version = [0];
+        reader.read_exact(&mut version)?;
+        if version != [VERSION] {
+            return Err(invalid(format!("the ledger's image has version {}, not {VERSION}", version[0])));
+        }
+        let (since, head): (ArchivePosition, Box<Head>) = read_piece(reader)?;
+        let (reached, pages) = earlier.map(|it| (it.archive_end(), it.pages)).unwrap_or_default();
+        if !(since..=head.archive_end).contains(&reached) {
+            return Err(invalid("the changes do not follow on from the image before them"));
+        }
+        let mut pages = pages.into_iter();
+        let read_page = |_| change(pages.next().unwrap_or_default(), read_piece(reader)?);
+        Ok(Self { pages: (0..head.pages).map(read_page).collect::<io::Result<_>>()?, head })
+    }
+}
+
+/// Each changed row of a page, after the count of unchanged rows before it.
+type Changes = Vec<(usize, Row)>;
+
+fn changes(page: &[Row], since: ArchivePosition) -> Changes {
+    let changed = page.iter().enumerate().filter(|(_, row)| row.last_record >= since || row.amended);
+    let mut next = 0;
+    changed.map(|(place, &row)| (place - std::mem::replace(&mut next, place + 1), row)).collect()
+}
+
+fn change(mut page: Page, changes: Changes) -> io::Result<Page> {
+    let (rows, mut next) = (Arc::make_mut(&mut page), 0_usize);
+    for (unchanged, row) in changes {
+        let place = next.saturating_add(unchanged);
+        match place.cmp(&rows.len()) {
+            Ordering::Less => rows[place] = row,
+            Ordering::Equal => rows.push(row),
+            Ordering::Greater => return Err(invalid("the changes leave out an account")),
+        }
+        next = place + 1;
+    }
+    Ok(page)
+}
+
+impl From<Image> for Partition {
+    fn from(Image { head, pages }: Image) -> Self {
+        let Head { state, archive_end, .. } = *head;
+        Self { accounts: AccountTable::from_pages(pages), state, records: ArchiveBatch::at(archive_end) }
     }
 }
 
@@ -51,14 +108,7 @@ impl Partition {
 
     /// Reads exactly what [`Image::write_to`] wrote.
     pub fn read_from(reader: &mut impl Read) -> io::Result<Self> {
-        let mut version = [0];
-        reader.read_exact(&mut version)?;
-        if version != [VERSION] {
-            return Err(invalid(format!("the ledger's image has version {}, not {VERSION}", version[0])));
-        }
-        let Head { state, archive_end, pages } = read_piece(reader)?;
-        let pages = (0..pages).map(|_| read_piece(reader)).collect::<io::Result<_>>()?;
-        Ok(Self { accounts: AccountTable::from_pages(pages), state, records: ArchiveBatch::at(archive_end) })
+        Image::read_over(None, reader).map(Self::from)
     }
 }
 

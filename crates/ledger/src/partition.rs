@@ -298,6 +298,7 @@ impl Partition {
                     limit,
                     status: AccountStatus::Open,
                     last_record,
+                    amended: false,
                     terms,
                 });
                 self.state.positions.open(member, balance.0);

@@ -29,9 +29,11 @@ const QUESTIONS_MAX: usize = 1 << 15;
 const UNARCHIVED_BYTES_MAX: u64 = 32 << 20;
 const LOOKUPS_MAX: usize = 1 << 15;
 const EARLY_WORK_MAX: usize = 1 << 13;
-/// What an entry costs the log beside its payload, and what an account costs a checkpoint or a replay.
+/// What an entry costs the log beside its payload, and what opening an account costs a replay.
 const ENTRY_OVERHEAD_BYTES: u64 = 48;
 const ACCOUNT_BYTES: u64 = 32;
+/// A checkpoint looks at every account, so a partition logs at least this much for each between two.
+const LOG_BYTES_PER_ACCOUNT: u64 = 12;
 
 #[derive(Debug)]
 pub(crate) struct Replica {
@@ -371,15 +373,15 @@ impl Replica {
         }
     }
 
-    /// How much there would be to replay, in hundredths of what calls for a checkpoint. That is about the
-    /// checkpoint's own size, so checkpoints write no more than the log does.
+    /// How much there would be to replay, in hundredths of what calls for a checkpoint.
     pub fn checkpoint_urgency(&self, replicator: &Replicator, config: &Config) -> u64 {
         let Some(ledger) = &self.ledger else { return 0 };
         if replicator.wants_checkpoint(group(self.id)) {
             return u64::MAX;
         }
         let opened = ledger.account_count() as u64 - self.accounts_checkpointed;
-        let worth = config.tuning.checkpoint_after_bytes.max(self.accounts_checkpointed * ACCOUNT_BYTES);
+        let worth =
+            config.tuning.checkpoint_after_bytes.max(self.accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
         100 * (self.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
     }
 

@@ -263,7 +263,7 @@ fn checkpoint_file(
     applied: Applied,
     image: Image,
 ) -> CheckpointFile {
-    let file = CheckpointFile::new(applied, image);
-    audit.checkpoint(partition, &file);
+    let file = CheckpointFile::new(applied, image.clone());
+    audit.checkpoint(partition, &file, image);
     file
 }

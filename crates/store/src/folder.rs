@@ -3,7 +3,7 @@
 //! ```text
 //! identity                 the format, the cluster, the node and the layout, as text
 //! log/                     every group's log
-//! checkpoints/PARTITION    the newest checkpoint
+//! checkpoints/PARTITION    the newest whole checkpoint, and in PARTITION.N the changes since
 //! archive/PARTITION/       the segments
 //! index/PARTITION/         the ID index, which may be deleted
 //! damaged/N/               what a start could not trust, kept for the operator
@@ -20,7 +20,7 @@ use ledger::PartitionId;
 use crate::Error;
 use crate::files::{create_dir, sync_dir};
 
-const FORMAT: &str = "1";
+const FORMAT: &str = "2";
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.draft";
 

@@ -90,7 +90,14 @@ impl<R: Read> FrameReader<R> {
 
     /// Checks that the stream ends here.
     pub fn finish(mut self) -> io::Result<()> {
-        if self.read(&mut [0])? == 0 { Ok(()) } else { Err(damage("the stream is longer than it should be")) }
+        if self.is_at_end()? { Ok(()) } else { Err(damage("the stream is longer than it should be")) }
+    }
+
+    pub fn is_at_end(&mut self) -> io::Result<bool> {
+        if self.payload.position() == self.payload.get_ref().len() as u64 && !self.ended {
+            self.read_frame()?;
+        }
+        Ok(self.ended)
     }
 
     fn read_frame(&mut self) -> io::Result<()> {
@@ -110,10 +117,7 @@ impl<R: Read> FrameReader<R> {
 
 impl<R: Read> Read for FrameReader<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.payload.position() == self.payload.get_ref().len() as u64 && !self.ended {
-            self.read_frame()?;
-        }
-        self.payload.read(buffer)
+        if self.is_at_end()? { Ok(0) } else { self.payload.read(buffer) }
     }
 }
 

@@ -101,7 +101,7 @@ impl Start<'_> {
         };
         let checkpoints = self.partitions.iter().map(open).collect::<io::Result<BTreeMap<_, _>>>()?;
         let indexes = checkpoints.iter().map(|(partition, checkpoints)| {
-            (GroupId(partition.0), checkpoints.newest().map(|newest| newest.header.applied.index))
+            (GroupId(partition.0), checkpoints.newest().map(|newest| newest.header().applied.index))
         });
         let indexes = indexes.collect();
         thread::scope(|scope| {
@@ -142,7 +142,7 @@ impl Start<'_> {
         checkpoints: Checkpoints,
     ) -> io::Result<(Shelf, Option<Checkpoint>)> {
         let newest = checkpoints.newest();
-        let checkpointed = newest.as_ref().map_or(ArchivePosition(0), |newest| newest.header.archive_end);
+        let checkpointed = newest.as_ref().map_or(ArchivePosition(0), |newest| newest.header().archive_end);
         let filter_bytes_max = FILTER_BYTES_MAX / self.partitions.len() as u64;
         let runs = Runs::open(self.folder.index(partition), filter_bytes_max, self.reaper.clone())?;
         let archive = Archive::open(self.folder, partition, checkpointed, runs)?;

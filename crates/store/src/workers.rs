@@ -18,7 +18,6 @@ use replication::{Applied, NodeId};
 
 use crate::archive::reader::{self, Readings};
 use crate::archive::{Leads, Place};
-use crate::checkpoint::{Author, Header};
 use crate::control::Pacer;
 use crate::shelves::Shelves;
 use crate::{shipping, upkeep};
@@ -26,7 +25,7 @@ use crate::{shipping, upkeep};
 /// The appender sleeps this long after each round, so that batches gather without waking it.
 const APPEND_GAP: Duration = Duration::from_millis(10);
 const ARCHIVED_REPORT_LEN: u64 = 1 << 20;
-/// Beside the log's own rate. A checkpoint is due when the log has grown by its size, so that keeps up.
+/// Beside the log's own rate. Checkpoints write less than the log does, so that keeps up.
 const CHECKPOINT_BYTES_PER_SECOND: u64 = 4_000_000;
 
 enum ReaderJob {
@@ -176,12 +175,8 @@ fn append(
 fn write_checkpoints(shelves: &Shelves, jobs: Receiver<CheckpointJob>) -> io::Result<()> {
     for (partition, applied, image) in jobs {
         let (shelf, index) = (&shelves[partition], applied.index);
-        let header = Header { applied, archive_end: image.archive_end() };
-        assert!(header.archive_end <= shelf.archive.end(), "a checkpoint is ahead of its archive");
         let pacer = Pacer::ahead_of_log(&shelves.control, CHECKPOINT_BYTES_PER_SECOND);
-        let mut draft = shelf.checkpoints.draft(Author::ThisNode, header, pacer)?;
-        image.write_to(&mut draft.image)?;
-        shelf.checkpoints.install(draft.finish()?, &shelf.archive)?;
+        shelf.checkpoints.write(applied, *image, &shelf.archive, pacer)?;
         shelves.control.done(Done::Checkpointed { partition, index });
     }
     Ok(())

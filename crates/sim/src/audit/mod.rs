@@ -13,14 +13,14 @@ mod truth;
 
 use std::collections::BTreeMap;
 
-use ledger::PartitionId;
+use ledger::{Image, PartitionId};
 use node::Message;
 use node::disk::Job;
 use replication::NodeId;
 
 pub use self::logs::{View, group, voters};
 pub use self::truth::Truth;
-use crate::disk::CheckpointFile;
+use crate::disk::{CheckpointFile, bytes_of};
 use crate::failure::{check, fail};
 use crate::network::Envelope;
 use crate::nodes::{Nodes, W, name};
@@ -61,10 +61,19 @@ impl Audit {
         &self.truths
     }
 
-    pub fn checkpoint(&mut self, partition: PartitionId, file: &CheckpointFile) {
+    pub fn checkpoint(&mut self, partition: PartitionId, file: &CheckpointFile, image: Image) {
         let index = file.applied.index;
         let first = self.images.entry((partition, index)).or_insert_with(|| file.image.clone());
         check!(*first == file.image, "p{}: two replicas' images at {index} differ", partition.0);
+        // The real store mostly keeps only the changes since an earlier image.
+        if let Some((_, earlier)) = self.images.range((partition, 0)..(partition, index)).next_back() {
+            let read =
+                |earlier, mut bytes: &[u8]| Image::read_over(earlier, &mut bytes).expect("it reads back");
+            let (earlier, mut changes) = (read(None, earlier), Vec::new());
+            image.write_changes(earlier.archive_end(), &mut changes).expect("a vector takes any image");
+            let is_same = bytes_of(read(Some(earlier), &changes)) == file.image;
+            check!(is_same, "p{}: the changes up to {index} leave something out", partition.0);
+        }
     }
 
     pub fn books(&self) {

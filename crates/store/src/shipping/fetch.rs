@@ -13,7 +13,7 @@ use replication::NodeId;
 
 use super::{Offer, Request, Stream, receive_records};
 use crate::archive::Edition;
-use crate::checkpoint::{Author, CheckpointFile};
+use crate::checkpoint::{Author, Stack};
 use crate::control::{Control, Pacer};
 use crate::error::is_damage;
 use crate::files::STEP_LEN;
@@ -74,12 +74,12 @@ impl Fetch<'_> {
         }
         let offer = self.ask(Request::Checkpoint(archive.partition)).map_err(Peer)?;
         let draft = self.copy_checkpoint(offer)?;
-        self.copy_archive(draft.header.archive_end)?;
+        self.copy_archive(draft.header().archive_end)?;
         // The source only logs a connection that ends without this.
         drop(frame::write_value(&mut self.stream, &Request::Close));
         let blame = |error| if is_damage(&error) { Peer(error) } else { Disk(error) };
         let checkpoint = draft.load(archive.partition).map_err(blame)?;
-        if !archive.confirm_copy(draft.header.archive_end, self.edition) {
+        if !archive.confirm_copy(draft.header().archive_end, self.edition) {
             return Err(Peer(overtaken()));
         }
         let installed = checkpoints.install(draft, archive).map_err(Disk)?;
@@ -91,7 +91,7 @@ impl Fetch<'_> {
         let offer: Option<Offer> = frame::read_value(&mut self.stream)?;
         let offer = offer.ok_or_else(|| io::Error::other("the peer has no checkpoint yet"))?;
         let stored = self.shelf.checkpoints.newest();
-        if stored.is_some_and(|stored| stored.header.applied.index > offer.header.applied.index) {
+        if stored.is_some_and(|stored| stored.header().applied.index > offer.header.applied.index) {
             return Err(outdated());
         }
         let archive_len = offer.header.archive_end.0.saturating_sub(self.shelf.archive.end().0);
@@ -157,7 +157,7 @@ impl Fetch<'_> {
         self.control.check()
     }
 
-    fn copy_checkpoint(&mut self, offer: Offer) -> Result<CheckpointFile, Failure> {
+    fn copy_checkpoint(&mut self, offer: Offer) -> Result<Stack, Failure> {
         let unpaced = Pacer::new(self.control, u64::MAX);
         let mut draft = self.shelf.checkpoints.draft(Author::Peer, offer.header, unpaced).map_err(Disk)?;
         let mut image = FrameReader::new(&mut self.stream).map_err(Peer)?;
@@ -166,7 +166,7 @@ impl Fetch<'_> {
             draft.image.write_all(&step[..len]).map_err(Disk)?;
             self.progress.advance(len);
         }
-        draft.finish().map_err(Disk)
+        draft.finish().map(Stack::from).map_err(Disk)
     }
 }
 

@@ -6,7 +6,7 @@ use ledger::ArchivePosition;
 
 use super::{BYTES_PER_SECOND, Offer, Request};
 use crate::archive::Archive;
-use crate::checkpoint::CheckpointFile;
+use crate::checkpoint::{Header, Stack};
 use crate::control::Pacer;
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameWriter};
@@ -18,13 +18,13 @@ pub fn serve(shelves: &Shelves, mut stream: impl Read + Write) -> io::Result<()>
     loop {
         match frame::read_value(&mut stream)? {
             Request::Offer(partition) => {
-                send_offer(&mut stream, shelf(partition)?.checkpoints.newest().as_deref())?;
+                send_offer(&mut stream, shelf(partition)?.checkpoints.newest().as_ref())?;
             }
             Request::Checkpoint(partition) => {
                 let newest = shelf(partition)?.checkpoints.newest();
-                send_offer(&mut stream, newest.as_deref())?;
+                send_offer(&mut stream, newest.as_ref())?;
                 if let Some(newest) = newest {
-                    send_image(&mut stream, &newest, &mut pacer)?;
+                    send_images(&mut stream, &newest, &mut pacer)?;
                 }
             }
             Request::Archive { partition, from, to } => {
@@ -40,17 +40,23 @@ pub fn serve(shelves: &Shelves, mut stream: impl Read + Write) -> io::Result<()>
     }
 }
 
-fn send_offer(stream: &mut impl Write, newest: Option<&CheckpointFile>) -> io::Result<()> {
-    let offer = |file: &CheckpointFile| file.len().map(|len| Offer { header: file.header.clone(), len });
+/// The files' images are sent one after another, and make one file at the other end.
+fn send_offer(stream: &mut impl Write, newest: Option<&Stack>) -> io::Result<()> {
+    let offer = |stack: &Stack| {
+        let header = Header { since: ArchivePosition(0), ..stack.header().clone() };
+        stack.len().map(|len| Offer { header, len })
+    };
     frame::write_value(stream, &newest.map(offer).transpose()?)
 }
 
-fn send_image(stream: &mut impl Write, checkpoint: &CheckpointFile, pacer: &mut Pacer) -> io::Result<()> {
-    let (mut image, mut sent) = (checkpoint.image()?, FrameWriter::new(stream)?);
-    let mut step = vec![0; STEP_LEN];
-    while let len @ 1.. = image.read(&mut step)? {
-        sent.write_all(&step[..len])?;
-        pacer.spend(len)?;
+fn send_images(stream: &mut impl Write, checkpoint: &Stack, pacer: &mut Pacer) -> io::Result<()> {
+    let (mut sent, mut step) = (FrameWriter::new(stream)?, vec![0; STEP_LEN]);
+    for file in checkpoint.files() {
+        let mut images = file.images()?;
+        while let len @ 1.. = images.read(&mut step)? {
+            sent.write_all(&step[..len])?;
+            pacer.spend(len)?;
+        }
     }
     sent.finish().map(drop)
 }

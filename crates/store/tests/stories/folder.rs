@@ -54,7 +54,7 @@ fn a_folder_of_foreign_files_is_refused_and_left_alone() {
 #[test]
 fn a_folder_of_a_later_format_is_refused() {
     let mut machine = Machine::blank();
-    fs::write(machine.path("identity"), "meridian-format 2\n").unwrap();
+    fs::write(machine.path("identity"), "meridian-format 999\n").unwrap();
     assert!(matches!(machine.try_start(&identity("ours", "a1")), Err(Error::Format { .. })));
 }
 

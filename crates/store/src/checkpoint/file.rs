@@ -1,0 +1,137 @@
+//! One file of a checkpoint: a header, and then one or more images, each as changes to the one before.
+
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
+use ledger::{ArchivePosition, Image};
+use replication::Applied;
+use serde::{Deserialize, Serialize};
+
+use crate::control::Pacer;
+use crate::files::{Reaper, push_out};
+use crate::frame::{self, FrameReader, FrameWriter};
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Header {
+    pub applied: Applied,
+    pub archive_end: ArchivePosition,
+    /// How far the archive of the file before must reach. It is zero if the file stands alone.
+    pub since: ArchivePosition,
+    /// How many sets of changes lie over the whole image, in this file and those before it.
+    pub layers: u32,
+}
+
+impl Header {
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.since <= earlier.archive_end && earlier.applied.index <= self.applied.index
+    }
+}
+
+pub struct Draft<'a> {
+    header: Header,
+    pub image: FrameWriter<Trickle<'a>>,
+    reaper: Reaper,
+}
+
+impl<'a> Draft<'a> {
+    pub fn begin(path: &Path, header: Header, pacer: Pacer<'a>, reaper: Reaper) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+        let mut trickle = Trickle { file, len: 0, pacer };
+        frame::write_value(&mut trickle, &header)?;
+        Ok(Self { header, image: FrameWriter::new(trickle)?, reaper })
+    }
+
+    pub fn finish(self) -> io::Result<CheckpointFile> {
+        let file = Some(self.image.finish()?.file);
+        Ok(CheckpointFile { header: self.header, file, reaper: self.reaper })
+    }
+}
+
+/// Writes a file at a steady rate, and pushes it out as it goes.
+pub struct Trickle<'a> {
+    file: File,
+    len: u64,
+    pacer: Pacer<'a>,
+}
+
+impl Write for Trickle<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write_all(bytes)?;
+        let written = self.len..self.len + bytes.len() as u64;
+        self.len = written.end;
+        push_out(&self.file, written)?;
+        self.pacer.spend(bytes.len()).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub struct CheckpointFile {
+    pub header: Header,
+    /// Taken only on drop.
+    file: Option<File>,
+    reaper: Reaper,
+}
+
+impl CheckpointFile {
+    /// Reads only the header.
+    pub fn open(path: &Path, reaper: Reaper) -> io::Result<Self> {
+        let mut file = File::options().read(true).write(true).open(path)?;
+        let header = frame::read_value(&mut file).map_err(|error| in_file(&file, error))?;
+        Ok(Self { header, file: Some(file), reaper })
+    }
+
+    pub fn len(&self) -> io::Result<u64> {
+        Ok(self.file().metadata()?.len())
+    }
+
+    pub fn images(&self) -> io::Result<FrameReader<impl Read>> {
+        let mut reader = ReadAt { file: self.file(), offset: 0 };
+        frame::read_bytes(&mut reader)?;
+        FrameReader::new(reader)
+    }
+
+    pub fn read_over(&self, mut image: Option<Image>) -> io::Result<Image> {
+        let read = || {
+            let mut images = self.images()?;
+            loop {
+                let newer = Image::read_over(image, &mut images)?;
+                if images.is_at_end()? {
+                    return Ok(newer);
+                }
+                image = Some(newer);
+            }
+        };
+        read().map_err(|error| in_file(self.file(), error))
+    }
+
+    pub fn file(&self) -> &File {
+        self.file.as_ref().expect("it is there until the drop")
+    }
+}
+
+impl Drop for CheckpointFile {
+    fn drop(&mut self) {
+        self.file.take().into_iter().for_each(|file| self.reaper.close(file));
+    }
+}
+
+fn in_file(file: &File, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", file.path().display()))
+}
+
+/// One of several readers of an open file.
+struct ReadAt<'a> {
+    file: &'a File,
+    offset: u64,
+}
+
+impl Read for ReadAt<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|&len| self.offset += len as u64)
+    }
+}
