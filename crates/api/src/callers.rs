@@ -51,7 +51,8 @@ impl Callers {
         let caller = certificate.identity.caller().ok_or_else(Problem::forbidden)?;
         if self.policy.current().is_revoked(certificate.serial) {
             let message = "this certificate has been revoked; ask an operator for a new one";
-            return Err(Problem::new(Class::Forbidden, "certificate_revoked", message));
+            // Not `Forbidden`, which is final: an earlier attempt at the same transfer may have settled.
+            return Err(Problem::new(Class::Revoked, "certificate_revoked", message));
         }
         let mut known = self.known();
         let own = known.entry(caller).or_insert_with(|| {

@@ -18,6 +18,7 @@ pub struct Problem {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Class {
     Invalid,
+    Revoked,
     Forbidden,
     NotFound,
     WrongMethod,

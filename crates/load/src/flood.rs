@@ -22,7 +22,7 @@ use crate::{Population, Workload};
 
 const TICK: Duration = Duration::from_millis(1);
 /// How many of the workload's first jobs are searched for the member's own transfers.
-const JOBS_SEARCHED: usize = 200_000;
+const JOBS_SEARCHED: usize = 2_000_000;
 
 /// It runs until it is stopped or dropped.
 pub struct Flood {
@@ -46,11 +46,12 @@ pub struct FloodFigures {
 }
 
 impl Flood {
-    /// The member is the workload's largest, and goes on paying as usual. It floods every node alike.
+    /// It floods every node alike. The member is the workload's smallest, so that the run's latencies are
+    /// those of the others, but for about one request in 800.
     pub fn start(cluster: &Cluster, population: &Population, workload: Workload, rate: u64) -> Result<Self> {
-        let member = Population::members().next().expect("there are members");
+        let (bank, member) = Population::members().enumerate().last().expect("there are members");
         let own = workload.take(JOBS_SEARCHED).filter_map(|job| match job.request {
-            Request::Transfer(it) if population.bank(population.index(it.debit)) == 0 => Some(it.id),
+            Request::Transfer(it) if population.bank(population.index(it.debit)) == bank => Some(it.id),
             _ => None,
         });
         let own = own.collect();

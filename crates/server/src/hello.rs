@@ -21,9 +21,9 @@ pub(crate) enum Purpose {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hello {
-    layout: [u8; 4],
+    pub layout: [u8; 4],
     /// Zero for the witness, which does not have the key.
-    placement_key: [u8; 4],
+    pub placement_key: [u8; 4],
 }
 
 impl Hello {

@@ -11,6 +11,8 @@
 
 mod engine;
 mod front;
+#[cfg(test)]
+mod fuzzing;
 mod gossip;
 mod hello;
 mod inbox;

@@ -60,7 +60,7 @@ impl Link {
         &mut self,
         buffer: &mut [u8],
         now: Instant,
-        mut deliver: impl FnMut(Message),
+        deliver: impl FnMut(Message),
     ) -> io::Result<()> {
         let mut sealed = match self.socket.read(buffer) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
@@ -76,17 +76,8 @@ impl Link {
             self.tls.process_new_packets().map_err(io::Error::other)?;
             self.take_plaintext();
         }
-        let mut rest = &self.incoming[..];
-        while let Some((len, body)) = rest.split_first_chunk() {
-            let len = u32::from_le_bytes(*len) as usize;
-            if len > FRAME_LEN_MAX {
-                return Err(io::Error::other(format!("a frame of {len} bytes")));
-            }
-            let Some((frame, after)) = body.split_at_checked(len) else { break };
-            deliver(postcard::from_bytes(frame).map_err(io::Error::other)?);
-            rest = after;
-        }
-        self.incoming.drain(..self.incoming.len() - rest.len());
+        let used = read_frames(&self.incoming, deliver)?;
+        self.incoming.drain(..used);
         Ok(())
     }
 
@@ -127,6 +118,21 @@ impl Link {
             }
         }
     }
+}
+
+/// Delivers the whole frames, and returns how many bytes they were.
+pub(crate) fn read_frames(bytes: &[u8], mut deliver: impl FnMut(Message)) -> io::Result<usize> {
+    let mut rest = bytes;
+    while let Some((len, body)) = rest.split_first_chunk() {
+        let len = u32::from_le_bytes(*len) as usize;
+        if len > FRAME_LEN_MAX {
+            return Err(io::Error::other(format!("a frame of {len} bytes")));
+        }
+        let Some((frame, after)) = body.split_at_checked(len) else { break };
+        deliver(postcard::from_bytes(frame).map_err(io::Error::other)?);
+        rest = after;
+    }
+    Ok(bytes.len() - rest.len())
 }
 
 fn unless_busy(error: io::Error) -> io::Result<()> {

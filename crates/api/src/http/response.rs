@@ -40,7 +40,7 @@ impl TransferResult {
             Class::Invalid => "invalid",
             Class::Forbidden => "forbidden",
             Class::Conflict => "conflict",
-            Class::RateLimited => "retry",
+            Class::RateLimited | Class::Revoked => "retry",
             // Only a bug gives a transfer the others, and `retry` is never wrong.
             Class::Retry | Class::NotFound | Class::WrongMethod => "retry",
         };
@@ -119,6 +119,7 @@ impl From<Class> for StatusCode {
     fn from(class: Class) -> Self {
         match class {
             Class::Invalid => Self::BAD_REQUEST,
+            Class::Revoked => Self::UNAUTHORIZED,
             Class::Forbidden => Self::FORBIDDEN,
             Class::NotFound => Self::NOT_FOUND,
             Class::WrongMethod => Self::METHOD_NOT_ALLOWED,

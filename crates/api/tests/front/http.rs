@@ -145,32 +145,6 @@ async fn a_node_that_cannot_serve_is_live_but_not_ready() {
 }
 
 #[tokio::test]
-async fn the_openapi_document_matches_what_is_served() {
-    let world = World::start();
-    let operator = Connection::open(&world, Caller::Operator).await;
-    let (_, document) = operator.get("/openapi.json").await;
-    for (path, methods) in document["paths"].as_object().unwrap() {
-        for (method, operation) in methods.as_object().unwrap() {
-            let request = request(&method.to_uppercase(), &path.replace("{account}", "1"));
-            let (status, _) = operator.send(request.body(Body::empty()).unwrap()).await;
-            assert!(
-                status < 404 && operation["responses"][status.to_string()].is_object(),
-                "{path}: {status}"
-            );
-        }
-    }
-    let fields = |object: &Value| object.as_object().unwrap().keys().cloned().collect::<Vec<_>>();
-    for (schema, (_, sample)) in [
-        ("Account", operator.get("/v1/accounts/1").await),
-        ("Status", operator.get("/v1/status").await),
-        ("Problem", operator.get("/").await),
-        ("TransferResult", operator.post("/v1/transfers", "").await),
-    ] {
-        assert_eq!(fields(&document["components"]["schemas"][schema]["properties"]), fields(&sample));
-    }
-}
-
-#[tokio::test]
 async fn strangers_who_stall_or_babble_keep_nobody_out() {
     let world = World::start();
     let mut strangers = Vec::new();

@@ -40,7 +40,7 @@ const SEVERAL: &str = "Several generators";
 pub struct Args {
     #[command(flatten)]
     run: Run,
-    /// Have the largest member also send this many lookups a second, whatever it is told
+    /// Have one member also send this many lookups a second, whatever it is told
     #[arg(long, value_name = "N", conflicts_with = "join", value_parser = value_parser!(u64).range(1..=10_000_000))]
     flood: Option<u64>,
     /// Share the rate among this many generators: this one, and others that --join it

@@ -1,6 +1,5 @@
 //! Certificates come and go while the cluster runs, and one that has gone stays gone.
 
-use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use client::Endpoint;
@@ -8,12 +7,12 @@ use cluster::Cluster;
 use serde_json::{Value, json};
 use service::Caller;
 
-use crate::harness::{LIGHT_LOAD, PATIENCE, Room, https};
+use crate::harness::{LIGHT_LOAD, PATIENCE, Room, https, member, until};
 
 const NODES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
 
 fn bank() -> Caller {
-    Caller::Member(1.try_into().unwrap())
+    member(1)
 }
 
 /// The cluster as a thief sees it, who has copied the bank's files as they are now.
@@ -30,14 +29,6 @@ fn steal(room: &Room) -> Cluster {
 
 fn reason_at(cluster: &Cluster, node: &str) -> Value {
     https(cluster, bank(), node, "GET /livez", &Value::Null).unwrap().1["reason"].clone()
-}
-
-fn until(mut condition: impl FnMut() -> bool) {
-    let started = Instant::now();
-    while !condition() {
-        assert!(started.elapsed() < PATIENCE, "it never happened");
-        thread::sleep(Duration::from_millis(20));
-    }
 }
 
 #[test]
@@ -80,7 +71,7 @@ fn a_node_that_missed_a_revocation_or_forgot_it_never_serves_the_thief() {
     room.lab().restore_disk(a2).unwrap();
     room.succeed("lab wipe a3 --dir .");
     room.succeed("lab start all --dir .");
-    // The thief is at each door as it opens. A 403 for the account itself would mean that it had been read.
+    // The thief is at each door as it opens. A `forbidden` for the account itself would mean that it had been read.
     thread::scope(|scope| {
         for node in ["b1", "a2", "a3", "b2"] {
             let read = || https(&thief, bank(), node, "GET /v1/accounts/1", &Value::Null);

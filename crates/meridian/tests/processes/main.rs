@@ -3,12 +3,16 @@
 //! These tests judge answers and the return of service, never speed, so they hold on a small machine.
 
 mod certificates;
+mod document;
 mod drills;
+mod fuzzing;
 mod harness;
 mod kills;
+mod line;
 mod mistakes;
 mod monitoring;
 mod office;
+mod openapi;
 mod overrides;
 mod payments;
 mod reading;

@@ -1,14 +1,11 @@
 //! The cases in which the cluster must wait, and an operator who declares nodes lost.
 
-use std::thread::sleep;
-use std::time::{Duration, Instant};
-
 use client::Endpoint;
 use ledger::{Transfer, TransferId};
 use serde_json::{Value, json};
 use service::{Call, Caller, Reply, RetryReason};
 
-use crate::harness::{PATIENCE, Room, https};
+use crate::harness::{PATIENCE, Room, https, until};
 
 fn lab(room: &Room, actions: &[&str]) {
     for action in actions {
@@ -43,15 +40,6 @@ fn ask(room: &Room, node: &str, call: Call) -> Option<Reply> {
     let endpoint = Endpoint::new(&cluster, cluster.node(node).unwrap(), Caller::Operator).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(endpoint.ask(call, PATIENCE)).ok()
-}
-
-#[track_caller]
-fn until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !condition() {
-        assert!(Instant::now() < deadline, "it never happened");
-        sleep(Duration::from_millis(100));
-    }
 }
 
 /// Runs the command, and answers its question with nothing.

@@ -97,6 +97,10 @@ impl Machine {
         self.wire.lead_to(source.store.as_ref().unwrap());
     }
 
+    pub fn store(&self) -> &Store {
+        self.store.as_ref().expect("it is running")
+    }
+
     pub fn submit(&self, job: Job) {
         self.store.as_ref().unwrap().submit(job);
     }

@@ -7,6 +7,7 @@ mod checkpoints;
 mod failing_disk;
 mod fetching;
 mod folder;
+mod fuzzing;
 mod given_up;
 mod log;
 mod machine;

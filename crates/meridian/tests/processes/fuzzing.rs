@@ -1,0 +1,220 @@
+//! Spoiled requests, sent to a real cluster, so that what a decoder lets through meets all that is behind it.
+//!
+//! Each must get a well-formed answer. Afterwards every process must be alive, and the books must balance.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+
+use api::{proto, wire};
+use fuzz::{Dice, kinds_in, spoil_bytes, spoil_json, spoil_text};
+use ledger::{Action, Balance, Change, Opening, Order, Transfer, TransferId};
+use prost::Message;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rustls::{ClientConnection, StreamOwned};
+use service::{Call, Caller, Cursor, FeedQuery, Loss};
+
+use crate::document::{Document, Example};
+use crate::harness::{PATIENCE, Room, member};
+use crate::line::Line;
+use crate::openapi::furnished_room;
+
+/// Marks where an ID is. Most inputs get a new one, or their other fields would never be acted on.
+const ID_PREFIX: [u8; 4] = *b"fuzz";
+
+#[test]
+fn fuzz_a_running_cluster() {
+    let (room, document) = furnished_room();
+    cursors(&room);
+    raw_connections(&room, &document);
+    json(&room, &document);
+    grpc(&room);
+    room.lab().ensure_running(lab::Target::All).unwrap();
+    assert_eq!(room.succeed("cutoff take --cluster lab.json")["total"], "0");
+}
+
+fn json(room: &Room, document: &Document) {
+    let lines = [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "a1"));
+    let spoil = |example: &mut Example, dice: &mut Dice| match &mut example.body {
+        Some(body) => {
+            if let Some(id) = body.get_mut("id").filter(|_| dice.random_bool(0.9)) {
+                *id = api::text::of_id(TransferId(dice.random())).into();
+            }
+            spoil_json(body, dice);
+        }
+        None => {
+            let Some(name) = document.parameters(example).choose(dice) else { return };
+            spoil_text(example.parameters.entry(name).or_default(), dice);
+        }
+    };
+    let mut examples = document.examples();
+    examples.retain(|example| example.body.is_some() || document.parameters(example).next().is_some());
+    let kinds = fuzz::run(3_000, examples, spoil, |example| {
+        let answers = lines.each_ref().map(|line| document.send(line, example));
+        let reason =
+            serde_json::from_slice::<serde_json::Value>(&answers[0].body).unwrap_or_default()["reason"]
+                .take();
+        format!("{} {} {reason}", example.path, answers[0].status)
+    });
+    assert!(kinds.contains(r#"/v1/transfers 200 "insufficient_funds""#), "it never got deep: {kinds:#?}");
+
+    let mut bodies: Vec<_> = document.examples().into_iter().map(|it| (it.body(), it)).collect();
+    bodies.retain(|(body, _)| !body.is_empty());
+    fuzz::run(
+        2_000,
+        bodies,
+        |(body, _), dice| spoil_bytes(body, dice),
+        |(body, example)| {
+            let answer =
+                document.judge(example, lines[0].send(&example.method, &example.url(), body.clone()));
+            format!("{} {}", example.path, answer.json()["reason"])
+        },
+    );
+}
+
+/// A cursor that is not exactly as it was given out is refused, and so can never skip a posting.
+fn cursors(room: &Room) {
+    let bank = Line::open(&room.cluster(), member(7), "b1");
+    for (path, parameter) in [("/v1/members/7/feed", "after"), ("/v1/accounts/12/statement", "cursor")] {
+        let page = |cursor: &String| {
+            let parameters = [(parameter.into(), cursor.clone()), ("limit".into(), "1".into())].into();
+            bank.send(
+                "get",
+                &Example { method: "get".into(), path: path.into(), parameters, body: None }.url(),
+                [],
+            )
+        };
+        let good = page(&String::new()).json()["next"].as_str().unwrap().to_owned();
+        fuzz::run(1_000, vec![good.clone()], spoil_text, |cursor| {
+            let status = page(cursor).status;
+            assert!(status == 400 || status == 503 || *cursor == good || cursor.is_empty(), "{status}");
+            status.to_string()
+        });
+    }
+}
+
+fn grpc(room: &Room) {
+    let lines = [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "b2"));
+    let corpus = calls()
+        .iter()
+        .map(|call| proto::Call { tag: 1, kind: Some(wire::encode_call(call)) }.encode_to_vec())
+        .collect();
+    let mut replies = Vec::new();
+    let spoil = |call: &mut Vec<u8>, dice: &mut Dice| {
+        if let Some(id) = call.windows(4).position(|it| it == ID_PREFIX).filter(|_| dice.random_bool(0.9)) {
+            call.iter_mut().skip(id + 4).take(4).for_each(|byte| *byte = dice.random());
+        }
+        spoil_bytes(call, dice);
+    };
+    let kinds = fuzz::run(4_000, corpus, spoil, |call| {
+        let [reply, _] = lines.each_ref().map(|line| exchange(line, call));
+        replies.extend(reply.as_ref().filter(|_| replies.len() < 4_000).map(Message::encode_to_vec));
+        kinds_in(&reply)
+    });
+    assert!(
+        ["Settled", "Feed", "Cutoff"].iter().all(|name| kinds.iter().any(|kind| kind.contains(name))),
+        "{kinds:#?}"
+    );
+
+    // What a client reads comes from the network too.
+    fuzz::run(50_000, replies, spoil_bytes, |reply| {
+        kinds_in(&proto::Reply::decode(&reply[..]).map(|reply| wire::decode_reply(reply.kind)).ok())
+    });
+}
+
+/// A call that can be decoded gets exactly one reply, and any other ends the stream with an error.
+fn exchange(line: &Line, call: &Vec<u8>) -> Option<proto::Reply> {
+    let mut calls = Vec::new();
+    prost::encoding::bytes::encode(1, call, &mut calls);
+    let frame = [&[0][..], &(calls.len() as u32).to_be_bytes(), &calls].concat();
+    let answer = line.send("post", "/meridian.v1.Ledger/Exchange", frame);
+    let sent = proto::Calls::decode(&calls[..]);
+    assert_eq!(answer.headers["grpc-status"] == "0", sent.is_ok(), "{answer:?}");
+    let tag = sent.ok()?.calls[0].tag;
+    let [reply] = proto::Replies::decode(&answer.body[5..]).unwrap().replies.try_into().unwrap();
+    assert_eq!(reply.tag, tag);
+    Some(reply)
+}
+
+fn calls() -> Vec<Call> {
+    let [payer, payee, new] = [12, 34, 77].map(|number| number.try_into().unwrap());
+    let (bank, amount) = (8.try_into().unwrap(), 5.try_into().unwrap());
+    let id = |number: u128| TransferId(u128::from(u32::from_be_bytes(ID_PREFIX)) << 96 | number);
+    let order = |number, action| Call::Order(Order::new(id(number), action).into());
+    vec![
+        Call::Transfer(Transfer::new(id(1), payer, payee, amount).unwrap()),
+        Call::Balance(payer),
+        Call::Lookup(id(1)),
+        Call::Feed(FeedQuery { member: bank, after: Cursor(String::new()), limit: 5 }),
+        Call::Statement(wire::statement_query(payer, [1, 2], String::new(), 5).unwrap().into()),
+        Call::open_accounts(vec![Opening::new(new, bank, Balance(9), 3.try_into().unwrap()).unwrap()]),
+        Call::DeclareLost(Loss { nodes: vec!["b1".into()], confirmed_epoch: Some(1) }),
+        Call::Status,
+        order(2, Action::CutOff),
+        order(3, Action::Change(Change::Fund(payer, amount))),
+        order(4, Action::Change(Change::SetLimit(new, 4.try_into().unwrap()))),
+        order(5, Action::Change(Change::Close(new))),
+        order(6, Action::Change(Change::Suspend(9.try_into().unwrap()))),
+        Call::Cutoff(Some(ledger::Epoch(1))),
+        Call::Audit { after: 1, limit: 5 },
+    ]
+}
+
+/// Below any request: TLS on both ports, HTTP/1.1's lines, and HTTP/2's frames.
+fn raw_connections(room: &Room, document: &Document) {
+    let cluster = room.cluster();
+    let (node, tls) = (cluster.node("a3").unwrap(), cluster.api_client_tls(member(7)).unwrap());
+    let client = |protocol: &[u8]| {
+        let mut config = (*tls).clone();
+        config.alpn_protocols = vec![protocol.into()];
+        ClientConnection::new(config.into(), node.server_name()).unwrap()
+    };
+    let say_inside = |protocol, bytes: &Vec<u8>| {
+        let mut stream = StreamOwned::new(client(protocol), connect(&node.api));
+        let _ = stream.write_all(bytes).and_then(|()| stream.flush());
+        hear_out(&stream.sock.try_clone().unwrap(), stream)
+    };
+
+    let mut greeting = Vec::new();
+    client(b"h2").write_tls(&mut greeting).unwrap();
+    fuzz::run(300, vec![greeting], spoil_bytes, |bytes| {
+        let heard = [&node.api, &node.peer].map(|address| {
+            let mut socket = connect(address);
+            let _ = socket.write_all(bytes);
+            hear_out(&socket, &socket).first().copied()
+        });
+        format!("{heard:?}")
+    });
+
+    let request = |it: &Example| {
+        let (method, body) = (it.method.to_uppercase(), it.body());
+        let head = format!("{method} {} HTTP/1.1\r\ncontent-length: {}\r\n\r\n", it.url(), body.len());
+        [head.into_bytes(), body].concat()
+    };
+    let kinds = fuzz::run(1_000, document.examples().iter().map(request).collect(), spoil_bytes, |bytes| {
+        let heard = String::from_utf8_lossy(&say_inside(b"http/1.1", bytes)).into_owned();
+        let is_error = heard.get(9..10).is_some_and(|class| class >= "4") && !bytes.starts_with(b"HEAD");
+        assert!(!is_error || (heard.contains(r#""reason":"#) && heard.contains(r#""message":"#)), "{heard}");
+        heard.chars().take(12).collect()
+    });
+    assert!(kinds.contains("HTTP/1.1 400"), "{kinds:?}");
+
+    // The preface, empty settings, and the headers of `GET https://a/livez`.
+    let frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\0\0\x0d\x01\x05\0\0\0\x01\x82\x87\x04\x06/livez\x01\x01a";
+    fuzz::run(500, vec![frames.to_vec()], spoil_bytes, |bytes| say_inside(b"h2", bytes).len().to_string());
+}
+
+fn connect(address: &str) -> TcpStream {
+    let socket = TcpStream::connect(address).unwrap();
+    socket.set_nodelay(true).and_then(|()| socket.set_read_timeout(Some(PATIENCE))).unwrap();
+    socket
+}
+
+/// Once we have nothing more to say, the node must hang up.
+fn hear_out(socket: &TcpStream, mut stream: impl Read) -> Vec<u8> {
+    let _ = socket.shutdown(Shutdown::Write);
+    let mut heard = Vec::new();
+    let ended = stream.read_to_end(&mut heard);
+    assert!(!ended.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock), "it hangs");
+    heard
+}

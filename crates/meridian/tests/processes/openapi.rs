@@ -1,0 +1,98 @@
+//! The server does what its OpenAPI document says, and nothing that the document leaves out.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use serde_json::json;
+use service::Caller;
+
+use crate::document::{Document, Example};
+use crate::harness::{Room, member, until};
+use crate::line::Line;
+
+/// A lab with the accounts that the document's examples speak of, in which each example has been carried out.
+pub fn furnished_room() -> (Room, Document) {
+    let room = Room::new();
+    let accounts = "account,member,opening_balance,overdraft_limit\n12,7,100000,1000\n34,8,0,0\n";
+    fs::write(room.folder().join("accounts.csv"), accounts).unwrap();
+    room.succeed("lab up --dir . --accounts accounts.csv");
+    let (document, operator) =
+        (Document::fetch(&room.cluster()), Line::open(&room.cluster(), Caller::Operator, "a1"));
+    for example in document.examples() {
+        let mut status = 0;
+        until(|| {
+            status = document.send(&operator, &example).status;
+            status != 503
+        });
+        // No node is out of contact, so none can be declared lost.
+        assert_eq!(status, if example.path == "/v1/losses" { 409 } else { 200 }, "{example:?}");
+    }
+    (room, document)
+}
+
+/// The statuses that the examples get, each with an answer that the document allows.
+fn statuses(document: &Document, line: &Line, spoil: impl Fn(&mut Example)) -> BTreeSet<u16> {
+    let mut examples = document.examples();
+    examples.iter_mut().for_each(spoil);
+    examples.iter().map(|example| document.send(line, example).status).collect()
+}
+
+#[test]
+fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
+    let (room, document) = furnished_room();
+    let open = |caller, node| Line::open(&room.cluster(), caller, node);
+    let (operator, owner, stranger) =
+        (open(Caller::Operator, "b1"), open(member(7), "a2"), open(member(8), "b2"));
+    let expect = |line: &Line, status, spoil: fn(&mut Example)| {
+        until(|| statuses(&document, line, spoil).contains(&status));
+    };
+    expect(&owner, 200, |_| ());
+    expect(&stranger, 403, |_| ());
+    expect(&operator, 400, |example| example.body = None);
+    expect(&operator, 400, |example| example.parameters.values_mut().for_each(|value| *value = "x".into()));
+    expect(&operator, 404, |example| {
+        example.parameters.values_mut().for_each(|value| *value = value.replace('1', "9"))
+    });
+    expect(&operator, 409, |example| {
+        example
+            .body
+            .iter_mut()
+            .filter_map(|body| body.get_mut("amount"))
+            .for_each(|amount| *amount = json!("1"));
+    });
+    expect(&open(Caller::Operator, "witness"), 503, |_| ());
+
+    room.succeed("limits set 7 --transfers 1 --reads 1 --cluster lab.json");
+    (0..3).for_each(|_| expect(&owner, 429, |_| ()));
+    room.succeed("certs revoke --member 8 --cluster lab.json");
+    for example in document.examples() {
+        assert_eq!(document.send(&open(member(8), "b2"), &example).status, 401);
+    }
+
+    for (path, methods) in document.json["paths"].as_object().unwrap() {
+        for method in
+            ["get", "post", "put", "patch", "delete"].into_iter().filter(|it| methods.get(it).is_none())
+        {
+            let answer = operator.send(method, &path.replace(['{', '}'], ""), []);
+            assert_eq!(
+                (answer.status, &answer.json()["reason"]),
+                (405, &json!("method_not_allowed")),
+                "{path}"
+            );
+        }
+    }
+}
+
+/// A router cannot list its routes, so they are read from its source.
+#[test]
+fn every_route_is_in_the_document() {
+    let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+    let mut routes = BTreeSet::new();
+    for file in fs::read_dir(format!("{root}/crates/api/src/http")).unwrap() {
+        let source = fs::read_to_string(file.unwrap().path()).unwrap();
+        routes.extend(source.split(".route(").skip(1).map(|rest| rest.split('"').nth(1).unwrap().to_owned()));
+    }
+    let document = fs::read(format!("{root}/proto/openapi.json")).unwrap();
+    let document: serde_json::Value = serde_json::from_slice(&document).unwrap();
+    assert_eq!(routes, document["paths"].as_object().unwrap().keys().cloned().collect());
+}

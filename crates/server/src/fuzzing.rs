@@ -1,0 +1,102 @@
+//! Whatever a peer sends is refused or understood, and never a panic in reading it.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+
+use fuzz::{kinds_in, spoil_bytes};
+use node::Message;
+use serde_json::json;
+
+use crate::gossip::read_policy;
+use crate::hello::{Hello, Purpose};
+use crate::link::read_frames;
+
+/// The other end, which says what it has to say and hears anything.
+struct Peer<'a>(&'a [u8], Vec<u8>);
+
+impl Read for Peer<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.read(into)
+    }
+}
+
+impl Write for Peer<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.1.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn framed(body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32).to_le_bytes(), body].concat()
+}
+
+fn messages(bytes: &[u8]) -> io::Result<Vec<Message>> {
+    let mut messages = Vec::new();
+    read_frames(bytes, |message| messages.push(message)).map(|_| messages)
+}
+
+#[test]
+fn fuzz_the_hello() {
+    let (hello, mut silent) = (Hello { layout: *b"same", placement_key: *b"keys" }, Peer(&[], Vec::new()));
+    hello.exchange(&mut silent, Some(Purpose::Messages)).unwrap_err();
+    let ours = silent.1;
+    let kinds = fuzz::run(20_000, vec![ours.clone()], spoil_bytes, |bytes| {
+        let heard = hello.exchange(&mut Peer(bytes, Vec::new()), None);
+        assert!(
+            heard.is_err() || (bytes[0] == ours[0] && bytes[2..6] == ours[2..6]),
+            "a stranger was let in"
+        );
+        kinds_in(&heard)
+    });
+    assert!(kinds.contains("Some Copy"), "{kinds:?}");
+}
+
+#[test]
+fn fuzz_the_policy() {
+    let stamp = json!({ "at_ms": 1, "by": "alice" });
+    let limits = json!({ "7": { "set": stamp, "limit": { "reads_per_s": 5 } } });
+    let policy = json!({ "revoked": { "A".repeat(32): stamp }, "limits": limits });
+    let kinds = fuzz::run(50_000, vec![framed(policy.to_string().as_bytes())], spoil_bytes, |bytes| {
+        let Ok(policy) = read_policy(&mut &bytes[..]) else { return "refused".into() };
+        let passed_on = framed(&serde_json::to_vec(&policy).unwrap());
+        assert_eq!(read_policy(&mut &passed_on[..]).unwrap(), policy);
+        "understood".into()
+    });
+    assert_eq!(kinds.len(), 2);
+}
+
+/// A message is a tag, some small numbers, a second tag, and often a transfer. So guessing finds most kinds,
+/// those that are added later too.
+fn guesses() -> Vec<Vec<u8>> {
+    let transfer = [&[16; 17][..], &[1, 2, 3]].concat();
+    let mut guesses = Vec::new();
+    for (outer, inner) in (0..8).flat_map(|outer| (0..16).map(move |inner| (outer, inner))) {
+        for (gap, filler) in (0..12).flat_map(|gap| [(gap, 0), (gap, 1)]) {
+            let head = [vec![outer], vec![filler; gap], vec![inner]].concat();
+            guesses.extend([&transfer[..], &[]].map(|body| [&head, body, &[filler; 60]].concat()));
+        }
+    }
+    let mut kinds = BTreeSet::new();
+    guesses.retain(|guess| messages(&framed(guess)).is_ok_and(|message| kinds.insert(kinds_in(&message))));
+    guesses
+}
+
+#[test]
+fn fuzz_the_frames() {
+    let kinds = fuzz::run(200_000, guesses(), spoil_bytes, |bytes| {
+        let _ = messages(bytes);
+        let Ok([message]) = messages(&framed(bytes)).map(|one| <[_; 1]>::try_from(one).unwrap()) else {
+            return "refused".into();
+        };
+        let again = messages(&framed(&postcard::to_stdvec(&message).unwrap())).unwrap();
+        assert_eq!(format!("{again:?}"), format!("{:?}", [&message]));
+        kinds_in(&message)
+    });
+    for name in ["Ping", "Append", "Ask", "Claim", "Deliver", "Ruled"] {
+        assert!(kinds.iter().any(|kind| kind.split(' ').any(|word| word == name)), "no {name} was made");
+    }
+}
