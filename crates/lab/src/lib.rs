@@ -18,6 +18,7 @@ mod keeper;
 mod machine;
 mod ports;
 mod process;
+mod pump;
 mod relay;
 mod setup;
 mod state;

@@ -5,21 +5,18 @@
 //! Invariant: nothing reaches the other end early, or while its direction is cut. That includes the
 //! news that someone dialled, hung up, or is not listening.
 
-use std::collections::VecDeque;
-use std::io::{self, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::num::NonZeroU64;
+use std::io;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
 
-const CHUNK_LEN: usize = 64 << 10;
-/// Beyond this the sender's socket fills, as it would on a real link.
-const HELD_BYTES_MAX: usize = 4 << 20;
-const HEAL_CHECK: Duration = Duration::from_millis(5);
+use crate::pump::Pump;
+
+pub(crate) const HEAL_CHECK: Duration = Duration::from_millis(5);
 
 /// One direction between two machines.
 #[derive(Debug, Default)]
@@ -34,11 +31,11 @@ impl Wire {
         self.cut.store(cut, SeqCst);
     }
 
-    fn delay(&self) -> Duration {
+    pub fn delay(&self) -> Duration {
         Duration::from_nanos(self.delay_ns.load(SeqCst))
     }
 
-    fn is_cut(&self) -> bool {
+    pub fn is_cut(&self) -> bool {
         self.cut.load(SeqCst)
     }
 }
@@ -46,88 +43,47 @@ impl Wire {
 /// Carries each connection that reaches `listener` to `destination`, on threads of its own.
 pub(crate) fn carry(listener: TcpListener, destination: SocketAddr, out: Arc<Wire>, back: Arc<Wire>) {
     thread::spawn(move || {
-        // Linux may otherwise add 50 µs to each wait. New threads inherit the setting.
-        let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
         for near in listener.incoming() {
             let (out, back) = (out.clone(), back.clone());
             match near {
-                Ok(near) => drop(thread::spawn(move || join(&near, destination, &out, &back))),
+                Ok(near) => drop(thread::spawn(move || join(near, destination, out, back))),
                 Err(_) => thread::sleep(HEAL_CHECK),
             }
         }
     });
 }
 
-fn join(near: &TcpStream, destination: SocketAddr, out: &Wire, back: &Wire) -> io::Result<()> {
+fn join(near: TcpStream, destination: SocketAddr, out: Arc<Wire>, back: Arc<Wire>) -> io::Result<()> {
     // A handshake takes a round trip, and both directions.
     thread::sleep(out.delay() + back.delay());
     while out.is_cut() || back.is_cut() {
-        let caller_gave_up = wait(near, PollFlags::RDHUP, Some(HEAL_CHECK));
+        let caller_gave_up = wait(&near, PollFlags::RDHUP, HEAL_CHECK);
         if caller_gave_up {
             return Ok(());
         }
     }
-    let far = TcpStream::connect(destination)?;
-    near.set_nodelay(true)?;
-    far.set_nodelay(true)?;
-    thread::scope(|scope| {
-        scope.spawn(|| pump(&far, near, back));
-        pump(near, &far, out)
-    })
-}
-
-fn pump(from: &TcpStream, mut to: &TcpStream, wire: &Wire) -> io::Result<()> {
-    let mut held = Held::default();
-    let mut buffer = vec![0; CHUNK_LEN];
-    loop {
-        let next_due = held.chunks.front().map(|(due, _)| due.saturating_duration_since(Instant::now()));
-        match next_due {
-            Some(_) if wire.is_cut() => held.fill(from, &mut buffer, wire, Some(HEAL_CHECK)),
-            Some(Duration::ZERO) => match held.pop().as_slice() {
-                [] => return to.shutdown(Shutdown::Write),
-                bytes => to.write_all(bytes)?,
-            },
-            _ => held.fill(from, &mut buffer, wire, next_due),
-        }
+    let [near, far] = [near, TcpStream::connect(destination)?].map(Arc::new);
+    for socket in [&near, &far] {
+        socket.set_nodelay(true)?;
+        socket.set_nonblocking(true)?;
     }
+    Pump::start(near.clone(), far.clone(), out);
+    Pump::start(far, near, back);
+    Ok(())
 }
 
-/// What is on its way, with the time at which each chunk is due. An empty chunk ends the stream.
-#[derive(Default)]
-struct Held {
-    chunks: VecDeque<(Instant, Vec<u8>)>,
-    bytes: usize,
-    ended: bool,
-}
-
-impl Held {
-    /// Takes one more chunk, if there is room and it arrives within `limit`.
-    fn fill(&mut self, mut from: &TcpStream, buffer: &mut [u8], wire: &Wire, limit: Option<Duration>) {
-        if self.ended || self.bytes >= HELD_BYTES_MAX {
-            thread::sleep(limit.unwrap_or_default());
-        } else if limit.is_none() || wait(from, PollFlags::IN, limit) {
-            let len = from.read(buffer).unwrap_or(0);
-            self.chunks.push_back((Instant::now() + wire.delay(), buffer[..len].to_vec()));
-            self.bytes += len;
-            self.ended = len == 0;
-        }
-    }
-
-    fn pop(&mut self) -> Vec<u8> {
-        let (_, bytes) = self.chunks.pop_front().expect("a chunk is due");
-        self.bytes -= bytes.len();
-        bytes
-    }
-}
-
-fn wait(socket: &TcpStream, event: PollFlags, limit: Option<Duration>) -> bool {
-    let limit = limit.and_then(|limit| limit.try_into().ok());
-    poll(&mut [PollFd::new(socket, event)], limit.as_ref()) == Ok(1)
+fn wait(socket: &TcpStream, event: PollFlags, limit: Duration) -> bool {
+    poll(&mut [PollFd::new(socket, event)], limit.try_into().ok().as_ref()) == Ok(1)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::net::Shutdown;
+    use std::time::Instant;
+
     use super::*;
+    use crate::pump::CHUNK_LEN;
 
     const A_WHILE: Duration = Duration::from_millis(200);
 
@@ -152,7 +108,7 @@ mod tests {
     }
 
     fn hears_nothing(socket: &TcpStream) -> bool {
-        !wait(socket, PollFlags::IN, Some(A_WHILE))
+        !wait(socket, PollFlags::IN, A_WHILE)
     }
 
     fn say_and_hang_up(mut socket: &TcpStream, words: &str) {

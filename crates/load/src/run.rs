@@ -69,7 +69,7 @@ impl Pace {
     /// Keeps to the schedule through a stall as long as a client's timeout.
     pub fn open_loop(rate: u64) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let lanes = (rate.div_ceil(TRANSFERS_PER_LANE) as usize).min(cores * 3 / 8).max(1);
+        let lanes = (rate.div_ceil(knob("X_PERLANE", 10000)) as usize).min(knob("X_LANES", cores as u64 / 4) as usize).max(1);
         Self { lanes, window: (4 * rate as usize / lanes).clamp(1 << 12, 1 << 17), patience: OUTAGE_PATIENCE }
     }
 
@@ -181,8 +181,9 @@ impl Load {
         let (notes, inbox) = mpsc::sync_channel(NOTE_BATCHES_MAX);
         let connected = Arc::new(Barrier::new(pace.lanes + 1));
         let mut lanes = Vec::new();
+        let nap = Duration::from_micros(knob("X_NAP", 50));
         for index in 0..pace.lanes {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().on_thread_park(move || thread::sleep(nap)).build()?;
             let mut lane = Lane::new(shared.clone(), index, notes.clone());
             let (shared, connected, jobs) = (shared.clone(), connected.clone(), jobs.clone());
             lanes.push(thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
@@ -342,6 +343,10 @@ fn take_notes(inbox: &Receiver<Vec<Note>>, load: &Load, timeline: &Mutex<Timelin
         }
         load.record(attempts);
     }
+}
+
+fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

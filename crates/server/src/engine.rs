@@ -15,6 +15,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use slab::Slab;
 use store::Store;
 
+use crate::beat::{Beat, knob};
 use crate::front::Replies;
 use crate::inbox::{Arrival, Inbox};
 use crate::link::Link;
@@ -80,8 +81,17 @@ impl Engine {
         // By default Linux may stretch each wait by 50 µs, and a transfer meets several.
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
+        let mut beat = Beat::new(Time::from_micros(knob("X_BEAT", 400)));
+        let disk_rings = knob("X_DISK", 0) == 1;
         loop {
+            if !disk_rings {
+                beat.rest();
+            } else if !beat.left().is_zero() && self.inbox.prepare_to_rest() {
+                let mut bell = [PollFd::from_borrowed_fd(self.inbox.bell(), PollFlags::IN)];
+                let _ = poll(&mut bell, Some(&Timespec::try_from(beat.left())?));
+            }
             let mut readable = self.wait()?.into_iter();
+            beat.begin();
             let instant = Instant::now();
             let now = instant - self.started;
             self.links.each(|peer, link| match readable.next() {

@@ -9,7 +9,12 @@ use service::Reply;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
+use crate::beat::{Beat, knob};
 use crate::inbox::Inbox;
+
+thread_local! {
+    static BEAT: std::cell::RefCell<Beat> = Beat::new(std::time::Duration::from_micros(knob("X_FRONT", 300))).into();
+}
 
 /// The port's cost follows wake-ups, so more workers than it needs only burn CPU.
 const WORKERS_MAX: usize = 2;
@@ -25,9 +30,10 @@ pub(crate) fn start(
     policy: Arc<cluster::PolicyFile>,
     inbox: Arc<Inbox>,
 ) -> Result<(Runtime, Replies)> {
-    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(WORKERS_MAX);
+    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(knob("X_WORKERS", WORKERS_MAX as u64) as usize);
     let runtime =
-        Builder::new_multi_thread().worker_threads(workers).thread_name("api").enable_all().build()?;
+        Builder::new_multi_thread().worker_threads(workers).thread_name("api").enable_all()
+        .on_thread_park(|| BEAT.with_borrow(Beat::rest)).on_thread_unpark(|| BEAT.with_borrow_mut(Beat::begin)).build()?;
     port.set_nonblocking(true)?;
     let port = runtime.block_on(async { tokio::net::TcpListener::from_std(port) })?;
     runtime.spawn(api::serve(port, tls, policy, inbox));

@@ -35,6 +35,8 @@ struct Queue {
     arrivals: Vec<Arrival>,
     calls: usize,
     engine_sleeps: bool,
+    engine_rests: bool,
+    urgent: bool,
 }
 
 impl Inbox {
@@ -50,8 +52,10 @@ impl Inbox {
     }
 
     fn enqueue(&self, mut queue: MutexGuard<Queue>, arrival: Arrival) {
+        let urgent = matches!(arrival, Arrival::Input(Input::Disk(node::disk::Done::LogWritten)));
+        queue.urgent |= urgent;
         queue.arrivals.push(arrival);
-        let sleeps = std::mem::take(&mut queue.engine_sleeps);
+        let sleeps = std::mem::take(&mut queue.engine_sleeps) | (urgent && std::mem::take(&mut queue.engine_rests));
         drop(queue);
         if sleeps {
             rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the bell's count cannot overflow");
@@ -63,6 +67,12 @@ impl Inbox {
         let mut queue = self.lock();
         queue.engine_sleeps = queue.arrivals.is_empty();
         queue.engine_sleeps
+    }
+
+    pub fn prepare_to_rest(&self) -> bool {
+        let mut queue = self.lock();
+        queue.engine_rests = !queue.urgent;
+        queue.engine_rests
     }
 
     pub fn bell(&self) -> BorrowedFd<'_> {
@@ -77,6 +87,7 @@ impl Inbox {
     pub fn take(&self, arrivals: &mut Vec<Arrival>) {
         let mut queue = self.lock();
         (queue.calls, queue.engine_sleeps) = (0, false);
+        (queue.urgent, queue.engine_rests) = (false, false);
         std::mem::swap(&mut queue.arrivals, arrivals);
     }
 

@@ -9,6 +9,7 @@
 //! One thread, the `engine`, owns the node and every peer's socket, so a Raft message costs no hand-over
 //! between threads. It never waits for anything but its next input. Nothing here decides an answer.
 
+mod beat;
 mod engine;
 mod front;
 #[cfg(test)]

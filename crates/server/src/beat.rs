@@ -1,0 +1,35 @@
+//! Lets a busy thread work at a steady beat, and not at every arrival.
+//!
+//! A wake-up costs both threads more than a transfer does, and a write to a socket costs about the same
+//! whatever it holds. So after each round a thread rests out the beat where nobody need wake it, and then
+//! finds all that came meanwhile. A thread that has been quiet for a beat still starts at once.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+pub(crate) struct Beat {
+    len: Duration,
+    began: Instant,
+}
+
+impl Beat {
+    pub fn new(len: Duration) -> Self {
+        Self { len, began: Instant::now() }
+    }
+
+    pub fn begin(&mut self) {
+        self.began = Instant::now();
+    }
+
+    pub fn left(&self) -> Duration {
+        self.len.saturating_sub(self.began.elapsed())
+    }
+
+    pub fn rest(&self) {
+        thread::sleep(self.left());
+    }
+}
+
+pub(crate) fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
