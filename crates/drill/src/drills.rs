@@ -9,6 +9,7 @@ use service::{Mode, Status};
 
 use crate::faults::{BadDisk, NOTICE};
 use crate::figures::seconds;
+use crate::overload::{self, Surge};
 use crate::stage::GLANCE;
 use crate::trial::Trial;
 use crate::{Figures, LATENCY_LIMIT, Stage, chaos};
@@ -37,6 +38,8 @@ pub enum Drill {
     WitnessLoss,
     /// For 5 s, resubmit as many transfers as are new. Each gets its first outcome, and new ones flow
     RetryStorm,
+    /// For 5 s, offer twice --highest. Answers stay within 20% of it, and the rest get `retry`
+    Overload,
     /// Bring back a site that is far behind, under load. Normal service within 180 s
     Rejoin,
     /// Start nodes and the witness on old copies of their disks, and on empty ones
@@ -53,11 +56,13 @@ pub struct DrillOptions {
     pub site: Target,
     /// How many transfers it misses before it rejoins.
     pub behind: u64,
+    /// The highest rate that the cluster carries, in transfers a second.
+    pub highest: u64,
 }
 
 impl Drill {
     pub fn needs_lab(self) -> bool {
-        self != Self::RetryStorm
+        !matches!(self, Self::RetryStorm | Self::Overload)
     }
 
     pub fn run(self, mut stage: Stage, options: DrillOptions) -> Result<Figures> {
@@ -79,6 +84,7 @@ impl Drill {
             Self::RetryStorm => {
                 Trial::start(stage, load::with_retry_storm(workload, fault_at..fault_at + STORM, seed))?
             }
+            Self::Overload => Trial::start_with_surge(stage, Surge::new(fault_at, options.highest))?,
             _ => Trial::start(stage, workload)?,
         };
         trial.wait_until(fault_at);
@@ -102,6 +108,7 @@ impl Drill {
             Self::LinkCut => cut_link(trial),
             Self::WitnessLoss => lose_witness(trial),
             Self::RetryStorm => weather_storm(trial),
+            Self::Overload => overload::weather(trial),
             Self::Rejoin => come_back(trial, format!("started {}", options.site)),
             Self::OldDisk => spoil_disks(trial),
             Self::PowerLoss => lose_power(trial),
@@ -195,7 +202,7 @@ fn lose_power(trial: &mut Trial) -> Result<()> {
     come_back(trial, "started every machine")
 }
 
-fn build_backlog(stage: &mut Stage, DrillOptions { site, behind }: DrillOptions) -> Result<()> {
+fn build_backlog(stage: &mut Stage, DrillOptions { site, behind, .. }: DrillOptions) -> Result<()> {
     stage.expect_gone(site);
     stage.lab.as_ref().context("this drill needs a lab")?.kill(site)?;
     let workload =

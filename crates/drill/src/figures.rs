@@ -7,6 +7,7 @@ use lab::Usage;
 use load::{Latencies, Timeline};
 use serde::{Serialize, Serializer};
 
+use crate::overload::SurgeFigures;
 use crate::plot::Plot;
 use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
 
@@ -69,6 +70,8 @@ pub struct Figures {
     pub cutoffs: Option<CutoffFigures>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub flood: Option<load::FloodFigures>,
+    #[serde(flatten)]
+    pub surge: Option<SurgeFigures>,
     pub violations: u64,
     /// Targets of speed or size that were not met.
     pub missed: Vec<String>,
@@ -111,6 +114,7 @@ pub(crate) struct Observations {
     pub elections: u64,
     pub grants: u64,
     pub marks: Vec<Mark>,
+    pub surge: Option<SurgeFigures>,
     pub missed: Vec<String>,
     pub failures: Vec<String>,
     pub verdict: Verdict,
@@ -186,6 +190,7 @@ impl Figures {
             fault: FaultFigures::new(&timeline, span, marks),
             cutoffs: seen.cutoffs,
             flood: None,
+            surge: seen.surge,
             violations: verdict.violations(),
             missed: seen.missed,
             failures: seen.failures,

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use client::{Client, Tally};
 use cluster::Cluster;
 use lab::{Lab, Machine, Meter, Roster, Target, Watch};
 use ledger::Opening;
-use load::{Brief, Crew, Load, Population, Recording, Shape, Stream, Workload};
+use load::{Brief, Crew, Job, Load, Pace, Population, Recording, Shape, Stream, Workload};
 use service::Caller;
 use tokio::runtime::Runtime;
 
@@ -123,6 +124,18 @@ impl Stage {
             self.failures.extend(crash.as_ref().map(|crash| format!("nobody killed it, but {crash:#}")));
             crash.is_none()
         });
+    }
+
+    /// Sends what was put off, and then reads the accounts back.
+    pub(crate) fn audit(&mut self, put_off: &[Job]) -> Result<()> {
+        if !put_off.is_empty() {
+            let jobs: Arc<[_]> = put_off.iter().map(|&job| Job { due: Duration::ZERO, ..job }).collect();
+            let stream =
+                self.load.offer((0..jobs.len()).map(move |place| jobs[place]), Pace::closed_loop())?;
+            self.see_through(stream, put_off.len() as u64, "sending what was put off")?;
+        }
+        let (stream, len) = self.load.audit()?;
+        self.see_through(stream, len, "reading the accounts back")
     }
 
     /// Waits for a stream of `len` jobs to finish.

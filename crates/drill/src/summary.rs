@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use crate::Figures;
+use crate::overload::SurgeFigures;
 
 impl Display for Figures {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -69,7 +70,17 @@ impl Figures {
         }
         rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
         rows.extend(self.costs().into_iter().flatten());
-        if let Some(fault) = &self.fault {
+        if let Some(surge) = &self.surge {
+            let SurgeFigures { surge_offered_per_s: offered, surge_final_per_s: answered, .. } = surge;
+            let calm =
+                surge.calm_after_ms.map_or("never".to_owned(), |time| format!("{time} ms after its end"));
+            let put_off = surge.surge_put_off;
+            rows.push((
+                "Surge",
+                format!("{offered}/s offered, {answered}/s answered, {put_off} told to retry"),
+            ));
+            rows.push(("Calm", format!("{calm} (five seconds in a row with p99 under 20 ms)")));
+        } else if let Some(fault) = &self.fault {
             let recovered = fault.recovered_ms.map_or("never".to_owned(), |time| format!("after {time} ms"));
             rows.push((
                 "Outage",

@@ -13,6 +13,7 @@ use service::Status;
 
 use crate::cutoffs::CutoffFigures;
 use crate::figures::{Figures, Mark, Observations};
+use crate::overload::Surge;
 use crate::stage::{GLANCE, Settings, Stage};
 
 /// A cluster keeps up if it answers this share of what is due, in the same span.
@@ -31,6 +32,7 @@ pub(crate) struct Trial {
     epochs: Option<Range<u64>>,
     /// Spans in which the cluster must keep up, judged at the end.
     paced: Vec<Range<Duration>>,
+    surge: Option<Surge>,
     floor: Option<JoinHandle<Result<Vec<Duration>>>>,
     probing: Arc<AtomicBool>,
     readers: Option<Readers>,
@@ -38,13 +40,29 @@ pub(crate) struct Trial {
 }
 
 impl Trial {
-    pub fn start(mut stage: Stage, jobs: impl Iterator<Item = Job> + Clone + Send + 'static) -> Result<Self> {
+    pub fn start(stage: Stage, jobs: impl Iterator<Item = Job> + Clone + Send + 'static) -> Result<Self> {
+        Self::begin(None, stage, jobs)
+    }
+
+    pub fn start_with_surge(stage: Stage, surge: Surge) -> Result<Self> {
+        let jobs = stage.workload().with_surge(surge.span.clone(), surge.rate());
+        Self::begin(Some(surge), stage, jobs)
+    }
+
+    fn begin(
+        surge: Option<Surge>,
+        mut stage: Stage,
+        jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
+    ) -> Result<Self> {
         (stage.progress)("connecting the members");
         let pace = if stage.lab.is_some() { Pace::open_loop } else { Pace::on_own_machine };
+        let pace = match &surge {
+            Some(surge) => pace(surge.rate()).with_surge(surge.span.clone()),
+            None => pace(stage.settings.rate / u64::from(stage.crew.share().of)),
+        };
         let readers =
             stage.settings.feeds.then(|| Readers::connect(&stage.cluster, &stage.load)).transpose()?;
-        let stream =
-            stage.load.offer(jobs.clone(), pace(stage.settings.rate / u64::from(stage.crew.share().of)))?;
+        let stream = stage.load.offer(jobs.clone(), pace)?;
         readers.iter().for_each(|readers| readers.look_up(jobs.clone(), &stream));
         stage.crew.start(&stage.load);
         stage.meter.iter_mut().for_each(lab::Meter::restart);
@@ -64,6 +82,7 @@ impl Trial {
             terms: [].into(),
             epochs: None,
             paced: Vec::new(),
+            surge,
             floor,
             probing,
             readers,
@@ -139,7 +158,7 @@ impl Trial {
         self.stage.failures.extend(cutoffs.as_ref().err().map(|error| format!("the operator: {error:#}")));
         self.stage.look_now();
         self.probing.store(false, Relaxed);
-        let Self { mut stage, stream, marks, terms, epochs, paced, floor, readers, .. } = self;
+        let Self { mut stage, stream, marks, terms, epochs, paced, surge, floor, readers, .. } = self;
         let usage = stage.meter.as_ref().map(lab::Meter::usage);
         let floor = floor.map(|floor| floor.join().expect("the probe does not panic")).transpose()?;
         let started = Instant::now() - stream.elapsed();
@@ -147,12 +166,10 @@ impl Trial {
         (stage.progress)("gathering the history");
         std::mem::take(&mut stage.crew).finish(&mut timeline)?;
 
-        let missed = paced.into_iter().filter_map(|span| shortfall(&timeline, span)).collect();
+        let mut missed: Vec<_> = paced.into_iter().filter_map(|span| shortfall(&timeline, span)).collect();
+        let surge = surge.map(|surge| surge.judge(&timeline, span, &mut missed));
         let audited = match timeline.unanswered {
-            0 => stage
-                .load
-                .audit()
-                .and_then(|(audit, len)| stage.see_through(audit, len, "reading the accounts back")),
+            0 => stage.audit(&timeline.put_off),
             count => Err(anyhow!("{count} requests were never answered")),
         };
         let read = readers.map_or(Ok(()), Readers::finish);
@@ -174,6 +191,7 @@ impl Trial {
             elections: terms.values().map(|seen| seen.end - seen.start).sum(),
             grants: epochs.map_or(0, |seen| seen.end - seen.start),
             marks,
+            surge,
             missed,
             failures: stage.failures,
             verdict: stage.load.verdict()?,

@@ -129,7 +129,12 @@ fn readable(pumps: &[Pump], limit: Duration) -> Vec<usize> {
     let writing = pumps.iter().filter(|pump| pump.blocked).map(|pump| PollFd::new(&pump.to, PollFlags::OUT));
     let mut watched: Vec<_> = reading.chain(writing).collect();
     let _ = poll(&mut watched, limit.try_into().ok().as_ref());
-    places.into_iter().zip(watched).filter(|(_, it)| !it.revents().is_empty()).map(|(place, _)| place).collect()
+    places
+        .into_iter()
+        .zip(watched)
+        .filter(|(_, it)| !it.revents().is_empty())
+        .map(|(place, _)| place)
+        .collect()
 }
 
 fn is_busy(error: &io::Error) -> bool {

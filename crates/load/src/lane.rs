@@ -1,7 +1,7 @@
 //! One sending thread. It draws the whole stream of jobs, and sends those of its own desks.
 //!
 //! Invariants: every attempt is noted exactly once, answered or not; every job drawn is noted as
-//! ended exactly once; and no more than `window` jobs are in hand. When that many are, the lane stops
+//! ended or put off exactly once; and no more than `window` jobs are in hand. When that many are, the lane stops
 //! drawing. The jobs that it holds up are still timed from when they were due.
 
 use std::collections::VecDeque;
@@ -210,6 +210,12 @@ impl Lane {
         }));
         match (errand, answer) {
             (None, _) => {}
+            (Some(errand), Some((_, Answer::Retry(RetryReason::Overloaded | RetryReason::RateLimited))))
+                if self.shared.pace.surge.contains(&errand.job.due) =>
+            {
+                self.notes.push(Note::PutOff(errand.job));
+                self.in_hand -= 1;
+            }
             (Some(errand), None | Some((_, Answer::Retry(_)))) => {
                 self.retries.push_failed(errand, node, Instant::now())
             }

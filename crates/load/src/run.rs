@@ -4,6 +4,7 @@
 //! can hold up a request or the timing of its answer.
 
 use std::fs::File;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Barrier, Mutex, MutexGuard, OnceLock};
@@ -38,6 +39,8 @@ pub(crate) enum Note {
     Attempt(Attempt),
     /// A job has its final answer, or has been given up.
     Ended(Job, Instant, Option<Answer>),
+    /// A job has been refused in a surge, and this stream will not send it again.
+    PutOff(Job),
 }
 
 pub(crate) type NoteSender = SyncSender<Vec<Note>>;
@@ -56,21 +59,30 @@ impl Clock {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Pace {
     pub(crate) lanes: usize,
     /// The most jobs that one lane has in hand.
     pub(crate) window: usize,
     /// With no job ending for this long, the cluster is taken to be down for good.
     pub(crate) patience: Duration,
+    /// A job that is due in this span, and is refused for want of room, is put off.
+    pub(crate) surge: Range<Duration>,
 }
 
 impl Pace {
     /// Keeps to the schedule through a stall as long as a client's timeout.
     pub fn open_loop(rate: u64) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let lanes = (rate.div_ceil(knob("X_PERLANE", 10000)) as usize).min(knob("X_LANES", cores as u64 / 4) as usize).max(1);
-        Self { lanes, window: (4 * rate as usize / lanes).clamp(1 << 12, 1 << 17), patience: OUTAGE_PATIENCE }
+        let lanes = (rate.div_ceil(knob("X_PERLANE", 10000)) as usize)
+            .min(knob("X_LANES", cores as u64 / 4) as usize)
+            .max(1);
+        let window = (4 * rate as usize / lanes).clamp(1 << 12, 1 << 17);
+        Self { lanes, window, patience: OUTAGE_PATIENCE, surge: Range::default() }
+    }
+
+    pub fn with_surge(self, surge: Range<Duration>) -> Self {
+        Self { surge, ..self }
     }
 
     /// The same, where no node needs the cores.
@@ -179,11 +191,14 @@ impl Load {
         let (start, end_ns) = (OnceLock::new(), u64::MAX.into());
         let shared = Arc::new(Shared { population, directory, clock: self.clock, pace, start, end_ns });
         let (notes, inbox) = mpsc::sync_channel(NOTE_BATCHES_MAX);
-        let connected = Arc::new(Barrier::new(pace.lanes + 1));
+        let connected = Arc::new(Barrier::new(shared.pace.lanes + 1));
         let mut lanes = Vec::new();
         let nap = Duration::from_micros(knob("X_NAP", 50));
-        for index in 0..pace.lanes {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().on_thread_park(move || thread::sleep(nap)).build()?;
+        for index in 0..shared.pace.lanes {
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .on_thread_park(move || thread::sleep(nap))
+                .build()?;
             let mut lane = Lane::new(shared.clone(), index, notes.clone());
             let (shared, connected, jobs) = (shared.clone(), connected.clone(), jobs.clone());
             lanes.push(thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
@@ -338,6 +353,7 @@ fn take_notes(inbox: &Receiver<Vec<Note>>, load: &Load, timeline: &Mutex<Timelin
                     timeline.note_attempt(&attempt);
                     attempts.push(attempt);
                 }
+                Note::PutOff(job) => timeline.put_off.push(job),
                 Note::Ended(job, at, answer) => timeline.note_end(&job, at - start, answer),
             }
         }

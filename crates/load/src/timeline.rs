@@ -36,6 +36,11 @@ pub struct Timeline {
     pub declined: u64,
     /// Attempts that met `retry` or silence.
     pub retries: u64,
+    /// Attempts of any kind that met silence.
+    pub silences: u64,
+    /// Refused in a surge. They have not ended, and have no latency.
+    #[serde(skip)]
+    pub put_off: Vec<Job>,
     /// Attempts that a site turned away because the other holds the grant.
     pub sent_to_other_site: u64,
 }
@@ -77,6 +82,7 @@ impl Timeline {
         self.unanswered += other.unanswered;
         self.declined += other.declined;
         self.retries += other.retries;
+        self.silences += other.silences;
         self.sent_to_other_site += other.sent_to_other_site;
     }
 
@@ -85,6 +91,7 @@ impl Timeline {
         if matches!(attempt.request, Request::Transfer(_)) {
             self.retries += u64::from(matches!(answer, None | Some(Answer::Retry(_))));
         }
+        self.silences += u64::from(answer.is_none());
         self.sent_to_other_site += u64::from(answer == Some(Answer::Retry(RetryReason::OtherSiteServes)));
     }
 

@@ -3,6 +3,7 @@
 //! It is one endless stream that follows from a seed, whatever the answers are and however many
 //! threads send it. So a backlog takes no memory: it is the part of the stream not yet drawn.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use history::Request;
@@ -63,6 +64,8 @@ pub struct Workload {
     /// Differs between generators that share the seed, and with it the hot accounts.
     own_seed: u64,
     rate: f64,
+    /// A span that has another rate.
+    surge: (Range<Duration>, f64),
     random: SmallRng,
     now: Duration,
     /// When the burst that is being drawn leaves.
@@ -90,6 +93,7 @@ impl Workload {
             seed,
             own_seed: seed,
             rate: rate as f64,
+            surge: Default::default(),
             random: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
             burst_due: Duration::ZERO,
@@ -103,6 +107,10 @@ impl Workload {
     pub fn share(self, Share { place, of }: Share) -> Self {
         let own_seed = self.seed ^ u64::from(place) << 48;
         Self { own_seed, rate: self.rate / f64::from(of), random: SmallRng::seed_from_u64(own_seed), ..self }
+    }
+
+    pub fn with_surge(self, span: Range<Duration>, rate: u64) -> Self {
+        Self { surge: (span, rate as f64), ..self }
     }
 
     fn transfer(&mut self) -> Transfer {
@@ -209,7 +217,8 @@ impl Iterator for Workload {
     type Item = Job;
 
     fn next(&mut self) -> Option<Job> {
-        let gap = -(1.0 - self.random.random::<f64>()).ln() / (self.rate * JOBS_PER_TRANSFER);
+        let rate = if self.surge.0.contains(&self.now) { self.surge.1 } else { self.rate };
+        let gap = -(1.0 - self.random.random::<f64>()).ln() / (rate * JOBS_PER_TRANSFER);
         self.now += Duration::from_nanos((gap * 1e9).round() as u64);
         let burst = self.population.shape.burst;
         let kind = self.random.random_range(0.0..JOBS_PER_TRANSFER);

@@ -30,10 +30,16 @@ pub(crate) fn start(
     policy: Arc<cluster::PolicyFile>,
     inbox: Arc<Inbox>,
 ) -> Result<(Runtime, Replies)> {
-    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(knob("X_WORKERS", WORKERS_MAX as u64) as usize);
-    let runtime =
-        Builder::new_multi_thread().worker_threads(workers).thread_name("api").enable_all()
-        .on_thread_park(|| BEAT.with_borrow(Beat::rest)).on_thread_unpark(|| BEAT.with_borrow_mut(Beat::begin)).build()?;
+    let workers = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(knob("X_WORKERS", WORKERS_MAX as u64) as usize);
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(workers)
+        .thread_name("api")
+        .enable_all()
+        .on_thread_park(|| BEAT.with_borrow(Beat::rest))
+        .on_thread_unpark(|| BEAT.with_borrow_mut(Beat::begin))
+        .build()?;
     port.set_nonblocking(true)?;
     let port = runtime.block_on(async { tokio::net::TcpListener::from_std(port) })?;
     runtime.spawn(api::serve(port, tls, policy, inbox));

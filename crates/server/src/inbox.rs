@@ -55,7 +55,8 @@ impl Inbox {
         let urgent = matches!(arrival, Arrival::Input(Input::Disk(node::disk::Done::LogWritten)));
         queue.urgent |= urgent;
         queue.arrivals.push(arrival);
-        let sleeps = std::mem::take(&mut queue.engine_sleeps) | (urgent && std::mem::take(&mut queue.engine_rests));
+        let sleeps =
+            std::mem::take(&mut queue.engine_sleeps) | (urgent && std::mem::take(&mut queue.engine_rests));
         drop(queue);
         if sleeps {
             rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the bell's count cannot overflow");

@@ -19,10 +19,17 @@ pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
         _ => cluster.placement()?,
     };
     let me = id_of(&topology, &me.name).expect("it came from the same list");
-    Ok(Config { me, topology, placement, tuning: Tuning {
-        entry_gap: std::time::Duration::from_micros(crate::beat::knob("X_GAP", 0)),
-        replay_gap: std::time::Duration::from_micros(crate::beat::knob("X_REPLAY", 5000)),
-        calls_running_max: crate::beat::knob("X_WINDOW", 4096) as usize, ..Tuning::default()} })
+    Ok(Config {
+        me,
+        topology,
+        placement,
+        tuning: Tuning {
+            entry_gap: std::time::Duration::from_micros(crate::beat::knob("X_GAP", 0)),
+            replay_gap: std::time::Duration::from_micros(crate::beat::knob("X_REPLAY", 5000)),
+            calls_running_max: crate::beat::knob("X_WINDOW", 4096) as usize,
+            ..Tuning::default()
+        },
+    })
 }
 
 pub(crate) fn id_of(topology: &Topology, name: &str) -> Option<NodeId> {

@@ -32,14 +32,18 @@ pub struct Args {
     /// How many transfers that site misses before it rejoins
     #[arg(long, value_name = "N", default_value_t = 24_000_000)]
     behind: u64,
+    /// The highest rate that the cluster carries, of which the overload offers twice
+    #[arg(long, value_name = "N", default_value_t = 250_000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
+    highest: u64,
     #[command(flatten)]
     run: Run,
 }
 
-pub fn run(Args { name, site, behind, run, .. }: Args) -> anyhow::Result<Report> {
+pub fn run(Args { name, site, behind, highest, run, .. }: Args) -> anyhow::Result<Report> {
     match name {
         Some(drill) => {
-            run.perform(drill.needs_lab(), |stage| drill.run(stage, DrillOptions { site, behind }))
+            run.perform(drill.needs_lab(), |stage| drill.run(stage, DrillOptions { site, behind, highest }))
         }
         None => Ok(list()),
     }

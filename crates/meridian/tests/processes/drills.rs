@@ -42,6 +42,11 @@ fn a_storm_of_retries_moves_no_money_twice() {
 }
 
 #[test]
+fn every_transfer_of_a_surge_is_decided_once_whether_or_not_it_was_refused() {
+    assert!(drill("overload --highest 1500 --seconds 1")["surge_offered_per_s"].as_u64().unwrap() > 2_500);
+}
+
+#[test]
 fn a_site_that_is_far_behind_catches_up_under_load() {
     assert!(drill("rejoin --behind 5000 --seconds 1")["catch_up_s"].is_f64());
 }
