@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::sync::Arc;
 
 use foldhash::quality::RandomState;
@@ -109,8 +110,15 @@ impl AccountTable {
         }
     }
 
-    pub fn prefetch(&self, ids: &[AccountId]) {
-        ids.iter().for_each(|&id| _ = std::hint::black_box(self.find(id)));
+    /// Finding a row is a chain of cache misses. Each link is taken for all the accounts before the next,
+    /// so that nothing waits for the miss before it.
+    pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
+        let hashes: Vec<_> = ids.map(|id| self.hasher.hash_one(id)).collect();
+        let likely = |&hash: &u64| self.shards[shard(hash)].find(hash, |_| true);
+        let numbers: Vec<&u32> = hashes.iter().filter_map(likely).collect();
+        let numbers: Vec<u32> = numbers.into_iter().copied().collect();
+        let rows: Vec<_> = numbers.iter().map(|&number| row(&self.pages, number as usize)).collect();
+        rows.iter().for_each(|row| _ = black_box((row.id, row.balance, row.status)));
     }
 
     /// The account must be new.

@@ -126,7 +126,11 @@ impl Partition {
                 _ => {}
             }
         }
-        self.accounts.prefetch(&accounts);
+        self.prefetch_accounts(accounts.into_iter());
+    }
+
+    pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
+        self.accounts.prefetch(accounts);
     }
 
     pub fn apply(&mut self, command: Command, events: &mut Vec<Event>) {

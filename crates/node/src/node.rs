@@ -375,8 +375,14 @@ impl Node {
     fn deliver_local(&mut self) {
         loop {
             self.gateway.start_waiting_calls(&self.config, &mut self.mail);
-            let Some(message) = self.mail.local.pop_front() else { return };
-            self.receive(self.config.me, message);
+            if self.mail.local.is_empty() {
+                return;
+            }
+            self.replicas.values().for_each(|replica| replica.prefetch(&self.mail.local));
+            for _ in 0..self.mail.local.len() {
+                let message = self.mail.local.pop_front().expect("only this loop takes any");
+                self.receive(self.config.me, message);
+            }
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::leader::Leader;
 use crate::mail::Mail;
 use crate::message::{Answer, Question, Work};
 use crate::replay::{self, Replay};
-use crate::{Config, Effect, Map, Time, group};
+use crate::{Config, Effect, Map, Message, Time, group};
 
 /// How much is applied at a time, so that a backlog or an import holds up nothing else for long.
 const APPLY_BYTES_MAX: usize = 64 << 10;
@@ -194,6 +194,15 @@ impl Replica {
 
     pub fn drop_early_work(&mut self) {
         self.early.clear();
+    }
+
+    /// Fetches together the accounts whose owners these messages will ask for.
+    pub fn prefetch(&self, messages: &VecDeque<Message>) {
+        let accounts = messages.iter().filter_map(|message| match *message {
+            Message::Ask(partition, _, Question::Owner(account)) if partition == self.id => Some(account),
+            _ => None,
+        });
+        self.ledger.iter().for_each(|ledger| ledger.prefetch_accounts(accounts.clone()));
     }
 
     pub fn ask(&mut self, origin: Origin, question: Question, mail: &mut Mail) {

@@ -21,8 +21,8 @@ pub struct Tuning {
     pub call_deadline: Duration,
     /// The most calls that a gateway holds.
     pub calls_max: usize,
-    /// How many of them it lets into the cluster at a time.
-    pub calls_running_max: usize,
+    /// How many of them it lets into the cluster at a time, however slow that is.
+    pub window_min: usize,
     /// A partition with this much in flight takes no new transfers. It always finishes old ones.
     pub work_in_flight_max: usize,
     /// The most log that a small partition applies between two checkpoints.
@@ -43,7 +43,7 @@ impl Default for Tuning {
             resend_after: Duration::from_millis(200),
             call_deadline: Duration::from_millis(1500),
             calls_max: 16_384,
-            calls_running_max: 1024,
+            window_min: 1024,
             work_in_flight_max: 200_000,
             checkpoint_after_bytes: 64 << 20,
             recall: ledger::Partition::RECALL,

@@ -26,7 +26,6 @@ pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
         tuning: Tuning {
             entry_gap: std::time::Duration::from_micros(crate::beat::knob("X_GAP", 0)),
             replay_gap: std::time::Duration::from_micros(crate::beat::knob("X_REPLAY", 5000)),
-            calls_running_max: crate::beat::knob("X_WINDOW", 4096) as usize,
             ..Tuning::default()
         },
     })

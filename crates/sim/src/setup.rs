@@ -92,7 +92,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
         resend_after: dice.pick(&[ms(25), usual.resend_after, usual.resend_after]),
         call_deadline: dice.pick(&[ms(250), usual.call_deadline]),
         calls_max: dice.pick(&[3, usual.calls_max, usual.calls_max]),
-        calls_running_max: dice.pick(&[2, usual.calls_running_max, usual.calls_running_max]),
+        window_min: dice.pick(&[2, usual.window_min, usual.window_min]),
         work_in_flight_max: dice.pick(&[8, usual.work_in_flight_max, usual.work_in_flight_max]),
         checkpoint_after_bytes: dice.pick(&[500, 3000, 20_000, usual.checkpoint_after_bytes]),
         recall: dice.pick(&[2, 8, 64]),

@@ -10,14 +10,17 @@ mod calls;
 mod queries;
 mod task;
 mod turns;
+mod window;
 
 use ledger::{Origin, PartitionId, Ruling, TransferId};
 use replication::{NodeId, Route};
 use service::{Call, Caller, Reply, RetryReason};
+use smallvec::SmallVec;
 
 use self::calls::Calls;
 use self::task::{Step, Task};
 use self::turns::{Kind, LineId, Turns};
+use self::window::Window;
 use crate::mail::Mail;
 use crate::message::Answer;
 use crate::{CallId, Config, Effect, Map, Message, Time};
@@ -26,8 +29,9 @@ pub(crate) struct Gateway {
     calls: Calls<Pending>,
     /// A waiting call that is in no line waits for a leader, and not for its turn.
     turns: Turns,
+    window: Window,
     /// The calls that may hear a transfer's ruling, whoever brought it about.
-    listeners: Map<TransferId, Vec<Origin>>,
+    listeners: Map<TransferId, SmallVec<[Origin; 2]>>,
     /// The weight of all the calls.
     held: usize,
 }
@@ -58,7 +62,13 @@ enum Stage {
 
 impl Gateway {
     pub fn new(me: NodeId, boot: u64) -> Self {
-        Self { calls: Calls::new(me, boot), turns: Turns::default(), listeners: Map::default(), held: 0 }
+        Self {
+            calls: Calls::new(me, boot),
+            turns: Turns::default(),
+            window: Window::default(),
+            listeners: Map::default(),
+            held: 0,
+        }
     }
 
     pub fn call(&mut self, id: CallId, caller: Caller, call: Call, config: &Config, mail: &mut Mail) {
@@ -88,7 +98,7 @@ impl Gateway {
 
     /// A call waits until all its partitions have leaders, so that an outage leaves no half-done work.
     pub fn start_waiting_calls(&mut self, config: &Config, mail: &mut Mail) {
-        while let Some(origin) = self.turns.next(config.tuning.calls_running_max) {
+        while let Some(origin) = self.turns.next(self.window.len(config.tuning.window_min)) {
             let Some(pending) = self.calls.get(origin) else { continue };
             let any = |route| pending.task.involves(|partition| mail.routes[partition.index()] == route);
             if any(Route::OtherSiteServes) {
@@ -148,6 +158,7 @@ impl Gateway {
     }
 
     pub fn sweep(&mut self, Config { tuning, .. }: &Config, mail: &mut Mail) {
+        self.window.sweep();
         let (now, mut cursor) = (mail.now, self.calls.oldest());
         while let Some((origin, pending)) = self.calls.next_from(&mut cursor)
             && now >= pending.arrived + tuning.resend_after.min(tuning.call_deadline)
@@ -166,12 +177,15 @@ impl Gateway {
 
     fn finish(&mut self, origin: Origin, reply: Reply, mail: &mut Mail) {
         let mut pending = self.calls.remove(origin);
+        if matches!(pending.stage, Stage::Running { .. }) {
+            self.window.note_finished();
+        }
         pending.enter(Stage::Waiting, &mut self.turns);
         self.held -= pending.weight;
         if let Some(transfer) = pending.task.transfer()
             && let indexmap::map::Entry::Occupied(mut listeners) = self.listeners.entry(transfer.id)
         {
-            listeners.get_mut().retain(|&listener| listener != origin);
+            listeners.get_mut().retain(|&mut listener| listener != origin);
             if listeners.get().is_empty() {
                 listeners.swap_remove();
             }
