@@ -79,9 +79,11 @@ impl Delivery {
         &self.messages
     }
 
-    pub(crate) fn accounts_credited(&self) -> impl Iterator<Item = AccountId> {
+    /// The accounts that applying it will need.
+    pub(crate) fn accounts(&self) -> impl Iterator<Item = AccountId> {
         self.messages.iter().filter_map(|message| match message {
             Message::DebitVote(request, _) => Some(request.transfer.credit),
+            Message::EndDebit { transfer, .. } => Some(transfer.debit),
             _ => None,
         })
     }

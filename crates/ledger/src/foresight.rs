@@ -87,6 +87,7 @@ impl Foresight {
     /// Takes a delivery that is next on its channel and has just been logged. Adds the events that it
     /// is sure to cause.
     pub fn take(&mut self, delivery: &Delivery, partition: &Partition, events: &mut Vec<Event>) {
+        partition.prefetch_accounts(delivery.accounts());
         for &message in delivery.messages() {
             let vote = match message {
                 Message::HomeVote(request, HomeVote::Granted) => {

@@ -119,7 +119,7 @@ impl Partition {
             match command {
                 Command::Reserve(request) => accounts.push(request.transfer.debit),
                 Command::Expect(account) => accounts.push(*account),
-                Command::Deliver(delivery) => accounts.extend(delivery.accounts_credited()),
+                Command::Deliver(delivery) => accounts.extend(delivery.accounts()),
                 Command::Open(_, openings, _) => {
                     accounts.extend(openings.iter().map(|opening| opening.account))
                 }

@@ -9,9 +9,11 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use api::Responder;
+use node::disk::{Done, Finding, Job, Lookup};
 use node::{CallId, Effect, Input, Node, Time};
 use replication::NodeId;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use service::Reply;
 use slab::Slab;
 use store::Store;
 
@@ -32,6 +34,7 @@ pub(crate) struct Engine {
     responders: Slab<Responder>,
     replies: Replies,
     replayers: Replayers,
+    at_once: bool,
 }
 
 /// Each peer's name, and its link while there is one, in the order of their IDs.
@@ -74,6 +77,7 @@ impl Engine {
             responders: Slab::new(),
             replies,
             replayers,
+            at_once: knob("X_ONCE", 1) == 1,
         }
     }
 
@@ -81,7 +85,7 @@ impl Engine {
         // By default Linux may stretch each wait by 50 µs, and a transfer meets several.
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
-        let mut beat = Beat::new(Time::from_micros(knob("X_BEAT", 400)));
+        let mut beat = Beat::new(Time::from_micros(knob("X_BEAT", 300)));
         let disk_rings = knob("X_DISK", 0) == 1;
         loop {
             if !disk_rings {
@@ -102,8 +106,7 @@ impl Engine {
             });
             self.inbox.take(&mut arrivals);
             arrivals.drain(..).try_for_each(|arrival| self.take(arrival, now))?;
-            self.node.poll(now, &mut effects);
-            self.carry_out(&mut effects);
+            self.turn(now, &mut effects);
             self.links.each(|_, link| link.flush(instant));
         }
     }
@@ -144,8 +147,29 @@ impl Engine {
         Ok(())
     }
 
-    fn carry_out(&mut self, effects: &mut Vec<Effect>) {
+    /// Most lookups are answered from memory, and the node need not wait a beat to hear of those.
+    fn turn(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let mut replies = Vec::new();
+        loop {
+            self.node.poll(now, effects);
+            let findings = self.carry_out(effects, &mut replies);
+            if findings.is_empty() {
+                break;
+            }
+            self.node.step(now, Input::Disk(Done::LookedUp(findings)));
+        }
+        if !replies.is_empty() {
+            let _ = self.replies.send(replies);
+        }
+    }
+
+    /// Returns the lookups that were answered at once.
+    fn carry_out(
+        &mut self,
+        effects: &mut Vec<Effect>,
+        replies: &mut Vec<(Responder, Reply)>,
+    ) -> Vec<(Lookup, Finding)> {
+        let mut findings = Vec::new();
         for effect in effects.drain(..) {
             match effect {
                 Effect::Reply(id, reply) => replies.push((self.responders.remove(id.0 as usize), reply)),
@@ -154,13 +178,19 @@ impl Engine {
                         link.queue(&message);
                     }
                 }
+                Effect::Disk(Job::LookUp(mut lookups)) if self.at_once => {
+                    lookups.retain(|&lookup| {
+                        self.store.look_up_at_once(&lookup).map(|it| findings.push((lookup, it))).is_none()
+                    });
+                    if !lookups.is_empty() {
+                        self.store.submit(Job::LookUp(lookups));
+                    }
+                }
                 Effect::Disk(job) => self.store.submit(job),
                 Effect::Replay(replay) => self.replayers.submit(replay),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
             }
         }
-        if !replies.is_empty() {
-            let _ = self.replies.send(replies);
-        }
+        findings
     }
 }

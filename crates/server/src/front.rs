@@ -13,7 +13,7 @@ use crate::beat::{Beat, knob};
 use crate::inbox::Inbox;
 
 thread_local! {
-    static BEAT: std::cell::RefCell<Beat> = Beat::new(std::time::Duration::from_micros(knob("X_FRONT", 300))).into();
+    static BEAT: std::cell::RefCell<Beat> = Beat::new(std::time::Duration::from_micros(knob("X_FRONT", 250))).into();
 }
 
 /// The port's cost follows wake-ups, so more workers than it needs only burn CPU.

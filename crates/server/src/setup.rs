@@ -24,7 +24,7 @@ pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
         topology,
         placement,
         tuning: Tuning {
-            entry_gap: std::time::Duration::from_micros(crate::beat::knob("X_GAP", 0)),
+            entry_gap: std::time::Duration::from_micros(crate::beat::knob("X_GAP", 200)),
             replay_gap: std::time::Duration::from_micros(crate::beat::knob("X_REPLAY", 5000)),
             ..Tuning::default()
         },
