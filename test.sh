@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-PARTS=(rust python java alerts console)
+PARTS=(rust python java guide alerts console)
 TOOLS=$PWD/target/tools
 
 # Each part has two functions: needs_PART names the programs that it needs, and test_PART runs it.
@@ -30,6 +30,7 @@ test_python() {
   python -m ruff check .
   python -m ruff format --check .
   python -m pytest clients/python/tests
+  python -m pytest tests/test_examples.py -k python
 }
 
 needs_java() {
@@ -41,6 +42,18 @@ needs_java() {
 test_java() {
   prepare_lab
   mvn --batch-mode --no-transfer-progress -Dmaven.repo.local="$TOOLS/maven" -f clients/java clean install
+  python -m pytest tests/test_examples.py -k java
+}
+
+needs_guide() {
+  needs_lab
+  need "curl (Debian: curl)" curl --version
+  need "jq (Debian: jq)" jq --version
+}
+
+test_guide() {
+  prepare_lab
+  python -m pytest tests/test_guide.py
 }
 
 needs_alerts() {
