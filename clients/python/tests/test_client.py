@@ -189,6 +189,23 @@ async def test_closing_leaves_no_call_waiting(client, home):
     assert await outcome == await client.transfer(PAYMENT) == Unknown("the client is closed")
 
 
+async def test_closing_ends_a_stream_that_breaks_at_that_very_moment(client, home, monkeypatch):
+    writing = asyncio.Event()
+
+    async def write_until_cancelled(*_):
+        writing.set()
+        try:
+            await asyncio.Future()
+        finally:
+            raise ConnectionResetError
+
+    monkeypatch.setattr("meridian._link.Link._write", write_until_cancelled)
+    outcome = asyncio.create_task(client.transfer(PAYMENT))
+    await writing.wait()
+    await asyncio.wait_for(client.close(), 20)
+    assert isinstance(await outcome, Unknown)
+
+
 async def test_a_refused_read_says_why_and_an_unused_id_is_no_error(client, home):
     home.says(wire.Reply(unknown_transfer={}), wire.Reply(forbidden={"reason": "forbidden"}))
     assert await client.look_up(PAYMENT.id) is None

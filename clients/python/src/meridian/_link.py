@@ -59,6 +59,7 @@ class Link:
         self._busy = asyncio.Event()
         self._quiet_ticks = 0
         self._broken: str | None = None
+        self._closed = False
         self._keeper: asyncio.Task[None] | None = None
 
     def send(self, attempt: Attempt) -> int:
@@ -78,13 +79,14 @@ class Link:
         self._unsent.pop(tag, None)
 
     async def close(self) -> None:
+        self._closed = True
         self._break("the client is closed")
         if self._keeper:
             self._keeper.cancel()
             await asyncio.wait([self._keeper])
 
     async def _keep(self) -> None:
-        while True:
+        while not self._closed:  # A task group forgets a cancellation that comes with an error.
             try:
                 await self._converse()
             except* (grpc.RpcError, OSError) as errors:
