@@ -21,6 +21,10 @@ class Lab:
         """`meridian lab WORDS`"""
         subprocess.run([self.program, "lab", *words, "--dir", self.folder], check=True)
 
+    def operate(self, *words):
+        """`meridian WORDS`, as the operator."""
+        subprocess.run([self.program, *map(str, words), "--cluster", self.folder / "lab.json"], check=True)
+
     @property
     def cluster(self):
         return json.loads((self.folder / "lab.json").read_text())

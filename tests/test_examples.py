@@ -56,6 +56,22 @@ def write_csv(path, header, rows):
     return path
 
 
+def open_for_business(lab, folder, count):
+    """Brings the lab up, and writes a file of payments."""
+    rows = [
+        (account, PAYEE if account in PAID else PAYER, balance, 0) for account, balance in OPENING.items()
+    ]
+    lab.run(
+        "up",
+        "--accounts",
+        write_csv(folder / "a.csv", "account,member,opening_balance,overdraft_limit", rows),
+    )
+    payments = list(make_payments(count))
+    return payments, write_csv(
+        folder / "p.csv", "id,debit,credit,amount", [payment[:4] for payment in payments]
+    )
+
+
 @pytest.fixture(params=EXAMPLES)
 def start(request, lab):
     """Starts the example as a member whose home is site A."""
@@ -88,16 +104,7 @@ def finish(process):
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_every_payment_takes_effect_exactly_once_while_the_home_site_is(lab, start, fault, tmp_path):
-    rows = [
-        (account, PAYEE if account in PAID else PAYER, balance, 0) for account, balance in OPENING.items()
-    ]
-    lab.run(
-        "up",
-        "--accounts",
-        write_csv(tmp_path / "a.csv", "account,member,opening_balance,overdraft_limit", rows),
-    )
-    payments = list(make_payments(8000))
-    file = write_csv(tmp_path / "p.csv", "id,debit,credit,amount", [payment[:4] for payment in payments])
+    payments, file = open_for_business(lab, tmp_path, 8000)
     settled = [payment for payment in payments if payment.outcome == "settled"]
 
     # The site fails while one bank pays and the other follows its feed. Neither can finish first, as
@@ -138,3 +145,13 @@ def test_every_payment_takes_effect_exactly_once_while_the_home_site_is(lab, sta
     first, *postings, last = finish(start(PAYEE, "statement", PAID[-1]))
     assert (first, last) == (f"balance {balances[PAID[-1]]}", "opening 7")
     assert sorted(line.split()[0] for line in postings) == sorted(str(payment.id) for payment in received)
+
+
+def test_a_rate_limit_and_a_change_of_certificate_cost_only_time(lab, start, tmp_path):
+    payments, file = open_for_business(lab, tmp_path, 3000)
+    lab.operate("limits", "set", PAYER, "--transfers", 500)
+    payer = start(PAYER, "pay", file)
+    outcomes = [payer.stdout.readline().strip()]
+    lab.operate("certs", "rotate", "--member", PAYER)
+    lab.operate("certs", "revoke", "--member", PAYER, "--superseded")
+    assert outcomes + finish(payer) == [f"{payment.id} {payment.outcome}" for payment in payments]
