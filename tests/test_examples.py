@@ -132,14 +132,16 @@ def test_every_payment_takes_effect_exactly_once_while_the_home_site_is(lab, sta
     moved = sum(payment.amount for payment in settled)
     credits += finish(payee)
     assert credits.pop() == f"opening 28 moved {moved} position {28 + moved}"
-    assert sorted(credits) == sorted(f"{payment.id} {payment.credit} {payment.amount}" for payment in settled)
+    assert sorted(credits) == sorted(
+        f"{payment.id} {payment.credit} {payment.debit} {payment.amount}" for payment in settled
+    )
     opening = FUNDS * len(PAYING)
     assert (
         finish(start(PAYER, "reconcile", PAYER, 1))[-1]
         == f"opening {opening} moved {-moved} position {opening - moved}"
     )
 
-    # The paid bank can see who paid, and a statement of several pages.
+    # The paid bank can look a payment up, and read a statement of several pages.
     received = [payment for payment in settled if payment.credit == PAID[-1]]
     assert finish(start(PAYEE, "lookup", received[0].id)) == [" ".join(map(str, received[0][1:]))]
     first, *postings, last = finish(start(PAYEE, "statement", PAID[-1]))

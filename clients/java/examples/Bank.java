@@ -81,7 +81,11 @@ public class Bank {
       page = pages.next();
       for (Posting posting : page.postings()) {
         if (posting.cutoff() <= number) {
-          print(posting.transfer(), Long.toUnsignedString(posting.account()), posting.amount());
+          print(
+              posting.transfer(),
+              Long.toUnsignedString(posting.account()),
+              Long.toUnsignedString(posting.counterparty().orElse(0)),
+              posting.amount());
           moved = moved.add(BigInteger.valueOf(posting.amount()));
         }
       }

@@ -69,7 +69,7 @@ async def reconcile(client: Client, member: int, number: int) -> bool:
     async for page in client.feed(member, follow=True):
         for posting in page.postings:
             if posting.cutoff <= number:
-                print(posting.transfer, posting.account, posting.amount)
+                print(posting.transfer, posting.account, posting.counterparty or 0, posting.amount)
                 moved += posting.amount
         if page.complete_through >= number:
             break

@@ -1,6 +1,5 @@
 """From the generated messages to the library's own types."""
 
-from collections.abc import Iterable
 from datetime import UTC, datetime
 from uuid import UUID
 
@@ -44,12 +43,12 @@ def account(message: wire.Account) -> model.Account:
 
 
 def feed_page(page: wire.FeedPage) -> model.FeedPage:
-    return model.FeedPage(_postings(page.postings), page.next, page.complete_through)
+    return model.FeedPage(tuple(map(_posting, page.postings)), page.next, page.complete_through)
 
 
 def statement_page(page: wire.StatementPage) -> model.StatementPage:
     opening_balance = page.opening_balance if page.HasField("opening_balance") else None
-    return model.StatementPage(_postings(page.postings), opening_balance)
+    return model.StatementPage(tuple(map(_posting, page.postings)), opening_balance)
 
 
 def cutoff(message: wire.Cutoff) -> model.Cutoff:
@@ -66,8 +65,8 @@ def _declined(message: wire.Declined) -> model.Declined:
     return model.Declined(model.DeclineReason(message.reason), message.replayed)
 
 
-def _postings(postings: Iterable[wire.Posting]) -> tuple[model.Posting, ...]:
-    return tuple(
-        model.Posting(UUID(bytes=each.transfer), each.account, each.amount, each.balance, each.cutoff)
-        for each in postings
+def _posting(leg: wire.Posting) -> model.Posting:
+    counterparty = None if leg.funding else leg.counterparty
+    return model.Posting(
+        UUID(bytes=leg.transfer), leg.account, counterparty, leg.amount, leg.balance, leg.cutoff
     )

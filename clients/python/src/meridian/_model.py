@@ -109,6 +109,7 @@ class Posting:
 
     transfer: UUID
     account: int
+    counterparty: int | None  # The other account. None for an operator's funding, which no lookup knows.
     amount: int  # Negative for a debit.
     balance: int  # The account's running balance, with this posting.
     cutoff: int  # The first cut-off that holds it, which may not have been taken yet.

@@ -85,9 +85,12 @@ final class Codec {
   }
 
   private static Posting posting(Wire.Posting leg) {
+    var counterparty =
+        leg.getFunding() ? OptionalLong.empty() : OptionalLong.of(leg.getCounterparty());
     return new Posting(
         id(leg.getTransfer()),
         leg.getAccount(),
+        counterparty,
         leg.getAmount(),
         leg.getBalance(),
         leg.getCutoff());
