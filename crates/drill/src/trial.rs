@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use load::{Duties, Job, Operator, Pace, Readers, Stream, Timeline};
@@ -161,7 +161,7 @@ impl Trial {
         let Self { mut stage, stream, marks, terms, epochs, paced, surge, floor, readers, .. } = self;
         let usage = stage.meter.as_ref().map(lab::Meter::usage);
         let floor = floor.map(|floor| floor.join().expect("the probe does not panic")).transpose()?;
-        let started = Instant::now() - stream.elapsed();
+        let started = stream.start();
         let (span, mut timeline, generators) = (stream.end(), stream.finish()?, stage.crew.share().of);
         (stage.progress)("gathering the history");
         std::mem::take(&mut stage.crew).finish(&mut timeline)?;

@@ -80,7 +80,7 @@ impl Readers {
 
     /// `jobs` are those of the stream.
     pub fn look_up(&self, jobs: impl Iterator<Item = Job> + Send + 'static, stream: &Stream) {
-        self.runtime.spawn(self.desks.clone().look_up_some(jobs, Instant::now() - stream.elapsed()));
+        self.runtime.spawn(self.desks.clone().look_up_some(jobs, stream.start()));
     }
 
     /// Reads every feed to its end. Call it once no transfer is in flight.

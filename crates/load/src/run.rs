@@ -288,7 +288,7 @@ impl Shared {
 }
 
 impl Stream {
-    pub(crate) fn start(&self) -> Instant {
+    pub fn start(&self) -> Instant {
         self.shared.start()
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use node::disk::{Done, Finding, Job};
+use node::disk::{ArchiveRead, Done, Done, Finding, Job};
 
 use crate::books::Settled;
 use crate::machine::{Machine, PARTITION, cut, files_in, flip, len_of, open_books, wait_until};
@@ -123,6 +123,26 @@ fn a_damaged_decision_is_unreadable_until_a_peer_repairs_it() {
     machine.connect_to(&peer);
     machine.expect_to_recall(&decisions);
     assert!(machine.archive_bytes() == peer.archive_bytes());
+}
+
+#[test]
+fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
+    let ((machine, books, decisions), (peer, ..)) = (Machine::with_history(400), Machine::with_history(400));
+    let postings_read = || {
+        let request = FeedRequest { member: 1.try_into().unwrap(), after: Default::default(), room: 1_000, share: 1 };
+        let read = ArchiveRead { partition: PARTITION, origin: Origin(0), live: true };
+        let job = Job::ReadArchive(vec![(read, Reading::Feed(books.ledger.plan_feed(request)))]);
+        let Done::ArchiveRead(mut done) = machine.run(job) else { panic!("another job was done") };
+        let Excerpt::Feed(excerpt) = done.remove(0).1? else { panic!("it is no feed") };
+        Some(excerpt.movements.len())
+    };
+    assert_eq!(postings_read(), Some(800));
+    // A decision follows its credit, and comes before its debit.
+    flip(&machine.path(FIRST_SEGMENT), decisions[300].1.0 - 10);
+    assert_eq!(postings_read(), None);
+
+    machine.connect_to(&peer);
+    wait_until("it is repaired", || postings_read() == Some(800));
 }
 
 #[test]

@@ -4,12 +4,14 @@
 //! so each page is also held against the true archives. So are those of readers that go back to an old
 //! cursor, or bring one that is not theirs.
 
+mod statements;
+
 use std::collections::BTreeMap;
 
 use history::{Event, Found, Lookup, Page};
-use ledger::{AccountId, Balance, Epoch, MemberId, Movement, Period, Record, Rest, TransferId};
+use ledger::{MemberId, Movement, Record, TransferId};
 use node::Time;
-use service::{BadCursor, Call, Caller, Cursor, FeedPage, FeedQuery, Reply, StatementPage, StatementQuery};
+use service::{BadCursor, Call, Caller, Cursor, FeedPage, FeedQuery, Reply};
 
 use crate::audit::Truth;
 use crate::failure::check;
@@ -23,8 +25,8 @@ pub struct Readers {
     cursors: BTreeMap<String, (MemberId, Vec<Vec<Movement>>)>,
     /// Each member's reader in the history: its cursor, and how many pages it has had.
     followers: BTreeMap<MemberId, (Cursor, u32)>,
-    /// By the cursor of their next page: the postings so far of statements that are under way.
-    statements: BTreeMap<String, Vec<Movement>>,
+    /// By the cursor of their next page: when each statement was begun, and its postings so far.
+    statements: BTreeMap<String, (Time, Vec<Movement>)>,
     at_rest: bool,
 }
 
@@ -38,7 +40,10 @@ impl World<'_> {
                 self.turn_page(member, self.readers.followers.get(&member).cloned().unwrap_or_default().0);
             }
             3 if self.dice.percent(30) => self.go_back(),
-            4 if self.dice.percent(30) => self.ask_for_statement(),
+            4 if self.dice.percent(30) => {
+                let account = self.any_opening().account;
+                self.ask_for_statement(account);
+            }
             _ => {}
         }
     }
@@ -63,9 +68,12 @@ impl World<'_> {
     pub fn hear_as_reader(&mut self, caller: Caller, call: &Call, sent: Time, reply: &Reply) {
         match (call, reply) {
             (_, Reply::Retry(_)) => {}
-            // Just now its claim is likely to be open still.
-            (Call::Transfer(transfer), Reply::Decided { replayed: false, .. }) if self.dice.percent(10) => {
-                self.look_up(transfer.id);
+            // Just now its claim is likely to be open still, and neither leg posted.
+            (Call::Transfer(transfer), Reply::Decided { replayed: false, .. }) if self.dice.percent(20) => {
+                match self.dice.pick(&[None, None, Some(transfer.debit), Some(transfer.credit)]) {
+                    None => self.look_up(transfer.id),
+                    Some(account) => self.ask_for_statement(account),
+                }
             }
             (&Call::Lookup(id), reply) => {
                 let found = Found::of(reply).unwrap_or_else(|| panic!("a lookup was told {reply:?}"));
@@ -78,7 +86,7 @@ impl World<'_> {
                 self.readers.history.push(Event::Lookup(lookup));
             }
             (Call::Feed(query), reply) => self.hear_feed(caller, query, reply),
-            (Call::Statement(query), Reply::Statement(page)) => self.hear_statement(caller, query, page),
+            (Call::Statement(query), Reply::Statement(page)) => self.hear_statement(query, sent, page),
             _ => {}
         }
     }
@@ -176,44 +184,6 @@ impl World<'_> {
         }
     }
 
-    fn ask_for_statement(&mut self) {
-        let ledger::Opening { account, member, .. } = self.any_opening();
-        let closed = self.audit.truths()[0].ledger.closed_epoch().0;
-        let after = self.dice.within(0..=closed);
-        let through =
-            Some(Epoch(self.dice.within(after..=closed + 1))).filter(|it| it.0 > 0 && self.dice.percent(70));
-        let (period, limit) = (Period { after: Epoch(after), through }, self.dice.pick(&[2, 30, 1000]));
-        let query = StatementQuery { account, period, cursor: Cursor::default(), limit };
-        self.call_anywhere(Caller::Member(member), Call::Statement(query.into()));
-    }
-
-    fn hear_statement(&mut self, caller: Caller, query: &StatementQuery, page: &StatementPage) {
-        let earlier = self.readers.statements.get(&query.cursor.0).cloned().unwrap_or_default();
-        let shown = [earlier, page.postings.clone()].concat();
-        match &page.rest {
-            Rest::From(cursor) => {
-                self.readers.statements.insert(cursor.0.clone(), shown);
-                self.call_anywhere(
-                    caller,
-                    Call::Statement(StatementQuery { cursor: cursor.clone(), ..*query }.into()),
-                );
-            }
-            Rest::OpeningBalance(_) if self.audit.gave_up_commits => {}
-            &Rest::OpeningBalance(opening) => {
-                self.trace.tally.note(Seen::Statement);
-                let truth = self.audit.truth(self.setup.placement.of_account(query.account));
-                let (true_opening, mut expected) = statement(truth, query.account, query.period);
-                if query.period.through.is_none() {
-                    expected.drain(..expected.len().saturating_sub(shown.len()));
-                }
-                check!(
-                    (opening, &shown) == (true_opening, &expected),
-                    "{query:?} gave {shown:?} from {opening:?}"
-                );
-            }
-        }
-    }
-
     fn any_opening(&mut self) -> ledger::Opening {
         self.dice.pick(&self.clients.workload.openings())
     }
@@ -229,24 +199,4 @@ fn postings(truth: &Truth) -> impl Iterator<Item = ledger::Posting> {
     truth
         .records()
         .filter_map(|(_, record)| if let Record::Posted(posting) = record { Some(posting) } else { None })
-}
-
-/// Worked out from the beginning, as a node never does: the opening balance, and the postings newest first.
-fn statement(truth: &Truth, account: AccountId, period: Period) -> (Balance, Vec<Movement>) {
-    let opened = |(_, record)| match record {
-        Record::Opened(opening) if opening.account == account => Some(opening.balance.0),
-        _ => None,
-    };
-    let all = || postings(truth).filter(|posting| posting.account == account).map(Movement::from);
-    let earlier = all().filter(|it| it.cutoff <= period.after).map(|it| it.change);
-    let opening = earlier.fold(truth.records().find_map(opened).expect("it was opened"), i64::wrapping_add);
-    let within =
-        |it: &Movement| it.cutoff > period.after && period.through.is_none_or(|last| it.cutoff <= last);
-    let running = all().filter(within).scan(opening, |balance, posting| {
-        *balance = balance.wrapping_add(posting.change);
-        Some(Movement { balance: Balance(*balance), ..posting })
-    });
-    let mut shown: Vec<_> = running.collect();
-    shown.reverse();
-    (Balance(opening), shown)
 }
