@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use node::disk::{ArchiveRead, Done, Done, Finding, Job};
+use ledger::{Excerpt, FeedRequest, Origin, Reading};
+use node::disk::{ArchiveRead, Done, Finding, Job};
 
 use crate::books::Settled;
 use crate::machine::{Machine, PARTITION, cut, files_in, flip, len_of, open_books, wait_until};
@@ -129,7 +130,8 @@ fn a_damaged_decision_is_unreadable_until_a_peer_repairs_it() {
 fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
     let ((machine, books, decisions), (peer, ..)) = (Machine::with_history(400), Machine::with_history(400));
     let postings_read = || {
-        let request = FeedRequest { member: 1.try_into().unwrap(), after: Default::default(), room: 1_000, share: 1 };
+        let request =
+            FeedRequest { member: 1.try_into().unwrap(), after: Default::default(), room: 1_000, share: 1 };
         let read = ArchiveRead { partition: PARTITION, origin: Origin(0), live: true };
         let job = Job::ReadArchive(vec![(read, Reading::Feed(books.ledger.plan_feed(request)))]);
         let Done::ArchiveRead(mut done) = machine.run(job) else { panic!("another job was done") };
