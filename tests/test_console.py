@@ -111,6 +111,16 @@ def test_the_console_outlives_the_site_that_it_was_watching_however_many_machine
         expect(page.locator("#verdict")).to_contain_text("Both sites serve")
 
 
+def test_two_faults_at_once_are_not_told_as_a_third(browser, lab):
+    lab.run("up")
+    lab.run("cut", "a3:all")
+    lab.run("cut", "b3:a")
+    with door_to(lab) as link, visit(browser, link[0]) as page:
+        lines = page.locator("#timeline li span")
+        expect(lines.filter(has_text="a1, a2, site B and the witness lost contact with a3")).to_be_visible()
+        expect(lines.filter(has_text=re.compile("witness lost contact with site A"))).to_have_count(0)
+
+
 def test_an_old_picture_is_never_shown_as_current(browser, lab):
     lab.run("up")
     with browser.new_page() as page:

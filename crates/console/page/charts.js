@@ -29,7 +29,9 @@ export function showCharts(seconds, spells) {
   if (!seconds.length) return;
   const end = seconds.at(-1).at;
   const start = end - Math.min(Math.max(end - seconds[0].at, SPAN_MIN_S), SECONDS_KEPT);
-  const pointed = seconds.find(({ at }) => pointer != null && at === Math.round(start + pointer * (end - start)));
+  const pointed = seconds.find(
+    ({ at }) => pointer != null && at === Math.round(start + pointer * (end - start)),
+  );
   const time = { seconds: seconds.filter(({ at }) => at >= start), start, end, spells, pointed };
   showRate(time, pointed ?? seconds.at(-1));
   showLatency(time, pointed ?? seconds.at(-1));
@@ -42,11 +44,20 @@ function showRate(time, second) {
     ["settled", (it) => it.settled],
   ];
   const top = roundUp(Math.max(10, ...time.seconds.map(layers[0][1])));
-  plot("rate", time, { ticks: [0, top / 2, top], height: (value) => value / top, label: count }, (line, floor) =>
-    layers.map(([name, pick]) => svg("path", { class: `area ${name}`, d: `${line(pick)}${floor}Z` })),
+  plot(
+    "rate",
+    time,
+    { ticks: [0, top / 2, top], height: (value) => value / top, label: count },
+    (line, floor) =>
+      layers.map(([name, pick]) => svg("path", { class: `area ${name}`, d: `${line(pick)}${floor}Z` })),
   );
   const { settled, declined, retry, reads } = second;
-  legend("rate-legend", time, { settled: count(settled), declined: count(declined), refused: count(retry), reads: count(reads) });
+  legend("rate-legend", time, {
+    settled: count(settled),
+    declined: count(declined),
+    refused: count(retry),
+    reads: count(reads),
+  });
 }
 
 function showLatency(time, second) {
@@ -67,19 +78,28 @@ function plot(id, { seconds, start, end, spells, pointed }, axis, series) {
   const x = (at) => left + ((Math.min(Math.max(at, start), end) - start) / (end - start)) * (right - left);
   const y = (value) => bottom - axis.height(value) * (bottom - top);
   const line = (pick) => {
-    const step = (it, place) => `${place > 0 && pick(seconds[place - 1]) != null ? "L" : "M"}${x(it.at)} ${y(pick(it))}`;
+    const step = (it, place) =>
+      `${place > 0 && pick(seconds[place - 1]) != null ? "L" : "M"}${x(it.at)} ${y(pick(it))}`;
     return seconds.map((it, place) => (pick(it) == null ? "" : step(it, place))).join("");
   };
   const every = (end - start) / (right - left) > 0.3 ? 60 : (end - start) / (right - left) > 0.14 ? 30 : 15;
-  const marks = Array.from({ length: end - start }, (_, offset) => start + offset).filter((at) => at % every === 0);
+  const marks = Array.from({ length: end - start }, (_, offset) => start + offset).filter(
+    (at) => at % every === 0,
+  );
   show(
     id,
-    spells.map(([from, to]) => svg("rect", { class: "spell", x: x(from), y: top, width: x(to) - x(from), height: bottom - top })),
+    spells.map(([from, to]) =>
+      svg("rect", { class: "spell", x: x(from), y: top, width: x(to) - x(from), height: bottom - top }),
+    ),
     axis.ticks.map((tick) => [
       svg("path", { class: tick === axis.limit ? "limit" : "grid", d: `M${left} ${y(tick)}H${right}` }),
       svg("text", { x: left - 8, y: y(tick) + 4, "text-anchor": "end" }, axis.label(tick)),
     ]),
-    marks.map((at) => x(at) < right - 20 && svg("text", { x: x(at), y: height - 3, "text-anchor": "middle" }, clock(at * 1000))),
+    marks.map(
+      (at) =>
+        x(at) < right - 20 &&
+        svg("text", { x: x(at), y: height - 3, "text-anchor": "middle" }, clock(at * 1000)),
+    ),
     series(line, `V${bottom}H${x(seconds[0].at)}`),
     pointed && svg("path", { class: "pointer", d: `M${x(pointed.at)} ${top}V${bottom}` }),
   );

@@ -57,7 +57,10 @@ export class Cluster {
       status.mode !== "unavailable",
       status.nodes.filter((node) => node.up).length,
     ];
-    const better = (one, other) => knowledge(other).map((it, place) => it - knowledge(one)[place]).find(Boolean) ?? 0;
+    const better = (one, other) =>
+      knowledge(other)
+        .map((it, place) => it - knowledge(one)[place])
+        .find(Boolean) ?? 0;
     return this.views.get(this.chosen) ?? [...this.views.values()].sort(better)[0];
   }
 
@@ -99,7 +102,10 @@ export class Cluster {
       this.statusesOf(from).flatMap((status) => status.nodes.filter((node) => node.site === to));
     const reports = [...across(one, other), ...across(other, one)];
     const pairs = reports.filter((node) => this.isAlive(node.name));
-    const trips = pairs.filter((node) => node.up).map((node) => node.round_trip_us / 1000).sort((a, b) => a - b);
+    const trips = pairs
+      .filter((node) => node.up)
+      .map((node) => node.round_trip_us / 1000)
+      .sort((a, b) => a - b);
     if (!pairs.length) return { state: reports.length ? "silent" : "unknown" };
     if (!trips.length) return { state: "cut" };
     return { state: trips.length < pairs.length ? "partial" : "up", roundTripMs: trips[trips.length >> 1] };
@@ -112,9 +118,17 @@ export class Cluster {
     return Array.from({ length: this.now - 1 - first }, (_, offset) => {
       const at = first + offset;
       const parts = [...(this.#seconds.get(at)?.values() ?? [])];
-      const totals = ["settled", "declined", "retry", "reads"].map((key) => [key, sum(parts, (it) => it[key])]);
+      const totals = ["settled", "declined", "retry", "reads"].map((key) => [
+        key,
+        sum(parts, (it) => it[key]),
+      ]);
       const within = (parts[0]?.within ?? []).map((_, place) => sum(parts, (it) => it.within[place]));
-      return { at, ...Object.fromEntries(totals), p50: this.#quantile(within, 0.5), p99: this.#quantile(within, 0.99) };
+      return {
+        at,
+        ...Object.fromEntries(totals),
+        p50: this.#quantile(within, 0.5),
+        p99: this.#quantile(within, 0.99),
+      };
     });
   }
 

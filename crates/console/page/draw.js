@@ -1,13 +1,15 @@
 // Builds elements, and brings the page into line with them. Text never becomes markup.
 
-const builder = (namespace) => (name, attributes, ...children) => {
-  const element = document.createElementNS(namespace, name);
-  for (const [key, value] of Object.entries(attributes)) {
-    if (value !== false && value != null) element.setAttribute(key, value === true ? "" : value);
-  }
-  element.append(...present(children));
-  return element;
-};
+const builder =
+  (namespace) =>
+  (name, attributes, ...children) => {
+    const element = document.createElementNS(namespace, name);
+    for (const [key, value] of Object.entries(attributes)) {
+      if (value !== false && value != null) element.setAttribute(key, value === true ? "" : value);
+    }
+    element.append(...present(children));
+    return element;
+  };
 
 const present = (children) => children.flat(Infinity).filter((child) => child !== false && child != null);
 

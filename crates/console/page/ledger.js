@@ -5,9 +5,16 @@ import { request } from "./request.js";
 
 const note = (words, tone) => html("p", { class: "note", "data-tone": tone }, words);
 const account = (number) => html("button", { class: "account", "data-account": number }, number);
-const badge = (words, tone) => html("span", { class: "badge", "data-tone": tone }, words.replaceAll("_", " "));
+const badge = (words, tone) =>
+  html("span", { class: "badge", "data-tone": tone }, words.replaceAll("_", " "));
 const facts = (pairs) =>
-  html("dl", {}, Object.entries(pairs).map(([name, value]) => value != null && [html("dt", {}, name), html("dd", {}, value)]));
+  html(
+    "dl",
+    {},
+    Object.entries(pairs).map(
+      ([name, value]) => value != null && [html("dt", {}, name), html("dd", {}, value)],
+    ),
+  );
 
 export function showHottest(hottest) {
   const share = (rate) => `${(100 * rate) / hottest[0].total}%`;
@@ -24,18 +31,36 @@ export function showHottest(hottest) {
         svg("rect", { class: "credits", x: share(hot.debits), width: share(hot.credits), height: "100%" }),
       ),
     );
-  const legend = html("div", { class: "legend" }, ["debits", "credits"].map((it) => html("span", { class: `dot ${it}` }, it)));
-  show("hottest", hottest.length ? [html("ol", {}, hottest.map(row)), legend] : note("No account stands out."));
+  const legend = html(
+    "div",
+    { class: "legend" },
+    ["debits", "credits"].map((it) => html("span", { class: `dot ${it}` }, it)),
+  );
+  show(
+    "hottest",
+    hottest.length ? [html("ol", {}, hottest.map(row)), legend] : note("No account stands out."),
+  );
 }
 
 export async function showCutoff(node) {
   const { ok, status, body } = await request("/v1/cutoffs/latest", { node });
-  if (!ok) return show("cutoff", note(status === 404 ? "None has been taken yet." : `${node} cannot say: ${body.message}.`));
+  if (!ok)
+    return show(
+      "cutoff",
+      note(status === 404 ? "None has been taken yet." : `${node} cannot say: ${body.message}.`),
+    );
   const [balances, at] = [BigInt(body.total) === 0n, Date.parse(body.asked_at)];
   show(
     "cutoff",
-    html("p", { class: "total" }, html("b", {}, money(body.total)), balances ? badge("the books balance", "good") : badge("out of balance", "bad")),
-    note(`The sum of every balance at cut-off ${body.cutoff}, over ${count(body.positions.length)} members and the issuer. ${day(at)} ${clock(at)} UTC.`),
+    html(
+      "p",
+      { class: "total" },
+      html("b", {}, money(body.total)),
+      balances ? badge("the books balance", "good") : badge("out of balance", "bad"),
+    ),
+    note(
+      `The sum of every balance at cut-off ${body.cutoff}, over ${count(body.positions.length)} members and the issuer. ${day(at)} ${clock(at)} UTC.`,
+    ),
   );
 }
 
@@ -44,14 +69,17 @@ let lookups = 0;
 export async function lookUp(what, node) {
   const [turn, isAccount] = [++lookups, /^\d+$/.test(what)];
   byId("lookup").elements.what.value = what;
-  if (!/^[\w-]+$/.test(what)) return show("found", note("That is neither a transfer's ID nor an account's number.", "bad"));
+  if (!/^[\w-]+$/.test(what))
+    return show("found", note("That is neither a transfer's ID nor an account's number.", "bad"));
   show("found", note(`Asking ${node}…`));
   const { ok, status, body } = await request(`/v1/${isAccount ? "accounts" : "transfers"}/${what}`, { node });
   if (turn !== lookups) return;
   // "Not known here" must never read as "did not happen".
-  const answer = ok ? (isAccount ? ofAccount : ofTransfer)(body)
-    : status === 400 || status === 404 ? note(`${sentence(body.message)}.`, "warn")
-    : note(`${node} cannot say: ${body.message}.`, "bad");
+  const answer = ok
+    ? (isAccount ? ofAccount : ofTransfer)(body)
+    : status === 400 || status === 404
+      ? note(`${sentence(body.message)}.`, "warn")
+      : note(`${node} cannot say: ${body.message}.`, "bad");
   show("found", answer, html("small", {}, `Asked of ${node} at ${clock(Date.now())} UTC.`));
 }
 

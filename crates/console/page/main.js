@@ -30,9 +30,16 @@ async function refresh() {
   lab.broken = body.lab;
   showLab();
   if (status === 401 || status === 403) {
-    return showStale("The console needs an operator's login", "Run “meridian console”, and open the link that it prints.");
+    return showStale(
+      "The console needs an operator's login",
+      "Run “meridian console”, and open the link that it prints.",
+    );
   }
-  if (!ok) return showStale("The console has lost its connection", `This says nothing of the cluster: ${body.message}.`);
+  if (!ok)
+    return showStale(
+      "The console has lost its connection",
+      `This says nothing of the cluster: ${body.message}.`,
+    );
   cluster.take(body);
   if (cluster.view) return draw();
   const awaited = Object.entries(body.silent).map(([node, why]) => `${node}: ${why}`);
@@ -57,15 +64,23 @@ function drawCharts() {
 
 function showStale(title, text, awaited) {
   main.classList.add("stale");
-  showVerdict({ tone: "bad", title, awaited, text: drawn.at ? `${text} The picture is from ${clock(drawn.at)} UTC.` : text });
+  showVerdict({
+    tone: "bad",
+    title,
+    awaited,
+    text: drawn.at ? `${text} The picture is from ${clock(drawn.at)} UTC.` : text,
+  });
 }
 
 function showViewpoints() {
   const option = ({ name }) => html("option", { value: name, disabled: !cluster.views.has(name) }, name);
-  const group = (site) => html("optgroup", { label: sentence(siteName(site)) }, cluster.nodesOf(site).map(option));
+  const group = (site) =>
+    html("optgroup", { label: sentence(siteName(site)) }, cluster.nodesOf(site).map(option));
   const isChosen = cluster.views.has(cluster.chosen);
   const alone = cluster.views.size + Object.keys(cluster.silent).length === 1;
-  const usual = alone ? `${viewpoint()} alone, with its own traffic` : `the best informed${isChosen ? "" : ` (${viewpoint()})`}`;
+  const usual = alone
+    ? `${viewpoint()} alone, with its own traffic`
+    : `the best informed${isChosen ? "" : ` (${viewpoint()})`}`;
   show("viewpoint", html("option", { value: "" }, usual), !alone && ["a", "b", "witness"].map(group));
   byId("viewpoint").value = isChosen && !alone ? cluster.chosen : "";
 }

@@ -10,23 +10,48 @@ export function showVerdict({ tone, mode, title, text, awaited = [] }) {
   document.title = `${title} · Meridian`;
   show(
     "verdict",
-    html("div", {}, html("h1", {}, mode && html("span", { class: "badge" }, mode), title), html("p", {}, text)),
+    html(
+      "div",
+      {},
+      html("h1", {}, mode && html("span", { class: "badge" }, mode), title),
+      html("p", {}, text),
+    ),
     awaited.length > 0 &&
-      html("div", { class: "awaited" }, html("h2", {}, "Waiting for"), html("ul", {}, awaited.map((it) => html("li", {}, it)))),
+      html(
+        "div",
+        { class: "awaited" },
+        html("h2", {}, "Waiting for"),
+        html(
+          "ul",
+          {},
+          awaited.map((it) => html("li", {}, it)),
+        ),
+      ),
   );
 }
 
 export function showCluster(cluster) {
-  showVerdict({ mode: cluster.status.mode, awaited: cluster.status.waiting_for, ...verdict(cluster, cluster.status) });
+  showVerdict({
+    mode: cluster.status.mode,
+    awaited: cluster.status.waiting_for,
+    ...verdict(cluster, cluster.status),
+  });
   show("map", site(cluster, "a"), middle(cluster), site(cluster, "b"));
-  show("partitions", cluster.status.partitions.map((it) => partition(cluster, it)));
+  show(
+    "partitions",
+    cluster.status.partitions.map((it) => partition(cluster, it)),
+  );
 }
 
 function verdict(cluster, { mode, grant, seen_by, nodes }) {
   const [holder, other] = grant ? [siteName(grant), siteName(OTHER[grant])] : [];
   if (mode === "normal") {
     const tone = nodes.every((node) => node.ready) ? "good" : "warn";
-    return { tone, title: "Both sites serve", text: "Every transfer is saved in both sites before it is acknowledged." };
+    return {
+      tone,
+      title: "Both sites serve",
+      text: "Every transfer is saved in both sites before it is acknowledged.",
+    };
   }
   if (mode === "degraded") {
     const text = `The witness has granted it service. New transfers are saved in ${holder} only.`;
@@ -38,8 +63,15 @@ function verdict(cluster, { mode, grant, seen_by, nodes }) {
   }
   const here = cluster.siteOf(seen_by);
   const whole = cluster.statusesOf(here).every((status) => status.mode === "unavailable");
-  const title = here === "witness" ? "Some accounts cannot be served" : `${whole ? sentence(siteName(here)) : seen_by} refuses calls`;
-  return { tone: "bad", title, text: `${whyRefusing(cluster, here, cluster.status)} Members are told to retry.` };
+  const title =
+    here === "witness"
+      ? "Some accounts cannot be served"
+      : `${whole ? sentence(siteName(here)) : seen_by} refuses calls`;
+  return {
+    tone: "bad",
+    title,
+    text: `${whyRefusing(cluster, here, cluster.status)} Members are told to retry.`,
+  };
 }
 
 function whyRefusing(cluster, here, { grant, nodes, partitions }) {
@@ -53,11 +85,15 @@ function whyRefusing(cluster, here, { grant, nodes, partitions }) {
 function site(cluster, name) {
   const [nodes, own] = [cluster.nodesOf(name), cluster.statusesOf(name)];
   const refuses = own.length > 0 && own.every((status) => status.mode === "unavailable");
-  const [tone, state] = refuses ? ["bad", "refusing"]
-    : !nodes.some((node) => cluster.isAlive(node.name)) ? ["bad", "no contact"]
-    : !own.length && !nodes.some((node) => node.up) ? ["warn", "out of reach"]
-    : cluster.status.grant === OTHER[name] ? ["busy", "catching up"]
-    : ["good", "serving"];
+  const [tone, state] = refuses
+    ? ["bad", "refusing"]
+    : !nodes.some((node) => cluster.isAlive(node.name))
+      ? ["bad", "no contact"]
+      : !own.length && !nodes.some((node) => node.up)
+        ? ["warn", "out of reach"]
+        : cluster.status.grant === OTHER[name]
+          ? ["busy", "catching up"]
+          : ["good", "serving"];
   return html(
     "article",
     { class: "panel site", "data-site": name, "data-tone": tone },
@@ -65,10 +101,15 @@ function site(cluster, name) {
       "div",
       { class: "heading" },
       html("h2", {}, sentence(siteName(name))),
-      cluster.status.grant === name && html("span", { class: "badge", "data-tone": "warn" }, "holds the grant"),
+      cluster.status.grant === name &&
+        html("span", { class: "badge", "data-tone": "warn" }, "holds the grant"),
       html("span", { class: "badge" }, state),
     ),
-    html("ul", { class: nodes.length > 4 ? "nodes many" : "nodes" }, nodes.map((node) => machine(cluster, node))),
+    html(
+      "ul",
+      { class: nodes.length > 4 ? "nodes many" : "nodes" },
+      nodes.map((node) => machine(cluster, node)),
+    ),
     refuses && html("p", { class: "why" }, whyRefusing(cluster, name, own[0])),
   );
 }
@@ -97,9 +138,14 @@ function condition(cluster, { name, site, up, ready, catch_up }) {
     const left = catch_up.seconds_left == null ? "" : `, ${catch_up.seconds_left} s left`;
     return ["busy", `copying: ${catch_up.percent}%${left}`];
   }
+  const refuses = site !== "witness" && cluster.views.get(name)?.status.mode === "unavailable";
+  if (refuses) return ["bad", "refusing"];
   if (!ready && site !== "witness") return mode === "unavailable" ? ["warn", "waiting"] : ["busy", "catching up"];
   const led = partitions.filter((it) => it.leader === name).map((it) => it.id);
-  return ["good", led.length > 4 ? `leads ${led.length} partitions` : led.length ? `leads ${led.join(", ")}` : "ready"];
+  return [
+    "good",
+    led.length > 4 ? `leads ${led.length} partitions` : led.length ? `leads ${led.join(", ")}` : "ready",
+  ];
 }
 
 const LINKS = {
@@ -115,7 +161,12 @@ function middle(cluster) {
     const { state, roundTripMs } = cluster.link(one, other);
     const [tone, words] = LINKS[state];
     const label = svg("text", { x, y }, words(roundTripMs));
-    return svg("g", { class: "link", "data-link": `${one}:${other}`, "data-state": state, "data-tone": tone }, svg("path", { d }), label);
+    return svg(
+      "g",
+      { class: "link", "data-link": `${one}:${other}`, "data-state": state, "data-tone": tone },
+      svg("path", { d }),
+      label,
+    );
   };
   const witness = cluster.nodesOf("witness")[0];
   const [tone, state] = condition(cluster, witness);
@@ -132,7 +183,11 @@ function middle(cluster) {
       svg("rect", { x: 120, y: 94, width: 140, height: 60, rx: 10 }),
       svg("circle", { cx: 157, cy: 114, r: 4 }),
       svg("text", { x: 196, y: 119, class: "name" }, "Witness"),
-      svg("text", { x: 190, y: 140 }, !witness.up ? state : grant ? `has chosen ${siteName(grant)}` : "no grant is held"),
+      svg(
+        "text",
+        { x: 190, y: 140 },
+        !witness.up ? state : grant ? `has chosen ${siteName(grant)}` : "no grant is held",
+      ),
     ),
   );
 }
@@ -140,7 +195,11 @@ function middle(cluster) {
 function partition(cluster, { id, leader, term, voters }) {
   return html(
     "li",
-    { "data-site": cluster.siteOf(leader), "data-tone": !leader && "bad", title: `term ${term}; voters ${voters.join(", ")}` },
+    {
+      "data-site": cluster.siteOf(leader),
+      "data-tone": !leader && "bad",
+      title: `term ${term}; voters ${voters.join(", ")}`,
+    },
     html("small", {}, id),
     html("b", {}, leader ?? "no leader"),
   );

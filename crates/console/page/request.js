@@ -22,7 +22,12 @@ export async function request(path, { node = "", put } = {}) {
   };
   try {
     const signal = AbortSignal.timeout(PATIENCE_MS);
-    const response = await fetch(path, { headers, signal, method: put ? "PUT" : "GET", body: JSON.stringify(put) });
+    const response = await fetch(path, {
+      headers,
+      signal,
+      method: put ? "PUT" : "GET",
+      body: JSON.stringify(put),
+    });
     return { ok: response.ok, status: response.status, body: await response.json() };
   } catch {
     return { ok: false, status: 0, body: { message: "no answer came" } };

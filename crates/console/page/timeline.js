@@ -40,19 +40,32 @@ export function tell(cluster) {
     let happening = latest.get(key);
     // A node that was away tells of a grant late. Its epoch says that it is the same one.
     if (!happening || (!report.epoch && report.at_ms > happening.at_ms + SAME_WITHIN_MS)) {
-      happening = { ...report, tellers: new Set(), peers: new Set(), pauseMs: 0 };
+      happening = { ...report, tellers: new Set(), pauseMs: 0 };
       latest.set(key, happening);
       story.push(happening);
     }
     happening.tellers.add(report.teller);
-    happening.peers.add(report.peer);
     happening.pauseMs = Math.max(happening.pauseMs, report.leaderless_ms ?? 0);
   }
-  return story;
+  return joinPeers(story);
+}
+
+/** Peers share a line only if the very same nodes lost or regained them, or two faults would read as a third. */
+function joinPeers(story) {
+  const latest = new Map();
+  return story.filter((happening) => {
+    if (!happening.peer) return true;
+    const key = [happening.event, ...[...happening.tellers].sort()].join();
+    const earlier = latest.get(key);
+    const isNew = !earlier || happening.at_ms > earlier.at_ms + SAME_WITHIN_MS;
+    if (isNew) latest.set(key, Object.assign(happening, { peers: new Set() }));
+    latest.get(key).peers.add(happening.peer);
+    return isNew;
+  });
 }
 
 function topic(cluster, { event, teller, peer, epoch, message }) {
-  if (peer) return cluster.siteOf(peer);
+  if (peer) return peer;
   if (["resumed", "unavailable"].includes(event)) return cluster.siteOf(teller);
   return epoch ?? message;
 }
@@ -81,22 +94,29 @@ function* reports(cluster) {
 function words(cluster, { event, message, tellers, peers, pauseMs, epoch }) {
   const who = names(cluster, tellers).replace(/^(site|the) /, sentence);
   switch (event) {
-    case "started": return `${who} started`;
-    case "contact_lost": return `${who} lost contact with ${names(cluster, peers)}`;
-    case "contact_made": return `${who} regained contact with ${names(cluster, peers)}`;
-    case "resumed": return `${who} resumed, after ${duration(pauseMs)} without a leader`;
-    case "unavailable": return `${who} began to refuse calls`;
+    case "started":
+      return `${who} started`;
+    case "contact_lost":
+      return `${who} lost contact with ${names(cluster, peers)}`;
+    case "contact_made":
+      return `${who} regained contact with ${names(cluster, peers)}`;
+    case "resumed":
+      return `${who} resumed, after ${duration(pauseMs)} without a leader`;
+    case "unavailable":
+      return `${who} began to refuse calls`;
   }
   const text = sentence(message.replace(/\bsite ([ab])\b/g, (_, site) => siteName(site)));
   return epoch ? `${text} (epoch ${epoch})` : text;
 }
 
-/** A whole site goes by its own name. */
+/** A site, or most of a large one, goes by its own name. */
 function names(cluster, nodes) {
   const ofSite = (site) => {
     const all = cluster.nodesOf(site).map((node) => node.name);
     const some = all.filter((name) => nodes.has(name));
-    return some.length === all.length ? siteName(site) : some;
+    const rest = all.filter((name) => !nodes.has(name));
+    if (!rest.length) return siteName(site);
+    return some.length > 3 && rest.length < some.length ? `${siteName(site)} (except ${list(rest)})` : some;
   };
   return list(["a", "b", "witness"].flatMap(ofSite));
 }

@@ -145,6 +145,13 @@ async fn a_node_that_cannot_serve_is_live_but_not_ready() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_stuck_behind_its_front_is_not_live() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Hold);
+    assert_eq!(Connection::open(&world, Caller::Operator).await.get("/livez").await.0, 503);
+}
+
+#[tokio::test]
 async fn strangers_who_stall_or_babble_keep_nobody_out() {
     let world = World::start();
     let mut strangers = Vec::new();
