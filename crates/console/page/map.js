@@ -140,7 +140,8 @@ function condition(cluster, { name, site, up, ready, catch_up }) {
   }
   const refuses = site !== "witness" && cluster.views.get(name)?.status.mode === "unavailable";
   if (refuses) return ["bad", "refusing"];
-  if (!ready && site !== "witness") return mode === "unavailable" ? ["warn", "waiting"] : ["busy", "catching up"];
+  if (!ready && site !== "witness")
+    return mode === "unavailable" ? ["warn", "waiting"] : ["busy", "catching up"];
   const led = partitions.filter((it) => it.leader === name).map((it) => it.id);
   return [
     "good",

@@ -47,25 +47,25 @@ export function tell(cluster) {
     happening.tellers.add(report.teller);
     happening.pauseMs = Math.max(happening.pauseMs, report.leaderless_ms ?? 0);
   }
-  return joinPeers(story);
+  return joinSubjects(story);
 }
 
-/** Peers share a line only if the very same nodes lost or regained them, or two faults would read as a third. */
-function joinPeers(story) {
+/** Nodes share a line only if the very same others lost or regained them, or two faults read as a third. */
+function joinSubjects(story) {
   const latest = new Map();
   return story.filter((happening) => {
-    if (!happening.peer) return true;
+    if (!happening.subject) return true;
     const key = [happening.event, ...[...happening.tellers].sort()].join();
     const earlier = latest.get(key);
     const isNew = !earlier || happening.at_ms > earlier.at_ms + SAME_WITHIN_MS;
-    if (isNew) latest.set(key, Object.assign(happening, { peers: new Set() }));
-    latest.get(key).peers.add(happening.peer);
+    if (isNew) latest.set(key, Object.assign(happening, { subjects: new Set() }));
+    latest.get(key).subjects.add(happening.subject);
     return isNew;
   });
 }
 
-function topic(cluster, { event, teller, peer, epoch, message }) {
-  if (peer) return peer;
+function topic(cluster, { event, teller, subject, epoch, message }) {
+  if (subject) return subject;
   if (["resumed", "unavailable"].includes(event)) return cluster.siteOf(teller);
   return epoch ?? message;
 }
@@ -78,9 +78,9 @@ function* reports(cluster) {
     const site = cluster.siteOf(teller);
     if (event === "started") starting.add(teller);
     if (event === "contact_lost" || event === "contact_made") {
-      for (const peer of nodes.split(", ")) {
-        const pair = `${teller} ${peer}`;
-        if (event === "contact_lost" ? missed.add(pair) : missed.delete(pair)) yield { ...report, peer };
+      for (const subject of nodes.split(", ")) {
+        const pair = `${teller} ${subject}`;
+        if (event === "contact_lost" ? missed.add(pair) : missed.delete(pair)) yield { ...report, subject };
       }
     } else if (event === "resumed" || event === "unavailable") {
       if (site !== "witness" && !(event === "resumed" && starting.has(teller))) yield report;
@@ -91,15 +91,15 @@ function* reports(cluster) {
   }
 }
 
-function words(cluster, { event, message, tellers, peers, pauseMs, epoch }) {
+function words(cluster, { event, message, tellers, subjects, pauseMs, epoch }) {
   const who = names(cluster, tellers).replace(/^(site|the) /, sentence);
   switch (event) {
     case "started":
       return `${who} started`;
     case "contact_lost":
-      return `${who} lost contact with ${names(cluster, peers)}`;
+      return `${who} lost contact with ${names(cluster, subjects)}`;
     case "contact_made":
-      return `${who} regained contact with ${names(cluster, peers)}`;
+      return `${who} regained contact with ${names(cluster, subjects)}`;
     case "resumed":
       return `${who} resumed, after ${duration(pauseMs)} without a leader`;
     case "unavailable":
