@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::partition::{Cause, book};
+use crate::booking::{Cause, book};
 use crate::{AccountId, AccountStatus, Amount, MemberId, OrderId, OverdraftLimit, Partition};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

@@ -17,6 +17,7 @@
 
 mod account;
 mod account_table;
+mod booking;
 mod change;
 mod channel;
 mod command;

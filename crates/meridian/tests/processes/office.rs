@@ -44,7 +44,8 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     yes("accounts close 1");
     assert_eq!(no("transfer --debit 2 --credit 1 --amount 1"), "account_closed");
     yes("accounts open 3 --owner 8 --balance -5 --limit 5");
-    yes("members suspend 8");
+    room.succeed("certs issue --operator alice --cluster lab.json");
+    yes("members suspend 8 --as alice");
     assert_eq!(no("transfer --debit 2 --credit 3 --amount 1"), "account_blocked");
     yes("members reinstate 8");
     yes("transfer --debit 2 --credit 3 --amount 1");
@@ -58,9 +59,10 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     let orders: Vec<_> = orders.map(|entry| entry["action"].as_str().unwrap()).collect();
     assert_eq!(orders.join(" "), "block unblock set_limit close cutoff fund close suspend reinstate cutoff");
     assert_eq!(entries.iter().filter_map(|entry| entry["count"].as_u64()).sum::<u64>(), 3);
-    assert!(
-        entries.iter().all(|entry| entry["operator"] == "operator" && entry["asked_at"].as_str() > Some("2"))
-    );
+    for entry in entries {
+        assert_eq!(entry["operator"], if entry["action"] == "suspend" { "alice" } else { "operator" });
+        assert!(entry["asked_at"].as_str() > Some("2"), "{entry}");
+    }
 }
 
 #[test]

@@ -1,0 +1,73 @@
+//! The two ways in which money enters the books: an opening, and a posting.
+//!
+//! Invariant: each is written to the archive and added to its member's position in the same step. So a
+//! cut-off and a feed cannot disagree.
+
+use crate::account_table::Row;
+use crate::partition::State;
+use crate::{
+    AccountStatus, ArchiveBatch, Balance, Epoch, Opening, OpeningResult, OrderId, Partition, Posting, Record,
+    Transfer,
+};
+
+impl Partition {
+    pub(crate) fn open(&mut self, opening: Opening) -> OpeningResult {
+        let Opening { account: id, member, balance, limit } = opening;
+        let money = [balance.0.to_le_bytes(), limit.get().to_le_bytes()];
+        let terms = (self.state.post.placement.hash(money.as_flattened()) as u32).to_le_bytes();
+        match self.accounts.get(id) {
+            Some(known) if (known.member, known.terms) == (member, terms) => OpeningResult::AlreadyOpen,
+            Some(_) => OpeningResult::Conflict,
+            None => {
+                let last_record = self.records.push(&Record::Opened(opening));
+                self.accounts.push(Row {
+                    id,
+                    member,
+                    balance,
+                    limit,
+                    status: AccountStatus::Open,
+                    last_record,
+                    amended: false,
+                    terms,
+                });
+                self.state.positions.open(member, balance.0);
+                OpeningResult::Opened
+            }
+        }
+    }
+}
+
+/// Why a balance changes.
+pub(crate) enum Cause {
+    /// With the epoch in which it committed.
+    Transfer(Transfer, Epoch),
+    Funding(OrderId),
+}
+
+/// The only place where a balance changes.
+pub(crate) fn book(
+    account: &mut Row,
+    cause: Cause,
+    balance: Balance,
+    State { positions, feeds, .. }: &mut State,
+    records: &mut ArchiveBatch,
+) {
+    let Row { id, member, last_record: previous, .. } = *account;
+    let change = balance.0 - account.balance.0;
+    let (transfer, epoch, counterparty) = match cause {
+        Cause::Transfer(transfer, epoch) => {
+            positions.post(member, change, epoch);
+            (transfer.id, epoch, Some(if transfer.debit == id { transfer.credit } else { transfer.debit }))
+        }
+        Cause::Funding(id) => {
+            positions.issue(member, change);
+            (id, positions.epoch(), None)
+        }
+    };
+    let late = epoch < positions.epoch();
+    let posting =
+        Posting { transfer, account: id, member, change, balance, epoch, late, counterparty, previous };
+    account.last_record = records.push(&Record::Posted(posting));
+    account.balance = balance;
+    feeds.note(member, account.last_record, records);
+}
