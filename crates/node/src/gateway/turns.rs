@@ -4,8 +4,8 @@
 //! alone may use the whole window, and one that floods waits behind nobody's calls but its own.
 //!
 //! Turns cannot protect a call from those that are already running, with which it shares the cluster.
-//! Reads are quick, and need little of the window however many there are, so a line of them gets only a
-//! part of it.
+//! Reads are quick, and need little of the window however many there are. So a caller's reads get only a
+//! part of it, and while others are paying, no more than a small part or as much as its own transfers.
 
 use std::collections::VecDeque;
 
@@ -16,24 +16,26 @@ use crate::Map;
 
 /// One caller's reads may fill one part in this many of the window.
 const READ_PARTS: usize = 4;
+const READ_PARTS_WHILE_OTHERS_PAY: usize = 16;
 
-#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+#[derive(Clone, Copy, Eq, PartialEq)]
 pub(super) enum Kind {
     Transfers,
     Reads,
 }
 
+/// The caller's place, and which of its lines.
 #[derive(Clone, Copy)]
-pub(super) struct LineId(usize);
+pub(super) struct LineId(usize, Kind);
 
 #[derive(Default)]
 pub(super) struct Turns {
-    /// A line is never removed, so its place is its ID.
-    lines: Map<(Caller, Kind), Line>,
+    /// By kind. A caller is never removed, so it keeps its place.
+    lines: Map<Caller, [Line; 2]>,
     /// The lines in which a call waits, each once.
     rota: VecDeque<LineId>,
-    /// The weight of all the running calls.
-    running: usize,
+    /// The weight of all the running calls, by kind.
+    running: [usize; 2],
 }
 
 #[derive(Default)]
@@ -45,47 +47,56 @@ struct Line {
 
 impl Turns {
     pub fn line(&mut self, caller: Caller, kind: Kind) -> LineId {
-        let entry = self.lines.entry((caller, kind));
-        let id = LineId(entry.index());
+        let entry = self.lines.entry(caller);
+        let id = LineId(entry.index(), kind);
         entry.or_default();
         id
     }
 
     pub fn join(&mut self, line: LineId, call: Origin) {
-        let waiting = &mut self.lines[line.0].waiting;
-        if waiting.is_empty() {
+        if self.get(line).waiting.is_empty() {
             self.rota.push_back(line);
         }
-        waiting.push_back(call);
+        self.get(line).waiting.push_back(call);
     }
 
     /// Takes the call whose turn it is out of its line, if the window has room for it.
     pub fn next(&mut self, window: usize) -> Option<Origin> {
-        if self.running >= window {
+        if self.running.iter().sum::<usize>() >= window {
             return None;
         }
-        // Fewer than `READ_PARTS` lines can be at their bound while the window has room.
-        let place = self.rota.iter().position(|id| {
-            let ((_, kind), line) = self.lines.get_index(id.0).expect("a line is never removed");
-            *kind == Kind::Transfers || line.running < window.div_ceil(READ_PARTS)
-        })?;
-        let id = self.rota.remove(place)?;
-        let waiting = &mut self.lines[id.0].waiting;
-        if waiting.len() > 1 {
-            self.rota.push_back(id);
+        // Only a few lines can be at their bound while the window has room, so this search is short.
+        let place = self.rota.iter().position(|&line| self.has_room(line, window))?;
+        let line = self.rota.remove(place)?;
+        if self.get(line).waiting.len() > 1 {
+            self.rota.push_back(line);
         }
-        waiting.pop_front()
+        self.get(line).waiting.pop_front()
     }
 
     /// A call that counted as `before` among the running now counts as `after`.
     pub fn recount(&mut self, line: LineId, before: usize, after: usize) {
-        for running in [&mut self.running, &mut self.lines[line.0].running] {
+        let own = &mut self.lines[line.0][line.1 as usize].running;
+        for running in [own, &mut self.running[line.1 as usize]] {
             *running = *running + after - before;
         }
     }
 
     pub fn empty_the_lines(&mut self) {
-        self.rota.drain(..).for_each(|id| self.lines[id.0].waiting.clear());
+        while let Some(line) = self.rota.pop_front() {
+            self.get(line).waiting.clear();
+        }
+    }
+
+    fn has_room(&self, LineId(caller, kind): LineId, window: usize) -> bool {
+        let [transfers, reads] = self.lines[caller].each_ref().map(|line| line.running);
+        let others_pay = self.running[Kind::Transfers as usize] > transfers;
+        let parts = if others_pay { READ_PARTS_WHILE_OTHERS_PAY } else { READ_PARTS };
+        kind == Kind::Transfers || reads < window.div_ceil(parts).max(transfers)
+    }
+
+    fn get(&mut self, LineId(caller, kind): LineId) -> &mut Line {
+        &mut self.lines[caller][kind as usize]
     }
 }
 
@@ -93,7 +104,7 @@ impl Turns {
 mod tests {
     use super::*;
 
-    const WINDOW: usize = 8;
+    const WINDOW: usize = 64;
 
     /// Puts calls with these numbers in a line.
     fn queue(turns: &mut Turns, member: u64, kind: Kind, calls: std::ops::Range<u64>) -> LineId {
@@ -123,7 +134,18 @@ mod tests {
         assert_eq!(fill(&mut turns, reads), WINDOW / READ_PARTS);
         let transfers = queue(&mut turns, 1, Kind::Transfers, 100..200);
         assert_eq!(fill(&mut turns, transfers), WINDOW - WINDOW / READ_PARTS);
-        turns.recount(reads, 2, 0);
-        assert_eq!(turns.next(WINDOW), Some(Origin(2)));
+    }
+
+    #[test]
+    fn reads_give_way_while_others_pay_unless_they_go_with_payments_of_their_own() {
+        let mut turns = Turns::default();
+        let others = queue(&mut turns, 2, Kind::Transfers, 0..1);
+        assert_eq!(fill(&mut turns, others), 1);
+        let reads = queue(&mut turns, 1, Kind::Reads, 1..100);
+        let few = fill(&mut turns, reads);
+        assert_eq!(few, WINDOW / READ_PARTS_WHILE_OTHERS_PAY);
+        let own = turns.line(Caller::Member(1.try_into().unwrap()), Kind::Transfers);
+        turns.recount(own, 0, 20);
+        assert_eq!(few + fill(&mut turns, reads), 20);
     }
 }
