@@ -11,7 +11,6 @@ use std::time::SystemTime;
 
 use cluster::{Certificate, PolicyFile};
 use service::Caller;
-use tokio::task::JoinSet;
 use tracing::info;
 
 use crate::Problem;
@@ -88,17 +87,14 @@ impl Callers {
 
 impl Seat {
     /// Cuts the conversation short if the certificate is revoked or expires.
-    pub async fn keep_during(self, conversation: impl Future<Output = ()> + Send + 'static) {
+    pub async fn keep_during(self, conversation: impl Future<Output = ()>) {
         let Certificate { identity, serial, expires } = &self.certificate;
         let lifetime = SystemTime::from(*expires).duration_since(SystemTime::now()).unwrap_or_default();
-        // As a task of its own, so that watching costs nothing each time that it wakes.
-        let mut task = JoinSet::new();
-        task.spawn(conversation);
         let why = tokio::select! {
-            _ = task.join_next() => return,
-            () = self.callers.policy.revocation_of(*serial) => "was revoked",
-            () = tokio::time::sleep(lifetime) => "has expired",
-        };
+        () = conversation => return,
+                   () = self.callers.policy.revocation_of(*serial) => "was revoked",
+                   () = tokio::time::sleep(lifetime) => "has expired",
+               };
         info!(%identity, %serial, "closed a connection whose certificate {why}");
     }
 }

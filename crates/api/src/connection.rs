@@ -9,6 +9,7 @@ use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
+use hyper::rt::bounds::Http2ServerConnExec;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -18,6 +19,7 @@ use tower::ServiceExt;
 use tracing::debug;
 
 use crate::backend::Session;
+use crate::clerk::Clerk;
 use crate::problem::Class;
 use crate::{CONNECTION_WINDOW, Problem, grpc, http, port};
 
@@ -27,7 +29,12 @@ const HEAD_BYTES_MAX: usize = 64 * 1024;
 /// After this long, an idle HTTP/1.1 connection is closed, and an idle HTTP/2 one must answer a ping.
 const IDLE: Duration = Duration::from_secs(120);
 
-pub(crate) async fn converse(mut stream: TlsStream<TcpStream>, session: Session, router: axum::Router) {
+pub(crate) async fn converse(
+    mut stream: TlsStream<TcpStream>,
+    session: Session,
+    router: axum::Router,
+    clerk: Clerk,
+) {
     let grpc = grpc::service(session.clone());
     let answer = move |mut request: Request<Incoming>| {
         if is_grpc(&request) {
@@ -37,7 +44,7 @@ pub(crate) async fn converse(mut stream: TlsStream<TcpStream>, session: Session,
             router.clone().oneshot(request).right_future()
         }
     };
-    if speak(&mut stream, answer).await.is_err_and(|error| error.is_parse()) {
+    if speak(&mut stream, clerk, answer).await.is_err_and(|error| error.is_parse()) {
         let _ = port::turn_away(stream, b"").await;
     }
 }
@@ -55,15 +62,16 @@ pub(crate) async fn refuse(stream: &mut TlsStream<TcpStream>, problem: Problem) 
             ([(CONNECTION, "close")], problem.clone()).into_response()
         }))
     };
-    let _ = speak(stream, answer).await;
+    let _ = speak(stream, TokioExecutor::new(), answer).await;
 }
 
 async fn speak<F: Future<Output = Result<Response, Infallible>> + Send + 'static>(
     stream: &mut TlsStream<TcpStream>,
+    executor: impl Http2ServerConnExec<F, Body>,
     answer: impl Fn(Request<Incoming>) -> F,
 ) -> hyper::Result<()> {
     let ended = if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-        http2::Builder::new(TokioExecutor::new())
+        http2::Builder::new(executor)
             .timer(TokioTimer::new())
             .keep_alive_interval(IDLE)
             .initial_connection_window_size(CONNECTION_WINDOW)

@@ -35,7 +35,13 @@ impl Ledger for Session {
     async fn exchange(&self, calls: Request<Streaming<proto::Calls>>) -> Result<Response<Exchange>, Status> {
         let (sender, answers) = mpsc::unbounded_channel();
         let intake = Intake::Open { calls: Box::new(calls.into_inner()), answers: sender };
-        Ok(Response::new(Exchange { session: self.clone(), intake, answers, collected: Vec::new() }))
+        Ok(Response::new(Exchange {
+            session: self.clone(),
+            intake,
+            answers,
+            collected: Vec::new(),
+            taken: 0,
+        }))
     }
 
     async fn submit_transfer(&self, request: Request<proto::Transfer>) -> Unary {
@@ -111,6 +117,8 @@ pub(crate) struct Exchange {
     intake: Intake,
     answers: UnboundedReceiver<Answer>,
     collected: Vec<Answer>,
+    /// The calls read since this last gave way. Refusals are ready at once, so a flood could keep it busy.
+    taken: usize,
 }
 
 enum Intake {
@@ -136,12 +144,20 @@ impl Stream for Exchange {
                 Intake::Closed(error) => return polled.map(|_| error.take().map(Err)),
                 // The runtime has asked us to yield, and will poll again.
                 Intake::Open { .. } if !this.answers.is_empty() => return Poll::Pending,
+                Intake::Open { .. } if this.taken >= BATCH_MAX => {
+                    this.taken = 0;
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
                 Intake::Open { calls, answers } => match ready!(calls.poll_next_unpin(context)) {
-                    Some(Ok(batch)) => match start(&this.session, batch.calls, answers) {
-                        Ok(None) => {}
-                        Ok(Some(replies)) => return Poll::Ready(Some(Ok(replies))),
-                        Err(error) => this.intake = Intake::Closed(Some(error)),
-                    },
+                    Some(Ok(batch)) => {
+                        this.taken += batch.calls.len().max(1);
+                        match start(&this.session, batch.calls, answers) {
+                            Ok(None) => {}
+                            Ok(Some(replies)) => return Poll::Ready(Some(Ok(replies))),
+                            Err(error) => this.intake = Intake::Closed(Some(error)),
+                        }
+                    }
                     end => this.intake = Intake::Closed(end.and_then(Result::err)),
                 },
             }

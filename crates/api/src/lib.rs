@@ -6,6 +6,7 @@
 
 mod backend;
 mod callers;
+mod clerk;
 mod connection;
 mod follow;
 mod grpc;

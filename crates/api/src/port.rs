@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use cluster::{Certificate, PolicyFile};
 use futures_util::FutureExt;
+use hyper::rt::Executor;
 use rustls::ServerConfig;
 use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -22,6 +23,7 @@ use tracing::{debug, warn};
 
 use crate::backend::Session;
 use crate::callers::{Callers, Seat};
+use crate::clerk::Staff;
 use crate::{Backend, Problem, connection, http};
 
 const HANDSHAKES_MAX: usize = 1_024;
@@ -41,7 +43,7 @@ pub async fn serve(
 ) -> Infallible {
     let router = http::router(policy.clone());
     let callers = Arc::new(Callers::new(policy.clone(), backend.calls_max()));
-    let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
+    let (mut handshakes, mut staff) = (JoinSet::new(), Staff::default());
     let (mut latest, mut amendments) = (VecDeque::new(), policy.watch());
     loop {
         tokio::select! {
@@ -51,10 +53,9 @@ pub async fn serve(
             }
             Some(finished) = handshakes.join_next() => {
                 let Ok(Ok(Some((seat, stream)))) = finished else { continue };
-                let conversation = connection::converse(stream, Session::new(&seat, backend.clone()), router.clone());
-                connections.spawn(seat.keep_during(conversation));
+                let (session, clerk) = (Session::new(&seat, backend.clone()), staff.next_for(seat.caller));
+                clerk.execute(seat.keep_during(connection::converse(stream, session, router.clone(), clerk.clone())));
             }
-            Some(_) = connections.join_next() => {}
             _ = amendments.changed() => callers.follow_policy(),
         }
     }
