@@ -82,7 +82,7 @@ impl Delivery {
     /// The accounts that applying it will need.
     pub(crate) fn accounts(&self) -> impl Iterator<Item = AccountId> {
         self.messages.iter().filter_map(|message| match message {
-            Message::DebitVote(request, _) => Some(request.transfer.credit),
+            Message::HomeVote(request, _) | Message::DebitVote(request, _) => Some(request.transfer.credit),
             Message::EndDebit { transfer, .. } => Some(transfer.debit),
             _ => None,
         })

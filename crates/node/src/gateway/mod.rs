@@ -25,6 +25,8 @@ use crate::mail::Mail;
 use crate::message::Answer;
 use crate::{CallId, Config, Effect, Map, Message, Time};
 
+const SEARCHED_A_SWEEP: u64 = 4096;
+
 pub(crate) struct Gateway {
     calls: Calls<Pending>,
     /// A waiting call that is in no line waits for a leader, and not for its turn.
@@ -34,6 +36,8 @@ pub(crate) struct Gateway {
     listeners: Map<TransferId, SmallVec<[Origin; 2]>>,
     /// The weight of all the calls.
     held: usize,
+    /// When to look for late calls again. In an overload many are late, and time is short.
+    next_search: Time,
 }
 
 struct Pending {
@@ -68,6 +72,7 @@ impl Gateway {
             window: Window::default(),
             listeners: Map::default(),
             held: 0,
+            next_search: Time::ZERO,
         }
     }
 
@@ -159,7 +164,11 @@ impl Gateway {
 
     pub fn sweep(&mut self, Config { tuning, .. }: &Config, mail: &mut Mail) {
         self.window.sweep();
-        let (now, mut cursor) = (mail.now, self.calls.oldest());
+        let (now, oldest) = (mail.now, self.calls.oldest());
+        if now < self.next_search {
+            return;
+        }
+        let mut cursor = oldest;
         while let Some((origin, pending)) = self.calls.next_from(&mut cursor)
             && now >= pending.arrived + tuning.resend_after.min(tuning.call_deadline)
         {
@@ -173,6 +182,7 @@ impl Gateway {
                 pending.task.start(origin, mail);
             }
         }
+        self.next_search = now + tuning.sweep * ((cursor.0 - oldest.0) / SEARCHED_A_SWEEP).min(10) as u32;
     }
 
     fn finish(&mut self, origin: Origin, reply: Reply, mail: &mut Mail) {
