@@ -56,6 +56,10 @@ impl Home {
         self.older.since
     }
 
+    pub fn has_just_begun_a_generation(&self) -> bool {
+        self.newer.rulings.len() < self.generation_len / 8
+    }
+
     pub fn state(&self, id: TransferId) -> IdState {
         if let Some(claim) = self.claims.get(&id) {
             return IdState::Claimed(claim.transfer);

@@ -45,7 +45,7 @@ impl Image {
     /// of each page once that is written, so that the partition can change it in place again.
     pub fn write_changes(self, since: ArchivePosition, writer: &mut impl Write) -> io::Result<()> {
         writer.write_all(&[VERSION])?;
-        write_piece(writer, &(since, &self.head))?;
+        write_piece(writer, &(since, self.head))?;
         self.pages.into_iter().try_for_each(|page| write_piece(writer, &changes(&page, since)))
     }
 
@@ -98,6 +98,11 @@ impl From<Image> for Partition {
 }
 
 impl Partition {
+    /// Most of what an image copies is the newest rulings, and now and then there are few of those.
+    pub fn is_quick_to_image(&self) -> bool {
+        self.state.home.has_just_begun_a_generation()
+    }
+
     /// The records must have been taken, as the image counts on the archive to hold them.
     pub fn image(&self) -> Image {
         assert!(self.records.bytes.is_empty(), "an image would leave records out of the archive");

@@ -24,6 +24,8 @@ use crate::{Config, Effect, Map, Message, Time, group};
 
 /// How much is applied at a time, so that a backlog or an import holds up nothing else for long.
 const APPLY_BYTES_MAX: usize = 64 << 10;
+/// A loan lasts a turn or two however short it is, and a follower must be able to outrun its leader.
+const REPLAY_BYTES_MAX: usize = 4 * APPLY_BYTES_MAX;
 const QUESTIONS_MAX: usize = 1 << 15;
 /// Applying waits while the disk is this far behind.
 const UNARCHIVED_BYTES_MAX: u64 = 32 << 20;
@@ -277,7 +279,7 @@ impl Replica {
         if self.leader.is_none() {
             return false;
         }
-        let (entries, more) = self.take_committed(replicator);
+        let (entries, more) = self.take_committed(replicator, APPLY_BYTES_MAX);
         if let Some((leader, ledger)) = self.leader.as_mut().zip(self.ledger.as_mut())
             && !entries.is_empty()
         {
@@ -308,7 +310,7 @@ impl Replica {
         if self.leader.is_some() || is_led_elsewhere && mail.now < self.loan.next_at {
             return;
         }
-        let (entries, more) = self.take_committed(replicator);
+        let (entries, more) = self.take_committed(replicator, REPLAY_BYTES_MAX);
         if let Some(ledger) = self.ledger.take_if(|_| !entries.is_empty()) {
             self.loan.next_at = if more { mail.now } else { mail.now + config.tuning.replay_gap };
             mail.effects.push(Effect::Replay(Replay { ledger, entries, events: Vec::new() }));
@@ -346,19 +348,19 @@ impl Replica {
     }
 
     /// Also returns whether there may be more.
-    fn take_committed(&mut self, replicator: &mut Replicator) -> (Vec<Bytes>, bool) {
+    fn take_committed(&mut self, replicator: &mut Replicator, bytes_max: usize) -> (Vec<Bytes>, bool) {
         let has_room =
             self.ledger().is_some_and(|it| it.archive_end().0 < self.archived.0 + UNARCHIVED_BYTES_MAX);
         let (mut entries, mut bytes) = (Vec::new(), 0);
         while has_room
-            && bytes < APPLY_BYTES_MAX
+            && bytes < bytes_max
             && let Some((_, payload)) = replicator.next_committed(group(self.id))
         {
             bytes += payload.len();
             self.bytes_since_checkpoint += payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
             entries.push(payload);
         }
-        (entries, bytes >= APPLY_BYTES_MAX)
+        (entries, bytes >= bytes_max)
     }
 
     pub fn archived(&mut self, end: ArchivePosition) {
@@ -391,7 +393,9 @@ impl Replica {
         let opened = ledger.account_count() as u64 - self.accounts_checkpointed;
         let worth =
             config.tuning.checkpoint_after_bytes.max(self.accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
-        100 * (self.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
+        // An image is taken on this thread, so one that comes cheap is worth taking early.
+        let percent = if ledger.is_quick_to_image() { 125 } else { 100 };
+        percent * (self.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
     }
 
     pub fn checkpoint(&mut self, replicator: &Replicator, mail: &mut Mail) {
