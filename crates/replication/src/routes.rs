@@ -16,7 +16,7 @@ pub enum Route {
     Pending,
     /// The other site holds the grant and cannot be reached.
     OtherSiteServes,
-    /// There has been none for longer than a failover takes.
+    /// There has been none for longer than a failover takes, or no failover can help.
     NoQuorum,
 }
 
@@ -42,13 +42,20 @@ impl Routes {
             } else if let Some((node, report)) = serving_leader(cluster, group) {
                 *led_at = cluster.now;
                 Route::Leader { node, term: report.term }
-            } else if cluster.now < *led_at + cluster.tuning.no_quorum_after {
+            } else if cluster.now < *led_at + cluster.tuning.no_quorum_after && !is_cut_off(cluster) {
                 Route::Pending
             } else {
                 Route::NoQuorum
             };
         }
     }
+}
+
+/// A site that reaches neither the other nor the witness cannot get the grant, so its callers had better leave.
+fn is_cut_off(cluster: &Cluster) -> bool {
+    let here = cluster.topology.at(cluster.topology.location(cluster.me));
+    here.covers(cluster.alive)
+        && cluster.grant.holder().is_none_or(|holder| cluster.site_of(cluster.me) != Some(holder))
 }
 
 pub fn newest_leader(cluster: &Cluster, group: GroupId) -> Option<(NodeId, &Report)> {

@@ -1,6 +1,7 @@
 //! Machines, sites and links fail while the cluster is whole.
 
 use replication::Site;
+use service::Reply;
 
 use super::scripts;
 use super::stage::P0;
@@ -21,6 +22,7 @@ scripts![
     link_is_cut_from_a_to_b,
     link_is_cut_from_b_to_a,
     link_flaps,
+    site_is_cut_from_all_others,
     leader_is_cut_from_the_other_site,
     witness_dies,
     link_is_cut_without_a_witness,
@@ -68,6 +70,16 @@ fn site_b_dies(world: &mut World) {
 fn link_is_cut(world: &mut World) {
     world.cut(A, B);
     expect_only_the_holder_serves(world);
+}
+
+/// It cannot hear who has the grant, and sends its callers away as soon as it would have.
+fn site_is_cut_from_all_others(world: &mut World) {
+    world.cut(A, B | W);
+    let call = world.pay(A2);
+    world.wait(250..=250);
+    let reply = world.clients.reply(call);
+    check!(matches!(reply, Some(Reply::Retry(_))), "a site that is cut off answers {reply:?}");
+    world.expect_service_at(B);
 }
 
 fn link_is_cut_from_a_to_b(world: &mut World) {
