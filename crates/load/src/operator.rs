@@ -136,17 +136,24 @@ impl Desk {
     /// A change, and for some the one that lifts it again.
     fn draw_changes(&self, random: &mut SmallRng) -> Vec<Change> {
         let population = &self.workload.population;
-        let (debtor, creditor) = self.workload.hot_accounts_at(self.start.elapsed());
-        let target = population.opening(if random.random_ratio(1, 3) { debtor } else { creditor });
-        let Opening { account, member, .. } = target;
+        let Opening { account, member, .. } = population.opening(self.busy_account(random));
         let sum = random.random_range(1..=THIN_BALANCE);
         match random.random_range(0..10) {
             0..3 => vec![Change::SetLimit(account, (sum - 1).try_into().expect("it is small"))],
             3..6 => vec![Change::Fund(account, sum.try_into().expect("it is small"))],
-            6 => vec![Change::Close(self.opened_empty(random).unwrap_or(population.account(debtor)))],
+            6 => vec![Change::Close(self.opened_empty(random).unwrap_or(account))],
             7 if self.duties.is_alone => vec![Change::Suspend(member), Change::Reinstate(member)],
             _ => vec![Change::Block(account), Change::Unblock(account)],
         }
+    }
+
+    fn busy_account(&self, random: &mut SmallRng) -> u64 {
+        let population = &self.workload.population;
+        if population.shape.near_limits {
+            return random.random_range(0..population.accounts());
+        }
+        let (debtor, creditor) = self.workload.hot_accounts_at(self.start.elapsed());
+        if random.random_ratio(1, 3) { debtor } else { creditor }
     }
 
     /// Some thin account that may still be empty.

@@ -15,3 +15,11 @@ fn structured_ids_and_a_very_hot_creditor_get_right_answers() {
     let report = Room::new().spawn(words).keeps_the_promises();
     assert!(report["hot_credit_share"].as_f64().unwrap() > 0.5, "{report:#}");
 }
+
+#[test]
+fn accounts_near_their_limits_get_right_answers_while_an_operator_changes_them_and_takes_cutoffs() {
+    let load = "--seconds 3 --rate 1000 --accounts 140 --near-limits";
+    let words = format!("bench --keep . {load} --changes --cutoff-every 1");
+    let report = Room::new().spawn(&words).keeps_the_promises();
+    assert!(report["cutoff_max_ms"].is_f64() && report["verdict"]["checked"]["changes"] != 0, "{report:#}");
+}
