@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread::JoinHandle;
+use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
 use ledger::{ArchiveBatch, Image, PartitionId};
@@ -22,7 +22,7 @@ use crate::control::Pacer;
 use crate::shelves::Shelves;
 use crate::{shipping, upkeep};
 
-/// The appender sleeps this long after each round, so that batches gather without waking it.
+/// The appender sleeps this long after each round, so that batches gather without waking it. A reading does.
 const APPEND_GAP: Duration = Duration::from_millis(10);
 const ARCHIVED_REPORT_LEN: u64 = 1 << 20;
 /// Beside the log's own rate. Checkpoints write less than the log does, so that keeps up.
@@ -47,6 +47,7 @@ pub struct Queues {
     log_writes: Sender<LogWrite>,
     log_reads: Sender<ReaderJob>,
     appends: Sender<AppenderJob>,
+    appender: Thread,
     lookups: Sender<Vec<Lookup>>,
     fetches: Sender<(PartitionId, NodeId)>,
 }
@@ -61,11 +62,13 @@ impl Queues {
         let checkpoints = crew.queue("store-checkpoint", write_checkpoints)?;
         let recalls = crew.queue("store-recall", recall)?;
         let readers = [crew.queue("store-history", reader::serve)?, crew.queue("store-feed", reader::serve)?];
+        let appends =
+            crew.queue("store-append", move |shelves, jobs| append(shelves, jobs, &checkpoints, &readers))?;
         Ok(Self {
+            appender: crew.threads.last().expect("it was just started").thread().clone(),
             log_writes: crew.queue("store-log", move |shelves, jobs| write_log(shelves, jobs, &purges))?,
             log_reads,
-            appends: crew
-                .queue("store-append", move |shelves, jobs| append(shelves, jobs, &checkpoints, &readers))?,
+            appends,
             lookups: crew.queue("store-lookup", move |shelves, jobs| look_up(shelves, jobs, &recalls))?,
             fetches: crew.queue("store-fetch", fetch)?,
         })
@@ -77,7 +80,10 @@ impl Queues {
             Job::ReadLog(read) => pass(&self.log_reads, ReaderJob::Read(read)),
             Job::Archive(partition, batch) => pass(&self.appends, AppenderJob::Append(partition, batch)),
             Job::LookUp(lookups) => pass(&self.lookups, lookups),
-            Job::ReadArchive(readings) => pass(&self.appends, AppenderJob::Read(readings)),
+            Job::ReadArchive(readings) => {
+                pass(&self.appends, AppenderJob::Read(readings));
+                self.appender.unpark();
+            }
             Job::Checkpoint { partition, applied, image } => {
                 pass(&self.appends, AppenderJob::Checkpoint((partition, applied, image.into())));
             }
@@ -167,7 +173,8 @@ fn append(
             .into_iter()
             .filter(|(_, it)| !it.is_empty())
             .for_each(|(to, it)| pass(to, it));
-        shelves.control.pause(APPEND_GAP)?;
+        thread::park_timeout(APPEND_GAP);
+        shelves.control.check()?;
     }
     Ok(())
 }
