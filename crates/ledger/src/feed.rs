@@ -74,7 +74,7 @@ pub struct FeedExcerpt {
 
 #[derive(Clone, Debug)]
 pub struct FeedReading {
-    member: MemberId,
+    pub(crate) member: MemberId,
     /// The number after the last posting to be read.
     end: u64,
     /// What is still to be read, the oldest last.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::feed::{FeedExcerpt, FeedReading};
 use crate::statement::{StatementExcerpt, StatementReading};
-use crate::{AccountId, ArchivePosition, Balance, Epoch, Posting, Record, TransferId};
+use crate::{AccountId, ArchivePosition, Balance, Epoch, MemberId, Posting, Record, TransferId};
 
 /// A posting as its member sees it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -44,6 +44,14 @@ pub enum Excerpt {
 }
 
 impl Reading {
+    /// Whose postings it is of.
+    pub fn member(&self) -> MemberId {
+        match self {
+            Self::Feed(reading) => reading.member,
+            Self::Statement(reading) => reading.member,
+        }
+    }
+
     /// Whether it is for a follower that keeps up. Others may be long, and of records that are cold.
     pub fn is_live(&self) -> bool {
         matches!(self, Self::Feed(reading) if reading.reaches_the_end())

@@ -7,7 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, ArchivePosition, Balance, Epoch, Movement, Partition, Posting, Record};
+use crate::account_table::Row;
+use crate::{AccountId, ArchivePosition, Balance, Epoch, MemberId, Movement, Partition, Posting, Record};
 
 /// The most records that one page visits, which bounds how long it keeps a disk.
 const STEPS_MAX: usize = 4096;
@@ -62,6 +63,7 @@ pub enum Rest<Place> {
 
 #[derive(Clone, Debug)]
 pub struct StatementReading {
+    pub(crate) member: MemberId,
     request: StatementRequest,
     place: StatementPlace,
 }
@@ -70,10 +72,10 @@ impl Partition {
     /// `None` unless the account is known and the period's cut-offs are complete here.
     pub fn plan_statement(&self, request: StatementRequest) -> Option<StatementReading> {
         let Period { after, through } = request.period;
-        let at = self.accounts.get(request.account)?.last_record;
+        let Row { member, last_record: at, .. } = *self.accounts.get(request.account)?;
         let first = StatementPlace { at, stage: Stage::Seeking { late: 0, newest: None } };
         let is_complete = after.max(through.unwrap_or_default()) <= self.closed_epoch();
-        is_complete.then(|| StatementReading { request, place: request.from.unwrap_or(first) })
+        is_complete.then(|| StatementReading { member, request, place: request.from.unwrap_or(first) })
     }
 }
 

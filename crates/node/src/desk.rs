@@ -12,15 +12,15 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
 use crate::disk::{ArchiveRead, Finding};
 use crate::mail::Mail;
 use crate::message::Answer;
+use crate::{Map, Time};
 
 const CLAIMED_MAX: usize = 1 << 13;
-/// Readings for followers that keep up are bounded apart, so that no backlog can crowd them out.
-const LIVE_READINGS_MAX: usize = 1 << 10;
-const OTHER_READINGS_MAX: usize = 1 << 7;
+/// For each member, so that neither its flood nor anyone's backlog holds up the followers that keep up.
+const LIVE_READINGS_MAX: u8 = 2;
+const OTHER_READINGS_MAX: u8 = 16;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Matter {
@@ -59,8 +59,14 @@ pub(crate) struct Desk {
     claimed: Vec<(Time, Origin, TransferId)>,
     /// For the replica to pass to its disk.
     pub searches: Vec<Search>,
-    /// How many readings the disk has: the others, and the live ones.
-    readings: [usize; 2],
+    readings: Map<MemberId, Readings>,
+}
+
+/// How many the disk has.
+#[derive(Debug, Default)]
+struct Readings {
+    live: u8,
+    others: u8,
 }
 
 impl Desk {
@@ -104,16 +110,19 @@ impl Desk {
     }
 
     fn read(&mut self, origin: Origin, reading: Reading, ledger: &Partition, mail: &mut Mail) {
-        let live = reading.is_live();
-        let count = &mut self.readings[usize::from(live)];
-        if *count < if live { LIVE_READINGS_MAX } else { OTHER_READINGS_MAX } {
-            *count += 1;
-            mail.readings.push((ArchiveRead { partition: ledger.id(), origin, live }, reading));
+        let member = reading.member();
+        let Readings { live, others } = self.readings.entry(member).or_default();
+        let is_live = reading.is_live() && *live < LIVE_READINGS_MAX;
+        if is_live || *others < OTHER_READINGS_MAX {
+            *(if is_live { live } else { others }) += 1;
+            let read = ArchiveRead { partition: ledger.id(), origin, member, live: is_live };
+            mail.readings.push((read, reading));
         }
     }
 
     pub fn was_read(&mut self, read: ArchiveRead, excerpt: Option<Excerpt>, mail: &mut Mail) {
-        self.readings[usize::from(read.live)] -= 1;
+        let Readings { live, others } = &mut self.readings[&read.member];
+        *(if read.live { live } else { others }) -= 1;
         excerpt.into_iter().for_each(|excerpt| tell(read.origin, Fact::Excerpt(excerpt), mail));
     }
 }
@@ -131,4 +140,30 @@ impl Search {
 
 fn tell(origin: Origin, fact: Fact, mail: &mut Mail) {
     mail.answer(origin, Answer::Fact(Box::new(fact)));
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Balance, Command, Opening, PartitionId, Period, Placement};
+    use replication::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn one_members_flood_of_readings_leaves_room_for_anothers() {
+        let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
+        let mut ledger = Partition::new(PartitionId(0), placement);
+        let openings = [1, 2].map(|number: u64| {
+            let (account, member) = (number.try_into().unwrap(), number.try_into().unwrap());
+            Opening::new(account, member, Balance(0), Default::default()).unwrap()
+        });
+        ledger.apply(Command::Open(Origin(0), openings.into(), Default::default()), &mut Vec::new());
+        let (mut desk, mut mail) = (Desk::default(), Mail::new(NodeId(1), 1, Time::ZERO));
+        for Opening { account, .. } in std::iter::repeat_n(openings[0], 1_000).chain([openings[1]]) {
+            let request = StatementRequest { account, period: Period::default(), from: None, limit: 1 };
+            desk.consult(Origin(0), Matter::Statement(request.into()), &ledger, &mut mail);
+        }
+        let count = |member| mail.readings.iter().filter(|(read, _)| read.member.get() == member).count();
+        assert_eq!([1, 2].map(count), [OTHER_READINGS_MAX.into(), 1]);
+    }
 }

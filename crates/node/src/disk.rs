@@ -4,8 +4,8 @@
 //! `Done` for it.
 
 use ledger::{
-    ArchiveBatch, ArchivePosition, Decision, Excerpt, Image, Origin, Partition, PartitionId, Reading,
-    TransferId,
+    ArchiveBatch, ArchivePosition, Decision, Excerpt, Image, MemberId, Origin, Partition, PartitionId,
+    Reading, TransferId,
 };
 use replication::disk::{Entry, LogRead, LogWrite, StoredLog};
 use replication::{Applied, NodeId};
@@ -75,7 +75,8 @@ pub struct Lookup {
 pub struct ArchiveRead {
     pub partition: PartitionId,
     pub origin: Origin,
-    /// See [`Reading::is_live`].
+    pub member: MemberId,
+    /// It must not wait behind readings that are not. See [`Reading::is_live`].
     pub live: bool,
 }
 
