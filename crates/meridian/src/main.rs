@@ -37,6 +37,11 @@ Exit status: 0 done, 1 it ran and the answer is no, 2 it could not run.";
 
 fn main() -> ExitCode {
     match CommandLine::try_parse() {
+        Ok(CommandLine { json: true, command: Command::Feed(args) }) if args.follow => Report::failure(
+            "usage",
+            "--json prints one value; without it, --follow prints a line of JSON for each page",
+        )
+        .print(true),
         Ok(CommandLine { json, command }) => {
             let report = command.run();
             report.unwrap_or_else(|error| Report::failure("could_not_run", format!("{error:#}"))).print(json)

@@ -34,8 +34,8 @@ pub struct Args {
     #[arg(long, default_value_t = PAGE_MAX, value_parser = clap::value_parser!(u16).range(1..=PAGE_MAX.into()))]
     limit: u16,
     /// Print page after page as postings come, each as a line of JSON, until interrupted
-    #[arg(long, conflicts_with = "json")]
-    follow: bool,
+    #[arg(long)]
+    pub follow: bool,
     #[command(flatten)]
     client: ClientArgs,
 }

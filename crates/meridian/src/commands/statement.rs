@@ -35,8 +35,8 @@ pub struct Args {
     /// Stop after this many postings
     #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     limit: u64,
-    /// Print CSV
-    #[arg(long, conflicts_with = "json")]
+    /// Print CSV in place of the table
+    #[arg(long)]
     csv: bool,
     #[command(flatten)]
     client: ClientArgs,
