@@ -103,7 +103,8 @@ impl Gateway {
 
     /// A call waits until all its partitions have leaders, so that an outage leaves no half-done work.
     pub fn start_waiting_calls(&mut self, config: &Config, mail: &mut Mail) {
-        while let Some(origin) = self.turns.next(self.window.len(config.tuning.window_min)) {
+        let least = config.tuning.window_min;
+        while let Some(origin) = self.turns.next(self.window.len(least), least) {
             let Some(pending) = self.calls.get(origin) else { continue };
             let any = |route| pending.task.involves(|partition| mail.routes[partition.index()] == route);
             if any(Route::OtherSiteServes) {

@@ -14,7 +14,8 @@ use service::Caller;
 
 use crate::Map;
 
-/// One caller's reads may fill one part in this many of the window.
+/// One caller's reads may fill one part in this many of the least window. The window itself grows with the
+/// calls that finish, so a flood would earn itself more.
 const READ_PARTS: usize = 4;
 const READ_PARTS_WHILE_OTHERS_PAY: usize = 16;
 
@@ -61,12 +62,12 @@ impl Turns {
     }
 
     /// Takes the call whose turn it is out of its line, if the window has room for it.
-    pub fn next(&mut self, window: usize) -> Option<Origin> {
+    pub fn next(&mut self, window: usize, window_min: usize) -> Option<Origin> {
         if self.running.iter().sum::<usize>() >= window {
             return None;
         }
-        // Only a few lines can be at their bound while the window has room, so this search is short.
-        let place = self.rota.iter().position(|&line| self.has_room(line, window))?;
+        // Only a line that floods is at its bound, so this search is short.
+        let place = self.rota.iter().position(|&line| self.has_room(line, window_min))?;
         let line = self.rota.remove(place)?;
         if self.get(line).waiting.len() > 1 {
             self.rota.push_back(line);
@@ -88,11 +89,11 @@ impl Turns {
         }
     }
 
-    fn has_room(&self, LineId(caller, kind): LineId, window: usize) -> bool {
+    fn has_room(&self, LineId(caller, kind): LineId, window_min: usize) -> bool {
         let [transfers, reads] = self.lines[caller].each_ref().map(|line| line.running);
         let others_pay = self.running[Kind::Transfers as usize] > transfers;
         let parts = if others_pay { READ_PARTS_WHILE_OTHERS_PAY } else { READ_PARTS };
-        kind == Kind::Transfers || reads < window.div_ceil(parts).max(transfers)
+        kind == Kind::Transfers || reads < window_min.div_ceil(parts).max(transfers)
     }
 
     fn get(&mut self, LineId(caller, kind): LineId) -> &mut Line {
@@ -115,7 +116,7 @@ mod tests {
 
     /// Starts what may start, all of which must be from `line`.
     fn fill(turns: &mut Turns, line: LineId) -> usize {
-        std::iter::from_fn(|| turns.next(WINDOW).map(|_| turns.recount(line, 0, 1))).count()
+        std::iter::from_fn(|| turns.next(WINDOW, WINDOW).map(|_| turns.recount(line, 0, 1))).count()
     }
 
     #[test]
@@ -123,7 +124,7 @@ mod tests {
         let mut turns = Turns::default();
         queue(&mut turns, 1, Kind::Transfers, 0..4);
         queue(&mut turns, 2, Kind::Transfers, 10..12);
-        let order: Vec<_> = std::iter::from_fn(|| turns.next(WINDOW)).map(|call| call.0).collect();
+        let order: Vec<_> = std::iter::from_fn(|| turns.next(WINDOW, WINDOW)).map(|call| call.0).collect();
         assert_eq!(order, [0, 10, 1, 11, 2, 3]);
     }
 
