@@ -102,15 +102,8 @@ impl Client {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
             };
-            // Being limited is no fault of the node's, and to try the next would only spread the flood.
-            let pause = if matches!(failure, Failure::Retry(RetryReason::RateLimited)) {
-                RETRY_AFTER
-            } else {
-                self.shun(route, &failure);
-                failed_at = Some(route.link.endpoint.site);
-                Duration::ZERO
-            };
-            let next = deadline.min(Instant::now() + pause + back_off(attempt));
+            failed_at = self.shun(route, &failure);
+            let next = deadline.min(Instant::now() + failure.pause(attempt));
             match listen(&mut news, None, next, &accept).await {
                 Ok(answer) => return Ok(answer),
                 Err(_) if next == deadline => return Err(failure.at(&route.link.endpoint, self.deadline)),
@@ -129,7 +122,12 @@ impl Client {
         self.routes.iter().min_by_key(rank).expect("a cluster has nodes")
     }
 
-    pub(crate) fn shun(&self, failed: &Route, failure: &Failure) {
+    /// Returns the site to blame, if any.
+    pub(crate) fn shun(&self, failed: &Route, failure: &Failure) -> Option<Site> {
+        // Being limited is no fault of the node's, and to try the next would only spread the flood.
+        if matches!(failure, Failure::Retry(RetryReason::RateLimited)) {
+            return None;
+        }
         let until = Instant::now() + SHUNNING;
         let whole_site = matches!(failure, Failure::Retry(RetryReason::OtherSiteServes));
         let site = self
@@ -139,6 +137,7 @@ impl Client {
         for route in site.map(Arc::as_ref).chain([failed]) {
             *route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner) = until;
         }
+        Some(failed.link.endpoint.site)
     }
 }
 
@@ -148,6 +147,12 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
+    /// How long to wait before the next attempt.
+    pub fn pause(&self, attempt: u32) -> Duration {
+        let is_limited = matches!(self, Self::Retry(RetryReason::RateLimited));
+        back_off(attempt) + if is_limited { RETRY_AFTER } else { Duration::ZERO }
+    }
+
     pub fn at(self, Endpoint { name, address, .. }: &Endpoint, deadline: Duration) -> NoAnswer {
         let what = match &self {
             Self::Retry(reason) => reason.message(),
@@ -184,6 +189,6 @@ fn patience(call: &Call) -> Duration {
 }
 
 /// Random, so that clients which failed together do not return together.
-pub(crate) fn back_off(attempt: u32) -> Duration {
+fn back_off(attempt: u32) -> Duration {
     BACK_OFF_FIRST.saturating_mul(2_u32.saturating_pow(attempt)).min(BACK_OFF_MAX).mul_f64(rand::random())
 }

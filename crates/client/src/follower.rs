@@ -10,7 +10,7 @@ use service::{FeedPage, FeedQuery, Reply};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 
-use crate::client::{Failure, Route, back_off};
+use crate::client::{Failure, Route};
 use crate::link::silent;
 use crate::past::refusal;
 use crate::{Broken, Client, ReadError};
@@ -52,12 +52,11 @@ impl Follower {
                 Ok(other) => refusal(&other).map_or(Ok(Failure::Broken(unreadable())), Err)?,
                 Err(broken) => Failure::Broken(broken),
             };
-            self.client.shun(&route, &failure);
+            failed_at = self.client.shun(&route, &failure);
             if Instant::now() >= deadline {
                 return Err(failure.at(route.endpoint(), self.client.deadline).into());
             }
-            failed_at = Some(route.endpoint().site);
-            sleep(back_off(attempt)).await;
+            sleep(failure.pause(attempt)).await;
         }
         unreachable!("the deadline ends the attempts")
     }

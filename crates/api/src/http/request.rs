@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use service::{Call, Loss};
 
+use crate::problem::Class;
 use crate::{BATCH_MAX, Problem, text, wire};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,11 +46,18 @@ pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, 
         }
         Some(())
     };
-    let whole = tokio::time::timeout(BODY_TIMEOUT, read).await.ok().flatten();
+    let whole = tokio::time::timeout(BODY_TIMEOUT, read).await;
     if length > bytes_max {
         return Err(Problem::invalid("body_too_large", format!("this path takes at most {bytes_max} bytes")));
     }
-    whole.map(|()| body).ok_or_else(|| Problem::invalid("incomplete_body", "the body did not arrive whole"))
+    match whole {
+        Ok(Some(())) => Ok(body),
+        Ok(None) => Err(Problem::invalid("incomplete_body", "the body did not arrive whole")),
+        // A slow network is no fault in the request, and a final answer could make a bank give up on it.
+        Err(_) => {
+            Err(Problem::new(Class::Retry, "body_too_slow", "the body did not arrive in time; send it again"))
+        }
+    }
 }
 
 /// Any content type will do, as plain `curl -d` calls its body a form. But a web page can make a browser

@@ -211,6 +211,18 @@ async fn what_is_not_even_http_gets_its_error_in_json() {
 }
 
 #[tokio::test]
+async fn a_body_that_stalls_is_given_up_with_an_answer_that_is_not_final() {
+    let world = World::start();
+    let stalled = Body::from_stream(futures_util::stream::pending::<std::io::Result<String>>());
+    let bank = Connection::open(&world, member(7)).await;
+    let (status, result) = bank.send(request("POST", "/v1/transfers").body(stalled).unwrap()).await;
+    assert_eq!(
+        (status, &result["outcome"], &result["reason"]),
+        (503, &json!("retry"), &json!("body_too_slow"))
+    );
+}
+
+#[tokio::test]
 async fn an_http1_connection_outlives_a_refused_body() {
     let world = World::start();
     let (mut requests, connection) =

@@ -161,3 +161,15 @@ async fn status_is_the_best_informed_view_and_waits_for_no_paused_node() {
     assert_eq!((none.mode, none.nodes.len()), (Mode::Unavailable, 7));
     assert!(none.nodes.iter().all(|node| !node.up));
 }
+
+#[tokio::test]
+async fn a_client_that_is_told_to_wait_does_so_and_does_not_spread_its_flood() {
+    let world = World::start();
+    behave(&world.nodes, Behaviour::Refuse(RetryReason::RateLimited));
+    let options = Options { site: None, deadline: Duration::from_secs(1) };
+    let bank = Client::new(&world.cluster, member(7), options).unwrap();
+    bank.transfer(transfer(1, 1, 2, 5)).await.unwrap_err();
+    // On a slow machine a node may also be left for its silence, but five in a second cannot be.
+    assert!(world.nodes.iter().any(|node| node.received() == 0));
+    assert!(received(&world.nodes) <= 15, "{} attempts in a second", received(&world.nodes));
+}

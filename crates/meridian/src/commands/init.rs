@@ -100,11 +100,12 @@ Created cluster {id}, with {partitions} partitions, in {dir}.
 2. Start them:
 {machines}   with  meridian node --cluster cluster.json --name NAME
    and   meridian witness --cluster cluster.json
-3. From a machine that has cluster.json, ca.pem and operator/:
+3. From a machine that has cluster.json, ca.pem, operator/ and issued/:
      meridian status --cluster cluster.json
      meridian accounts import accounts.csv --cluster cluster.json
 4. Keep authority/ offline, as it can make any certificate. It is needed only for
      meridian certs issue --cluster cluster.json --member N
+   and for `meridian certs rotate`. Revoking does not need it.
 "
     )
 }
