@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-pub use spoil::{spoil_bytes, spoil_json, spoil_text};
+pub use spoil::{spoil_bytes, spoil_json, spoil_protobuf, spoil_text};
 
 pub type Dice = rand_chacha::ChaCha8Rng;
 

@@ -8,6 +8,10 @@ use crate::Dice;
 
 const LEN_MAX: usize = 100_000;
 
+/// The two kinds of field that our protocol buffers have.
+const VARINT: u64 = 0;
+const DELIMITED: u64 = 2;
+
 const EDGES: [u64; 12] =
     [0, 1, 2, 7, 255, 256, 65_535, 65_536, u32::MAX as u64, (1 << 63) - 1, 1 << 63, u64::MAX];
 
@@ -52,6 +56,10 @@ pub fn spoil_bytes(bytes: &mut Vec<u8>, dice: &mut Dice) {
 }
 
 pub fn spoil_text(text: &mut String, dice: &mut Dice) {
+    if dice.random() {
+        *text = word(dice);
+        return;
+    }
     let mut bytes = std::mem::take(text).into_bytes();
     spoil_bytes(&mut bytes, dice);
     *text = String::from_utf8_lossy(&bytes).into();
@@ -83,6 +91,43 @@ pub fn spoil_json(json: &mut Value, dice: &mut Dice) {
             *json = others.choose(dice).expect("there are some").clone();
         }
     }
+}
+
+/// Spoils one field of a protocol buffer, and mends the lengths around it.
+pub fn spoil_protobuf(message: &mut Vec<u8>, dice: &mut Dice) {
+    let Some(mut fields) = fields(message).filter(|fields| !fields.is_empty() && dice.random_bool(0.9))
+    else {
+        return spoil_bytes(message, dice);
+    };
+    let chosen = dice.random_range(0..fields.len());
+    match &mut fields[chosen] {
+        (key, number) if *key & 7 == VARINT => *number = varint(edge(dice)),
+        (_, inner) => spoil_protobuf(inner, dice),
+    }
+    message.clear();
+    for (key, value) in fields {
+        let len = if key & 7 == VARINT { Vec::new() } else { varint(value.len() as u64) };
+        message.extend([varint(key), len, value].concat());
+    }
+}
+
+/// Each field's key and value, if the bytes can be read as a message.
+fn fields(mut bytes: &[u8]) -> Option<Vec<(u64, Vec<u8>)>> {
+    let mut fields = Vec::new();
+    while !bytes.is_empty() {
+        let (key, number) = (take_varint(&mut bytes)?, take_varint(&mut bytes)?);
+        fields.push(match key & 7 {
+            VARINT => (key, varint(number)),
+            DELIMITED => (key, bytes.split_off(..number as usize)?.to_vec()),
+            _ => return None,
+        });
+    }
+    Some(fields)
+}
+
+fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let taken = bytes.split_off(..bytes.iter().position(|&byte| byte < 0x80)? + 1)?;
+    Some(taken.iter().rev().fold(0, |number, &byte| number << 7 | u64::from(byte & 0x7f)))
 }
 
 fn edge(dice: &mut Dice) -> u64 {

@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
 use api::{proto, wire};
-use fuzz::{Dice, kinds_in, spoil_bytes, spoil_json, spoil_text};
+use fuzz::{Dice, kinds_in, spoil_bytes, spoil_json, spoil_protobuf, spoil_text};
 use ledger::{Action, Balance, Change, Opening, Order, Transfer, TransferId};
 use prost::Message;
 use rand::Rng;
@@ -104,7 +104,7 @@ fn grpc(room: &Room) {
         if let Some(id) = call.windows(4).position(|it| it == ID_PREFIX).filter(|_| dice.random_bool(0.9)) {
             call.iter_mut().skip(id + 4).take(4).for_each(|byte| *byte = dice.random());
         }
-        spoil_bytes(call, dice);
+        spoil_protobuf(call, dice);
     };
     let kinds = fuzz::run(4_000, corpus, spoil, |call| {
         let [reply, _] = lines.each_ref().map(|line| exchange(line, call));
@@ -117,7 +117,7 @@ fn grpc(room: &Room) {
     );
 
     // What a client reads comes from the network too.
-    fuzz::run(50_000, replies, spoil_bytes, |reply| {
+    fuzz::run(50_000, replies, spoil_protobuf, |reply| {
         kinds_in(&proto::Reply::decode(&reply[..]).map(|reply| wire::decode_reply(reply.kind)).ok())
     });
 }
