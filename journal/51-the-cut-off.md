@@ -35,3 +35,5 @@ the same tenth of a second as a cut-off.
 | The machine | Cut-off p50 | Longest | p99 of all transfers | p99 beside cut-offs |
 |---|---|---|---|---|
 | Overloaded by other work (load 52 to 63 on 32 cores; 71 elections) | 172 ms | 1,006 ms | 1,812 ms | 1,929 ms |
+
+So a cut-off is well within its 5 s even then. The run shows nothing about p99, which the other work swamped.
