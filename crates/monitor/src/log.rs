@@ -19,7 +19,7 @@ use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{EnvFilter, Layer, fmt};
 
 /// raft-engine warns of "corruption" at every restart, when it finds the unused end of its last file.
-const USUAL_FILTER: &str = "info,raft_engine=error,lsm_tree=warn";
+const USUAL_FILTER: &str = "info,raft_engine=error";
 const EVENTS_KEPT: usize = 256;
 
 static EVENTS: Mutex<VecDeque<Event>> = Mutex::new(VecDeque::new());

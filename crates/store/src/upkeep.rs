@@ -13,7 +13,7 @@ const INDEX_GAP: Duration = Duration::from_millis(50);
 const SCRUB_GAP: Duration = Duration::from_millis(100);
 const REPAIR_RETRY_GAP: Duration = Duration::from_secs(1);
 
-/// One thread serves every partition in turn, so a node writes only one table at a time.
+/// One thread serves every partition in turn, so a node writes to only one run at a time.
 pub fn tend_indexes(shelves: &Shelves) -> io::Result<()> {
     loop {
         let mut busy = false;

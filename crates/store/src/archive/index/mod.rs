@@ -7,12 +7,8 @@
 //! where it was, and the indexer reads the rest back from the segments. So appending never waits.
 
 mod filter;
-#[cfg(test)]
-mod lsm;
 mod merge;
 mod pages;
-#[cfg(test)]
-mod race;
 mod run;
 mod runs;
 #[cfg(test)]
