@@ -27,7 +27,7 @@ class Node(services.LedgerServicer):
     def __init__(self):
         self.script = lambda call: SETTLED
         self.calls, self.batch_max, self.streams = [], 0, 0
-        self.awake = asyncio.Event()
+        self.awake, self.pinged = asyncio.Event(), asyncio.Event()
         self.awake.set()
 
     def says(self, *replies):
@@ -39,6 +39,8 @@ class Node(services.LedgerServicer):
         async for batch in batches:
             await self.awake.wait()
             self.calls += batch.calls
+            if not batch.calls:
+                self.pinged.set()
             self.batch_max = max(self.batch_max, len(batch.calls))
             answer = wire.Replies()
             for call in reversed(batch.calls):
@@ -143,6 +145,21 @@ async def test_it_leaves_a_site_that_refuses_and_comes_back_later(client, home, 
     await asyncio.sleep(1.1)
     await client.transfer(PAYMENT)
     assert (len(home.calls), len(other.calls)) == (2, 1)
+
+
+async def test_one_nodes_word_is_enough_to_shun_its_whole_site(client, home, monkeypatch):
+    monkeypatch.setattr("meridian._router.SHUNNING_SECONDS", 3600)
+    home.says(retry("OTHER_SITE_SERVES"))
+    await client.transfer(PAYMENT)
+    await client.transfer(PAYMENT)
+    assert len(home.calls) == 1
+
+
+async def test_a_node_that_is_slow_to_answer_is_pinged(client, home):
+    home.script = lambda call: None
+    outcome = asyncio.create_task(client.transfer(PAYMENT))
+    await asyncio.wait_for(home.pinged.wait(), 20)
+    outcome.cancel()
 
 
 async def test_it_leaves_a_paused_node(client, home, monkeypatch):

@@ -22,6 +22,7 @@ PING_TICKS = 3
 SILENT_TICKS = 9
 HANG_UP_TICKS = 200
 RECONNECT_SECONDS = 0.2
+LINGER_SECONDS = 0.05
 BATCH_MAX = 1_000
 UNANSWERED_MAX = 16_384
 SILENT = "it does not answer"
@@ -84,6 +85,8 @@ class Link:
         if self._keeper:
             self._keeper.cancel()
             await asyncio.wait([self._keeper])
+            # gRPC ends a stream on a thread of its own, and logs an error if the loop has gone by then.
+            await asyncio.sleep(LINGER_SECONDS)
 
     async def _keep(self) -> None:
         while not self._closed:  # A task group forgets a cancellation that comes with an error.
