@@ -130,12 +130,10 @@ public final class Client implements AutoCloseable {
     var query = Wire.StatementQuery.newBuilder().setAccount(account);
     query.setAfterCutoff(afterCutoff).setThroughCutoff(throughCutoff);
     Function<String, Wire.StatementPage> fetch =
-        cursor ->
-            await(
-                    read(
-                        Wire.Call.newBuilder().setStatement(query.setCursor(cursor)),
-                        KindCase.STATEMENT))
-                .getStatement();
+        cursor -> {
+          var call = Wire.Call.newBuilder().setStatement(query.setCursor(cursor));
+          return await(read(call, KindCase.STATEMENT)).getStatement();
+        };
     return Stream.iterate(
             fetch.apply(""),
             Objects::nonNull,
@@ -163,9 +161,10 @@ public final class Client implements AutoCloseable {
   private Stream<FeedPage> feed(int member, String after, boolean follow) {
     var query = Wire.FeedQuery.newBuilder().setMember(member);
     Function<String, Wire.FeedPage> fetch =
-        cursor ->
-            await(read(Wire.Call.newBuilder().setFeed(query.setAfter(cursor)), KindCase.FEED))
-                .getFeed();
+        cursor -> {
+          var call = Wire.Call.newBuilder().setFeed(query.setAfter(cursor));
+          return await(read(call, KindCase.FEED)).getFeed();
+        };
     return StreamSupport.stream(new Feed(fetch, after, follow), false);
   }
 
