@@ -1,0 +1,222 @@
+package main
+
+// The only way to the cluster: HTTP and JSON, over the members' port. Odd members speak HTTP/2.
+
+import (
+	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A request that is silent for this long goes to the other site too, so that a frozen node does not idle us.
+const patience = 300 * time.Millisecond
+
+var began = time.Now()
+
+func now() int64 { return began.UnixNano() + int64(time.Since(began)) }
+
+type Node struct{ Name, Site, API, Data string }
+
+type Client struct {
+	nodes   []Node // without the witness
+	callers map[int]*http.Client
+	serials map[int]string
+	giveUp  time.Time
+	pending sync.WaitGroup
+	lock    sync.Mutex
+	record  *bufio.Writer
+}
+
+type clusterFile struct {
+	CA       string
+	Operator struct{ Cert, Key string }
+	Members  map[int]struct{ Cert, Key string }
+	Nodes    []Node
+}
+
+func readClusterFile(path string) (cluster clusterFile) {
+	check(json.Unmarshal(must(os.ReadFile(path)), &cluster))
+	return cluster
+}
+
+func beside(file, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(file), path)
+}
+
+func connect(path string, record io.Writer) *Client {
+	cluster := readClusterFile(path)
+	c := &Client{callers: map[int]*http.Client{}, serials: map[int]string{}, record: bufio.NewWriter(record)}
+	c.nodes = slices.DeleteFunc(cluster.Nodes, func(node Node) bool { return node.Site == "witness" })
+	authority := x509.NewCertPool()
+	authority.AppendCertsFromPEM(must(os.ReadFile(beside(path, cluster.CA))))
+	cluster.Members[operator] = cluster.Operator
+	for _, who := range append([]int{operator}, everyMember...) {
+		files, found := cluster.Members[who]
+		if !found {
+			check(fmt.Errorf("%s has no certificate for member %d: see `meridian certs issue`", path, who))
+		}
+		pair := must(tls.LoadX509KeyPair(beside(path, files.Cert), beside(path, files.Key)))
+		c.serials[who] = fmt.Sprintf("%032X", pair.Leaf.SerialNumber)
+		c.callers[who] = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{
+			TLSClientConfig:     &tls.Config{RootCAs: authority, Certificates: []tls.Certificate{pair}},
+			ForceAttemptHTTP2:   who%2 == 1,
+			HTTP2:               &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: time.Second},
+			DialContext:         (&net.Dialer{Timeout: time.Second}).DialContext,
+			TLSHandshakeTimeout: time.Second,
+			MaxIdleConnsPerHost: 64,
+		}}
+	}
+	return c
+}
+
+func (c *Client) anyNode() string { return pick(c.nodes).Name }
+
+// across returns a node of the other site.
+func (c *Client) across(node string) string {
+	for {
+		if other := c.anyNode(); siteOf(other) != siteOf(node) {
+			return other
+		}
+	}
+}
+
+func siteOf(node string) string { return node[:1] }
+
+func pick[T any](choices []T) T { return choices[rand.IntN(len(choices))] }
+
+// send makes one attempt, and records it.
+func (c *Client) send(call Call, node string) *Call {
+	answered := c.exchange(call, node)
+	c.note(answered)
+	return answered
+}
+
+// insist repeats a request at one site and the other until it has a final answer, or the run gives up.
+func (c *Client) insist(call Call, node string) *Call {
+	answer := make(chan *Call, 1)
+	for try := 0; time.Now().Before(c.giveUp); try, node = try+1, c.across(node) {
+		failed, at := make(chan struct{}), node
+		c.pending.Go(func() {
+			if attempt := c.send(call, at); attempt.final() {
+				select {
+				case answer <- attempt:
+				default:
+				}
+			} else {
+				time.Sleep(time.Duration(min(try*try, 100)) * time.Millisecond)
+				close(failed)
+			}
+		})
+		select {
+		case attempt := <-answer:
+			return attempt
+		case <-failed:
+		case <-time.After(patience):
+		}
+	}
+	call.Node = node
+	return &call
+}
+
+// turnPage insists with one attempt at a time, and leaves the recording to the caller.
+func (c *Client) turnPage(call Call, node string) *Call {
+	for {
+		if page := c.exchange(call, node); page.final() || time.Now().After(c.giveUp) {
+			return page
+		}
+		node = c.across(node)
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (c *Client) note(call *Call) {
+	line := call.String() + "\n"
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	must(c.record.WriteString(line))
+}
+
+func (c *Client) exchange(call Call, node string) *Call {
+	path, body := call.request()
+	method := http.MethodPost
+	if body == "" {
+		method = http.MethodGet
+	}
+	address := c.nodes[slices.IndexFunc(c.nodes, func(it Node) bool { return it.Name == node })].API
+	request := must(http.NewRequest(method, "https://"+address+path, strings.NewReader(body)))
+	request.Header.Set("Content-Type", "application/json")
+	call.Node, call.Sent = node, now()
+	if response, err := c.callers[call.Who].Do(request); err == nil {
+		defer response.Body.Close()
+		if text, err := io.ReadAll(response.Body); err == nil {
+			call.HTTP, call.RetryAfter = response.StatusCode, response.Header.Get("Retry-After")
+			if err := json.Unmarshal(text, &call.Got); err != nil {
+				call.Unreadable = fmt.Sprintf("%v: %.200s", err, text)
+			}
+		}
+	}
+	call.Answered = now()
+	return &call
+}
+
+func (c *Call) request() (path, body string) {
+	ask, f := c.Ask, fmt.Sprintf
+	switch c.Kind {
+	case "open":
+		terms := f(`"opening_balance":"%d","overdraft_limit":"%d"`, ask.Opening, ask.Limit)
+		return "/v1/accounts", f(`{"accounts":[{"account":"%d","member":%d,%s}]}`, ask.Account, ask.Member, terms)
+	case "transfer":
+		accounts := f(`"debit":"%d","credit":"%d"`, ask.Debit, ask.Credit)
+		return "/v1/transfers", f(`{"id":%q,%s,"amount":"%d"}`, ask.ID, accounts, ask.Amount)
+	case "read":
+		return f("/v1/accounts/%d", ask.Account), ""
+	case "lookup":
+		return "/v1/transfers/" + ask.ID, ""
+	case "feed":
+		return f("/v1/members/%d/feed?limit=%d&after=%s", ask.Member, ask.PageSize, ask.Cursor), ""
+	case "statement":
+		path = f("/v1/accounts/%d/statement?limit=%d", ask.Account, ask.PageSize)
+		if ask.Through > 0 {
+			path += f("&after_cutoff=%d&through_cutoff=%d", ask.After, ask.Through)
+		}
+		if ask.Cursor != "" {
+			path += "&cursor=" + ask.Cursor
+		}
+		return path, ""
+	case "cutoff":
+		return "/v1/cutoffs", f(`{"id":%q}`, ask.ID)
+	case "positions":
+		return f("/v1/cutoffs/%d", ask.Through), ""
+	case "change":
+		subject := f(`"account":"%d"`, ask.Account)
+		switch ask.Action {
+		case "suspend", "reinstate":
+			subject = f(`"member":%d`, ask.Member)
+		case "set_limit":
+			subject += f(`,"overdraft_limit":"%d"`, ask.Limit)
+		case "fund":
+			subject += f(`,"amount":"%d"`, ask.Amount)
+		}
+		return "/v1/changes", f(`{"id":%q,"action":%q,%s}`, ask.ID, ask.Action, subject)
+	case "log":
+		return f("/v1/audit?after=%d", ask.After), ""
+	case "policy":
+		return "/v1/policy", ask.Policy
+	}
+	panic("no such call: " + c.Kind)
+}

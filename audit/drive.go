@@ -1,0 +1,196 @@
+package main
+
+// A run from start to end: open the accounts, set everyone to work, and then ask for everything once more.
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	suspendedMember = 205 // now and then
+	limitedMember   = 206
+	revokedMember   = 207
+	nobodysAccount  = math.MaxUint64 - 5
+	// How long after the traffic a request may still be without a final answer.
+	grace = 180 * time.Second
+)
+
+var (
+	banks       = []int{201, 202, 203, 204}
+	everyMember = append(slices.Clone(banks), suspendedMember, limitedMember, revokedMember)
+)
+
+type Account struct {
+	number uint64
+	member int
+}
+
+type Driver struct {
+	*Client
+	until      time.Time
+	tag        uint32
+	counter    atomic.Uint64
+	cutoff     atomic.Int64 // one of the latest
+	lastCutoff atomic.Int64 // 0 until the traffic has ended
+	actors     sync.WaitGroup
+
+	memory     sync.Mutex
+	accounts   []Account
+	remembered []Call
+	repeats    chan Call
+	repeating  sync.WaitGroup
+}
+
+func drive(clusterFile, dir string, length time.Duration) {
+	record := must(os.OpenFile(filepath.Join(dir, callsFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
+	d := &Driver{Client: connect(clusterFile, record), tag: rand.Uint32(), repeats: make(chan Call, 1<<16)}
+	d.until = time.Now().Add(length)
+	d.giveUp = d.until.Add(grace)
+	for range 96 {
+		go func() {
+			for call := range d.repeats {
+				d.insist(call, d.anyNode())
+				d.repeating.Done()
+			}
+		}()
+	}
+	var readers sync.WaitGroup
+	for _, member := range everyMember[:len(banks)+1] {
+		readers.Go(func() { d.follow(member, "live", 1+rand.IntN(1000)) })
+	}
+	d.cast()
+	d.actors.Wait()
+	d.repeating.Wait()
+
+	fmt.Fprintf(os.Stderr, "asking again for all %d IDs, and for every balance and feed\n", len(d.remembered))
+	d.repeating.Add(len(d.remembered))
+	for _, call := range d.remembered {
+		d.repeats <- call
+	}
+	d.repeating.Wait()
+	d.lastCutoff.Store(int64(d.insist(d.newCutoff(), d.anyNode()).Got.Cutoff))
+	for _, member := range everyMember[:len(banks)+1] {
+		readers.Go(func() { d.follow(member, "afterwards", 1000) })
+	}
+	for _, node := range d.nodes {
+		readers.Go(func() { d.readEverything(node.Name) })
+	}
+	d.readAuditLog()
+	readers.Wait()
+	d.pending.Wait()
+	check(d.record.Flush())
+	check(record.Close())
+}
+
+// cast opens the accounts, and starts everyone who will use them.
+func (d *Driver) cast() {
+	d.restrict()
+	rich, sink := d.open(pick(banks), 1<<60, 0), d.open(pick(banks), 1<<55, 0)
+	nearLimits := func(count, workers int, members ...int) (group []Account) {
+		for i := range count {
+			group = append(group, d.open(members[i%len(members)], rand.Int64N(1000), 100*rand.Int64N(4)))
+		}
+		for range workers {
+			d.repeat(12*time.Millisecond, func() { d.trade(group) })
+		}
+		return group
+	}
+	nearLimits(6, 8, banks...)
+	for range 8 {
+		nearLimits(2, 1, pick(banks), pick(banks))
+	}
+	for range 12 {
+		d.repeat(40*time.Millisecond, d.relay())
+	}
+	for range 2 {
+		d.repeat(5*time.Millisecond, func() { d.fill(rich, sink) })
+		d.repeat(400*time.Millisecond, d.brim())
+		d.repeat(300*time.Millisecond, func() { d.closeUnderFire(rich) })
+		d.repeat(time.Second, func() { d.takeCutoff(rich, sink) })
+	}
+	for _, account := range nearLimits(4, 4, banks...)[:3] {
+		d.repeat(400*time.Millisecond, func() { d.govern(account, rich) })
+	}
+	suspects := nearLimits(4, 3, suspendedMember, banks[0])
+	d.repeat(1500*time.Millisecond, func() { d.suspend(suspects[0], rich) })
+	d.repeat(50*time.Millisecond, d.reconcile)
+}
+
+// repeat has one actor play its part until the traffic ends, with random rests of this mean.
+func (d *Driver) repeat(rest time.Duration, part func()) {
+	d.actors.Go(func() {
+		for time.Now().Before(d.until) {
+			time.Sleep(rand.N(2 * rest))
+			part()
+		}
+	})
+}
+
+func together(parts ...func()) {
+	var all sync.WaitGroup
+	for _, part := range parts {
+		all.Go(part)
+	}
+	all.Wait()
+}
+
+// Half of the IDs are structured, as real ones are.
+func (d *Driver) newID() string {
+	high, low := rand.Uint64(), rand.Uint64()
+	if rand.IntN(2) == 0 {
+		high, low = uint64(d.tag)<<32, d.counter.Add(1)<<20
+	}
+	hex := fmt.Sprintf("%016x%016x", high, low)
+	return hex[:8] + "-" + hex[8:12] + "-" + hex[12:16] + "-" + hex[16:20] + "-" + hex[20:]
+}
+
+func (d *Driver) open(member int, balance, limit int64) Account {
+	account := Account{uint64(d.tag|1<<31)<<32 + d.counter.Add(1)<<8, member}
+	terms := Ask{Account: account.number, Member: member, Opening: balance, Limit: limit}
+	d.insist(Call{Kind: "open", Ask: terms}, d.anyNode())
+	d.memory.Lock()
+	defer d.memory.Unlock()
+	d.accounts = append(d.accounts, account)
+	return account
+}
+
+// order insists, and has the same asked seconds later and at the end. By then another site may have to answer alone.
+func (d *Driver) order(call Call, node string) *Call {
+	answer := d.insist(call, node)
+	d.memory.Lock()
+	defer d.memory.Unlock()
+	d.remembered = append(d.remembered, call)
+	d.repeating.Add(1)
+	time.AfterFunc(2*time.Second+rand.N(4*time.Second), func() { d.repeats <- call })
+	return answer
+}
+
+// glance asks once, and does not wait long for the answer.
+func (d *Driver) glance(call Call, node string) {
+	done := make(chan struct{})
+	d.pending.Go(func() {
+		d.send(call, node)
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-time.After(patience):
+	}
+}
+
+func (d *Driver) readEverything(node string) {
+	for _, account := range d.accounts {
+		last := Call{Kind: "read", Label: "last", Ask: Ask{Account: account.number}}
+		for !d.send(last, node).final() && time.Now().Before(d.giveUp) {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package main
+
+// What the members do. Most of it follows an acknowledgement at once, at the other site, since a transfer is
+// answered before its credit is applied.
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// What a relay passes on. No other payment has this amount.
+const baton = 12345
+
+func (d *Driver) payment(from, to Account, amount int64) Call {
+	ask := Ask{ID: d.newID(), Debit: from.number, Credit: to.number, Amount: amount}
+	return Call{Kind: "transfer", Who: from.member, Ask: ask}
+}
+
+func (d *Driver) pay(from, to Account, amount int64) *Call {
+	return d.order(d.payment(from, to, amount), d.anyNode())
+}
+
+func read(account Account) Call {
+	return Call{Kind: "read", Who: account.member, Ask: Ask{Account: account.number}}
+}
+
+func lookup(who int, id string) Call { return Call{Kind: "lookup", Who: who, Ask: Ask{ID: id}} }
+
+func statement(account Account, pageSize int) Call {
+	return Call{Kind: "statement", Who: account.member, Ask: Ask{Account: account.number, PageSize: pageSize}}
+}
+
+func by(who int, call Call) Call {
+	call.Who = who
+	return call
+}
+
+func strangerTo(account Account) int {
+	for {
+		if who := pick(banks); who != account.member {
+			return who
+		}
+	}
+}
+
+// trade makes one payment among accounts that are near their limits, in one of many awkward ways.
+func (d *Driver) trade(group []Account) {
+	places := rand.Perm(len(group))
+	from, to := group[places[0]], group[places[1]]
+	payment, here := d.payment(from, to, 1+rand.Int64N(700)), d.anyNode()
+	there, rival := d.across(here), payment
+	race := func() { together(func() { d.order(payment, here) }, func() { d.order(rival, there) }) }
+	switch rand.IntN(20) {
+	case 0, 1: // the same at both sites
+		race()
+	case 2: // one ID for two amounts
+		rival.Ask.Amount++
+		race()
+	case 3: // one ID for two members
+		rival = d.payment(to, from, 1+rand.Int64N(700))
+		rival.Ask.ID = payment.Ask.ID
+		race()
+	case 4:
+		rival.Who = strangerTo(from)
+		race()
+	case 5: // a refusal does not use the ID up
+		pick([]func(){
+			func() { rival.Ask.Amount = 0 },
+			func() { rival.Ask.Credit = from.number },
+			func() { rival.Ask.Debit = nobodysAccount },
+			func() { rival.Who, rival.Ask.Amount = strangerTo(from), 1000 },
+		})()
+		d.insist(rival, there)
+		d.order(payment, here)
+	case 6:
+		payment.Ask.Credit = nobodysAccount
+		d.order(payment, here)
+	case 7:
+		d.order(by(operator, payment), here)
+	case 8: // a client that does not wait
+		d.actors.Go(func() { d.order(payment, here) })
+		d.glance(lookup(to.member, payment.Ask.ID), there)
+	case 9:
+		feed := Call{Kind: "feed", Ask: Ask{Member: from.member, PageSize: 1}}
+		d.glance(by(strangerTo(from), pick([]Call{read(from), statement(from, 1), feed})), here)
+	case 10, 11:
+		d.glance(lookup(pick(banks), payment.Ask.ID), d.across(d.order(payment, here).Node))
+	default:
+		d.glance(read(pick([]Account{from, to})), d.across(d.order(payment, here).Node))
+	}
+}
+
+// relay passes all the money of a ring from each account to the next. Every payment spends a credit that was
+// acknowledged an instant before, and every question beside it has few right answers.
+func (d *Driver) relay() func() {
+	ring := []Account{d.open(pick(banks), baton, 0)}
+	for range 3 {
+		ring = append(ring, d.open(pick(banks), 0, 0))
+	}
+	return func() {
+		node := d.anyNode()
+		for i, from := range ring {
+			to := ring[(i+1)%len(ring)]
+			answer := d.order(d.payment(from, to, baton), node)
+			node = d.across(answer.Node)
+			question := pick([]Call{read(to), read(to), statement(to, 2), statement(from, 2), read(from)})
+			if rand.IntN(2) == 0 {
+				d.glance(question, node)
+				continue
+			}
+			question, at := pick([]Call{question, lookup(to.member, answer.Ask.ID)}), d.across(answer.Node)
+			d.pending.Go(func() { d.send(question, at) })
+		}
+	}
+}
+
+// fill credits an account that is never debited, so its reads may never fall.
+func (d *Driver) fill(rich, sink Account) {
+	together(
+		func() { d.glance(read(sink), d.across(d.pay(rich, sink, 1).Node)) },
+		func() { d.glance(read(sink), d.anyNode()) },
+	)
+}
+
+// brim races small credits with one that leaves room for only some of them below 2^63, and empties the account.
+func (d *Driver) brim() func() {
+	whale, cup := d.open(pick(banks), math.MaxInt64, math.MaxInt64), d.open(pick(banks), 0, 0)
+	spring := d.open(pick(banks), 1<<40, 0)
+	pour := func(from Account, amount int64, poured *int64) func() {
+		return func() {
+			time.Sleep(rand.N(15 * time.Millisecond))
+			if d.pay(from, cup, amount).Got.Outcome == "settled" {
+				*poured = amount
+			}
+		}
+	}
+	return func() {
+		var huge, first, second int64
+		together(pour(whale, math.MaxInt64-rand.Int64N(8), &huge), pour(spring, 3, &first), pour(spring, 4, &second))
+		d.glance(read(cup), d.anyNode())
+		if huge > 0 {
+			d.pay(cup, whale, huge)
+		}
+		if first+second > 0 {
+			d.pay(cup, spring, first+second)
+		}
+	}
+}
+
+// follow reads a feed from its beginning, each page at the other site, until it is complete through the last cut-off.
+func (d *Driver) follow(member int, name string, pageSize int) {
+	call := Call{Kind: "feed", Label: name, Who: member, Ask: Ask{Member: member}}
+	for node := d.anyNode(); time.Now().Before(d.giveUp); {
+		call.Ask.PageSize = pick([]int{1 + rand.IntN(8), pageSize, 1000})
+		page := d.turnPage(call, node)
+		d.note(page)
+		if last := int(d.lastCutoff.Load()); page.HTTP != 200 || last > 0 && page.Got.CompleteThrough >= last {
+			return
+		}
+		call.Ask.Cursor, node = page.Got.Next, d.across(page.Node)
+		if !page.Got.More {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+// reconcile fetches a member's position at a recent cut-off, and one account's statement up to it.
+// The statement's pages come from both sites, and are recorded as one answer.
+func (d *Driver) reconcile() {
+	d.memory.Lock()
+	account := pick(d.accounts[:min(len(d.accounts), 100)])
+	d.memory.Unlock()
+	through := int(d.cutoff.Load()) - rand.IntN(3)
+	if through < 1 || account.member > suspendedMember {
+		return
+	}
+	d.glance(Call{Kind: "positions", Who: account.member, Ask: Ask{Through: 1 + rand.IntN(through)}}, d.anyNode())
+	call := statement(account, 10+rand.IntN(100))
+	call.Ask.After, call.Ask.Through = max(0, through-1-rand.IntN(2)), through
+	whole := d.turnPage(call, d.anyNode())
+	for whole.HTTP == 200 && whole.Got.Next != "" {
+		call.Ask.Cursor = whole.Got.Next
+		page := d.turnPage(call, d.across(whole.Node))
+		page.Sent, page.Got.Postings = whole.Sent, append(whole.Got.Postings, page.Got.Postings...)
+		whole = page
+	}
+	d.note(whole)
+}

@@ -1,0 +1,115 @@
+package main
+
+// What the operator does, while members pay. The changes to one account or member are made one at a time.
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+const readsAllowedASecond = 5
+
+func (d *Driver) change(ask Ask, node string) *Call {
+	ask.ID = d.newID()
+	return d.order(Call{Kind: "change", Ask: ask}, node)
+}
+
+// probe follows a change's answer at once with a read, a credit and a debit, at the other site.
+func (d *Driver) probe(changed *Call, account, rich Account) {
+	together(
+		func() { d.glance(read(account), d.across(changed.Node)) },
+		func() { d.order(d.payment(rich, account, 1), d.across(changed.Node)) },
+		func() { d.order(d.payment(account, rich, 1+rand.Int64N(400)), d.across(changed.Node)) },
+	)
+	d.glance(read(account), d.anyNode())
+}
+
+// govern changes an account that others are using, the instant that a credit to it is acknowledged.
+func (d *Driver) govern(account, rich Account) {
+	node := d.across(d.pay(rich, account, 1).Node)
+	order := func(ask Ask) {
+		ask.Account = account.number
+		d.probe(d.change(ask, node), account, rich)
+	}
+	switch rand.IntN(4) {
+	case 0:
+		order(Ask{Action: "fund", Amount: 1 + rand.Int64N(200)})
+	case 1:
+		order(Ask{Action: "set_limit", Limit: 200 * rand.Int64N(4)})
+	default:
+		order(Ask{Action: "block"})
+		order(pick([]Ask{{Action: "fund", Amount: 1}, {Action: "set_limit", Limit: 200 * rand.Int64N(4)}}))
+		order(Ask{Action: "unblock"})
+	}
+}
+
+func (d *Driver) suspend(account, rich Account) {
+	for _, action := range []string{"suspend", "reinstate"} {
+		d.probe(d.change(Ask{Action: action, Member: account.member}, d.anyNode()), account, rich)
+	}
+}
+
+// closeUnderFire opens an account, and empties and closes it while credits are on their way.
+func (d *Driver) closeUnderFire(rich Account) {
+	held := 1 + rand.Int64N(100)
+	account := d.open(pick(banks), held, 0)
+	for time.Now().Before(d.until) {
+		node := d.anyNode()
+		if held > 0 {
+			node, held = d.across(d.pay(account, rich, held).Node), 0
+		}
+		var closing *Call
+		together(
+			func() { closing = d.change(Ask{Action: "close", Account: account.number}, node) },
+			func() {
+				if time.Sleep(rand.N(40 * time.Millisecond)); rand.IntN(4) == 0 {
+					return
+				}
+				if d.pay(rich, account, 7).Got.Outcome == "settled" {
+					held = 7
+				}
+			},
+		)
+		if closing.Got.Outcome == "done" {
+			d.probe(closing, account, rich)
+			return
+		}
+	}
+}
+
+func (d *Driver) newCutoff() Call { return Call{Kind: "cutoff", Ask: Ask{ID: d.newID()}} }
+
+// takeCutoff has one payment that must be in the cut-off by a hair, and one that must be out.
+func (d *Driver) takeCutoff(rich, sink Account) {
+	cutoff := d.order(d.newCutoff(), d.across(d.pay(rich, sink, 1).Node))
+	d.pay(rich, sink, 1)
+	d.cutoff.Store(int64(cutoff.Got.Cutoff))
+}
+
+func (d *Driver) readAuditLog() {
+	for after := 0; ; {
+		page := d.turnPage(Call{Kind: "log", Ask: Ask{After: after}}, d.anyNode())
+		if d.note(page); len(page.Got.Entries) == 0 {
+			return
+		}
+		after = page.Got.Entries[len(page.Got.Entries)-1].Number
+	}
+}
+
+// restrict limits one member and revokes another's certificate, on open connections. Both keep trying every node.
+func (d *Driver) restrict() {
+	limited, revoked := read(d.open(limitedMember, 0, 0)), read(d.open(revokedMember, 0, 0))
+	policy := fmt.Sprintf(`{"revoke":[%q],"limits":{"%d":{"reads_per_s":%d}}}`,
+		d.serials[revokedMember], limitedMember, readsAllowedASecond)
+	for _, node := range d.nodes {
+		d.send(revoked, node.Name)
+	}
+	for _, node := range d.nodes {
+		d.send(Call{Kind: "policy", Ask: Ask{Policy: policy}}, node.Name)
+	}
+	for _, node := range d.nodes {
+		d.repeat(time.Second/readsAllowedASecond/4, func() { d.send(limited, node.Name) })
+		d.repeat(40*time.Millisecond, func() { d.send(revoked, node.Name) })
+	}
+}

@@ -1,0 +1,202 @@
+package main
+
+// Judges a record against the promises, from what the clients saw alone. This file has the verdict, and what
+// holds for IDs and for every kind of answer.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+)
+
+const never = math.MaxInt64
+
+type Verdict struct {
+	broken  map[string][]string // the first few cases of each rule
+	counts  map[string]int
+	judged  map[string]int
+	misses  map[string]int
+	byKind  map[string][]*Call
+	books   map[uint64]*Book
+	fates   map[key]*Fate
+	members map[int]*Timeline[bool] // whether it is suspended
+}
+
+// Transfers have their own IDs, and so have operators' orders.
+type key struct {
+	isTransfer bool
+	id         string
+}
+
+// Fate is what became of an ID: its first answer, and when that content was first sent.
+// If it was never answered, it may have taken effect at any time from then on.
+type Fate struct {
+	*Call
+	sent, acked int64
+}
+
+func judge(calls []*Call, cuts []Cut) *Verdict {
+	v := &Verdict{
+		broken: map[string][]string{}, counts: map[string]int{}, judged: map[string]int{}, misses: map[string]int{},
+		byKind: map[string][]*Call{}, books: map[uint64]*Book{}, fates: map[key]*Fate{},
+		members: map[int]*Timeline[bool]{},
+	}
+	for _, call := range calls {
+		v.byKind[call.Kind] = append(v.byKind[call.Kind], call)
+		v.counts["calls: "+call.Kind]++
+		v.judgeShape(call)
+	}
+	v.openBooks()
+	v.judgeIDs(cuts)
+	v.post()
+	v.judgeFeeds()
+	v.judgeTransfers()
+	v.judgeReads()
+	v.judgeLookups()
+	v.judgeStatements()
+	v.judgeCutoffs()
+	v.judgeChanges()
+	v.judgeAuditLog()
+	v.judgePolicy()
+	return v
+}
+
+func (v *Verdict) require(holds bool, rule string, evidence ...any) bool {
+	v.judged[rule]++
+	if !holds {
+		if v.misses[rule]++; v.misses[rule] <= 3 {
+			v.broken[rule] = append(v.broken[rule], fmt.Sprintf("%.1500s", fmt.Sprintln(evidence...)))
+		}
+	}
+	return holds
+}
+
+func (v *Verdict) print() bool {
+	for _, name := range slices.Sorted(maps.Keys(v.counts)) {
+		fmt.Printf("%9d  %s\n", v.counts[name], name)
+	}
+	fmt.Println("\n   judged  broken")
+	for _, rule := range slices.Sorted(maps.Keys(v.judged)) {
+		fmt.Printf("%9d %7d  %s\n", v.judged[rule], v.misses[rule], rule)
+	}
+	for _, rule := range slices.Sorted(maps.Keys(v.broken)) {
+		for _, evidence := range v.broken[rule] {
+			fmt.Printf("VIOLATION %s: %s\n", rule, evidence)
+		}
+	}
+	fmt.Println("rules broken:", len(v.broken))
+	return len(v.broken) == 0
+}
+
+func (v *Verdict) judgeShape(c *Call) {
+	if c.HTTP == 0 {
+		return
+	}
+	sound := c.Unreadable == "" && (c.HTTP == 200 || c.Got.Reason != "" && c.Got.Message != "")
+	if c.Kind == "transfer" {
+		statuses := map[string][]int{
+			"settled": {200}, "declined": {200}, "conflict": {409}, "invalid": {400}, "forbidden": {403}, "retry": {429, 503},
+		}
+		sound = sound && c.Got.ID == c.Ask.ID && slices.Contains(statuses[c.Got.Outcome], c.HTTP)
+	}
+	v.require(sound && (c.HTTP != 429 || c.RetryAfter != ""), "API: an answer has its status and its fields", c)
+}
+
+func (v *Verdict) owns(who int, account uint64) bool {
+	return who == operator || v.books[account] != nil && v.books[account].member == who
+}
+
+// permitted judges a read's right to be served, and returns whether there is an answer to look at.
+func (v *Verdict) permitted(c *Call, allowed bool) bool {
+	switch {
+	case !c.final() || c.Who == revokedMember:
+		return false
+	case allowed:
+		return v.require(c.HTTP == 200, "access: an owner is served", c)
+	}
+	v.require(c.HTTP == 403, "access: a stranger is forbidden", c)
+	return false
+}
+
+func (v *Verdict) judgeIDs(cuts []Cut) {
+	attempts := map[key][]*Call{}
+	for _, c := range slices.Concat(v.byKind["transfer"], v.byKind["change"], v.byKind["cutoff"]) {
+		isTransfer := c.Kind == "transfer"
+		switch {
+		case isTransfer && (c.Ask.Amount < 1 || c.Ask.Debit == c.Ask.Credit):
+			v.require(!c.final() || c.HTTP == 400, "API: a malformed transfer is invalid", c)
+		case isTransfer && !v.owns(c.Who, c.Ask.Debit):
+			v.permitted(c, false)
+		default:
+			v.require(!c.final() || c.HTTP == 200 || c.HTTP == 409, "access: an owner is served", c)
+			attempts[key{isTransfer, c.Ask.ID}] = append(attempts[key{isTransfer, c.Ask.ID}], c)
+		}
+	}
+	for id, calls := range attempts {
+		v.fates[id] = v.judgeID(calls)
+	}
+	for i, cut := range cuts {
+		served := map[string]int{}
+		for _, c := range v.byKind["transfer"] {
+			if c.HTTP == 200 && c.Sent > cut.From && c.Answered < cut.To {
+				if fate := v.fates[key{true, c.Ask.ID}]; fate != nil && fate.sent > cut.From {
+					served[siteOf(c.Node)]++
+				}
+			}
+		}
+		v.counts[fmt.Sprintf("cut %d: new IDs were answered by %v", i+1, served)]++
+		alone := len(served) == 0 || len(served) == 1 && (cut.Site == "any" || served[cut.Site] > 0)
+		v.require(alone, "P5: one site serves during a cut", cut, served)
+	}
+}
+
+func (v *Verdict) judgeID(calls []*Call) *Fate {
+	fate := &Fate{calls[0], never, never}
+	for _, c := range calls {
+		if c.HTTP == 200 && c.Answered < fate.acked {
+			fate.Call, fate.acked = c, c.Answered
+		}
+	}
+	for _, c := range calls {
+		if c.Ask == fate.Ask {
+			fate.sent = min(fate.sent, c.Sent)
+		}
+	}
+	if !v.require(fate.acked != never, "P7: every ID gets a final answer", calls[0]) {
+		return fate
+	}
+	v.counts[fmt.Sprint("IDs: ", cmp.Or(fate.Ask.Action, fate.Kind), " ", cmp.Or(fate.Got.Reason, fate.Got.Outcome))]++
+	firsts := 0
+	for _, c := range calls {
+		switch c.HTTP {
+		case 409:
+			v.require(c.Ask != fate.Ask && c.Answered >= fate.sent, "P2: a conflict is true", c, fate)
+		case 200:
+			same := c.Got.Outcome == fate.Got.Outcome && c.Got.Reason == fate.Got.Reason && c.Got.Cutoff == fate.Got.Cutoff
+			v.require(c.Ask == fate.Ask && same, "P2: a retry gets the first outcome", c, fate)
+			if !c.Got.Replayed && c.Kind != "cutoff" {
+				firsts++
+				v.require(firsts == 1 && c.Sent <= fate.acked, "P1: nothing acknowledged is done anew", c, fate)
+			}
+		}
+	}
+	return fate
+}
+
+func (v *Verdict) judgeLookups() {
+	for _, c := range v.byKind["lookup"] {
+		fate := v.fates[key{true, c.Ask.ID}]
+		switch {
+		case !c.final() || fate != nil && fate.acked == never:
+		case c.HTTP == 404:
+			v.require(fate == nil || fate.acked >= c.Sent, "lookup: it finds all that was acknowledged", c, fate)
+		case !v.require(fate != nil && fate.sent <= c.Answered, "lookup: it tells the truth", c, fate):
+		case v.permitted(c, v.owns(c.Who, fate.Ask.Debit) || v.owns(c.Who, fate.Ask.Credit)):
+			told := Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
+			same := told == fate.Ask && c.Got.Outcome == fate.Got.Outcome && c.Got.Reason == fate.Got.Reason
+			v.require(same, "lookup: it tells the truth", c, fate)
+		}
+	}
+}

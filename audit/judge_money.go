@@ -1,0 +1,181 @@
+package main
+
+// Balances. Between its sending and its answer a transfer may or may not have happened, so an account's balance
+// at any time lies between two bounds. All sums are exact.
+
+import (
+	"cmp"
+	"math"
+	"math/big"
+	"slices"
+	"sort"
+)
+
+type Book struct {
+	member  int
+	opening int64
+	opened  *Fate
+	// Money by when it was first sent, acknowledged, and shown in a feed.
+	inSent, inAcked, outSent, outAcked, outSeen Series
+	limit                                       Timeline[int64]
+	status                                      Timeline[string]
+	postings                                    []Posting // as the first reader of its feed got them
+}
+
+// Series sums amounts by time. Add them all before asking.
+type Series struct {
+	steps [][2]int64
+	sums  []*big.Int
+}
+
+func (s *Series) add(at, amount int64) { s.steps = append(s.steps, [2]int64{at, amount}) }
+
+func (s *Series) before(at int64) *big.Int {
+	if s.sums == nil {
+		slices.SortFunc(s.steps, func(a, b [2]int64) int { return cmp.Compare(a[0], b[0]) })
+		s.sums = []*big.Int{new(big.Int)}
+		for i, step := range s.steps {
+			s.sums = append(s.sums, plus(s.sums[i], step[1]))
+		}
+	}
+	return s.sums[sort.Search(len(s.steps), func(i int) bool { return s.steps[i][0] >= at })]
+}
+
+func plus(sum *big.Int, amount int64) *big.Int { return new(big.Int).Add(sum, big.NewInt(amount)) }
+func atLeast(sum *big.Int, amount int64) bool  { return sum.Cmp(big.NewInt(amount)) >= 0 }
+func atMost(sum *big.Int, amount int64) bool   { return sum.Cmp(big.NewInt(amount)) <= 0 }
+
+func (b *Book) balance(in, out *big.Int) *big.Int { return plus(new(big.Int).Sub(in, out), b.opening) }
+func (b *Book) lowest(from, to int64) *big.Int {
+	return b.balance(b.inAcked.before(from), b.outSent.before(to))
+}
+func (b *Book) highest(from, to int64) *big.Int {
+	return b.balance(b.inSent.before(to), b.outAcked.before(from))
+}
+
+func (v *Verdict) openBooks() {
+	for _, c := range v.byKind["open"] {
+		book := v.books[c.Ask.Account]
+		if book == nil {
+			book = &Book{member: c.Ask.Member, opening: c.Ask.Opening, opened: &Fate{c, never, never}}
+			book.limit.set(0, 0, c.Ask.Limit)
+			book.status.set(0, 0, "open")
+			v.books[c.Ask.Account] = book
+		}
+		if book.opened.sent = min(book.opened.sent, c.Sent); c.HTTP == 200 {
+			book.opened.acked = min(book.opened.acked, c.Answered)
+		}
+	}
+	for _, member := range everyMember {
+		v.members[member] = &Timeline[bool]{}
+		v.members[member].set(0, 0, false)
+	}
+}
+
+// took is whether it did, or for all we know may have.
+func (f *Fate) took() bool {
+	return f.Got.Outcome == "settled" || f.Got.Outcome == "done" || f.acked == never
+}
+
+// post enters in the books all that took effect.
+func (v *Verdict) post() {
+	for _, f := range v.fates {
+		if !f.took() {
+			continue
+		}
+		if book := v.books[f.Ask.Debit]; book != nil {
+			book.outSent.add(f.sent, f.Ask.Amount)
+			book.outAcked.add(f.acked, f.Ask.Amount)
+		}
+		if book := v.books[cmp.Or(f.Ask.Credit, f.Ask.Account)]; book != nil && f.Ask.Amount > 0 {
+			book.inSent.add(f.sent, f.Ask.Amount)
+			book.inAcked.add(f.acked, f.Ask.Amount)
+		}
+		v.noteChange(f)
+	}
+}
+
+func (v *Verdict) judgeTransfers() {
+	for id, f := range v.fates {
+		if !id.isTransfer || f.acked == never {
+			continue
+		}
+		debit, credit := v.books[f.Ask.Debit], v.books[f.Ask.Credit]
+		either := func(status string) bool { return v.mayBe(status, debit, f) || v.mayBe(status, credit, f) }
+		reasonIsTrue := false
+		switch f.Got.Reason {
+		case "":
+			v.require(v.mayBe("open", debit, f) && v.mayBe("open", credit, f), "change: only open accounts move money", f)
+			limit := slices.Max(debit.limit.during(f.acked, f.acked))
+			v.require(atLeast(debit.highest(f.acked+1, f.acked+1), -limit), "P3: no balance passes its limit", f)
+			continue
+		case "insufficient_funds":
+			funds := plus(debit.lowest(f.sent, f.acked), slices.Min(debit.limit.during(f.sent, f.acked)))
+			v.require(!atLeast(funds, f.Ask.Amount), "P6: no false decline", f, "had", funds)
+			continue
+		case "unknown_account":
+			reasonIsTrue = credit == nil
+		case "account_blocked":
+			reasonIsTrue = either("blocked") || either("suspended")
+		case "account_closed":
+			reasonIsTrue = either("closed")
+		case "overflow":
+			// A debit makes room only once it is posted, which is a moment after its answer.
+			room := math.MaxInt64 - f.Ask.Amount
+			reasonIsTrue = credit != nil && !atMost(credit.balance(credit.inSent.before(f.acked), credit.outSeen.before(f.sent)), room)
+			if reasonIsTrue && atMost(credit.highest(f.sent, f.acked), room) {
+				v.counts["overflows that an acknowledged debit would have averted"]++
+			}
+		}
+		v.require(reasonIsTrue, "API: a decline's reason is true", f)
+	}
+}
+
+func (v *Verdict) judgeReads() {
+	reads, lastReads := map[*Book][]*Call{}, map[string]int{}
+	for _, c := range v.byKind["read"] {
+		if c.Label == "last" {
+			lastReads[c.Node] += 0
+		}
+		if !v.permitted(c, v.owns(c.Who, c.Ask.Account)) {
+			continue
+		}
+		book := v.books[c.Ask.Account]
+		reads[book] = append(reads[book], c)
+		lowest, highest := book.lowest(c.Sent, c.Answered), book.highest(c.Sent, c.Answered)
+		rule := "P4: a read reflects all that was acknowledged"
+		if c.Label == "last" {
+			rule = "P1, P3: every node ends with the exact balances"
+			lastReads[c.Node]++
+		}
+		v.require(atMost(lowest, c.Got.Balance) && atLeast(highest, c.Got.Balance), rule, c, "not in", lowest, highest)
+		if lowest.Cmp(highest) == 0 {
+			v.counts["reads with one right answer"]++
+		}
+		v.require(c.Got.Balance >= -c.Got.Limit, "P3: no balance passes its limit", c)
+		terms := slices.Contains(book.limit.during(c.Sent, c.Answered), c.Got.Limit) &&
+			v.mayBe(c.Got.Status, book, &Fate{c, c.Sent, c.Answered})
+		v.require(terms && c.Got.Account == c.Ask.Account && c.Got.Member == book.member, "change: a read shows the terms in force", c)
+	}
+	v.require(len(lastReads) > 0, "P7: every node serves at the end")
+	for node, count := range lastReads {
+		v.require(count == len(v.books), "P7: every node serves at the end", node)
+	}
+	for book, calls := range reads {
+		v.judgeFrozen(book, calls)
+		if len(book.outSent.steps) == 0 {
+			v.judgeGrowth(calls)
+		}
+	}
+}
+
+// judgeGrowth takes the reads of an account that is never debited.
+func (v *Verdict) judgeGrowth(reads []*Call) {
+	slices.SortFunc(reads, func(a, b *Call) int { return cmp.Compare(a.Answered, b.Answered) })
+	peaks := []int64{math.MinInt64}
+	for i, c := range reads {
+		peaks = append(peaks, max(peaks[i], c.Got.Balance))
+		earlier := sort.Search(i, func(j int) bool { return reads[j].Answered >= c.Sent })
+		v.require(c.Got.Balance >= peaks[earlier], "P4: a read never goes back in time", c, "after", peaks[earlier])
+	}
+}

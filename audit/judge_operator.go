@@ -1,0 +1,175 @@
+package main
+
+// Operators' changes, the audit log, rate limits and revocation.
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+)
+
+// Timeline is a value that is changed one change at a time, each somewhere between its sending and its answer.
+type Timeline[T any] struct{ steps []step[T] }
+
+type step[T any] struct {
+	sent, acked int64
+	value       T
+}
+
+func (t *Timeline[T]) set(sent, acked int64, value T) {
+	place, _ := slices.BinarySearchFunc(t.steps, sent, func(it step[T], at int64) int { return cmp.Compare(it.sent, at) })
+	t.steps = slices.Insert(t.steps, place, step[T]{sent, acked, value})
+}
+
+// span returns the range of the steps that may have been in force at some instant between two times.
+func (t *Timeline[T]) span(from, to int64) (first, end int) {
+	first = sort.Search(len(t.steps), func(i int) bool { return t.steps[i].acked >= from }) - 1
+	return first, sort.Search(len(t.steps), func(i int) bool { return t.steps[i].sent > to })
+}
+
+func (t *Timeline[T]) during(from, to int64) (values []T) {
+	first, end := t.span(from, to)
+	for _, it := range t.steps[first:end] {
+		values = append(values, it.value)
+	}
+	return values
+}
+
+func (b *Book) highestLimit() (limit int64) {
+	for _, it := range b.limit.steps {
+		limit = max(limit, it.value)
+	}
+	return limit
+}
+
+func (v *Verdict) noteChange(f *Fate) {
+	switch book := v.books[f.Ask.Account]; f.Ask.Action {
+	case "block", "unblock", "close":
+		status := map[string]string{"block": "blocked", "unblock": "open", "close": "closed"}[f.Ask.Action]
+		book.status.set(f.sent, f.acked, status)
+	case "set_limit":
+		book.limit.set(f.sent, f.acked, f.Ask.Limit)
+	case "suspend", "reinstate":
+		v.members[f.Ask.Member].set(f.sent, f.acked, f.Ask.Action == "suspend")
+	}
+}
+
+// mayBe is whether an account may have had this status while f was under way.
+func (v *Verdict) mayBe(status string, book *Book, f *Fate) bool {
+	if book == nil {
+		return false
+	}
+	own, suspended := book.status.during(f.sent, f.acked), v.members[book.member].during(f.sent, f.acked)
+	if status == "open" || status == "suspended" {
+		return slices.Contains(own, "open") && slices.Contains(suspended, status == "suspended")
+	}
+	return slices.Contains(own, status)
+}
+
+// judgeFrozen requires that all reads within one block, closure or suspension agree.
+func (v *Verdict) judgeFrozen(book *Book, reads []*Call) {
+	balances := map[[2]int]int64{}
+	for _, c := range reads {
+		var frozenBy [2]int
+		if first, end := book.status.span(c.Sent, c.Answered); end == first+1 && book.status.steps[first].value != "open" {
+			frozenBy[0] = first
+		}
+		suspension := v.members[book.member]
+		if first, end := suspension.span(c.Sent, c.Answered); end == first+1 && suspension.steps[first].value {
+			frozenBy[1] = first
+		}
+		if earlier, found := balances[frozenBy]; found && frozenBy != [2]int{} {
+			v.require(c.Got.Balance == earlier, "change: a frozen balance stands still", c, "after", earlier)
+		}
+		balances[frozenBy] = c.Got.Balance
+		if c.Got.Status == "closed" {
+			v.require(c.Got.Balance == 0, "change: a closed account is empty", c)
+		}
+	}
+}
+
+func (v *Verdict) judgeChanges() {
+	for _, f := range v.fates {
+		book := v.books[f.Ask.Account]
+		if f.Kind != "change" || f.acked == never {
+			continue
+		}
+		if book == nil {
+			v.require(f.took(), "change: its outcome is true", f)
+			continue
+		}
+		lowest, highest := book.lowest(f.sent, f.acked), book.highest(f.sent, f.acked)
+		// A repeat of an old debit holds funds for a moment, so this refusal is never provably false.
+		isTrue := f.Got.Reason == "debits_in_flight"
+		switch f.Ask.Action + " " + f.Got.Reason {
+		case "block ", "unblock ":
+			isTrue = true
+		case "close ":
+			isTrue = atMost(lowest, 0) && atLeast(highest, 0)
+		case "close not_empty":
+			isTrue = lowest.Sign() != 0 || highest.Sign() != 0
+		case "set_limit ":
+			isTrue = atLeast(highest, -f.Ask.Limit)
+		case "set_limit limit_in_use":
+			isTrue = !atLeast(lowest, -f.Ask.Limit)
+		case "fund ":
+			isTrue = v.mayBe("open", book, f)
+		case "fund account_blocked":
+			isTrue = v.mayBe("blocked", book, f) || v.mayBe("suspended", book, f)
+		}
+		v.require(isTrue, "change: its outcome is true", f, "with", lowest, "to", highest)
+		if f.Got.Reason == "debits_in_flight" && book.outSent.before(f.acked).Cmp(book.outAcked.before(f.sent)) == 0 {
+			v.counts["refusals for debits in flight, when all that settled were acknowledged"]++
+		}
+	}
+}
+
+func (v *Verdict) judgeAuditLog() {
+	logged, count, lastSent := map[*Fate]int{}, 0, int64(0)
+	for _, page := range v.byKind["log"] {
+		for _, entry := range page.Got.Entries {
+			count++
+			v.require(entry.Number == count && entry.Operator != "", "audit log: it is whole and in order", entry)
+			if f := v.fates[key{false, entry.ID}]; f != nil && f.acked != never {
+				logged[f]++
+				same := entry.Outcome == cmp.Or(f.Got.Outcome, "done") && entry.Reason == f.Got.Reason
+				v.require(same, "audit log: it has each order once", entry, f)
+				v.require(f.acked >= lastSent, "audit log: it is whole and in order", entry, f)
+				lastSent = max(lastSent, f.sent)
+			}
+		}
+	}
+	for id, f := range v.fates {
+		if !id.isTransfer && f.acked != never {
+			v.require(logged[f] == 1, "audit log: it has each order once", f)
+		}
+	}
+}
+
+func (v *Verdict) judgePolicy() {
+	inForce := map[string]int64{}
+	for _, c := range v.byKind["policy"] {
+		if v.require(c.HTTP == 200, "policy: every node takes it", c) {
+			inForce[c.Node] = c.Answered
+		}
+	}
+	served, last := map[string]int{}, map[string]int64{}
+	for _, c := range v.byKind["read"] {
+		since, found := inForce[c.Node]
+		if !found || c.Sent < since {
+			continue
+		}
+		if c.Who == revokedMember {
+			v.require(c.HTTP != 200, "policy: a revoked certificate is not served", c)
+		} else if c.Who == limitedMember && c.HTTP == 200 {
+			served[c.Node]++
+			last[c.Node] = max(last[c.Node], c.Answered)
+		}
+	}
+	// It asks four times as often as it may. Half as much again is allowed for, since each start brings a full bucket.
+	for node, count := range served {
+		allowed := readsAllowedASecond * (time.Duration(last[node]-inForce[node]).Seconds() + 2)
+		v.require(float64(count) <= 1.5*allowed, "policy: a rate limit holds", node, "served", count, "of", allowed)
+	}
+}

@@ -1,0 +1,133 @@
+package main
+
+// The record: every request and its answer, one JSON line each. It is all that the checker knows.
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+const (
+	operator   = 0 // in place of a member's number
+	callsFile  = "calls.jsonl"
+	faultsFile = "faults.txt"
+)
+
+// Call is one attempt at one node.
+type Call struct {
+	Kind           string
+	Label          string `json:",omitempty"` // a feed's reader, or "last" on a read after all else
+	Who            int
+	Node           string
+	Sent, Answered int64  // nanoseconds: the Unix time of the start, plus the monotonic clock
+	HTTP           int    // 0 if there was no answer
+	RetryAfter     string `json:",omitempty"`
+	Unreadable     string `json:",omitempty"`
+	Ask            Ask
+	Got            Got
+}
+
+// Ask has the fields of every kind of request.
+type Ask struct {
+	ID, Action, Cursor, Policy string `json:",omitempty"`
+	Debit, Credit, Account     uint64 `json:",omitempty"`
+	Amount, Limit, Opening     int64  `json:",omitempty"`
+	Member, PageSize           int    `json:",omitempty"`
+	After, Through             int    `json:",omitempty"` // cut-offs, or an entry of the audit log
+}
+
+// Got has the fields of every kind of answer, as the API names them. Sums may pass 64 bits, and stay text.
+type Got struct {
+	ID              string     `json:"id,omitempty"`
+	Outcome         string     `json:"outcome,omitempty"`
+	Reason          string     `json:"reason,omitempty"`
+	Message         string     `json:"message,omitempty"`
+	Replayed        bool       `json:"replayed,omitempty"`
+	Debit           uint64     `json:"debit,string,omitempty"`
+	Credit          uint64     `json:"credit,string,omitempty"`
+	Amount          int64      `json:"amount,string,omitempty"`
+	Account         uint64     `json:"account,string,omitempty"`
+	Member          int        `json:"member,omitempty"`
+	Balance         int64      `json:"balance,string,omitempty"`
+	Limit           int64      `json:"overdraft_limit,string,omitempty"`
+	Status          string     `json:"status,omitempty"`
+	Postings        []Posting  `json:"postings,omitempty"`
+	Next            string     `json:"next,omitempty"`
+	More            bool       `json:"more,omitempty"`
+	CompleteThrough int        `json:"complete_through,string,omitempty"`
+	Opening         int64      `json:"opening_balance,string,omitempty"`
+	Cutoff          int        `json:"cutoff,string,omitempty"`
+	Total           string     `json:"total,omitempty"`
+	Issuer          string     `json:"issuer,omitempty"`
+	Positions       []Position `json:"positions,omitempty"`
+	Entries         []Entry    `json:"entries,omitempty"`
+}
+
+type Posting struct {
+	Transfer     string `json:"transfer"`
+	Account      uint64 `json:"account,string"`
+	Amount       int64  `json:"amount,string"`
+	Balance      int64  `json:"balance,string"`
+	Cutoff       int    `json:"cutoff,string"`
+	Funding      bool   `json:"funding,omitempty"`
+	Counterparty uint64 `json:"counterparty,string"`
+}
+
+type Position struct {
+	Member  int    `json:"member"`
+	Balance string `json:"balance"`
+	Opening string `json:"opening_balance"`
+}
+
+type Entry struct {
+	Number   int    `json:"number,string"`
+	Operator string `json:"operator"`
+	ID       string `json:"id,omitempty"`
+	Outcome  string `json:"outcome"`
+	Reason   string `json:"reason,omitempty"`
+}
+
+// Cut is a time in which the sites surely could not talk, and the site that alone may serve, or "any".
+type Cut struct {
+	From, To int64
+	Site     string
+}
+
+func (c *Call) final() bool { return c.HTTP != 0 && c.HTTP != 503 && c.HTTP != 429 }
+
+func (c *Call) String() string {
+	line, _ := json.Marshal(c)
+	return string(line)
+}
+
+func readRecord(dir string) (calls []*Call, cuts []Cut) {
+	file := must(os.Open(filepath.Join(dir, callsFile)))
+	defer file.Close()
+	for lines := json.NewDecoder(bufio.NewReader(file)); ; {
+		call := new(Call)
+		err := lines.Decode(call)
+		if err == io.EOF {
+			break
+		}
+		calls = append(calls, must(call, err))
+	}
+	// A line is a time and what happened. Only "TIME is-cut SITE" and "TIME will-heal" bear on the check.
+	faults, _ := os.ReadFile(filepath.Join(dir, faultsFile))
+	for line := range strings.Lines(string(faults)) {
+		var at int64
+		var event, site string
+		fmt.Sscan(line, &at, &event, &site)
+		switch event {
+		case "is-cut":
+			cuts = append(cuts, Cut{at, at, site})
+		case "will-heal":
+			cuts[len(cuts)-1].To = at
+		}
+	}
+	return calls, cuts
+}
