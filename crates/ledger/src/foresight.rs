@@ -26,7 +26,7 @@ use crate::{
 pub struct Foresight {
     /// The fence that ends what earlier leaders foresaw.
     first_fence: u64,
-    /// No credit is foreseen until this one has closed.
+    /// No credit or ending is foreseen until this one has closed.
     newest_fence: u64,
     /// For each message in hand, the transfer on which it votes. Also how many messages came before them.
     in_hand: VecDeque<Option<(Transfer, Side)>>,
@@ -98,7 +98,7 @@ impl Foresight {
                     self.votes.entry(request.transfer).or_default().debit.get_or_insert(vote);
                     Some((request.transfer, Side::Debit))
                 }
-                Message::EndDebit { transfer, settled } => {
+                Message::EndDebit { transfer, settled } if self.is_before_any_echo(partition) => {
                     let ended = partition.state.debits.ending(transfer, settled);
                     self.endings.insert(ended.number, ());
                     self.count_ending(&ended, 1);
@@ -171,8 +171,14 @@ impl Foresight {
         Some(Event::Ruled { ruling: Ruling { decision, origin: Some(origin) }, tell: Some(origin) })
     }
 
-    fn is_sure_of_credit(&self, transfer: Transfer, partition: &Partition) -> bool {
+    /// What comes behind an echo may be missing when that fence closes, and a new leader then serves. It may
+    /// even be of a successor's reservation, if this leader is deposed and does not know.
+    fn is_before_any_echo(&self, partition: &Partition) -> bool {
         partition.state.fence.closed() >= self.newest_fence
+    }
+
+    fn is_sure_of_credit(&self, transfer: Transfer, partition: &Partition) -> bool {
+        self.is_before_any_echo(partition)
             && partition.expected().allows_foresight(transfer.credit)
             && partition.is_sure_to_credit(transfer)
     }

@@ -1,8 +1,9 @@
 //! A credit is answered before its partition has logged it, and then that partition's leader is lost.
 
-use ledger::{PartitionId, Transfer};
-use node::Message;
-use service::{Call, Caller};
+use ledger::{Action, Change, PartitionId, Period, Transfer};
+use node::{Message, Work};
+use replication::simulation::PacketKind;
+use service::{Call, Caller, Cursor, StatementQuery};
 
 use super::scripts;
 use super::stage::{P0, append};
@@ -10,9 +11,15 @@ use crate::network::Envelope;
 use crate::nodes::*;
 use crate::world::World;
 
-scripts![credit_answered_by_a_lost_leader_is_read, credit_answered_by_a_lost_leader_is_spent];
+scripts![
+    credit_answered_by_a_lost_leader_is_read,
+    credit_answered_by_a_lost_leader_is_spent,
+    deposed_leader_hears_the_end_of_a_later_debit,
+    statement_follows_a_debit_whose_ending_a_lost_leader_held,
+];
 
 const P1: PartitionId = PartitionId(1);
+const P2: PartitionId = PartitionId(2);
 
 /// The partition `to` gets a new leader, which the votes from the partition `from` do not reach.
 pub(super) fn answer_a_credit_and_lose_its_leader(
@@ -59,5 +66,60 @@ fn credit_answered_by_a_lost_leader_is_spent(world: &mut World) {
     let all = world.clients.workload.spend_probe_account(P0, balance.0 as u64 + credit.amount.get());
     world.call(A2.id(), Caller::Operator, Call::Transfer(all));
     world.wait(50..=100);
+    world.resume();
+}
+
+/// Neither a1 nor the credit's leader has heard of a1's successor, so the ending of its debit goes to a1.
+fn deposed_leader_hears_the_end_of_a_later_debit(world: &mut World) {
+    world.level_out();
+    let creditor = Nodes::from_iter(world.leader(P1));
+    let heir = if creditor == B1 { B2 } else { B1 };
+    world.hold(move |packet| {
+        packet.goes(ALL, A1) && packet.kind().is_some()
+            || packet.goes(heir, creditor) && packet.kind() == Some(PacketKind::Ping)
+    });
+    world.campaign(heir, P0);
+    world.reach("another leads", |world| world.leader(P0) == Some(heir.id()));
+    let transfer = world.clients.workload.probe_transfer_between(P0, P1);
+    world.call(heir.id(), Caller::Operator, Call::Transfer(transfer));
+    world.reach("the credit commits", |world| world.audit.truth(P1).ruling(transfer.id).is_some());
+    world.wait(5..=10);
+    world.require("a1 still thinks that it leads", world.member(A1).leads);
+    world.resume();
+}
+
+/// The ending comes behind an echo, so a1's successor closes that fence without it.
+fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) {
+    let delivers = |packet: &Envelope, from| matches!(&packet.message, Message::Work(_, P0, Work::Deliver(it, _)) if it.from() == from);
+    world.level_out();
+    let transfer = world.clients.workload.probe_transfer_between(P0, P1);
+    world.hold(move |packet| delivers(packet, P2));
+    let change = world.clients.workload.operator.order(Action::Change(Change::Unblock(transfer.debit)));
+    world.clients.insist(world.now, Caller::Operator, change);
+    world.wait(50..=60);
+
+    world.hold(move |packet| delivers(packet, P1) || delivers(packet, P2));
+    let call = world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
+    world.reach("the transfer is answered", |world| world.is_answered(call));
+    world.wait(20..=30);
+    world.hold(move |packet| {
+        delivers(packet, P2)
+            || append(packet, A1, ALL)
+            || matches!(packet.message, Message::Work(_, _, Work::Consult(..)))
+    });
+    world.release(|packet| delivers(packet, P1));
+    let query = StatementQuery {
+        account: transfer.debit,
+        period: Period::default(),
+        cursor: Cursor::default(),
+        limit: 1000,
+    };
+    world.call(B1.id(), Caller::Operator, Call::Statement(query.into()));
+    world.wait(10..=20);
+
+    world.kill(A1);
+    world.hold(move |packet| delivers(packet, P1));
+    world.reach("another leads", |world| world.leader(P0).is_some());
+    world.wait(300..=400);
     world.resume();
 }
