@@ -41,9 +41,15 @@ fn a_storm_of_retries_moves_no_money_twice() {
     assert!(drill("retry-storm --seconds 1")["resubmissions"].as_u64().unwrap() > 1_500);
 }
 
+/// A limit on the largest bank stands in for a full cluster, which would take a large machine to fill.
 #[test]
-fn every_transfer_of_a_surge_is_decided_once_whether_or_not_it_was_refused() {
-    assert!(drill("overload --highest 1500 --seconds 1")["surge_offered_per_s"].as_u64().unwrap() > 2_500);
+fn what_a_surge_has_refused_is_decided_once_when_it_is_sent_again() {
+    let room = Room::with_lab();
+    room.succeed("limits set 1 --transfers 150 --cluster lab.json");
+    let drill = format!("drill overload --highest 1500 --seconds 1 --cluster lab.json {LIGHT_LOAD}");
+    let report = room.spawn(&drill).keeps_the_promises();
+    assert!(report["surge_offered_per_s"].as_u64().unwrap() > 2_500);
+    assert_ne!(report["surge_put_off"], 0);
 }
 
 #[test]
