@@ -26,7 +26,9 @@ use crate::{Job, Latencies, Population, Share, Timeline};
 /// Several seconds' worth.
 const NOTE_BATCHES_MAX: usize = 16_384;
 /// Leaves a lane idle most of the time.
-const TRANSFERS_PER_LANE: u64 = 4_000;
+const TRANSFERS_PER_LANE: u64 = 10_000;
+/// A lane that runs out of work rests this long where nobody need wake it. That counts in every latency.
+const NAP: Duration = Duration::from_micros(50);
 /// Lets every lane wake before its first job is due.
 const RUN_UP: Duration = Duration::from_millis(20);
 pub(crate) const OUTAGE_PATIENCE: Duration = Duration::from_secs(180);
@@ -74,9 +76,7 @@ impl Pace {
     /// Keeps to the schedule through a stall as long as a client's timeout.
     pub fn open_loop(rate: u64) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let lanes = (rate.div_ceil(knob("X_PERLANE", 10000)) as usize)
-            .min(knob("X_LANES", cores as u64 / 4) as usize)
-            .max(1);
+        let lanes = (rate.div_ceil(TRANSFERS_PER_LANE) as usize).min(cores / 4).max(1);
         let window = (4 * rate as usize / lanes).clamp(1 << 12, 1 << 17);
         Self { lanes, window, patience: OUTAGE_PATIENCE, surge: Range::default() }
     }
@@ -193,11 +193,10 @@ impl Load {
         let (notes, inbox) = mpsc::sync_channel(NOTE_BATCHES_MAX);
         let connected = Arc::new(Barrier::new(shared.pace.lanes + 1));
         let mut lanes = Vec::new();
-        let nap = Duration::from_micros(knob("X_NAP", 50));
         for index in 0..shared.pace.lanes {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
-                .on_thread_park(move || thread::sleep(nap))
+                .on_thread_park(|| thread::sleep(NAP))
                 .build()?;
             let mut lane = Lane::new(shared.clone(), index, notes.clone());
             let (shared, connected, jobs) = (shared.clone(), connected.clone(), jobs.clone());
@@ -359,10 +358,6 @@ fn take_notes(inbox: &Receiver<Vec<Note>>, load: &Load, timeline: &Mutex<Timelin
         }
         load.record(attempts);
     }
-}
-
-fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

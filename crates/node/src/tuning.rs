@@ -35,7 +35,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             replication: replication::Tuning::default(),
-            entry_gap: Duration::from_micros(500),
+            entry_gap: Duration::from_micros(200),
             replay_gap: Duration::from_millis(5),
             sweep: Duration::from_millis(10),
             expect_for: Duration::from_millis(50),

@@ -21,15 +21,7 @@ impl Beat {
         self.began = Instant::now();
     }
 
-    pub fn left(&self) -> Duration {
-        self.len.saturating_sub(self.began.elapsed())
-    }
-
     pub fn rest(&self) {
-        thread::sleep(self.left());
+        thread::sleep(self.len.saturating_sub(self.began.elapsed()));
     }
-}
-
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
 }

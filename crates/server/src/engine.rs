@@ -1,6 +1,7 @@
 //! The loop that runs the node: wait, take every input that has come, run one turn, carry out its effects.
 //!
-//! Batching needs no timer here. The busier the node, the more has come by the time a turn ends.
+//! There is at most one turn a `beat`, and all that a turn has for a peer leaves in one write. The busier
+//! the node, the longer its turns, and the more has come by the time one ends.
 
 use std::convert::Infallible;
 use std::io;
@@ -17,12 +18,14 @@ use service::Reply;
 use slab::Slab;
 use store::Store;
 
-use crate::beat::{Beat, knob};
+use crate::beat::Beat;
 use crate::front::Replies;
 use crate::inbox::{Arrival, Inbox};
 use crate::link::Link;
 use crate::replayers::Replayers;
 
+/// A transfer meets about six turns, and waits half of this for each.
+const BEAT: Time = Time::from_micros(300);
 const READ_BUFFER_LEN: usize = 256 << 10;
 
 pub(crate) struct Engine {
@@ -34,7 +37,6 @@ pub(crate) struct Engine {
     responders: Slab<Responder>,
     replies: Replies,
     replayers: Replayers,
-    at_once: bool,
 }
 
 /// Each peer's name, and its link while there is one, in the order of their IDs.
@@ -77,7 +79,6 @@ impl Engine {
             responders: Slab::new(),
             replies,
             replayers,
-            at_once: knob("X_ONCE", 1) == 1,
         }
     }
 
@@ -85,15 +86,9 @@ impl Engine {
         // By default Linux may stretch each wait by 50 µs, and a transfer meets several.
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
-        let mut beat = Beat::new(Time::from_micros(knob("X_BEAT", 300)));
-        let disk_rings = knob("X_DISK", 0) == 1;
+        let mut beat = Beat::new(BEAT);
         loop {
-            if !disk_rings {
-                beat.rest();
-            } else if !beat.left().is_zero() && self.inbox.prepare_to_rest() {
-                let mut bell = [PollFd::from_borrowed_fd(self.inbox.bell(), PollFlags::IN)];
-                let _ = poll(&mut bell, Some(&Timespec::try_from(beat.left())?));
-            }
+            beat.rest();
             let mut readable = self.wait()?.into_iter();
             beat.begin();
             let instant = Instant::now();
@@ -178,7 +173,7 @@ impl Engine {
                         link.queue(&message);
                     }
                 }
-                Effect::Disk(Job::LookUp(mut lookups)) if self.at_once => {
+                Effect::Disk(Job::LookUp(mut lookups)) => {
                     lookups.retain(|&lookup| {
                         self.store.look_up_at_once(&lookup).map(|it| findings.push((lookup, it))).is_none()
                     });

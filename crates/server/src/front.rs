@@ -1,7 +1,9 @@
 //! Runs the members' port on a few tokio workers.
 
+use std::cell::RefCell;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use api::Responder;
@@ -9,11 +11,12 @@ use service::Reply;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
-use crate::beat::{Beat, knob};
+use crate::beat::Beat;
 use crate::inbox::Inbox;
 
 thread_local! {
-    static BEAT: std::cell::RefCell<Beat> = Beat::new(std::time::Duration::from_micros(knob("X_FRONT", 250))).into();
+    /// A worker rests it out whenever it runs out of tasks.
+    static BEAT: RefCell<Beat> = Beat::new(Duration::from_micros(250)).into();
 }
 
 /// The port's cost follows wake-ups, so more workers than it needs only burn CPU.
@@ -30,9 +33,7 @@ pub(crate) fn start(
     policy: Arc<cluster::PolicyFile>,
     inbox: Arc<Inbox>,
 ) -> Result<(Runtime, Replies)> {
-    let workers = std::thread::available_parallelism()
-        .map_or(1, usize::from)
-        .min(knob("X_WORKERS", WORKERS_MAX as u64) as usize);
+    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(WORKERS_MAX);
     let runtime = Builder::new_multi_thread()
         .worker_threads(workers)
         .thread_name("api")

@@ -1,7 +1,8 @@
 //! How other threads reach the engine.
 //!
 //! Waking a thread costs more than most of what it is woken for, so the bell rings only if the engine
-//! has said that it is going to sleep, and then only once.
+//! has said that it is going to sleep, and then only once. The front bounds the calls that wait here,
+//! and the rest is bounded by what the node has asked for.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -11,12 +12,9 @@ use api::Responder;
 use node::Input;
 use replication::NodeId;
 use rustix::event::{EventfdFlags, eventfd};
-use service::{Call, Caller, Reply, RetryReason};
+use service::{Call, Caller};
 
 use crate::link::Link;
-
-/// The rest is bounded by what the node has asked for.
-const CALLS_MAX: usize = 1 << 15;
 
 pub(crate) enum Arrival {
     Calls(Caller, Vec<(Call, Responder)>),
@@ -33,10 +31,7 @@ pub(crate) struct Inbox {
 #[derive(Default)]
 struct Queue {
     arrivals: Vec<Arrival>,
-    calls: usize,
     engine_sleeps: bool,
-    engine_rests: bool,
-    urgent: bool,
 }
 
 impl Inbox {
@@ -48,15 +43,9 @@ impl Inbox {
     }
 
     pub fn push(&self, arrival: Arrival) {
-        self.enqueue(self.lock(), arrival);
-    }
-
-    fn enqueue(&self, mut queue: MutexGuard<Queue>, arrival: Arrival) {
-        let urgent = matches!(arrival, Arrival::Input(Input::Disk(node::disk::Done::LogWritten)));
-        queue.urgent |= urgent;
+        let mut queue = self.lock();
         queue.arrivals.push(arrival);
-        let sleeps =
-            std::mem::take(&mut queue.engine_sleeps) | (urgent && std::mem::take(&mut queue.engine_rests));
+        let sleeps = std::mem::take(&mut queue.engine_sleeps);
         drop(queue);
         if sleeps {
             rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the bell's count cannot overflow");
@@ -70,12 +59,6 @@ impl Inbox {
         queue.engine_sleeps
     }
 
-    pub fn prepare_to_rest(&self) -> bool {
-        let mut queue = self.lock();
-        queue.engine_rests = !queue.urgent;
-        queue.engine_rests
-    }
-
     pub fn bell(&self) -> BorrowedFd<'_> {
         self.bell.as_fd()
     }
@@ -87,8 +70,7 @@ impl Inbox {
     /// Swaps what has arrived into `arrivals`, which is empty.
     pub fn take(&self, arrivals: &mut Vec<Arrival>) {
         let mut queue = self.lock();
-        (queue.calls, queue.engine_sleeps) = (0, false);
-        (queue.urgent, queue.engine_rests) = (false, false);
+        queue.engine_sleeps = false;
         std::mem::swap(&mut queue.arrivals, arrivals);
     }
 
@@ -103,12 +85,6 @@ impl api::Backend for Inbox {
     }
 
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {
-        let mut queue = self.lock();
-        if queue.calls < CALLS_MAX {
-            queue.calls += calls.len();
-            return self.enqueue(queue, Arrival::Calls(caller, calls));
-        }
-        drop(queue);
-        calls.into_iter().for_each(|(_, responder)| responder.send(Reply::Retry(RetryReason::Overloaded)));
+        self.push(Arrival::Calls(caller, calls));
     }
 }

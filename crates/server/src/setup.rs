@@ -19,16 +19,7 @@ pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
         _ => cluster.placement()?,
     };
     let me = id_of(&topology, &me.name).expect("it came from the same list");
-    Ok(Config {
-        me,
-        topology,
-        placement,
-        tuning: Tuning {
-            entry_gap: std::time::Duration::from_micros(crate::beat::knob("X_GAP", 200)),
-            replay_gap: std::time::Duration::from_micros(crate::beat::knob("X_REPLAY", 5000)),
-            ..Tuning::default()
-        },
-    })
+    Ok(Config { me, topology, placement, tuning: Tuning::default() })
 }
 
 pub(crate) fn id_of(topology: &Topology, name: &str) -> Option<NodeId> {
