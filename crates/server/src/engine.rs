@@ -87,6 +87,8 @@ impl Engine {
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
         let mut beat = Beat::new(BEAT);
+        let micros = std::env::var("X_PEER").ok().and_then(|it| it.parse().ok()).unwrap_or(0);
+        let write_gap = Time::from_micros(micros * self.links.0.len().saturating_sub(7) as u64);
         loop {
             beat.rest();
             let mut readable = self.wait()?.into_iter();
@@ -102,13 +104,15 @@ impl Engine {
             self.inbox.take(&mut arrivals);
             arrivals.drain(..).try_for_each(|arrival| self.take(arrival, now))?;
             self.turn(now, &mut effects);
-            self.links.each(|_, link| link.flush(instant));
+            self.links.each(|_, link| link.flush(instant, write_gap));
         }
     }
 
     /// Returns whether each link has something to read.
     fn wait(&self) -> Result<Vec<bool>> {
-        let rest = self.node.wake_at().saturating_sub(self.started.elapsed());
+        let held_back =
+            self.links.0.iter().filter_map(|(.., link)| Some(link.as_ref()?.due()? - self.started));
+        let rest = held_back.fold(self.node.wake_at(), Time::min).saturating_sub(self.started.elapsed());
         let rest = if !rest.is_zero() && self.inbox.prepare_to_sleep() { rest } else { Time::ZERO };
         let mut watched: Vec<_> =
             self.links.0.iter().filter_map(|(.., link)| Some(link.as_ref()?.interest())).collect();

@@ -25,6 +25,7 @@ pub(crate) struct Link {
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
     heard: Instant,
+    next_write: Instant,
     _pass: Pass,
     /// The thread that dialled waits for this to be dropped, and then dials again.
     _dialler: Option<mpsc::Sender<()>>,
@@ -45,6 +46,7 @@ impl Link {
             incoming: Vec::new(),
             outgoing: Vec::new(),
             heard: Instant::now(),
+            next_write: Instant::now(),
             _pass: pass,
             _dialler: dialler,
         })
@@ -100,8 +102,13 @@ impl Link {
         }
     }
 
-    /// Sends as much as the socket takes.
-    pub fn flush(&mut self, now: Instant) -> io::Result<()> {
+    /// When the messages that it holds back may go.
+    pub fn due(&self) -> Option<Instant> {
+        (!self.outgoing.is_empty() && !self.tls.wants_write()).then_some(self.next_write)
+    }
+
+    /// Sends as much as the socket takes, at most once in each `gap`.
+    pub fn flush(&mut self, now: Instant, gap: Duration) -> io::Result<()> {
         if now > self.heard + SILENCE_MAX {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "it has gone silent"));
         }
@@ -110,9 +117,10 @@ impl Link {
                 if let Err(error) = self.tls.write_tls(&mut self.socket) {
                     return unless_busy(error);
                 }
-            } else if self.outgoing.is_empty() {
+            } else if self.outgoing.is_empty() || now < self.next_write {
                 return Ok(());
             } else {
+                self.next_write = now + gap;
                 self.tls.writer().write_all(&self.outgoing)?;
                 self.outgoing.clear();
             }
