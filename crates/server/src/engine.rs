@@ -21,7 +21,7 @@ use store::Store;
 use crate::beat::Beat;
 use crate::front::Replies;
 use crate::inbox::{Arrival, Inbox};
-use crate::link::Link;
+use crate::link::{self, Link};
 use crate::replayers::Replayers;
 
 /// A transfer meets about six turns, and waits half of this for each.
@@ -87,8 +87,7 @@ impl Engine {
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
         let mut beat = Beat::new(BEAT);
-        let micros = std::env::var("X_PEER").ok().and_then(|it| it.parse().ok()).unwrap_or(0);
-        let write_gap = Time::from_micros(micros * self.links.0.len().saturating_sub(7) as u64);
+        let write_gap = link::write_gap(self.links.0.len());
         loop {
             beat.rest();
             let mut readable = self.wait()?.into_iter();

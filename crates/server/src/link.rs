@@ -19,6 +19,15 @@ const UNSENT_BYTES_MAX: usize = 32 << 20;
 /// notice that it had healed, so a silent link is made anew.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
+/// How long a link waits between two writes, in a cluster of this many nodes.
+///
+/// Every node has something for every other at each beat, so packets would grow with the square of the
+/// cluster. With the gap, they grow about as the cluster does. A link that has been quiet writes at once.
+pub(crate) fn write_gap(nodes: usize) -> Duration {
+    const NODES_AT_THE_BEAT: usize = 7;
+    Duration::from_micros(60) * nodes.saturating_sub(NODES_AT_THE_BEAT) as u32
+}
+
 pub(crate) struct Link {
     socket: TcpStream,
     tls: rustls::Connection,
