@@ -21,7 +21,7 @@ pub struct GroupWrite {
     pub clear: bool,
     /// Consecutive. They replace every stored entry from the first one's index on.
     pub entries: Vec<Entry>,
-    /// Drops the entries below this index. It costs time for each entry that stays, so ask seldom.
+    /// Drops the entries below this index.
     pub compact_below: Option<u64>,
     /// Replaces the group's state.
     pub state: Vec<u8>,

@@ -4,13 +4,17 @@
 //! caches the last block read for each thread, whichever engine that came from, so a thread reads from
 //! only one `Log` in its life.
 
+mod chunks;
 mod files;
 
+use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use raft_engine::internals::{FileId, FileNameExt};
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use replication::disk::{Entry, LogRead, LogWrite, StoredGroup, StoredLog};
@@ -19,6 +23,7 @@ use replication::{GroupId, Position};
 use crate::control::Control;
 use crate::error::{damage, is_damage};
 use crate::files::{Reaper, create_dir, sync_dir};
+use chunks::{Chunk, Chunks};
 use files::LogFiles;
 
 /// Below this many files nothing is purged. Purged files are reused, which makes their syncs cheaper.
@@ -47,6 +52,7 @@ impl MessageExt for Entries {
 
 pub struct Log {
     engine: Engine<LogFiles>,
+    chunks: Mutex<Chunks>,
     kept_len: usize,
     purge_at_len: AtomicUsize,
     entries_since_purge: AtomicU64,
@@ -69,7 +75,8 @@ impl Log {
         sync_dir(dir)?;
         // The engine counts one file more than its threshold does: that of the copied entries.
         let kept_len = (file_len * (FILES_KEPT + 1)) as usize;
-        Ok(Self { engine, kept_len, purge_at_len: kept_len.into(), entries_since_purge: 0.into() })
+        let chunks = Chunks::with_keys(engine.raft_groups()).into();
+        Ok(Self { engine, chunks, kept_len, purge_at_len: kept_len.into(), entries_since_purge: 0.into() })
     }
 
     pub fn mark_founding(&self) -> io::Result<()> {
@@ -88,10 +95,9 @@ impl Log {
             if write.clear {
                 batch.add_command(group, Command::Clean);
             }
-            batch.add_entries::<Entries>(group, &write.entries).map_err(to_io)?;
+            self.chunks.lock().write(&write, batch).map_err(to_io)?;
             self.entries_since_purge.fetch_add(write.entries.len() as u64, Relaxed);
             if let Some(index) = write.compact_below {
-                batch.add_command(group, Command::Compact { index });
                 batch.put(group, COMPACTED_BELOW.to_vec(), index.to_le_bytes().into()).map_err(to_io)?;
             }
             batch.put(group, STATE.to_vec(), write.state).map_err(to_io)?;
@@ -100,6 +106,7 @@ impl Log {
     }
 
     /// A damaged entry counts as no longer stored, so that the peer is sent a checkpoint instead.
+    /// A read ends with the chunk in which it begins.
     pub fn read(&self, LogRead { group, from, to, bytes_max }: LogRead) -> io::Result<Vec<Entry>> {
         let mut entries = Vec::new();
         let read = self.read_into(&mut entries, group, from..to, Some(bytes_max));
@@ -119,15 +126,19 @@ impl Log {
     /// next purge waits until the log has grown by half, when such a group has left that fifth.
     pub fn purge(&self) -> io::Result<()> {
         let logged = self.entries_since_purge.swap(0, Relaxed);
-        let held = |&group: &u64| {
-            Some(self.engine.last_index(group)?.saturating_sub(self.engine.first_index(group)?))
+        let held = |keys: Vec<u64>| {
+            let groups: BTreeSet<_> =
+                keys.into_iter().filter_map(Chunk::with_key).map(|it| it.group).collect();
+            groups
+                .into_iter()
+                .filter_map(|group| self.span(group))
+                .map(|span| span.end - span.start)
+                .sum::<u64>()
         };
         let purge = || {
             for _ in 0..PURGES_TO_FORCE_A_COPY {
                 let in_the_way = self.engine.purge_expired_files().map_err(to_io)?;
-                if in_the_way.is_empty()
-                    || in_the_way.iter().filter_map(held).sum::<u64>() > logged / QUIET_SHARE
-                {
+                if in_the_way.is_empty() || held(in_the_way) > logged / QUIET_SHARE {
                     break;
                 }
             }
@@ -146,8 +157,12 @@ impl Log {
                 continue;
             };
             let mut entries = Vec::new();
-            let from = checkpoint_index(group).max(self.engine.first_index(number)).unwrap_or(0);
-            self.read_into(&mut entries, group, from..u64::MAX, None)?;
+            let span = self.span(group).unwrap_or_default();
+            let from = checkpoint_index(group).unwrap_or(0).max(span.start);
+            for chunk in self.chunks.lock().of(group).into_iter().filter(|&it| it >= Chunk::of(group, from)) {
+                let start = self.span_of(chunk).map_or(from, |span| span.start.max(from));
+                self.read_into(&mut entries, group, start..span.end, None)?;
+            }
             groups.push(StoredGroup { group, state, entries });
         }
         groups.sort_by_key(|stored| stored.group);
@@ -157,10 +172,9 @@ impl Log {
 
     /// Whether the log takes up where this checkpoint leaves off. If not, a file has been lost.
     pub fn follows_on(&self, group: GroupId, checkpoint_index: Option<u64>) -> bool {
-        let group = group.0.into();
-        let compacted_below = self.engine.get(group, COMPACTED_BELOW);
+        let compacted_below = self.engine.get(group.0.into(), COMPACTED_BELOW);
         let compacted_below = compacted_below.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes);
-        let first = self.engine.first_index(group).max(compacted_below);
+        let first = self.span(group).map(|span| span.start).max(compacted_below);
         first <= Some(checkpoint_index.unwrap_or(Position::ORIGIN.index) + 1)
     }
 
@@ -176,19 +190,30 @@ impl Log {
         Ok(())
     }
 
+    /// The indexes of a group's entries, as far back as they are unbroken.
+    fn span(&self, group: GroupId) -> Option<Range<u64>> {
+        let chunks = self.chunks.lock().of(group);
+        let spans = chunks.into_iter().filter_map(|chunk| self.span_of(chunk));
+        spans.reduce(|older, newer| if older.end == newer.start { older.start..newer.end } else { newer })
+    }
+
+    fn span_of(&self, chunk: Chunk) -> Option<Range<u64>> {
+        Some(self.engine.first_index(chunk.key())?..self.engine.last_index(chunk.key())? + 1)
+    }
+
     fn read_into(
         &self,
         entries: &mut Vec<Entry>,
         group: GroupId,
-        wanted: std::ops::Range<u64>,
+        wanted: Range<u64>,
         bytes_max: Option<usize>,
     ) -> io::Result<()> {
-        let group = group.0.into();
-        let end = self.engine.last_index(group).map_or(0, |last| wanted.end.min(last + 1));
+        let chunk = Chunk::of(group, wanted.start);
+        let end = self.span_of(chunk).map_or(0, |span| wanted.end.min(span.end));
         if wanted.start >= end {
             return Ok(());
         }
-        match self.engine.fetch_entries_to::<Entries>(group, wanted.start, end, bytes_max, entries) {
+        match self.engine.fetch_entries_to::<Entries>(chunk.key(), wanted.start, end, bytes_max, entries) {
             Ok(_) | Err(raft_engine::Error::EntryCompacted | raft_engine::Error::EntryNotFound) => Ok(()),
             Err(error) => Err(to_io(error)),
         }

@@ -1,6 +1,8 @@
 //! What the log has acknowledged is there after a crash, and the log stays small.
 
 use node::disk::{Done, Job, Stored};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use replication::GroupId;
 use replication::disk::{GroupWrite, LogRead, LogWrite};
 
@@ -165,4 +167,40 @@ fn files_that_were_waiting_for_reuse_at_a_crash_are_not_left_behind() {
 
     assert_eq!(found(&machine.start(), 0).len(), 300);
     assert!(!kept.exists());
+}
+
+/// The writes straddle chunks, files and purges, and one group is often quiet enough to be copied forward.
+#[test]
+fn the_log_is_what_was_written_through_any_mix_of_overwrites_compactions_and_crashes() {
+    for seed in 0..4 {
+        let (mut dice, mut machine) = (StdRng::seed_from_u64(seed), Machine::founder(&[]));
+        let mut logs = [(); 2].map(|()| (1, Vec::new()));
+        for term in 1..=120 {
+            let group = u16::from(dice.random_ratio(1, 12));
+            let (base, log) = &mut logs[usize::from(group)];
+            let (clear, end) = (dice.random_ratio(1, 15), *base + log.len() as u64);
+            if clear {
+                *base = dice.random_range(*base..end + 3_000);
+            }
+            let kept = if clear { 0 } else { log.len() };
+            let kept = if dice.random_ratio(1, 3) { dice.random_range(0..=kept) } else { kept };
+            let first = *base + kept as u64;
+            let counts = [1, dice.random_range(1..2_500), (first + 1).next_multiple_of(1_024) - first];
+            let write = entries(group, first..first + counts[dice.random_range(0..3)], term);
+            log.splice(kept.., write.entries.clone());
+            let dropped = [0, 0, dice.random_range(0..=log.len()), log.len()][dice.random_range(0..4)];
+            *base += log.drain(..dropped).len() as u64;
+            machine.log([GroupWrite { clear, compact_below: (dropped > 0).then_some(*base), ..write }]);
+            assert_eq!(read(&machine, logs[0].0 - 1, u64::MAX, 0), [0; 0]);
+
+            if term % 10 == 0 {
+                for stored in machine.restart().log.groups {
+                    assert!(
+                        stored.entries == logs[usize::from(stored.group.0)].1,
+                        "seed {seed}, term {term}"
+                    );
+                }
+            }
+        }
+    }
 }
