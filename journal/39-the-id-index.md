@@ -14,7 +14,7 @@ that need 400 MB in the runs. Files were in memory, so a "read" is a system call
 | CPU for an ID: the first 20 million, and the last | 4.5 µs, 14.6 | 0.46, 0.67 |
 | Bytes written for an ID, likewise | 202, 492 | 74, 139 |
 | The most written in one step, and the longest step | 354 MB, 17 s | 18 MB, 0.2 s |
-| The whole race | 35 min | 2.5 min |
+| The whole race (lsm-tree also rests 5 ms for each file that it frees) | 35 min | 2.5 min |
 | Kept on disk | 5.1 GB in 2,459 files | 4.7 GB in 22, with the merges under way |
 | The process's memory | 97 MB | 88 MB |
 | A new ID at 20 million, with all filters in memory | 5.0 µs | 0.9 |
@@ -22,7 +22,7 @@ that need 400 MB in the runs. Files were in memory, so a "read" is a system call
 | … and reads | **1.2** | 6.0 |
 | An old ID: mean, and reads | 31 µs, 2.9 | 12, 7.0 |
 
-We kept the runs. lsm-tree rewrites a whole level at a time, in one burst, on the disk that the log is waiting for. And a new ID
+We kept the runs. lsm-tree rewrites hundreds of megabytes in one burst, on the disk that the log is waiting for. And a new ID
 can now be ruled out on the engine's own thread, with no hand-over.
 
 ## What made them small enough to own
