@@ -45,6 +45,8 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [39 The ID index](39-the-id-index.md): sorted runs against lsm-tree at 200 million IDs, and where they lose.
 - [40 The drift](40-the-drift.md): three wrong guesses, and a list that every replica copied at the same moment.
 - [41 Fewer bytes](41-fewer-bytes.md): checkpoints of changes, the time to start, and the pace of a rejoin.
+- [49 The feed, and statements](49-the-feed.md): an index inside the archive, a cursor that is only counts, and one beat for all followers.
+- [50 Lookups](50-lookups.md): three ways to a wrong "unknown", 12 bugs planted, and the one that the seeds missed.
 - [51 The cut-off](51-the-cut-off.md): sums kept as postings go by, and one mark down each channel.
 - [52 Operators' orders](52-operators-orders.md): one register for IDs and the audit log, and what keeping it in memory costs.
 - [53 Checking changes and cut-offs](53-checking-changes-and-cut-offs.md): 12 bugs planted, and the four that chance did not find.
