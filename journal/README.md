@@ -53,5 +53,8 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [52 Operators' orders](52-operators-orders.md): one register for IDs and the audit log, and what keeping it in memory costs.
 - [53 Checking changes and cut-offs](53-checking-changes-and-cut-offs.md): 12 bugs planted, and the four that chance did not find.
 - [57 Java and Python](57-java-and-python.md): an unknown outcome is a value, and a cut-off site that kept its callers waiting.
+- [54 Fairness](54-fairness.md): no quota, three places where a flood got ahead, and the payroll that stays slow.
+- [55 Revocation](55-revocation.md): a set that only grows, swapped before a link carries anything else.
+- [56 Fuzzing](56-fuzzing.md): against a real cluster, and the three times that the fuzzer was too shallow.
 - [58 Watching a node](58-watching-a-node.md): a tenth of a microsecond a transfer, and a log that is also the timeline.
 - [59 The console](59-the-console.md): a login with no cookie and no new port, and the false things that its screenshots showed.

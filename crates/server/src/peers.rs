@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{Shutdown, TcpListener, TcpStream, ToSocketAddrs};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use cluster::{Certificate, Cluster, Identity, PolicyFile};
@@ -27,6 +27,7 @@ use crate::{setup, spawn};
 
 const DIAL_EVERY: Duration = Duration::from_millis(50);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A handshake is cut off once this many others have begun, so that strangers who stall keep no peer out.
 const HANDSHAKES_MAX: usize = 256;
@@ -39,6 +40,7 @@ pub(crate) struct Peers(Arc<Directory>);
 struct Directory {
     config: Config,
     hello: Hello,
+    complained: Mutex<Option<Instant>>,
     gossip: Gossip,
     addresses: BTreeMap<NodeId, (String, ServerName<'static>)>,
     client_tls: Arc<ClientConfig>,
@@ -60,6 +62,7 @@ impl Peers {
             config: config.clone(),
             hello: Hello::new(config),
             gossip: Gossip::start(policy)?,
+            complained: Mutex::default(),
             addresses: config.topology.nodes().zip(cluster.nodes.iter().map(address)).collect(),
             server_tls: cluster.peer_server_tls(me)?,
             client_tls: cluster.peer_client_tls(me)?,
@@ -173,9 +176,20 @@ impl Directory {
         // Connections that merely break are the dialler's to report.
         if let (Err(error), Ok(from)) = (serve(), from)
             && error.kind() == io::ErrorKind::InvalidData
+            && self.may_complain()
         {
             tracing::warn!("turned away {from} at the peers' port: {error}");
         }
+    }
+
+    /// A stranger, or a node that is revoked, may knock many times a second for ever.
+    fn may_complain(&self) -> bool {
+        let mut last = self.complained.lock().expect("nothing panics while holding it");
+        let is_due = last.is_none_or(|at| at.elapsed() >= COMPLAINT_GAP);
+        if is_due {
+            *last = Some(Instant::now());
+        }
+        is_due
     }
 
     fn identify(&self, connection: &ServerConnection) -> Option<NodeId> {
