@@ -100,7 +100,7 @@ func (v *Verdict) judgeChanges() {
 			continue
 		}
 		lowest, highest := book.lowest(f.sent, f.acked), book.highest(f.sent, f.acked)
-		// A repeat of an old debit holds funds for a moment, so this refusal is never provably false.
+		// The API does not say when a debit stops holding funds. Doubtful cases are counted below: see docs/audit.md.
 		isTrue := f.Got.Reason == "debits_in_flight"
 		switch f.Ask.Action + " " + f.Got.Reason {
 		case "block ", "unblock ":
