@@ -1,0 +1,57 @@
+# 60 The second audit
+
+**Problem.** Since [33](33-power-loss-on-real-machines.md), transfers are answered after one round ([35](35-one-round.md)), checkpoints
+and the ID index were rewritten, and there are lookups, feeds, statements, cut-offs and changes. Their authors also wrote their checks.
+A second reviewer, who wrote none of it, rebuilt the first one's driver as [`audit/`](../audit). [docs/audit.md](../docs/audit.md) has
+the promises and the counts.
+
+## Choices
+- **Bounds, not a search.** A general linearizability checker must search among the transfers in flight, and an outage leaves
+  hundreds on one account. We bound each balance by what was sent and what was acknowledged, and shape the traffic so that the bounds
+  meet: two reads in three have one right answer. We did not try Porcupine.
+- **Aim at the instant after an answer.** In each of twelve rings one sum goes round, so every payment spends a credit that was only just
+  acknowledged. Changes and huge credits are kept to a few a second in each partition: each opens a fence, and while one is open
+  nothing is answered in one round.
+- **Do not wait for a frozen node.** With only a 2 s time-out, every worker would soon be waiting on it, just when the traffic matters.
+  A request that is silent for 300 ms goes to the other site too.
+
+## Can it fail?
+All 49 errors planted in a record are caught, each by the rule meant for it. That shows only that the rules work. To test the aim, we
+built a node whose new leader serves reads and debits without waiting for its fence. One run of 120 s found 5 stale reads in 85,786,
+and 1 false decline in 46,310. So the aim is good enough, but only just: a short run proves little.
+
+The first reviewer's checker once flagged two declines as false, and that record is lost. It did leave unanswered debits out of P6's
+sum, which would explain them; we cannot say that it does. The new one counts such a debit as possibly settled, and never deletes a record.
+
+## What reading found
+Neither bug had shown in any random run, inside or outside. Both came from one question: the fence stops a leader from foreseeing
+*credits* beyond an echo, so what of the debits' *endings*, which it had since learnt to foresee too?
+
+- **A statement lacked an acknowledged debit.** It begins with a balance read, which ends once the leader holds the ending. If that came
+  behind the echo of an open fence, the next leader could close the same fence without it, and serve the statement's second step.
+- **A deposed leader panicked.** A late route can bring it the ending of a reservation that only its successor knows of.
+
+Each got a script that failed with 20 seeds of 20. Our first fix, for the panic alone, was to pass over an ending that fits no
+reservation. It hid a broken invariant and left the first bug. The second is the rule that credits already had: nothing is foreseen beyond
+an echo. A successor's mark precedes its votes, so that cures both, and both scripts pass with 200 seeds.
+
+We also looked for, and did not find: a ruling foreseen that differs from the one made, a credit that a chain of new leaders loses
+track of, a read that goes back in time, and a stack of checkpoints that a crash leaves wrongly joined.
+
+## What running found
+Two of 1,185 closings were refused for `debits_in_flight` after the last debit was acknowledged, each just after a leader was cut off.
+Either the change joined an open fence ([52](52-operators-orders.md)), or a resent debit held funds a second time. The record cannot say which.
+
+The first reviewer's 204 probes with bad input and attacks pass. So do 250 starts on a damaged folder, though that folder was too small to have a checkpoint.
+
+## Changes to tests since `7a9ad1c`
+| Change | As strict? |
+|---|---|
+| `audit_outcome` takes two durable votes for a durable ruling (`4348fbf`) | Yes. The log must later make that very ruling. For a parked debit it looks at the entry that asked and not the one that voted, but every entry is checked as it commits. |
+| The fake disk cuts back an archive at an override (`eeec67d`) | Yes, and it adds a check. But seed 44633 passes because the *fake* changed; only the store's own stories test the real fix. |
+| The store's story of a lost history became six | Yes. The stop is still required for confirmed bytes; for the others, stopping was the bug. |
+| The lost-log story, and the test of a failover's log | Both are new, and can fail. The second checks two chains of events and not one order, rightly, as a grant can arrive first. Their earlier drafts were never committed, so we could not compare. |
+| A connection's allowance became a member's share | Stricter for reads. No test now fills one connection with 16,384 uncollected calls and looks at the refusal. |
+| The OpenAPI test moved to a real cluster | Stricter, except that an optional field which is never served now passes. |
+| The checkers allow for changed limits and statuses | The same where no operator acts. The simulator's last look uses the highest limit, but each posting is now held to the one in force. |
+| The index's damage story, and `carry` in the ledger's stories | Equivalent. |
