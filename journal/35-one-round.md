@@ -76,3 +76,8 @@ and demands that the log later make that very ruling. We removed each new rule i
 | Nothing is foreseen beyond an echo | yes | 0 |
 | A huge credit waits for a fence | yes | 0 |
 | The first debit vote is the one foreseen | yes | 0 |
+
+## What we still got wrong
+An outside reviewer found two holes by reading, which no seed had hit. We had stopped foreseeing *credits* at an echo, and not the
+*endings* that reads take early. So a deposed leader could panic on its successor's reservation, and a statement could lack an
+acknowledged debit. The same rule now covers both (`95dc7c1`), and each has a script.

@@ -18,8 +18,12 @@ and so on. It follows from the log, so it is shipped, checksummed and repaired w
 
 That made the cursor simple: **a count for each partition**. It means the same on every replica, a replica that is behind just
 gives nothing, and no count leads to another member's posting. Two things are added. A keyed hash refuses a cursor that is
-mistyped or another member's, which would otherwise skip postings in silence. And each count carries a checksum of its last
-posting, because after an override the same numbers may go to other postings.
+mistyped or another member's, which would otherwise skip postings in silence. And each count carries a checksum of all its
+postings, because after an override the same numbers may go to other postings.
+
+At first that checksum was of the last posting alone. Three seeds in 100,000 broke it: the last transfer was sent again after the
+override, came to the same place with the same balance, and hid a different one before it. Each posting now stores the running
+checksum, for four bytes.
 
 ## Live
 

@@ -6,8 +6,8 @@
 use crate::account_table::Row;
 use crate::partition::State;
 use crate::{
-    AccountStatus, ArchiveBatch, Balance, Epoch, Opening, OpeningResult, OrderId, Partition, Posting, Record,
-    Transfer,
+    AccountStatus, ArchiveBatch, Balance, Epoch, FeedMark, Opening, OpeningResult, OrderId, Partition,
+    Posting, Record, Transfer,
 };
 
 impl Partition {
@@ -65,9 +65,18 @@ pub(crate) fn book(
         }
     };
     let late = epoch < positions.epoch();
-    let posting =
-        Posting { transfer, account: id, member, change, balance, epoch, late, counterparty, previous };
-    account.last_record = records.push(&Record::Posted(posting));
+    let posting = Posting {
+        transfer,
+        account: id,
+        member,
+        change,
+        balance,
+        epoch,
+        late,
+        counterparty,
+        previous,
+        mark: FeedMark::default(),
+    };
+    account.last_record = feeds.write(posting, records);
     account.balance = balance;
-    feeds.note(member, account.last_record, records);
 }

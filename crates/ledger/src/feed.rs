@@ -10,7 +10,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArchiveBatch, ArchivePosition, Epoch, Excerpt, Map, MemberId, Movement, Partition, PartitionId, Record,
+    ArchiveBatch, ArchivePosition, Epoch, Excerpt, Map, MemberId, Movement, Partition, PartitionId, Posting,
+    Record,
 };
 
 pub(crate) const FAN_OUT: usize = 16;
@@ -21,6 +22,7 @@ pub(crate) struct Feeds(Map<MemberId, Index>);
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 struct Index {
     count: u64,
+    mark: FeedMark,
     /// Oldest first: as many trees of each size as `count` has in that digit, in base `FAN_OUT`.
     roots: Vec<ArchivePosition>,
 }
@@ -37,21 +39,27 @@ struct Tree {
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct FeedPlace {
     count: u64,
-    /// Of the last posting read. If an override replaces that posting, the count alone would hide a gap.
-    mark: [u8; 4],
+    mark: FeedMark,
 }
 
 impl FeedPlace {
     pub fn pass(&mut self, movement: &Movement) {
-        *self = Self { count: self.count + 1, mark: mark(movement) };
+        *self = Self { count: self.count + 1, mark: self.mark.after(movement) };
     }
 }
 
-fn mark(movement: &Movement) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&movement.transfer.0.to_le_bytes());
-    hasher.update(&movement.balance.0.to_le_bytes());
-    hasher.finalize().to_le_bytes()
+/// A checksum of all of a feed's postings so far. If an override replaces any that a reader has passed, the
+/// count alone would hide a gap, and so might the last of them, which can come about again.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct FeedMark([u8; 4]);
+
+impl FeedMark {
+    fn after(self, Movement { transfer, balance, cutoff, .. }: &Movement) -> Self {
+        let words = [transfer.0 as u64, (transfer.0 >> 64) as u64, balance.0 as u64, cutoff.0];
+        let mut hasher = crc32fast::Hasher::new_with_initial(u32::from_le_bytes(self.0));
+        hasher.update(words.map(u64::to_le_bytes).as_flattened());
+        Self(hasher.finalize().to_le_bytes())
+    }
 }
 
 /// Asks for the postings after a place: all of them if they are at most `room`, or else `share` of them.
@@ -83,9 +91,12 @@ pub struct FeedReading {
 }
 
 impl Feeds {
-    pub fn note(&mut self, member: MemberId, posting: ArchivePosition, records: &mut ArchiveBatch) {
-        let Index { count, roots } = self.0.entry(member).or_default();
-        roots.push(posting);
+    /// Gives the posting its mark, writes it, and returns where.
+    pub fn write(&mut self, posting: Posting, records: &mut ArchiveBatch) -> ArchivePosition {
+        let Index { count, mark, roots } = self.0.entry(posting.member).or_default();
+        *mark = mark.after(&posting.into());
+        let position = records.push(&Record::Posted(Posting { mark: *mark, ..posting }));
+        roots.push(position);
         *count += 1;
         for _ in 0..count.trailing_zeros() / FAN_OUT.ilog2() {
             let (oldest, here) = (roots.len() - FAN_OUT, records.end());
@@ -93,6 +104,7 @@ impl Feeds {
             roots.truncate(oldest);
             roots.push(records.push(&Record::Index(distances)));
         }
+        position
     }
 }
 
@@ -157,7 +169,7 @@ impl FeedReading {
                 Record::Posted(posting) if len == 1 && posting.member == member => {
                     if first >= after.count {
                         excerpt.movements.push(posting.into());
-                    } else if mark(&posting.into()) != after.mark {
+                    } else if posting.mark != after.mark {
                         return Some(Excerpt::FeedLost);
                     }
                 }

@@ -17,7 +17,7 @@ use crate::account_table::{AccountTable, Page, Row};
 use crate::partition::State;
 use crate::{ArchiveBatch, ArchivePosition, Partition};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Image {

@@ -38,7 +38,7 @@ pub enum Reading {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Excerpt {
     Feed(FeedExcerpt),
-    /// The posting that the reader saw last is not in this history: an override has given it up.
+    /// A posting that the reader has passed is not in this history: an override has given it up.
     FeedLost,
     Statement(StatementExcerpt),
 }

@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::feed::FAN_OUT;
-use crate::{AccountId, Balance, Decision, Epoch, MemberId, Opening, TransferId};
+use crate::{AccountId, Balance, Decision, Epoch, FeedMark, MemberId, Opening, TransferId};
 
 /// An offset in bytes from the start of a partition's archive.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
@@ -41,6 +41,8 @@ pub struct Posting {
     pub counterparty: Option<AccountId>,
     /// The account's previous posting, or its opening.
     pub previous: ArchivePosition,
+    /// Of the member's feed in this partition, up to and including this posting.
+    pub mark: FeedMark,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]

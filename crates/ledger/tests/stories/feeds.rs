@@ -109,6 +109,15 @@ fn a_place_in_a_history_that_was_given_up_is_told_so_and_never_skips() {
 }
 
 #[test]
+fn a_place_is_lost_though_its_last_posting_came_about_again_in_the_new_history() {
+    let (mut lost, mut kept, mut place) = (Shelf::new(), Shelf::new(), FeedPlace::default());
+    lost.pay([1, 2, 3], 1, 2);
+    lost.turn_page(2, &mut place, 10);
+    kept.pay([1, 7, 3, 4], 1, 2);
+    assert!(matches!(kept.feed(2, place, 10).0, Excerpt::FeedLost));
+}
+
+#[test]
 fn any_place_at_all_gives_only_the_members_own_postings() {
     let mut shelf = Shelf::new();
     shelf.pay(0..40, 1, 2);
