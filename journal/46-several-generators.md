@@ -25,12 +25,13 @@ generator's own clock and are not affected.
 
 **What the checker then cannot see** is an answer that is stale by less than the widening: a read that misses a transfer acknowledged
 just before it, or a decline that overlooks such a credit. The widening is reported with each run. Its p99 was 1.0 ms on one machine,
-and 4 to 30 ms on our slow test network short of overload, which is as long as a transfer. Nothing that does not depend on time is
+and 4 to 50 ms on our slow test network short of overload, which is as long as a transfer. Nothing that does not depend on time is
 lost: two outcomes for an ID, a settled transfer that is missing at the end, or a sum that has drifted. The first generator's own attempts
 are exact, and so is a run with one generator, which remains the test of P4 and P6.
 
 A run that loses a generator has no verdict at all, since a missing transfer looks like money from nowhere.
 
 ## Left as it is
-The others keep their attempts in memory until the end, as the checker does. The connection between generators is plain TCP. Drills
-use one generator.
+The others keep their attempts in memory until the end, as the checker does. In the 30-minute run the widening's p99 was 7 s (its
+median 5 ms): the stamps stalled, probably behind that list each time it was copied to grow. The connection between generators is
+plain TCP. Drills use one generator.

@@ -44,6 +44,7 @@ A longer beat also delays the disk and the local steps. A gap on each link delay
 60 µs for each node past the seventh, so six nodes have none; commit `e5e746a` has the switch. We took the shorter gap because a fast
 network gains less from it and pays the same: up to the gap at each busy hop. We had no fast network on which to measure that.
 
-## What did not grow
-The witness used 0.02 to 0.06 of a core with 6 nodes and 0.06 to 0.11 with 24 at rates that they kept up with. It gets pings, and each
-partition's position four times a second. A transfer causes the same number of messages between partitions however many there are.
+## The witness
+Its process used 0.05 of a core with 6 nodes and at most 0.15 with more. We expected its traffic to follow the number of nodes alone, but it
+follows the load too: 350 packets a second from six nodes at 40,000/s, and 8,000 from 24 at 300,000/s. We have not found out which
+messages those are.

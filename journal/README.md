@@ -47,6 +47,9 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [41 Fewer bytes](41-fewer-bytes.md): checkpoints of changes, the time to start, and the pace of a rejoin.
 - [42 A beat](42-a-beat.md): threads that rest where nobody need wake them, and what each 100 µs buys.
 - [43 The highest rate](43-the-highest-rate.md): why 250,000/s is missed on one machine, and what twice as much does.
+- [46 Several generators](46-several-generators.md): one history without one clock, and what the checker then cannot see.
+- [47 More machines](47-more-machines.md): a hidden need for a local replica, and packets that grew with the square.
+- [48 Measuring scale](48-measuring-scale.md): the same test at 14 ms and at 49, and the runs that we did not publish.
 - [49 The feed, and statements](49-the-feed.md): an index inside the archive, a cursor that is only counts, and one beat for all followers.
 - [50 Lookups](50-lookups.md): three ways to a wrong "unknown", 12 bugs planted, and the one that the seeds missed.
 - [51 The cut-off](51-the-cut-off.md): sums kept as postings go by, and one mark down each channel.
