@@ -4,7 +4,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -22,14 +22,34 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 /// A folder for a lab. Commands run inside it, so the lab is `--dir .`.
 pub struct Room {
     keeper: Keeper,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Turn,
+}
+
+/// The right to run a cluster. One at a time is enough for a laptop.
+struct Turn;
+
+const CORES_A_CLUSTER: usize = 6;
+static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
+static TURN_ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    fn wait() -> Self {
+        let turns = thread::available_parallelism().unwrap().get().div_ceil(CORES_A_CLUSTER);
+        *TURN_ENDED.wait_while(TURNS_TAKEN.lock().unwrap(), |taken| *taken >= turns).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *TURNS_TAKEN.lock().unwrap() -= 1;
+        TURN_ENDED.notify_one();
+    }
 }
 
 impl Room {
-    /// Waits for the room before it to go: one cluster at a time is enough for two cores and one disk.
     pub fn new() -> Self {
-        static TURN: Mutex<()> = Mutex::new(());
-        let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+        let turn = Turn::wait();
         Self { keeper: Keeper::of_temporary_lab(PROGRAM.as_ref()).unwrap(), _turn: turn }
     }
 
