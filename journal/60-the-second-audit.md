@@ -41,6 +41,21 @@ track of, a read that goes back in time, and a stack of checkpoints that a crash
 ## What running found
 Two of 1,185 closings were refused for `debits_in_flight` after the last debit was acknowledged, each just after a leader was cut off.
 Either the change joined an open fence ([52](52-operators-orders.md)), or a resent debit held funds a second time. The record cannot say which.
+Once, with no fault, a lower limit was refused so. A debit had been told `conflict` 35 ms before, and such a one can hold funds until it is chased.
+
+On separate machines we repeated the four plans of [33](33-power-loss-on-real-machines.md) at `6e26038`, with the same rates and seeds, once each.
+Their hosts were busy, so these times compare with nothing else.
+
+| Run | Transfers of the bench | Reviewer's IDs | Violations | Median | Slowest transfer |
+|---|---|---|---|---|---|
+| Power | 11,995,112 | 194,999 | 0 | 27 ms | 11.2 s |
+| Network | 11,598,999 | 194,806 | 0 | 30 ms | 1.3 s |
+| Disks | 13,604,826 | 234,613 | 0 | 26 ms | 12.5 s |
+| Unclean | 6,799,916 | 115,119 | 0 | 30 ms | 1.1 s |
+
+In each of seven cuts one site alone answered new IDs. The node with the full disk printed its reason and then aborted, with no word of a panic;
+we have not found out why. Without `fsync`, the reviewer's checker saw one acknowledged transfer done anew, and ours 245 violations. Five of the
+six nodes then panicked within a second of starting, so little more could go wrong.
 
 The first reviewer's 204 probes with bad input and attacks pass. So do 250 starts on a damaged folder, though that folder was too small to have a checkpoint.
 
