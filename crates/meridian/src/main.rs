@@ -7,8 +7,6 @@ mod policy;
 mod progress;
 mod report;
 
-use std::process::ExitCode;
-
 use clap::Parser;
 
 use crate::commands::Command;
@@ -35,19 +33,22 @@ Example:
 
 Exit status: 0 done, 1 it ran and the answer is no, 2 it could not run.";
 
-fn main() -> ExitCode {
+fn main() {
     match CommandLine::try_parse() {
         Ok(CommandLine { json: true, command: Command::Feed(args) }) if args.follow => Report::failure(
             "usage",
             "--json prints one value; without it, --follow prints a line of JSON for each page",
         )
-        .print(true),
+        .print_and_exit(true),
         Ok(CommandLine { json, command }) => {
             let report = command.run();
-            report.unwrap_or_else(|error| Report::failure("could_not_run", format!("{error:#}"))).print(json)
+            report
+                .unwrap_or_else(|error| Report::failure("could_not_run", format!("{error:#}")))
+                .print_and_exit(json)
         }
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
-            Report::failure("usage", error.to_string().trim_start_matches("error: ").trim_end()).print(true)
+            Report::failure("usage", error.to_string().trim_start_matches("error: ").trim_end())
+                .print_and_exit(true)
         }
         Err(error) => error.exit(),
     }

@@ -5,7 +5,6 @@
 
 use std::any::Any;
 use std::io::{self, Write};
-use std::process::ExitCode;
 
 use serde::Serialize;
 use serde_json::json;
@@ -51,7 +50,7 @@ impl Report {
         Self::new(&json!({ "reason": reason, "message": message }), message).could_not_run()
     }
 
-    pub fn print(self, json: bool) -> ExitCode {
+    pub fn print_and_exit(self, json: bool) -> ! {
         // A closed pipe must not change the exit status, let alone panic.
         if self.exit == Exit::CouldNotRun {
             let _ = writeln!(io::stderr(), "error: {}", self.text);
@@ -66,6 +65,8 @@ impl Report {
                 std::thread::park();
             }
         }
-        ExitCode::from(self.exit as u8)
+        let _ = io::stdout().flush();
+        // An ordinary exit frees the TLS library's random generator, and a handshake on another thread then aborts.
+        signal_hook::low_level::exit(self.exit as i32)
     }
 }
