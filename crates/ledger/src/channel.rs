@@ -71,6 +71,11 @@ impl Delivery {
         self.from
     }
 
+    /// Whether it acknowledges more than this end has posted, which only a deposed leader can find.
+    pub fn is_ahead_of(&self, channel: &Channel) -> bool {
+        self.received > channel.posted()
+    }
+
     pub fn message_count(&self) -> u64 {
         self.messages.len() as u64
     }

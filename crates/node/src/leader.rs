@@ -106,7 +106,8 @@ impl Leader {
 
     /// Logs what is new in a delivery, and at once tells what will come of it.
     pub fn take(&mut self, mut delivery: Delivery, ledger: &Partition, config: &Config, mail: &mut Mail) {
-        if self.backlog.bytes() < BACKLOG_BYTES_MAX {
+        if self.backlog.bytes() < BACKLOG_BYTES_MAX && !delivery.is_ahead_of(ledger.channel(delivery.from()))
+        {
             let mut events = Vec::new();
             self.courier.take(&mut delivery);
             self.foresight.take(&delivery, ledger, &mut events);

@@ -15,6 +15,7 @@ scripts![
     credit_answered_by_a_lost_leader_is_read,
     credit_answered_by_a_lost_leader_is_spent,
     deposed_leader_hears_the_end_of_a_later_debit,
+    deposed_leader_hears_the_end_of_a_debit_that_it_logged,
     statement_follows_a_debit_whose_ending_a_lost_leader_held,
 ];
 
@@ -121,5 +122,25 @@ fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) 
     world.hold(move |packet| delivers(packet, P1));
     world.reach("another leads", |world| world.leader(P0).is_some());
     world.wait(300..=400);
+    world.resume();
+}
+
+/// a1 logs the debit and never hears that it committed, so its successor sends the vote before any mark.
+fn deposed_leader_hears_the_end_of_a_debit_that_it_logged(world: &mut World) {
+    world.level_out();
+    let creditor = Nodes::from_iter(world.leader(P1));
+    let heir = if creditor == B1 { B2 } else { B1 };
+    world.hold(move |packet| {
+        packet.goes(ALL, A1) && packet.kind().is_some()
+            || packet.goes(heir, creditor) && packet.kind() == Some(PacketKind::Ping)
+    });
+    let transfer = world.clients.workload.probe_transfer_between(P0, P1);
+    world.call(heir.id(), Caller::Operator, Call::Transfer(transfer));
+    world.wait(15..=20);
+    world.campaign(heir, P0);
+    world.reach("another leads", |world| world.leader(P0) == Some(heir.id()));
+    world.reach("the credit commits", |world| world.audit.truth(P1).ruling(transfer.id).is_some());
+    world.wait(5..=10);
+    world.require("a1 still thinks that it leads", world.member(A1).leads);
     world.resume();
 }
