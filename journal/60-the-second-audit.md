@@ -33,7 +33,7 @@ Neither bug had shown in any random run, inside or outside. Both came from one q
 
 Each got a script that failed with 20 seeds of 20. Our first fix, for the panic alone, was to pass over an ending that fits no
 reservation. It hid a broken invariant and left the first bug. The second is the rule that credits already had: nothing is foreseen beyond
-an echo. A successor's mark precedes its votes, so that cures both, and both scripts pass with 200 seeds.
+an echo. A successor's mark precedes its own votes, so both scripts pass with 200 seeds. One case remained: see the last section.
 
 We also looked for, and did not find: a ruling foreseen that differs from the one made, a credit that a chain of new leaders loses
 track of, a read that goes back in time, and a stack of checkpoints that a crash leaves wrongly joined.
@@ -54,7 +54,7 @@ Their hosts were busy, so these times compare with nothing else.
 | Unclean | 6,799,916 | 115,119 | 0 | 30 ms | 1.1 s |
 
 In each of seven cuts one site alone answered new IDs. The node with the full disk printed its reason and then aborted, with no word of a panic;
-we have not found out why. Without `fsync`, the reviewer's checker saw one acknowledged transfer done anew, and ours 245 violations. Five of the
+the last section says why. Without `fsync`, the reviewer's checker saw one acknowledged transfer done anew, and ours 245 violations. Five of the
 six nodes then panicked within a second of starting, so little more could go wrong.
 
 The first reviewer's 204 probes with bad input and attacks pass. So do 250 starts on a damaged folder, though that folder was too small to have a checkpoint.
@@ -70,3 +70,33 @@ The first reviewer's 204 probes with bad input and attacks pass. So do 250 start
 | The OpenAPI test moved to a real cluster | Stricter, except that an optional field which is never served now passes. |
 | The checkers allow for changed limits and statuses | The same where no operator acts. The simulator's last look uses the highest limit, but each posting is now held to the one in force. |
 | The index's damage story, and `carry` in the ledger's stories | Equivalent. |
+
+## Once more, after the last fixes
+A third reviewer read the last changes, and repeated the plans once each, with new seeds. The machines differ, so the times compare with nothing else.
+
+| Run | Commit | Seed | Transfers of the bench | Violations | Median | Slowest transfer |
+|---|---|---|---|---|---|---|
+| Power | `9fe973c` | 101 | 11,997,428 | 0 | 12 ms | 7.9 s |
+| Network | `9fe973c` | 102 | 11,600,361 | 0 | 13 ms | 1.4 s |
+| Disks | `9fe973c` | 103 | 13,599,762 | 0 | 12 ms | 7.0 s |
+| Unclean | `9fe973c` | 104 | 6,801,270 | 0 | 14 ms | 0.6 s |
+| Power | `55ede56` | 105 | 12,004,425 | 0 | 11 ms | 5.5 s |
+| Network | `55ede56` | 106 | 11,600,609 | 0 | 13 ms | 1.3 s |
+
+At `9fe973c` the simulator's first 100,000 seeds pass, with the three that `6e26038` was to fix. The run without `fsync` was not repeated,
+nor were the disks and unclean plans at `55ede56`.
+
+**The panic was only half fixed.** A successor also commits its predecessor's last entries, and *their* votes go out before its mark. So the
+deposed leader could hear the ending of a debit that it had logged and never applied, with no echo before it. None of those runs or seeds met
+this; a new script panicked with 20 seeds of 20. Such a delivery acknowledges more than the leader has posted, which proves that it has a
+successor, so it now drops it (`55ede56`). The script then passes with 200 seeds, every script with 10, and so do 20,000 random seeds.
+The reviewer wrote that fix, and a maintainer read it.
+
+**The abort.** The TLS library frees its random generator at exit, and a peer's handshake on another thread then aborted. Slowing the exit
+showed it 2 times of 2, and 0 of 2 after `9fe973c`, which skips the clean-up. There is no regression test. The full disk now ended with status 2.
+A demo or benchmark that is interrupted still exits in the ordinary way.
+
+**Nothing else was found** in the feed's running checksum (`6e26038`) or a cut-off site's early refusal (`a8d0288`), which touches only calls that
+have not started. Running several clusters at once in the tests (`c91a54b`) changes no assertion or limit. Two cautions remain. After an override,
+a cursor that the feed has not yet grown past is not checked, and still gets `complete_through`. And two labs that start at the same instant
+could, rarely, draw the same ports, which would fail a test and never pass one.
