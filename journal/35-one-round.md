@@ -81,3 +81,7 @@ and demands that the log later make that very ruling. We removed each new rule i
 An outside reviewer found two holes by reading, which no seed had hit. We had stopped foreseeing *credits* at an echo, and not the
 *endings* that reads take early. So a deposed leader could panic on its successor's reservation, and a statement could lack an
 acknowledged debit. The same rule now covers both (`95dc7c1`), and each has a script.
+
+A second reviewer then broke our reason for trusting that fix. "A successor's mark precedes its votes" is false for an entry that the
+successor *inherits*, so the deposed leader could still panic. It now drops a delivery that acknowledges more than it has sent, which
+proves that it has a successor (`55ede56`). Three holes in one idea, and no random run found any of them.

@@ -40,4 +40,4 @@ And replicas compact a group at the same moment, so no quorum could hide it. Our
 | **Give it each 1,024 entries as a group of their own** | Chosen. Compacting drops short lists whole |
 
 Alone, in memory, with 60,000 entries kept, a compaction and the next write took 0.03 to 0.19 ms, where they had taken 0.15 to 1.5.
-We had not measured a whole cluster with the fix when this was written.
+On a whole cluster, ten minutes then had 24 such seconds, and no drift ([36](36-the-drills-again.md)).

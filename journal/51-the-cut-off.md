@@ -37,3 +37,6 @@ the same tenth of a second as a cut-off.
 | Overloaded by other work (load 52 to 63 on 32 cores; 71 elections) | 172 ms | 1,006 ms | 1,812 ms | 1,929 ms |
 
 So a cut-off is well within its 5 s even then. The run shows nothing about p99, which the other work swamped.
+
+Later, on the same machine when quiet, with all feeds followed and two cut-offs in 62 s: the longer took 37 ms, and p99 was 12.0 ms in all and
+10.4 beside them. The feeds' lag had a p99 of 36 ms.

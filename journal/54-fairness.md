@@ -60,3 +60,7 @@ A JSON batch of 1,000 debits of one account takes 6.1 to 6.2 s (three runs), dow
   ledger for one shape of request, and the statement would show the run in the order in which it ended.
 
 A bank that needs no order among its debits should use the stream.
+
+## On a quiet machine
+One run of `meridian bench --flood 200000 --seconds 20` at `6e26038`: the others' p99 was 14.9 ms, and 22.3 in the worst 10 s. The flooding member
+was served 64,000 lookups a second.

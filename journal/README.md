@@ -41,6 +41,7 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [33 Power loss on real machines](33-power-loss-on-real-machines.md): an outside review, with its own checker, and what it found.
 - [34 The drills at full size](34-the-drills.md): outages, the rejoin, chaos, and a drift in ten quiet minutes.
 - [35 One round](35-one-round.md): two committed votes fix the outcome, and the fence that keeps it so.
+- [36 The drills again](36-the-drills-again.md): three runs of each, one miss, and stalls that we could not explain.
 - [38 Two stuck seeds](38-two-stuck-seeds.md): an archive that gives way, and two histories that end alike.
 - [39 The ID index](39-the-id-index.md): sorted runs against lsm-tree at 200 million IDs, and where they lose.
 - [40 The drift](40-the-drift.md): three wrong guesses, and a list that every replica copied at the same moment.
@@ -55,10 +56,10 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [51 The cut-off](51-the-cut-off.md): sums kept as postings go by, and one mark down each channel.
 - [52 Operators' orders](52-operators-orders.md): one register for IDs and the audit log, and what keeping it in memory costs.
 - [53 Checking changes and cut-offs](53-checking-changes-and-cut-offs.md): 12 bugs planted, and the four that chance did not find.
-- [57 Java and Python](57-java-and-python.md): an unknown outcome is a value, and a cut-off site that kept its callers waiting.
 - [54 Fairness](54-fairness.md): no quota, three places where a flood got ahead, and the payroll that stays slow.
 - [55 Revocation](55-revocation.md): a set that only grows, swapped before a link carries anything else.
 - [56 Fuzzing](56-fuzzing.md): against a real cluster, and the three times that the fuzzer was too shallow.
+- [57 Java and Python](57-java-and-python.md): an unknown outcome is a value, and a cut-off site that kept its callers waiting.
 - [58 Watching a node](58-watching-a-node.md): a tenth of a microsecond a transfer, and a log that is also the timeline.
 - [59 The console](59-the-console.md): a login with no cookie and no new port, and the false things that its screenshots showed.
 - [60 The second audit](60-the-second-audit.md): traffic aimed at the instant after an answer, and three bugs that only reading found.
