@@ -41,11 +41,12 @@ fn a_storm_of_retries_moves_no_money_twice() {
     assert!(drill("retry-storm --seconds 1")["resubmissions"].as_u64().unwrap() > 1_500);
 }
 
-/// A limit on the largest bank stands in for a full cluster, which would take a large machine to fill.
+/// A limit on every bank stands in for a full cluster, which would take a large machine to fill. Whatever
+/// the seed, the bank with the hot debtor sends 225 a second or more to each of its two nodes.
 #[test]
 fn what_a_surge_has_refused_is_decided_once_when_it_is_sent_again() {
     let room = Room::with_lab();
-    room.succeed("limits set 1 --transfers 150 --cluster lab.json");
+    room.succeed("limits set default --transfers 150 --cluster lab.json");
     let drill = format!("drill overload --highest 1500 --seconds 1 --cluster lab.json {LIGHT_LOAD}");
     let report = room.spawn(&drill).keeps_the_promises();
     assert!(report["surge_offered_per_s"].as_u64().unwrap() > 2_500);
