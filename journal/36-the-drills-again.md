@@ -26,6 +26,8 @@ transfers a second over 30 million accounts, on the machine of the [baseline](14
 - **Ten quiet minutes:** no election and no grant. The median was 8.3 ms in the first ten seconds and 8.1 in the last, so the
   [drift](40-the-drift.md) is gone. 24 seconds of 600 had a p99 over 20 ms, where 83 had.
 
+100,000 simulator seeds pass at `55ede56`.
+
 We also ran a rejoin and two chaos drills of one minute on the old code, `7a9ad1c`, on a machine swamped by builds. They had no violation.
 
 ## The stalls
