@@ -36,12 +36,14 @@ mod operator;
 mod order;
 mod partition;
 mod placement;
+mod post;
 mod read;
 mod reading;
 mod record;
 mod register;
 mod statement;
 mod transfer;
+mod view;
 
 pub use account::{Account, AccountId, AccountStatus, MemberId, Opening, OpeningResult};
 pub use change::{Change, Refusal};

@@ -4,8 +4,7 @@
 //! Invariant: over all partitions, balances plus issuers equal the debits that have been committed and
 //! are still only reserved. When nothing is in flight, that is zero.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::mem;
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +17,10 @@ use crate::feed::Feeds;
 use crate::fence::{self, Fence, Fenced};
 use crate::home::Home;
 use crate::join::{DebitVote, HomeVote, Join, Meeting};
+use crate::post::Post;
 use crate::{
-    Account, AccountId, ArchiveBatch, ArchivePosition, Channel, Command, Decision, DeclineReason, Event,
-    Expected, IdState, MemberId, MissingHalf, Outcome, PartitionId, Placement, Prior, Record, Register,
-    Request, Ruling, Transfer, TransferId,
+    AccountId, ArchiveBatch, Command, Decision, DeclineReason, Event, Expected, IdState, MemberId, Outcome,
+    PartitionId, Placement, Prior, Record, Register, Request, Ruling, Transfer, TransferId,
 };
 
 #[derive(Debug)]
@@ -40,49 +39,12 @@ pub(crate) struct State {
     pub feeds: Feeds,
     pub join: Join,
     pub fence: Fence,
-    expected: Expected,
+    pub expected: Expected,
     pub post: Post,
     pub positions: Positions,
     pub suspended: BTreeSet<MemberId>,
     /// Empty in all partitions but one.
     pub register: Register,
-}
-
-/// Sends messages to other partitions, and to this one without leaving the entry.
-#[derive(Clone, Debug, Deserialize, Serialize)]
-pub(crate) struct Post {
-    pub id: PartitionId,
-    pub placement: Placement,
-    channels: Vec<Channel>,
-    #[serde(skip)]
-    inbox: VecDeque<Message>,
-}
-
-impl Post {
-    pub fn send(&mut self, message: Message) {
-        let to = match message {
-            Message::HomeVote(request, _) | Message::DebitVote(request, _) => {
-                self.placement.of_account(request.transfer.credit)
-            }
-            Message::EndClaim(id, _) => self.placement.of_id(id),
-            Message::EndDebit { transfer, .. } => self.placement.of_account(transfer.debit),
-            Message::Office(_) => Register::KEEPER,
-            Message::Mark(..) | Message::Echo(_) => unreachable!("a fence names its partitions"),
-        };
-        self.send_to(to, message);
-    }
-
-    pub fn send_to(&mut self, to: PartitionId, message: Message) {
-        if to == self.id {
-            self.inbox.push_back(message);
-        } else {
-            self.channels[to.index()].post(message);
-        }
-    }
-
-    pub fn debit_votes(&mut self) -> impl FnMut(Request, DebitVote) {
-        |request, vote| self.send(Message::DebitVote(request, vote))
-    }
 }
 
 impl Partition {
@@ -95,8 +57,6 @@ impl Partition {
 
     /// All replicas of a partition must be given the same `recall`.
     pub fn with_recall(id: PartitionId, placement: Placement, recall: usize) -> Self {
-        let channels = placement.all().map(|_| Channel::default()).collect();
-        let post = Post { id, placement, channels, inbox: VecDeque::new() };
         let state = State {
             home: Home::new(recall),
             debits: Debits::default(),
@@ -104,7 +64,7 @@ impl Partition {
             join: Join::default(),
             fence: Fence::default(),
             expected: Expected::default(),
-            post,
+            post: Post::new(id, placement),
             positions: Positions::new(placement),
             suspended: BTreeSet::new(),
             register: Register::default(),
@@ -138,10 +98,7 @@ impl Partition {
         match command {
             Command::Claim(request, prior) => self.claim(request, prior, events),
             Command::Reserve(request) => self.reserve(request),
-            Command::Deliver(delivery) => {
-                let Post { channels, inbox, .. } = &mut self.state.post;
-                inbox.extend(channels[delivery.from().index()].accept(delivery));
-            }
+            Command::Deliver(delivery) => self.state.post.accept(delivery),
             Command::Open(origin, openings, signature) => {
                 let results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
                 self.report_openings(&openings, &results, signature);
@@ -152,7 +109,7 @@ impl Partition {
             Command::Expect(account) => self.state.expected.add(account),
             Command::AgeExpected => self.state.expected.age(),
         }
-        while let Some(message) = self.state.post.inbox.pop_front() {
+        while let Some(message) = self.state.post.next_message() {
             self.receive(message, events);
         }
     }
@@ -285,80 +242,5 @@ impl Partition {
             book(account, cause, balance, &mut self.state, &mut self.records);
         }
         self.state.debits.review(account.account(&self.state.suspended), self.state.post.debit_votes());
-    }
-}
-
-/// What the node around a partition needs to see of it.
-impl Partition {
-    pub fn id(&self) -> PartitionId {
-        self.state.post.id
-    }
-
-    /// The account as it stands here. Its balance is not a read: see [`crate::Reads`].
-    pub fn account(&self, id: AccountId) -> Option<Account> {
-        self.accounts.get(id).map(|row| row.account(&self.state.suspended))
-    }
-
-    pub fn account_count(&self) -> usize {
-        self.accounts.len()
-    }
-
-    /// The sum of all balances here, the issuer's included. It visits every account.
-    pub fn net_position(&self) -> i128 {
-        let pages = self.accounts.share_pages();
-        let rows = pages.iter().flat_map(|page| page.iter());
-        self.state.positions.issuer() + rows.map(|row| i128::from(row.balance.0)).sum::<i128>()
-    }
-
-    pub fn id_state(&self, id: TransferId) -> IdState {
-        self.state.home.state(id)
-    }
-
-    /// [`Self::id_state`] knows of every decision from this position in the archive on.
-    pub fn recalls_since(&self) -> ArchivePosition {
-        self.state.home.recalls_since()
-    }
-
-    pub fn channel(&self, other: PartitionId) -> &Channel {
-        &self.state.post.channels[other.index()]
-    }
-
-    pub(crate) fn messages_received(&self) -> u64 {
-        self.state.post.channels.iter().map(Channel::received).sum()
-    }
-
-    pub fn expected(&self) -> &Expected {
-        &self.state.expected
-    }
-
-    pub fn lone_votes(&self) -> impl Iterator<Item = Transfer> {
-        self.state.join.lone()
-    }
-
-    pub fn missing_half(&self, transfer: Transfer) -> Option<MissingHalf> {
-        self.state.join.missing_half(transfer)
-    }
-
-    /// Open claims, held debits, lone votes, orders under way and messages not yet acknowledged.
-    pub fn work_in_flight(&self) -> usize {
-        let State { home, debits, join, fence, post, register, .. } = &self.state;
-        let unacknowledged: u64 = post.channels.iter().map(|it| it.posted() - it.acknowledged()).sum();
-        home.open_claims()
-            + debits.held()
-            + join.lone().len()
-            + fence.waiting()
-            + register.orders_under_way()
-            + unacknowledged as usize
-    }
-
-    /// Where the next record goes.
-    pub fn archive_end(&self) -> ArchivePosition {
-        self.records.end()
-    }
-
-    /// The records written since the last call, if any.
-    pub fn take_records(&mut self) -> Option<ArchiveBatch> {
-        let next = ArchiveBatch::at(self.records.end());
-        (!self.records.bytes.is_empty()).then(|| mem::replace(&mut self.records, next))
     }
 }

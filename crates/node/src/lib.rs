@@ -9,6 +9,7 @@
 //! whose ruling goes back to the gateway. `chaser` sends a lost half again.
 
 mod chaser;
+mod config;
 mod confirmation;
 mod courier;
 mod desk;
@@ -27,9 +28,10 @@ mod replica;
 mod status;
 mod tuning;
 
+pub use config::Config;
 pub use entry::commands;
 pub use message::{Message, Work};
-pub use node::{CallId, Config, Effect, Input, Node};
+pub use node::{CallId, Effect, Input, Node};
 pub use replay::Replay;
 pub use replication::Time;
 pub use tuning::Tuning;

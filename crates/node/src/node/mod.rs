@@ -1,13 +1,15 @@
-//! The wiring: passes each input to the part that it is for, and runs a turn of all the parts.
+//! The wiring: a node's parts, and the order in which a turn runs them.
 //!
 //! The witness is a node too, with no replicas and no use for its gateway.
+
+mod inputs;
 
 use std::collections::BTreeMap;
 use std::mem;
 
-use ledger::{Partition, PartitionId, Placement};
-use replication::{Location, NodeId, Replicator, Topology};
-use service::{Call, Caller, Reply, RetryReason, Status};
+use ledger::{Partition, PartitionId};
+use replication::{NodeId, Replicator};
+use service::{Call, Caller, Reply, Status};
 
 use crate::disk::{Checkpoint, Done, Job, Stored};
 use crate::gateway::Gateway;
@@ -15,35 +17,7 @@ use crate::mail::Mail;
 use crate::message::Era;
 use crate::replica::Replica;
 use crate::status::{self, Copies};
-use crate::{Message, Replay, Time, Tuning, group, loss};
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    pub me: NodeId,
-    pub topology: Topology,
-    /// The witness makes no use of the key.
-    pub placement: Placement,
-    pub tuning: Tuning,
-}
-
-impl Config {
-    /// The partitions of which this node has a replica.
-    pub fn partitions_held(&self) -> impl Iterator<Item = PartitionId> {
-        self.placement.all().filter(|&partition| self.topology.replicas(group(partition)).contains(&self.me))
-    }
-
-    /// A partition's replicas: this node, then those of its site, then the rest.
-    pub fn replicas_by_distance(&self, partition: PartitionId) -> Vec<NodeId> {
-        let mut replicas = self.topology.replicas(group(partition));
-        let here = self.topology.location(self.me);
-        replicas.sort_by_key(|&node| self.topology.location(node) != here);
-        // Spreads a site's gateways over its replicas, which matters where a hot account lives.
-        let in_a_site = replicas.len() / 2;
-        replicas[..in_a_site].rotate_left(usize::from(self.me.0) % in_a_site);
-        replicas.sort_by_key(|&node| node != self.me);
-        replicas
-    }
-}
+use crate::{Config, Message, Replay, Time, group, loss};
 
 /// Chosen by whoever makes the call, to match its reply.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -193,85 +167,6 @@ impl Node {
     #[cfg(feature = "simulation")]
     pub fn replicator_mut(&mut self) -> &mut Replicator {
         &mut self.replicator
-    }
-
-    fn call(&mut self, id: CallId, caller: Caller, call: Call) {
-        let reply = match call {
-            Call::Status => Reply::Status(Box::new(self.status())),
-            Call::DeclareLost(_) if caller != Caller::Operator => Reply::Forbidden,
-            Call::DeclareLost(loss) => {
-                Reply::Loss(Box::new(loss::answer(&loss, &mut self.replicator, &self.config.topology)))
-            }
-            _ if self.replicator.is_fenced() => Reply::Retry(RetryReason::DeclaredLost),
-            _ if self.config.topology.location(self.config.me) == Location::Witness => {
-                Reply::Retry(RetryReason::Witness)
-            }
-            call => return self.gateway.call(id, caller, call, &self.config, &mut self.mail),
-        };
-        self.mail.effects.push(Effect::Reply(id, reply));
-    }
-
-    fn receive(&mut self, from: NodeId, message: Message) {
-        let Self { replicator, replicas, config, mail, .. } = self;
-        match message {
-            Message::Replication(packet) => replicator.receive(mail.now, from, packet),
-            _ if replicator.is_fenced() => {}
-            // The witness is in less trusted hands, and has no business with the ledger.
-            _ if config.topology.location(from) == Location::Witness => {}
-            Message::Ask(partition, origin, question) => {
-                if let Some(replica) = replicas.get_mut(&partition) {
-                    replica.ask(origin, question, mail);
-                }
-            }
-            Message::Work(era, ..) | Message::Answer(era, ..) if era != mail.era => {}
-            Message::Work(_, partition, work) => {
-                if let Some(replica) = replicas.get_mut(&partition) {
-                    replica.follow_role(replicator, config, mail);
-                    replica.work(work, replicator, config, mail);
-                }
-            }
-            Message::Answer(_, origin, answer) => self.gateway.answer(origin, answer, mail),
-            Message::Copying(progress) => self.copies.heard(from, progress, mail.now),
-        }
-    }
-
-    fn disk_done(&mut self, done: Done) {
-        let Self { replicator, replicas, mail, .. } = self;
-        match done {
-            Done::LogWritten => replicator.log_written(mail.now),
-            Done::LogRead(read, entries) => replicator.log_read(read, entries),
-            Done::Archived(partition, end) => held(replicas, partition).archived(end),
-            Done::LookedUp(findings) => {
-                for (lookup, finding) in findings {
-                    held(replicas, lookup.partition).looked_up(lookup.token, finding, mail);
-                }
-            }
-            Done::ArchiveRead(excerpts) => {
-                for (read, excerpt) in excerpts {
-                    held(replicas, read.partition).desk.was_read(read, excerpt, mail);
-                }
-            }
-            Done::Checkpointed { partition, index } => {
-                self.checkpointing = false;
-                replicator.checkpointed(group(partition), index);
-            }
-            Done::Fetching { partition, bytes_done, bytes_total } => {
-                self.copies.progress(partition, bytes_done, bytes_total)
-            }
-            Done::Fetched(checkpoint) => {
-                let Checkpoint { applied, ledger } = *checkpoint;
-                self.copies.end(ledger.id());
-                if replicator.checkpoint_fetched(mail.now, group(ledger.id()), applied) {
-                    held(replicas, ledger.id()).install(ledger, mail);
-                } else {
-                    mail.effects.push(Effect::Discard(Box::new(ledger)));
-                }
-            }
-            Done::FetchFailed(partition) => {
-                self.copies.end(partition);
-                replicator.fetch_failed(mail.now, group(partition));
-            }
-        }
     }
 
     fn replicate(&mut self) {

@@ -1,0 +1,60 @@
+//! A partition's post room: it sends each message down the right channel, and queues what has come.
+//!
+//! A message to the partition itself goes straight to the inbox, and so is read within the same entry.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::command::Message;
+use crate::join::DebitVote;
+use crate::{Channel, Delivery, PartitionId, Placement, Register, Request};
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub(crate) struct Post {
+    pub id: PartitionId,
+    pub placement: Placement,
+    pub channels: Vec<Channel>,
+    #[serde(skip)]
+    inbox: VecDeque<Message>,
+}
+
+impl Post {
+    pub fn new(id: PartitionId, placement: Placement) -> Self {
+        let channels = placement.all().map(|_| Channel::default()).collect();
+        Self { id, placement, channels, inbox: VecDeque::new() }
+    }
+
+    pub fn accept(&mut self, delivery: Delivery) {
+        self.inbox.extend(self.channels[delivery.from().index()].accept(delivery));
+    }
+
+    pub fn next_message(&mut self) -> Option<Message> {
+        self.inbox.pop_front()
+    }
+
+    pub fn send(&mut self, message: Message) {
+        let to = match message {
+            Message::HomeVote(request, _) | Message::DebitVote(request, _) => {
+                self.placement.of_account(request.transfer.credit)
+            }
+            Message::EndClaim(id, _) => self.placement.of_id(id),
+            Message::EndDebit { transfer, .. } => self.placement.of_account(transfer.debit),
+            Message::Office(_) => Register::KEEPER,
+            Message::Mark(..) | Message::Echo(_) => unreachable!("a fence names its partitions"),
+        };
+        self.send_to(to, message);
+    }
+
+    pub fn send_to(&mut self, to: PartitionId, message: Message) {
+        if to == self.id {
+            self.inbox.push_back(message);
+        } else {
+            self.channels[to.index()].post(message);
+        }
+    }
+
+    pub fn debit_votes(&mut self) -> impl FnMut(Request, DebitVote) {
+        |request, vote| self.send(Message::DebitVote(request, vote))
+    }
+}

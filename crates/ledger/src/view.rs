@@ -1,0 +1,83 @@
+//! What the node around a partition needs to see of it.
+
+use std::mem;
+
+use crate::partition::State;
+use crate::{
+    Account, AccountId, ArchiveBatch, ArchivePosition, Channel, Expected, IdState, MissingHalf, Partition,
+    PartitionId, Transfer, TransferId,
+};
+
+impl Partition {
+    pub fn id(&self) -> PartitionId {
+        self.state.post.id
+    }
+
+    /// The account as it stands here. Its balance is not a read: see [`crate::Reads`].
+    pub fn account(&self, id: AccountId) -> Option<Account> {
+        self.accounts.get(id).map(|row| row.account(&self.state.suspended))
+    }
+
+    pub fn account_count(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// The sum of all balances here, the issuer's included. It visits every account.
+    pub fn net_position(&self) -> i128 {
+        let pages = self.accounts.share_pages();
+        let rows = pages.iter().flat_map(|page| page.iter());
+        self.state.positions.issuer() + rows.map(|row| i128::from(row.balance.0)).sum::<i128>()
+    }
+
+    pub fn id_state(&self, id: TransferId) -> IdState {
+        self.state.home.state(id)
+    }
+
+    /// [`Self::id_state`] knows of every decision from this position in the archive on.
+    pub fn recalls_since(&self) -> ArchivePosition {
+        self.state.home.recalls_since()
+    }
+
+    pub fn channel(&self, other: PartitionId) -> &Channel {
+        &self.state.post.channels[other.index()]
+    }
+
+    pub(crate) fn messages_received(&self) -> u64 {
+        self.state.post.channels.iter().map(Channel::received).sum()
+    }
+
+    pub fn expected(&self) -> &Expected {
+        &self.state.expected
+    }
+
+    pub fn lone_votes(&self) -> impl Iterator<Item = Transfer> {
+        self.state.join.lone()
+    }
+
+    pub fn missing_half(&self, transfer: Transfer) -> Option<MissingHalf> {
+        self.state.join.missing_half(transfer)
+    }
+
+    /// Open claims, held debits, lone votes, orders under way and messages not yet acknowledged.
+    pub fn work_in_flight(&self) -> usize {
+        let State { home, debits, join, fence, post, register, .. } = &self.state;
+        let unacknowledged: u64 = post.channels.iter().map(|it| it.posted() - it.acknowledged()).sum();
+        home.open_claims()
+            + debits.held()
+            + join.lone().len()
+            + fence.waiting()
+            + register.orders_under_way()
+            + unacknowledged as usize
+    }
+
+    /// Where the next record goes.
+    pub fn archive_end(&self) -> ArchivePosition {
+        self.records.end()
+    }
+
+    /// The records written since the last call, if any.
+    pub fn take_records(&mut self) -> Option<ArchiveBatch> {
+        let next = ArchiveBatch::at(self.records.end());
+        (!self.records.bytes.is_empty()).then(|| mem::replace(&mut self.records, next))
+    }
+}

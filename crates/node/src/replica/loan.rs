@@ -1,0 +1,72 @@
+//! A follower lends its ledger to another thread, which applies the log to it.
+//!
+//! Invariant: while the ledger is lent out there is no leader, and no more is applied.
+
+use std::mem;
+
+use ledger::{Event, Origin, Partition, Ruling};
+use replication::Replicator;
+
+use super::{APPLY_BYTES_MAX, Replica};
+use crate::mail::Mail;
+use crate::message::Question;
+use crate::{Config, Effect, Replay, Time};
+
+/// A loan lasts a turn or two however short it is, and a follower must be able to outrun its leader.
+const REPLAY_BYTES_MAX: usize = 4 * APPLY_BYTES_MAX;
+const QUESTIONS_MAX: usize = 1 << 15;
+
+/// What waits for the ledger to come back, and when it may go again.
+#[derive(Debug, Default)]
+pub(super) struct Loan {
+    questions: Vec<(Origin, Question)>,
+    /// A peer's checkpoint that is to take its place.
+    pub successor: Option<Box<Partition>>,
+    pub missed_sweep: bool,
+    pub next_at: Time,
+}
+
+impl Loan {
+    pub fn keep(&mut self, origin: Origin, question: Question) {
+        if self.questions.len() < QUESTIONS_MAX {
+            self.questions.push((origin, question));
+        }
+    }
+}
+
+impl Replica {
+    /// As follower, lends the ledger out with what has committed.
+    pub fn lend(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+        let is_led_elsewhere = mail.leader(self.id).is_some_and(|leader| leader != mail.me);
+        if self.leader.is_some() || is_led_elsewhere && mail.now < self.loan.next_at {
+            return;
+        }
+        let (entries, more) = self.take_committed(replicator, REPLAY_BYTES_MAX);
+        if let Some(ledger) = self.ledger.take_if(|_| !entries.is_empty()) {
+            self.loan.next_at = if more { mail.now } else { mail.now + config.tuning.replay_gap };
+            mail.effects.push(Effect::Replay(Replay { ledger, entries, events: Vec::new() }));
+        }
+    }
+
+    /// Returns the rulings that the replay came upon.
+    pub fn take_back(
+        &mut self,
+        Replay { mut ledger, events, .. }: Replay,
+        mail: &mut Mail,
+    ) -> impl Iterator<Item = Ruling> + use<> {
+        if let Some(successor) = self.loan.successor.take() {
+            mail.effects.push(Effect::Discard(mem::replace(&mut ledger, successor)));
+        }
+        self.ledger = Some(ledger);
+        if mem::take(&mut self.loan.missed_sweep) {
+            self.archive(mail);
+        }
+        for (origin, question) in mem::take(&mut self.loan.questions) {
+            self.ask(origin, question, mail);
+        }
+        let ruling =
+            |event: &Event| if let Event::Ruled { ruling, .. } = *event { Some(ruling) } else { None };
+        events.iter().filter_map(ruling).for_each(|ruling| self.latecomers.tell(ruling, mail));
+        events.into_iter().filter_map(move |event| ruling(&event))
+    }
+}

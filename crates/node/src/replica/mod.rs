@@ -1,0 +1,204 @@
+//! One partition on this node: it applies the log to the ledger, and passes work to its `leader` role when
+//! it has one. It also answers `questions`, keeps its `storage` fed, and as a follower makes a `loan`.
+
+mod loan;
+mod questions;
+mod storage;
+
+use std::collections::VecDeque;
+use std::mem;
+
+use ledger::{ArchivePosition, Command, Event, Partition, PartitionId, Ruling};
+use replication::Replicator;
+
+use self::loan::Loan;
+use self::questions::Asker;
+use crate::confirmation::Query;
+use crate::desk::Desk;
+use crate::latecomers::Latecomers;
+use crate::leader::Leader;
+use crate::mail::Mail;
+use crate::message::Work;
+use crate::{Config, Map, Time, group, replay};
+
+/// How much is applied at a time, so that a backlog or an import holds up nothing else for long.
+const APPLY_BYTES_MAX: usize = 64 << 10;
+const EARLY_WORK_MAX: usize = 1 << 13;
+
+#[derive(Debug)]
+pub(crate) struct Replica {
+    pub id: PartitionId,
+    /// `None` while it is lent out.
+    ledger: Option<Box<Partition>>,
+    leader: Option<Leader>,
+    pub desk: Desk,
+    latecomers: Latecomers,
+    loan: Loan,
+    /// Work for a leader that others have heard of before it was ready, with when it came.
+    early: VecDeque<(Time, Work)>,
+    lookups: Map<u64, Asker>,
+    next_lookup: u64,
+    archived: ArchivePosition,
+    /// The log applied since the last checkpoint, and the accounts that were in that one.
+    bytes_since_checkpoint: u64,
+    accounts_checkpointed: u64,
+}
+
+impl Replica {
+    pub fn new(ledger: Partition) -> Self {
+        Self {
+            id: ledger.id(),
+            leader: None,
+            desk: Desk::default(),
+            latecomers: Latecomers::default(),
+            loan: Loan::default(),
+            early: VecDeque::new(),
+            lookups: Map::default(),
+            next_lookup: 0,
+            archived: ledger.archive_end(),
+            bytes_since_checkpoint: 0,
+            accounts_checkpointed: ledger.account_count() as u64,
+            ledger: Some(Box::new(ledger)),
+        }
+    }
+
+    pub fn ledger(&self) -> Option<&Partition> {
+        self.ledger.as_deref()
+    }
+
+    /// The leader's role, if this replica has it, with the ledger.
+    pub fn leading(&mut self) -> Option<(&mut Leader, &Partition)> {
+        self.leader.as_mut().zip(self.ledger.as_deref())
+    }
+
+    /// Takes up or lays down the leader's role. Call it before anything else touches that role.
+    pub fn follow_role(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+        let Some(ledger) = &self.ledger else { return };
+        let term = replicator.leading(group(self.id));
+        if term != self.leader.as_ref().map(|leader| leader.term) {
+            let cause = replicator.cause(group(self.id));
+            self.leader = term.map(|term| Leader::new(term, cause, ledger, config, mail.now));
+            self.take_early_work(replicator, config, mail);
+        }
+    }
+
+    fn take_early_work(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+        for (_, work) in mem::take(&mut self.early) {
+            self.work(work, replicator, config, mail);
+        }
+    }
+
+    pub fn is_due_to_lead(&self, replicator: &Replicator) -> bool {
+        self.ledger.is_some() && self.leader.is_none() && replicator.leading(group(self.id)).is_some()
+    }
+
+    pub fn work(&mut self, work: Work, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+        let Some((leader, ledger)) = self.leading().filter(|(it, ledger)| it.is_ready_for(&work, ledger))
+        else {
+            if self.early.len() < EARLY_WORK_MAX {
+                self.early.push_back((mail.now, work));
+            }
+            return;
+        };
+        match work {
+            Work::Claim(..) | Work::Reserve(_) | Work::Expect(_) | Work::Open(..)
+                if !leader.takes_new_work(ledger, config) => {}
+            Work::Claim(request, prior) => leader.log(Command::Claim(request, prior)),
+            Work::Reserve(request) if !leader.is_new_reserve(request.transfer) => {}
+            Work::Reserve(request) | Work::ReserveAgain(request) => leader.log(Command::Reserve(request)),
+            Work::Expect(account) => leader.expect(account, ledger),
+            Work::ClaimAgain(request) => self.look_up(request.transfer.id, Asker::Claim(request), mail),
+            Work::Deliver(delivery, cause) => {
+                if replicator.rely_on(cause) {
+                    leader.take(delivery, ledger, config, mail);
+                }
+            }
+            Work::Open(origin, openings, signature) => leader.log(Command::Open(origin, openings, signature)),
+            Work::Order(origin, order) => leader.log(Command::Order(origin, order)),
+            Work::Read(origin, account) => {
+                leader.read(origin, Query::Balance(account), ledger.id(), replicator)
+            }
+            Work::Inquire(origin, inquiry) => {
+                leader.read(origin, Query::Office(inquiry), ledger.id(), replicator)
+            }
+            Work::Consult(origin, matter) => {
+                leader.read(origin, Query::Desk(matter), ledger.id(), replicator)
+            }
+        }
+    }
+
+    pub fn reads_confirmed(&mut self, through: u64, mail: &mut Mail) {
+        if let Some((leader, ledger)) = self.leading() {
+            leader.reads_confirmed(through, ledger, mail);
+        }
+        self.consult(mail);
+    }
+
+    fn consult(&mut self, mail: &mut Mail) {
+        let Some(matters) = self.leader.as_mut().map(|leader| mem::take(&mut leader.queries.matters)) else {
+            return;
+        };
+        self.at_desk(mail, |desk, ledger, mail| {
+            matters.into_iter().for_each(|(origin, matter)| desk.consult(origin, matter, ledger, mail));
+        });
+    }
+
+    pub fn drop_early_work(&mut self) {
+        self.early.clear();
+    }
+
+    /// As leader, applies what has committed, and tells `ruled` of each ruling. Returns whether more may wait.
+    pub fn apply(
+        &mut self,
+        replicator: &mut Replicator,
+        config: &Config,
+        mail: &mut Mail,
+        mut ruled: impl FnMut(Ruling, &mut Mail),
+    ) -> bool {
+        if self.leader.is_none() {
+            return false;
+        }
+        let (entries, more) = self.take_committed(replicator, APPLY_BYTES_MAX);
+        if let Some((leader, ledger)) = self.leader.as_mut().zip(self.ledger.as_mut())
+            && !entries.is_empty()
+        {
+            let mut events = Vec::new();
+            replay::apply(ledger, &entries, &mut events);
+            for event in &events {
+                match *event {
+                    Event::Late(request) => self.latecomers.add(request.transfer.id, request.origin),
+                    Event::Ruled { ruling, .. } => {
+                        self.latecomers.tell(ruling, mail);
+                        ruled(ruling, mail);
+                    }
+                    _ => {}
+                }
+            }
+            leader.applied(events, replicator.cause(group(self.id)), ledger, config, mail);
+            if leader.has_caught_up(ledger) {
+                self.take_early_work(replicator, config, mail);
+            }
+            self.consult(mail);
+        }
+        more
+    }
+
+    /// When the next entry or replay is due, if it waits for nothing but time.
+    pub fn wake_at(&self, replicator: &Replicator, now: Time) -> Option<Time> {
+        match &self.leader {
+            Some(leader) => leader.entry_due(self.id, replicator),
+            None => Some(self.loan.next_at).filter(|&due| due > now),
+        }
+    }
+
+    pub fn sweep(&mut self, config: &Config, mail: &mut Mail) {
+        self.archive(mail);
+        while self.early.pop_front_if(|(came, _)| *came + config.tuning.resend_after <= mail.now).is_some() {}
+        let stale = mail.now.saturating_sub(config.tuning.resend_after);
+        self.at_desk(mail, |desk, ledger, mail| desk.sweep(stale, ledger, mail));
+        self.loan.missed_sweep = self.ledger.is_none();
+        if let Some((leader, ledger)) = self.leading() {
+            leader.sweep(ledger, config, mail);
+        }
+    }
+}

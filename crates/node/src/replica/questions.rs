@@ -1,0 +1,105 @@
+//! What any replica may answer, from its ledger or by asking its archive.
+
+use std::collections::VecDeque;
+
+use ledger::{Command, IdState, Origin, Partition, Prior, Request, Ruling, TransferId};
+
+use super::Replica;
+use crate::Message;
+use crate::desk::{Desk, Search};
+use crate::disk::{Finding, Lookup};
+use crate::mail::Mail;
+use crate::message::{Answer, Question};
+
+const LOOKUPS_MAX: usize = 1 << 15;
+
+#[derive(Debug)]
+pub(super) enum Asker {
+    Gateway(Origin),
+    /// This replica, as leader, before it logs the claim.
+    Claim(Request),
+    Desk(Search),
+}
+
+impl Replica {
+    /// Fetches together the accounts whose owners these messages will ask for.
+    pub fn prefetch(&self, messages: &VecDeque<Message>) {
+        let accounts = messages.iter().filter_map(|message| match *message {
+            Message::Ask(partition, _, Question::Owner(account)) if partition == self.id => Some(account),
+            _ => None,
+        });
+        self.ledger.iter().for_each(|ledger| ledger.prefetch_accounts(accounts.clone()));
+    }
+
+    pub fn ask(&mut self, origin: Origin, question: Question, mail: &mut Mail) {
+        let Some(ledger) = &self.ledger else {
+            return self.loan.keep(origin, question);
+        };
+        match question {
+            Question::Owner(account) => {
+                mail.answer(origin, Answer::Owner(ledger.account(account).map(|account| account.member)));
+            }
+            Question::Decision(id) => match ledger.id_state(id) {
+                IdState::Claimed(holder) => {
+                    self.latecomers.add(id, origin);
+                    mail.answer(origin, Answer::Claimed(holder));
+                }
+                IdState::Ruled(ruling) => mail.answer(origin, Answer::Ruled(ruling)),
+                IdState::NotRecent => self.look_up(id, Asker::Gateway(origin), mail),
+            },
+            Question::Feed(request) => {
+                self.at_desk(mail, |desk, ledger, mail| desk.feed(origin, request, ledger, mail));
+            }
+        }
+    }
+
+    pub(super) fn look_up(&mut self, id: TransferId, asker: Asker, mail: &mut Mail) {
+        if self.lookups.len() < LOOKUPS_MAX {
+            self.next_lookup += 1;
+            self.lookups.insert(self.next_lookup, asker);
+            mail.lookups.push(Lookup { partition: self.id, id, token: self.next_lookup });
+        }
+    }
+
+    pub fn looked_up(&mut self, token: u64, finding: Finding, mail: &mut Mail) {
+        let asker = self.lookups.swap_remove(&token).expect("a lookup is answered once");
+        let (request, prior) = match (asker, finding) {
+            (Asker::Gateway(origin), Finding::Decided(decision)) => {
+                return mail.answer(origin, Answer::Ruled(Ruling { decision, origin: None }));
+            }
+            (Asker::Gateway(origin), Finding::AbsentBelow(position)) => {
+                return mail.answer(origin, Answer::Undecided(Some(position)));
+            }
+            (Asker::Gateway(origin), Finding::Unreadable) => {
+                return mail.answer(origin, Answer::Undecided(None));
+            }
+            (Asker::Desk(search), finding) => return search.end(finding, mail),
+            (Asker::Claim(_), Finding::Unreadable) => return,
+            (Asker::Claim(request), Finding::AbsentBelow(position)) => {
+                (request, Prior::AbsentBelow(position))
+            }
+            (Asker::Claim(request), Finding::Decided(decision)) => {
+                // A recent ruling is told when the claim is applied, and says which call brought it about.
+                if self.ledger().is_some_and(|it| it.id_state(decision.transfer.id) == IdState::NotRecent) {
+                    mail.answer(request.origin, Answer::Ruled(Ruling { decision, origin: None }));
+                }
+                (request, Prior::Decided)
+            }
+        };
+        if let Some(leader) = &mut self.leader {
+            leader.log(Command::Claim(request, prior));
+        }
+    }
+
+    /// Lets the desk work, and gives the disk what that calls for. A reading needs the newest records there.
+    pub(super) fn at_desk(&mut self, mail: &mut Mail, work: impl FnOnce(&mut Desk, &Partition, &mut Mail)) {
+        let (Some(ledger), readings) = (&self.ledger, mail.readings.len()) else { return };
+        work(&mut self.desk, ledger, mail);
+        if mail.readings.len() > readings {
+            self.archive(mail);
+        }
+        while let Some(search) = self.desk.searches.pop() {
+            self.look_up(search.id, Asker::Desk(search), mail);
+        }
+    }
+}
