@@ -4,6 +4,7 @@
 //! share, a row that changes meanwhile is kept aside, and the index is in many small shards that grow
 //! one at a time. Rows stay in the order of opening, which is the same on every replica.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::hash::BuildHasher;
@@ -48,6 +49,37 @@ impl Row {
     }
 }
 
+/// A table's rows at one instant. Putting back those that were aside copies their pages, so that is left
+/// to the thread that reads them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Rows {
+    pages: Vec<Page>,
+    aside: Vec<(usize, Row)>,
+}
+
+impl Rows {
+    pub fn page_count(&self) -> usize {
+        self.pages.len()
+    }
+
+    pub fn into_pages(self) -> impl Iterator<Item = Page> {
+        let Self { pages, mut aside } = self;
+        aside.sort_unstable_by_key(|&(number, _)| Reverse(number));
+        pages.into_iter().enumerate().map(move |(place, mut page)| {
+            while let Some((number, row)) = aside.pop_if(|(number, _)| *number / PAGE_ROWS == place) {
+                Arc::make_mut(&mut page)[number % PAGE_ROWS] = row;
+            }
+            page
+        })
+    }
+}
+
+impl From<Vec<Page>> for Rows {
+    fn from(pages: Vec<Page>) -> Self {
+        Self { pages, aside: Vec::new() }
+    }
+}
+
 pub(crate) struct AccountTable {
     pages: Vec<Page>,
     /// By row number, the rows that changed while their page was shared. They outrank the page's.
@@ -66,13 +98,12 @@ impl AccountTable {
         table
     }
 
-    /// Every row as it is now. Later changes leave these pages alone.
-    pub fn share_pages(&self) -> Vec<Page> {
-        let mut pages = self.pages.clone();
-        for (&number, &row) in &self.aside {
-            Arc::make_mut(&mut pages[number / PAGE_ROWS])[number % PAGE_ROWS] = row;
+    /// Every row as it is now. Later changes leave them alone.
+    pub fn share(&self) -> Rows {
+        Rows {
+            pages: self.pages.clone(),
+            aside: self.aside.iter().map(|(&number, &row)| (number, row)).collect(),
         }
-        pages
     }
 
     pub fn len(&self) -> usize {

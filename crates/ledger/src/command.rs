@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::inspection::Round;
 use crate::join::{DebitVote, HomeVote};
 use crate::office::Note;
 use crate::{
-    AccountId, ArchivePosition, Decision, Delivery, EndedDebit, Opening, OpeningResult, Order, OrderId,
-    Outcome, PartitionId, Signature, Transfer, TransferId,
+    AccountId, ArchivePosition, Decision, Delivery, EndedDebit, InspectionId, Opening, OpeningResult, Order,
+    OrderId, Outcome, PartitionId, Signature, Transfer, TransferId,
 };
 
 /// Names the call that started some work, so that the answer finds its way back. The ledger only
@@ -37,6 +38,8 @@ pub enum Command {
     /// For the credit account's partition: see [`crate::Expected`].
     Expect(AccountId),
     AgeExpected,
+    /// For the partition that keeps the register: see [`crate::Sample`].
+    Inspect(InspectionId),
 }
 
 /// What the home's archive said of an ID. It is looked up before the claim is logged, since applying
@@ -61,6 +64,8 @@ pub(crate) enum Message {
     Mark(PartitionId, u64),
     Echo(u64),
     Office(Note),
+    /// The sender has entered this round of inspection.
+    Inspect(PartitionId, Round),
 }
 
 /// A decision, and the call that brought it about. For any other call it is a replay.

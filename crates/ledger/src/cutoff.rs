@@ -90,6 +90,10 @@ impl Positions {
         self.now.issuer
     }
 
+    pub fn members(&self) -> impl Iterator<Item = (MemberId, Position)> {
+        self.now.members.iter().map(|(&member, &position)| (member, position))
+    }
+
     pub fn post(&mut self, member: MemberId, change: i64, epoch: Epoch) {
         for sums in self.closing.iter_mut().filter(|sums| sums.epoch >= epoch).chain([&mut self.now]) {
             sums.members.entry(member).or_default().balance += i128::from(change);

@@ -13,16 +13,16 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::account_table::{AccountTable, Page, Row};
+use crate::account_table::{AccountTable, Page, Row, Rows};
 use crate::partition::State;
-use crate::{ArchiveBatch, ArchivePosition, Partition};
+use crate::{ArchiveBatch, ArchivePosition, Partition, PartitionId};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 #[derive(Clone, Debug)]
 pub struct Image {
     head: Box<Head>,
-    pages: Vec<Page>,
+    rows: Rows,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -37,6 +37,18 @@ impl Image {
         self.head.archive_end
     }
 
+    pub fn partition(&self) -> PartitionId {
+        self.head.state.post.id
+    }
+
+    pub(crate) fn state(&self) -> &State {
+        &self.head.state
+    }
+
+    pub(crate) fn into_pages(self) -> impl Iterator<Item = Page> {
+        self.rows.into_pages()
+    }
+
     pub fn write_to(self, writer: &mut impl Write) -> io::Result<()> {
         self.write_changes(ArchivePosition(0), writer)
     }
@@ -46,7 +58,7 @@ impl Image {
     pub fn write_changes(self, since: ArchivePosition, writer: &mut impl Write) -> io::Result<()> {
         writer.write_all(&[VERSION])?;
         write_piece(writer, &(since, self.head))?;
-        self.pages.into_iter().try_for_each(|page| write_piece(writer, &changes(&page, since)))
+        self.rows.into_pages().try_for_each(|page| write_piece(writer, &changes(&page, since)))
     }
 
     /// Reads what [`Image::write_changes`] wrote, over an earlier image if it needs one.
@@ -57,13 +69,13 @@ impl Image {
             return Err(invalid(format!("the ledger's image has version {}, not {VERSION}", version[0])));
         }
         let (since, head): (ArchivePosition, Box<Head>) = read_piece(reader)?;
-        let (reached, pages) = earlier.map(|it| (it.archive_end(), it.pages)).unwrap_or_default();
+        let (reached, rows) = earlier.map(|it| (it.archive_end(), it.rows)).unwrap_or_default();
         if !(since..=head.archive_end).contains(&reached) {
             return Err(invalid("the changes do not follow on from the image before them"));
         }
-        let mut pages = pages.into_iter();
+        let mut pages = rows.into_pages();
         let read_page = |_| change(pages.next().unwrap_or_default(), read_piece(reader)?);
-        Ok(Self { pages: (0..head.pages).map(read_page).collect::<io::Result<_>>()?, head })
+        Ok(Self { rows: (0..head.pages).map(read_page).collect::<io::Result<Vec<_>>>()?.into(), head })
     }
 }
 
@@ -91,9 +103,10 @@ fn change(mut page: Page, changes: Changes) -> io::Result<Page> {
 }
 
 impl From<Image> for Partition {
-    fn from(Image { head, pages }: Image) -> Self {
+    fn from(Image { head, rows }: Image) -> Self {
         let Head { state, archive_end, .. } = *head;
-        Self { accounts: AccountTable::from_pages(pages), state, records: ArchiveBatch::at(archive_end) }
+        let accounts = AccountTable::from_pages(rows.into_pages().collect());
+        Self { accounts, state, records: ArchiveBatch::at(archive_end), sample: None }
     }
 }
 
@@ -106,9 +119,14 @@ impl Partition {
     /// The records must have been taken, as the image counts on the archive to hold them.
     pub fn image(&self) -> Image {
         assert!(self.records.bytes.is_empty(), "an image would leave records out of the archive");
-        let pages = self.accounts.share_pages();
-        let head = Head { state: self.state.clone(), archive_end: self.archive_end(), pages: pages.len() };
-        Image { head: Box::new(head), pages }
+        self.freeze()
+    }
+
+    pub(crate) fn freeze(&self) -> Image {
+        let rows = self.accounts.share();
+        let head =
+            Head { state: self.state.clone(), archive_end: self.archive_end(), pages: rows.page_count() };
+        Image { head: Box::new(head), rows }
     }
 
     /// Reads exactly what [`Image::write_to`] wrote.

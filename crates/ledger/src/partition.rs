@@ -16,11 +16,12 @@ use crate::debits::Debits;
 use crate::feed::Feeds;
 use crate::fence::{self, Fence, Fenced};
 use crate::home::Home;
+use crate::inspection::Inspection;
 use crate::join::{DebitVote, HomeVote, Join, Meeting};
 use crate::post::Post;
 use crate::{
     AccountId, ArchiveBatch, Command, Decision, DeclineReason, Event, Expected, IdState, MemberId, Outcome,
-    PartitionId, Placement, Prior, Record, Register, Request, Ruling, Transfer, TransferId,
+    PartitionId, Placement, Prior, Record, Register, Request, Ruling, Sample, Transfer, TransferId,
 };
 
 #[derive(Debug)]
@@ -29,6 +30,7 @@ pub struct Partition {
     pub(crate) state: State,
     /// Records that have not been taken for the archive yet.
     pub(crate) records: ArchiveBatch,
+    pub(crate) sample: Option<Box<Sample>>,
 }
 
 /// All but the accounts. It is small: its size follows the work in flight.
@@ -45,6 +47,7 @@ pub(crate) struct State {
     pub suspended: BTreeSet<MemberId>,
     /// Empty in all partitions but one.
     pub register: Register,
+    pub inspection: Inspection,
 }
 
 impl Partition {
@@ -68,8 +71,14 @@ impl Partition {
             positions: Positions::new(placement),
             suspended: BTreeSet::new(),
             register: Register::default(),
+            inspection: Inspection::default(),
         };
-        Self { accounts: AccountTable::from_pages(Vec::new()), state, records: ArchiveBatch::default() }
+        Self {
+            accounts: AccountTable::from_pages(Vec::new()),
+            state,
+            records: ArchiveBatch::default(),
+            sample: None,
+        }
     }
 
     /// Changes nothing. Fetching the accounts that many commands will need in one tight loop lets their
@@ -108,6 +117,7 @@ impl Partition {
             Command::Fence => self.fence(None),
             Command::Expect(account) => self.state.expected.add(account),
             Command::AgeExpected => self.state.expected.age(),
+            Command::Inspect(id) => self.begin_inspection(id),
         }
         while let Some(message) = self.state.post.next_message() {
             self.receive(message, events);
@@ -146,6 +156,7 @@ impl Partition {
             Message::EndDebit { transfer, settled } => return self.end_debit(transfer, settled, events),
             Message::Office(note) => return self.read_note(note, events),
             Message::Mark(from, number) => return self.state.post.send_to(from, Message::Echo(number)),
+            Message::Inspect(from, round) => return self.hear_of_inspection(from, round),
             Message::Echo(_) => return self.echo(events),
         };
         match meeting {

@@ -41,7 +41,9 @@ impl Post {
             Message::EndClaim(id, _) => self.placement.of_id(id),
             Message::EndDebit { transfer, .. } => self.placement.of_account(transfer.debit),
             Message::Office(_) => Register::KEEPER,
-            Message::Mark(..) | Message::Echo(_) => unreachable!("a fence names its partitions"),
+            Message::Mark(..) | Message::Echo(_) | Message::Inspect(..) => {
+                unreachable!("a mark is addressed")
+            }
         };
         self.send_to(to, message);
     }

@@ -24,7 +24,7 @@ impl Partition {
 
     /// The sum of all balances here, the issuer's included. It visits every account.
     pub fn net_position(&self) -> i128 {
-        let pages = self.accounts.share_pages();
+        let pages: Vec<_> = self.accounts.share().into_pages().collect();
         let rows = pages.iter().flat_map(|page| page.iter());
         self.state.positions.issuer() + rows.map(|row| i128::from(row.balance.0)).sum::<i128>()
     }

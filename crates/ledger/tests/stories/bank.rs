@@ -2,8 +2,8 @@
 
 use meridian_ledger::{
     AccountId, Action, ArchivePosition, Balance, Change, Command, Decision, Deed, Epoch, Event, Foresight,
-    Image, MissingHalf, Opening, OpeningResult, Order, Origin, Outcome, Partition, PartitionId, Placement,
-    Posting, Prior, Reads, Record, Refusal, Register, Request, Transfer, TransferId,
+    Image, InspectionId, MissingHalf, Opening, OpeningResult, Order, Origin, Outcome, Partition, PartitionId,
+    Placement, Posting, Prior, Reads, Record, Refusal, Register, Request, Sample, Transfer, TransferId,
 };
 
 /// Few enough that a story soon leaves a decision to the archive alone.
@@ -284,6 +284,18 @@ impl Bank {
 
     fn register(&self) -> &Register {
         self.partitions[Register::KEEPER.index()].register()
+    }
+
+    pub fn inspect(&mut self, id: u64) {
+        self.apply(Register::KEEPER, Command::Inspect(InspectionId(id)));
+    }
+
+    pub fn take_samples(&mut self) -> Vec<Sample> {
+        self.partitions.iter_mut().filter_map(|it| Some(*it.take_sample()?)).collect()
+    }
+
+    pub fn archive(&self, partition: PartitionId) -> Vec<Record> {
+        self.archives[partition.index()].clone()
     }
 
     pub fn images(&self) -> Vec<Image> {

@@ -4,6 +4,7 @@ mod bank;
 mod feeds;
 mod office;
 mod one_round;
+mod proofs;
 
 use meridian_ledger::DeclineReason::{InsufficientFunds, Overflow, UnknownAccount};
 use meridian_ledger::Outcome::{Declined, Settled};

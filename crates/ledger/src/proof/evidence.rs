@@ -1,0 +1,120 @@
+//! What a proof leaves of one replica: small enough to send, whatever the size of the partition.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, ArchivePosition, MemberId, PartitionId, Placement, Sketch, Suspects};
+
+const MILESTONES_MAX: usize = 512;
+
+/// All sound replicas give the same for the same point in their log.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Evidence {
+    pub partition: PartitionId,
+    pub accounts: u64,
+    pub postings: u64,
+    pub archive_end: ArchivePosition,
+    /// Empty if the balances follow from the postings.
+    pub flaws: Vec<Flaw>,
+    pub rows: Sketch,
+    /// A digest of all that is in memory beside the accounts: recent IDs, work in flight, the register.
+    pub rest: u64,
+    pub archive: Milestones,
+    pub legs: Legs,
+}
+
+impl Evidence {
+    pub(super) fn new(partition: PartitionId, archive_end: ArchivePosition, rest: u64) -> Self {
+        let (flaws, rows, archive, legs) = Default::default();
+        Self { partition, accounts: 0, postings: 0, archive_end, flaws, rows, rest, archive, legs }
+    }
+}
+
+/// Something that one replica's own state and archive show to be wrong.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Flaw {
+    #[error("the postings do not lead to the balance, for {0}")]
+    Unexplained(Suspects),
+    /// The first such account.
+    #[error("account {0} is overdrawn past its limit")]
+    PastLimit(AccountId),
+    /// The first such member.
+    #[error("the position of member {0} is not the sum of its accounts")]
+    Position(MemberId),
+    #[error("the issuer's balance is not the other side of the openings and fundings")]
+    Issuer,
+}
+
+/// One partition's share of the transfers that had committed by some instant. Over all, each part is nothing.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Legs {
+    /// The balances, the issuer's included, without the legs of later transfers.
+    pub net: i128,
+    /// Credits less debits, under the account that paid.
+    pub unmatched: Sketch,
+    /// Likewise credits less the decisions that say `settled`.
+    pub undecided: Sketch,
+}
+
+impl Legs {
+    pub fn merge(&mut self, other: &Self) {
+        self.net = self.net.saturating_add(other.net);
+        self.unmatched.merge(&other.unmatched);
+        self.undecided.merge(&other.undecided);
+    }
+}
+
+/// Digests of an archive from its start up to a few evenly spaced positions, and up to its end.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Milestones {
+    passed: Vec<(ArchivePosition, u64)>,
+    last: (ArchivePosition, u64),
+    steps: u64,
+    /// How many times every other milestone has been dropped.
+    thinnings: u32,
+}
+
+impl Milestones {
+    pub(super) fn pass(&mut self, key: &Placement, bytes: &[u8], end: ArchivePosition) {
+        self.last = (end, key.hash([self.last.1, key.hash(bytes)].map(u64::to_le_bytes).as_flattened()));
+        self.steps += 1;
+        if self.steps.is_multiple_of(1 << self.thinnings) {
+            self.passed.push(self.last);
+        }
+        if self.passed.len() == MILESTONES_MAX {
+            self.passed = self.passed.iter().copied().skip(1).step_by(2).collect();
+            self.thinnings += 1;
+        }
+    }
+
+    /// The bytes among which the first difference lies, if there is one.
+    pub fn first_difference(&self, other: &Self) -> Option<Range<u64>> {
+        let shared = self.passed.iter().rfind(|it| other.passed.contains(it)).map_or(0, |(at, _)| at.0);
+        let next = |it: &Self| it.passed.iter().find(|(at, _)| at.0 > shared).unwrap_or(&it.last).0.0;
+        (self.last != other.last).then(|| shared..next(self).max(next(other)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_archive_keeps_few_milestones_and_they_still_close_in_on_a_difference() {
+        let key = Placement { key: [7; 16], partitions: 1.try_into().unwrap() };
+        let archive = |odd_step| {
+            let mut milestones = Milestones::default();
+            (0..100_000)
+                .for_each(|it| milestones.pass(&key, &[(it == odd_step).into()], ArchivePosition(it + 1)));
+            milestones
+        };
+        let truth = archive(u64::MAX);
+        assert!(truth.passed.len() < MILESTONES_MAX && truth.first_difference(&truth).is_none());
+        for step in [0, 54_321, 99_999] {
+            let range = archive(step).first_difference(&truth).unwrap();
+            assert!(range.contains(&step) && range.end - range.start <= 256, "{step} in {range:?}");
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Proves that a partition's balances follow from its archive, in one pass and in constant memory.
+//!
+//! An opening leaves a link: this account held this balance as of this record. A posting takes up the link
+//! that it points back to, and leaves its own. The account's row takes up the last. If every link that was
+//! left is taken up, each account has one unbroken chain from its opening to its balance. The links go into
+//! a `sketch`, so nothing is kept for an account. The same pass gathers the `evidence` that replicas, and
+//! partitions, are compared by.
+
+mod evidence;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::account_table::Row;
+use crate::inspection::Cut;
+use crate::partition::State;
+use crate::sketch::Fact;
+use crate::{
+    AccountId, ArchivePosition, Balance, DamagedRecord, Image, MemberId, Outcome, Placement, Position,
+    Posting, Record, Sample, Sketch, TransferId,
+};
+pub use evidence::{Evidence, Flaw, Legs, Milestones};
+
+const STEP_LEN: u64 = 256 << 10;
+
+/// Give [`Self::read`] what it has [`Self::wanted`] until it wants no more, and then [`Self::finish`].
+#[derive(Debug)]
+pub struct Proof {
+    key: Placement,
+    cut: Cut,
+    next: ArchivePosition,
+    links: Sketch,
+    /// What the partition's running sums hold that the rows and the archive have not accounted for.
+    positions: BTreeMap<MemberId, Position>,
+    issuer: i128,
+    evidence: Evidence,
+}
+
+impl Proof {
+    /// Visits every account, and lets go of the image. All of the archive counts towards the [`Legs`].
+    pub fn of_image(image: Image) -> Self {
+        let (end, placement) = (image.archive_end(), image.state().post.placement);
+        Self::begin(image, Cut { credits_below: end, endings_below: placement.all().map(|_| end).collect() })
+    }
+
+    /// Likewise, but the legs are those of the inspection's instant, which match over all partitions.
+    pub fn of_sample(sample: Sample) -> Self {
+        Self::begin(sample.image, sample.cut)
+    }
+
+    fn begin(image: Image, cut: Cut) -> Self {
+        let state @ State { post, positions, .. } = image.state();
+        let rest = post.placement.hash(&postcard::to_stdvec(state).expect("a vector takes any state"));
+        let mut proof = Self {
+            key: post.placement,
+            cut,
+            next: ArchivePosition(0),
+            links: Sketch::default(),
+            positions: positions.members().collect(),
+            issuer: positions.issuer(),
+            evidence: Evidence::new(post.id, image.archive_end(), rest),
+        };
+        proof.evidence.legs.net = proof.issuer;
+        image.into_pages().for_each(|page| page.iter().for_each(|row| proof.take_row(row)));
+        proof
+    }
+
+    /// The next bytes of the archive that it needs.
+    pub fn wanted(&self) -> Option<Range<u64>> {
+        Some(self.next.0..self.evidence.archive_end.0.min(self.next.0 + STEP_LEN)).filter(|it| !it.is_empty())
+    }
+
+    /// Takes the bytes that were wanted, or as many of them as exist. After an error it can prove nothing.
+    pub fn read(&mut self, bytes: &[u8]) -> Result<(), DamagedRecord> {
+        let mut rest = bytes;
+        loop {
+            let (record, len) = Record::decode(rest, self.next)?;
+            self.take_record(record, self.next);
+            self.next.0 += len as u64;
+            rest = &rest[len..];
+            // The next record may run on into the next step.
+            if rest.len() < Record::LEN_MAX {
+                self.evidence.archive.pass(&self.key, &bytes[..bytes.len() - rest.len()], self.next);
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn finish(self) -> Evidence {
+        assert_eq!(self.wanted(), None, "a proof needs the whole archive");
+        let Self { links, positions, issuer, mut evidence, .. } = self;
+        evidence.flaws.extend(links.remainder().map(Flaw::Unexplained));
+        let wrong = positions.into_iter().find(|(_, rest)| *rest != Position::default());
+        evidence.flaws.extend(wrong.map(|(member, _)| Flaw::Position(member)));
+        evidence.flaws.extend((issuer != 0).then_some(Flaw::Issuer));
+        evidence
+    }
+
+    fn take_row(&mut self, row: &Row) {
+        let Row { id, member, balance, limit, status, last_record, amended, terms } = *row;
+        self.links.remove(self.link(id, member, balance, last_record));
+        self.positions.entry(member).or_default().balance -= i128::from(balance.0);
+        let marks =
+            u64::from_le_bytes([terms[0], terms[1], terms[2], terms[3], status as u8, amended.into(), 0, 0]);
+        let details = [member.get().into(), balance.0 as u64, limit.get(), last_record.0, marks];
+        let evidence = &mut self.evidence;
+        evidence.rows.add(Fact::new(&self.key, id, details));
+        evidence.accounts += 1;
+        evidence.legs.net += i128::from(balance.0);
+        if balance.spendable(limit) < 0 && evidence.flaws.is_empty() {
+            evidence.flaws.push(Flaw::PastLimit(id));
+        }
+    }
+
+    fn take_record(&mut self, record: Record, at: ArchivePosition) {
+        match record {
+            Record::Opened(opening) => {
+                self.links.add(self.link(opening.account, opening.member, opening.balance, at));
+                self.positions.entry(opening.member).or_default().opening_balance -=
+                    i128::from(opening.balance.0);
+                self.issuer += i128::from(opening.balance.0);
+            }
+            Record::Posted(posting) => self.take_posting(posting, at),
+            Record::Decided(decision) => {
+                let transfer = decision.transfer;
+                if decision.outcome == Outcome::Settled && self.had_committed(transfer.credit, at) {
+                    let fact =
+                        self.leg(transfer.id, [transfer.debit, transfer.credit], transfer.amount.get());
+                    self.evidence.legs.undecided.remove(fact);
+                }
+            }
+            Record::Index(_) => {}
+        }
+    }
+
+    fn take_posting(&mut self, posting: Posting, at: ArchivePosition) {
+        let Posting { transfer, account, member, change, balance, previous, .. } = posting;
+        // A balance that would not fit is not the one that any link holds.
+        if let Some(before) = balance.0.checked_sub(change) {
+            self.links.remove(self.link(account, member, Balance(before), previous));
+        }
+        self.links.add(self.link(account, member, balance, at));
+        self.evidence.postings += 1;
+        match posting.counterparty {
+            None => self.issuer += i128::from(change),
+            Some(debit) if change > 0 && at < self.cut.credits_below => {
+                let fact = self.leg(transfer, [debit, account], change.unsigned_abs());
+                self.evidence.legs.unmatched.add(fact);
+                self.evidence.legs.undecided.add(fact);
+            }
+            Some(credit) if change <= 0 && self.had_committed(credit, at) => {
+                let fact = self.leg(transfer, [account, credit], change.unsigned_abs());
+                self.evidence.legs.unmatched.remove(fact);
+            }
+            Some(_) => self.evidence.legs.net -= i128::from(change),
+        }
+    }
+
+    /// Whether the debit or the decision at this position is of a credit before the cut.
+    fn had_committed(&self, credit: AccountId, at: ArchivePosition) -> bool {
+        at < self.cut.endings_below[self.key.of_account(credit).index()]
+    }
+
+    fn link(&self, account: AccountId, member: MemberId, balance: Balance, at: ArchivePosition) -> Fact {
+        Fact::new(&self.key, account, [member.get().into(), balance.0 as u64, at.0])
+    }
+
+    fn leg(&self, TransferId(id): TransferId, [debit, credit]: [AccountId; 2], amount: u64) -> Fact {
+        Fact::new(&self.key, debit, [id as u64, (id >> 64) as u64, credit.get(), amount])
+    }
+}
