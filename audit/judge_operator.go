@@ -100,8 +100,7 @@ func (v *Verdict) judgeChanges() {
 			continue
 		}
 		lowest, highest := book.lowest(f.sent, f.acked), book.highest(f.sent, f.acked)
-		// The API does not say when a debit stops holding funds. Doubtful cases are counted below: see docs/audit.md.
-		isTrue := f.Got.Reason == "debits_in_flight"
+		isTrue := false
 		switch f.Ask.Action + " " + f.Got.Reason {
 		case "block ", "unblock ":
 			isTrue = true
@@ -119,9 +118,6 @@ func (v *Verdict) judgeChanges() {
 			isTrue = v.mayBe("blocked", book, f) || v.mayBe("suspended", book, f)
 		}
 		v.require(isTrue, "change: its outcome is true", f, "with", lowest, "to", highest)
-		if f.Got.Reason == "debits_in_flight" && book.outSent.before(f.acked).Cmp(book.outAcked.before(f.sent)) == 0 {
-			v.counts["refusals for debits in flight, when all that settled were acknowledged"]++
-		}
 	}
 }
 

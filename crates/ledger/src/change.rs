@@ -1,7 +1,8 @@
 //! An operator's change to an account or a member, and when it is refused.
 //!
-//! A change takes effect at one point in a partition's log. A debit that is reserved by then still settles,
-//! as its credit may have been acknowledged already.
+//! A change takes effect as a fence closes. A debit that is reserved by then still settles, as its credit may
+//! have been acknowledged already. If the outcome hangs on such debits, the change halts the account's line,
+//! waits for them to end, and goes through one more fence. They wait for no change, so no cycle can form.
 //! Invariant: no change leaves a reservation uncovered, or money in a closed account.
 
 use std::fmt;
@@ -9,7 +10,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::booking::{Cause, book};
-use crate::{AccountId, AccountStatus, Amount, MemberId, OrderId, OverdraftLimit, Partition};
+use crate::office::Note;
+use crate::{Account, AccountId, AccountStatus, Amount, MemberId, OrderId, OverdraftLimit, Partition};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Change {
@@ -70,14 +72,41 @@ pub enum Refusal {
     NotEmpty,
     #[error("the account is overdrawn by more than the new limit; to stop its debits, block it")]
     LimitInUse,
-    #[error("debits from the account are under way; block it, and then ask again under a new ID")]
-    DebitsInFlight,
     #[error("the balance would pass 9223372036854775807")]
     Overflow,
 }
 
 impl Partition {
-    pub(crate) fn change(&mut self, id: OrderId, change: Change) -> Result<(), Refusal> {
+    pub(crate) fn make_change(&mut self, id: OrderId, change: Change) {
+        let account = change.account().and_then(|account| self.account(account));
+        if let Some(account) = account.filter(|&account| self.hangs_on_reservations(change, account)) {
+            return self.state.debits.halt(account.id, id, change);
+        }
+        let refusal = self.change(id, change).err();
+        self.tell_keeper(Note::Changed(id, refusal));
+        let touched = change.account().map_or_else(|| self.state.debits.accounts_with_lines(), |it| vec![it]);
+        for account in touched {
+            self.state.debits.resume(account, id);
+            if let Some(account) = self.account(account) {
+                self.state.debits.review(account, self.state.post.debit_votes());
+            }
+        }
+    }
+
+    /// A reserved debit may have committed, so the true balance is anywhere from `least` to `most`.
+    fn hangs_on_reservations(&self, change: Change, account: Account) -> bool {
+        let most = i128::from(account.balance.0);
+        let least = most - self.state.debits.reserved(account.id);
+        let straddles = |bound: i128| least < bound && bound <= most;
+        match change {
+            Change::Close(_) => straddles(0) || straddles(1),
+            Change::SetLimit(_, limit) => straddles(-i128::from(limit.get())),
+            Change::Fund(_, amount) => straddles(i128::from(i64::MAX) - amount.wide() + 1),
+            Change::Block(_) | Change::Unblock(_) | Change::Suspend(_) | Change::Reinstate(_) => false,
+        }
+    }
+
+    fn change(&mut self, id: OrderId, change: Change) -> Result<(), Refusal> {
         match change {
             Change::Block(account) => self.set_status(account, AccountStatus::Blocked)?,
             Change::Unblock(account) => self.set_status(account, AccountStatus::Open)?,
@@ -86,12 +115,6 @@ impl Partition {
             Change::Fund(account, amount) => self.fund(id, account, amount)?,
             Change::Suspend(member) => _ = self.state.suspended.insert(member),
             Change::Reinstate(member) => _ = self.state.suspended.remove(&member),
-        }
-        let touched =
-            change.account().map_or_else(|| self.state.debits.accounts_with_reservations(), |it| vec![it]);
-        for id in touched {
-            let account = self.account(id).expect("it was changed, or holds a reservation");
-            self.state.debits.review(account, self.state.post.debit_votes());
         }
         Ok(())
     }
@@ -105,20 +128,15 @@ impl Partition {
 
     fn close(&mut self, id: AccountId) -> Result<(), Refusal> {
         let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
-        let (balance, reserved) = (i128::from(account.balance.0), self.state.debits.reserved(id));
-        // A reserved debit may have committed, so the true balance is anywhere in this range.
-        require((balance - reserved..=balance).contains(&0), Refusal::NotEmpty)?;
-        require(reserved == 0, Refusal::DebitsInFlight)?;
+        require(account.balance.0 == 0, Refusal::NotEmpty)?;
         account.status = AccountStatus::Closed;
         Ok(())
     }
 
     fn set_limit(&mut self, id: AccountId, limit: OverdraftLimit) -> Result<(), Refusal> {
         let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
-        let spendable = account.balance.spendable(limit);
         require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
-        require(spendable >= 0, Refusal::LimitInUse)?;
-        require(spendable >= self.state.debits.reserved(id), Refusal::DebitsInFlight)?;
+        require(account.balance.spendable(limit) >= 0, Refusal::LimitInUse)?;
         account.limit = limit;
         Ok(())
     }

@@ -3,17 +3,18 @@
 //!
 //! A reservation is a sum set aside, so any number of them can be open on a hot account. A debit that
 //! fits only if some of them are released can be neither reserved nor declined yet, and is parked.
+//! An operator's change can hang on them likewise. It halts the line, so that it waits for no newcomer.
 //! Invariant: an account's balance and limit cover all its reservations.
 
 use serde::{Deserialize, Serialize};
 
 use crate::join::DebitVote;
-use crate::{Account, AccountId, Amount, DeclineReason, Map, Request, Transfer};
+use crate::{Account, AccountId, Amount, Change, DeclineReason, Map, OrderId, Request, Transfer};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Debits {
     holds: Map<Transfer, Hold>,
-    /// Only for the accounts that have a reservation.
+    /// Only for the accounts that have a reservation, or are halted.
     lines: Map<AccountId, Line>,
     /// Reservations are numbered in the order in which they were made.
     next_number: u64,
@@ -33,6 +34,8 @@ struct Line {
     credited: i128,
     /// Oldest first.
     parked: Vec<Parked>,
+    /// No debit leaves the line until all these have been made or refused.
+    halted_for: Vec<(OrderId, Change)>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -81,7 +84,7 @@ impl Debits {
         self.lines.get(&account).map_or(0, |line| line.reserved)
     }
 
-    pub fn accounts_with_reservations(&self) -> Vec<AccountId> {
+    pub fn accounts_with_lines(&self) -> Vec<AccountId> {
         self.lines.keys().copied().collect()
     }
 
@@ -100,12 +103,28 @@ impl Debits {
         }
     }
 
-    /// What [`Self::end`] will return.
+    /// The account must have a reservation. [`Self::end`] returns the change with the last of them.
+    pub fn halt(&mut self, account: AccountId, order: OrderId, change: Change) {
+        self.lines[&account].halted_for.push((order, change));
+    }
+
+    pub fn resume(&mut self, account: AccountId, order: OrderId) {
+        if let Some(line) = self.lines.get_mut(&account) {
+            line.halted_for.retain(|&(other, _)| other != order);
+        }
+    }
+
+    pub fn is_any_halted(&self) -> bool {
+        self.lines.values().any(|line| !line.halted_for.is_empty())
+    }
+
+    /// How [`Self::end`] will end it.
     pub fn ending(&self, transfer: Transfer, settled: bool) -> EndedDebit {
         EndedDebit::of(self.holds.get(&transfer).copied(), transfer, settled)
     }
 
-    pub fn end(&mut self, transfer: Transfer, settled: bool) -> EndedDebit {
+    /// Also returns the changes that have no reservation left to wait for.
+    pub fn end(&mut self, transfer: Transfer, settled: bool) -> (EndedDebit, Vec<(OrderId, Change)>) {
         let ended = EndedDebit::of(self.holds.swap_remove(&transfer), transfer, settled);
         let line = &mut self.lines[&transfer.debit];
         line.reserved -= transfer.amount.wide();
@@ -113,12 +132,14 @@ impl Debits {
         for parked in &mut line.parked {
             parked.found.left -= u32::from(ended.number < parked.found.numbers_below);
         }
-        ended
+        (ended, if line.reservations == 0 { line.halted_for.clone() } else { Vec::new() })
     }
 
     /// Votes on the parked debits that can leave the line. Call it after each change to the account.
     pub fn review(&mut self, account: Account, mut vote: impl FnMut(Request, DebitVote)) {
-        let Some(line) = self.lines.get_mut(&account.id) else { return };
+        let Some(line) = self.lines.get_mut(&account.id).filter(|line| line.halted_for.is_empty()) else {
+            return;
+        };
         let spendable = account.balance.spendable(account.limit);
         let mut barred = false;
         line.parked.retain(|&Parked { request, credited_on_arrival, found }| {

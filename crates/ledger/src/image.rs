@@ -17,7 +17,7 @@ use crate::account_table::{AccountTable, Page, Row, Rows};
 use crate::partition::State;
 use crate::{ArchiveBatch, ArchivePosition, Partition, PartitionId};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 #[derive(Clone, Debug)]
 pub struct Image {

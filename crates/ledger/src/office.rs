@@ -82,11 +82,6 @@ impl Partition {
         }
     }
 
-    pub(crate) fn make_change(&mut self, id: OrderId, change: Change) {
-        let refusal = self.change(id, change).err();
-        self.tell_keeper(Note::Changed(id, refusal));
-    }
-
     /// Openings come by the million, so they go straight to their partitions, and the register hears afterwards.
     pub(crate) fn report_openings(
         &mut self,
@@ -126,7 +121,7 @@ impl Partition {
         partitions.into_iter().for_each(|to| self.state.post.send_to(to, Message::Office(note)));
     }
 
-    fn tell_keeper(&mut self, note: Note) {
+    pub(crate) fn tell_keeper(&mut self, note: Note) {
         self.state.post.send(Message::Office(note));
     }
 }

@@ -244,7 +244,9 @@ impl Partition {
     }
 
     fn end_debit(&mut self, transfer: Transfer, settled: bool, events: &mut Vec<Event>) {
-        events.push(Event::DebitEnded(self.state.debits.end(transfer, settled)));
+        let (ended, changes) = self.state.debits.end(transfer, settled);
+        events.push(Event::DebitEnded(ended));
+        changes.into_iter().for_each(|(id, change)| self.fence(Some(Fenced::Change(id, change))));
         let account = self.accounts.get_mut(transfer.debit).expect("it held a reservation");
         if settled {
             let balance = account.balance.debit(transfer.amount, account.limit).expect("it was reserved");

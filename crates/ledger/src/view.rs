@@ -50,6 +50,11 @@ impl Partition {
         &self.state.expected
     }
 
+    /// Whether an operator's change waits for some account's reservations.
+    pub fn has_halted_an_account(&self) -> bool {
+        self.state.debits.is_any_halted()
+    }
+
     pub fn lone_votes(&self) -> impl Iterator<Item = Transfer> {
         self.state.join.lone()
     }

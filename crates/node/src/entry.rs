@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use ledger::Command;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// An entry this long takes no more commands, so that applying one never holds the node up for long.
 const FULL_LEN: usize = 32 << 10;
 

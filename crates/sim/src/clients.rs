@@ -243,7 +243,6 @@ fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
         Reply::Changed { replayed: true, .. } => Some(Seen::ChangeReplayed),
         Reply::Changed { refusal: None, .. } => Some(Seen::Changed),
         Reply::Changed { refusal: Some(Refusal::LimitInUse), .. } => Some(Seen::RefusedForLimitInUse),
-        Reply::Changed { refusal: Some(Refusal::DebitsInFlight), .. } => Some(Seen::RefusedForDebitsInFlight),
         Reply::Cutoff(_) => Some(Seen::Cutoff),
         Reply::Conflict => Some(Seen::Conflict),
         Reply::Forbidden => Some(Seen::Forbidden),

@@ -19,7 +19,7 @@ pub enum Seen {
     Changed,
     ChangeReplayed,
     RefusedForLimitInUse,
-    RefusedForDebitsInFlight,
+    ChangeWaitedForDebits,
     Cutoff,
     DebitPostedAfterItsCutoff,
     Replayed,

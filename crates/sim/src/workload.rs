@@ -122,13 +122,9 @@ impl Workload {
         self.transfer_homed_with_debit(self.probes[from.index()][0].account, self.probe_account(to), 1)
     }
 
-    /// Pays back what the partition's probes have credited, or more.
-    pub fn spend_probe_account(&mut self, partition: PartitionId, units: u64) -> Transfer {
-        self.transfer_homed_with_debit(
-            self.probe_account(partition),
-            self.probes[partition.index()][0].account,
-            units,
-        )
+    /// Pays out of the account that a partition's probes credit.
+    pub fn spend_probe_account(&mut self, from: PartitionId, to: PartitionId, units: u64) -> Transfer {
+        self.transfer_homed_with_debit(self.probe_account(from), self.probes[to.index()][0].account, units)
     }
 
     fn transfer_homed_with_debit(&mut self, debit: AccountId, credit: AccountId, units: u64) -> Transfer {

@@ -41,8 +41,6 @@ impl Account<'_> {
             }
             (Refusal::NotEmpty, Change::Close(_)) => (least, most) != (0, 0),
             (Refusal::LimitInUse, Change::SetLimit(_, limit)) => least + i128::from(limit.get()) < 0,
-            // A late repeat of any debit may hold a reservation for a moment, and no client can see that.
-            (Refusal::DebitsInFlight, Change::Close(_) | Change::SetLimit(..)) => true,
             (Refusal::Overflow, Change::Fund(_, amount)) => {
                 self.overflows(self.timeline.possible_by(span.to).1.credits + i128::from(amount.get()))
             }

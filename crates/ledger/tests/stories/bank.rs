@@ -269,9 +269,14 @@ impl Bank {
     pub fn change(&mut self, id: u128, change: Change) -> Option<Refusal> {
         self.order(id, Action::Change(change));
         self.carry();
+        self.refusal(id).unwrap_or_else(|| panic!("the order to {change} is unfinished"))
+    }
+
+    /// `None` while the change is unfinished.
+    pub fn refusal(&self, id: u128) -> Option<Option<Refusal>> {
         match self.register().outcome(TransferId(id)) {
-            Some((Deed::Changed { refusal, .. }, _)) => refusal,
-            other => panic!("{change} came to {other:?}"),
+            Some((Deed::Changed { refusal, .. }, _)) => Some(refusal),
+            _ => None,
         }
     }
 

@@ -51,14 +51,61 @@ fn p3_no_change_leaves_a_reserved_debit_uncovered() {
     let mut bank = Bank::with(&[(0, 100), (0, 0)]);
     let payment = bank.payment(1, 2, 60);
     bank.reserve(payment);
-    assert_eq!(bank.change(1, limit(1, 59)), Some(Refusal::DebitsInFlight));
-    assert_eq!(bank.change(2, Close(account(1))), Some(Refusal::DebitsInFlight));
+    bank.order(1, Action::Change(limit(1, 59)));
+    bank.order(2, Action::Change(Close(account(1))));
     assert_eq!(bank.change(3, limit(1, 60)), None);
     assert_eq!(bank.change(4, Block(account(1))), None);
+    assert_eq!([1, 2].map(|id| bank.refusal(id)), [None, None]);
     bank.finish();
     assert_eq!(bank.outcome(payment), Some(Settled));
+    assert_eq!(
+        [1, 2].map(|id| bank.refusal(id).unwrap()),
+        [Some(Refusal::LimitInUse), Some(Refusal::NotEmpty)]
+    );
     assert_eq!(bank.change(5, limit(1, 59)), Some(Refusal::LimitInUse));
     assert_eq!(bank.change(6, Close(account(1))), Some(Refusal::NotEmpty));
+}
+
+#[test]
+fn a_change_waits_for_the_reservations_that_it_finds_and_later_debits_wait_for_the_change() {
+    for (change, fate) in [(Close(account(1)), AccountClosed), (limit(1, 0), InsufficientFunds)] {
+        let mut bank = Bank::with(&[(0, 100), (0, 0)]);
+        let (doomed, later) = (bank.payment(1, 9, 60), bank.payment(1, 2, 10));
+        bank.reserve(doomed);
+        bank.order(1, Action::Change(change));
+        bank.carry();
+        assert_eq!((bank.submit(later), bank.refusal(1)), (None, None), "{change}");
+        bank.restore(bank.images());
+        bank.finish();
+        assert_eq!((bank.refusal(1), bank.outcome(later)), (Some(None), Some(Declined(fate))), "{change}");
+    }
+}
+
+#[test]
+fn a_funding_gets_the_room_that_a_debit_under_way_makes() {
+    let mut bank = Bank::with(&[(i64::MAX, 0), (0, 0)]);
+    bank.reserve(bank.payment(1, 2, 5));
+    assert_eq!(bank.change(1, fund(1, 6)), Some(Refusal::Overflow));
+    bank.order(2, Action::Change(fund(1, 5)));
+    bank.finish();
+    assert_eq!((bank.refusal(2), bank.balance(1)), (Some(None), i64::MAX));
+}
+
+#[test]
+fn p1_a_closing_that_has_waited_cannot_undo_a_credit_that_was_answered_meanwhile() {
+    let mut bank = Bank::with(&[(30, 0), (0, 0), (100, 0)]);
+    let (out, back) = (bank.payment(1, 2, 30), bank.payment(3, 1, 7));
+    bank.reserve(out);
+    bank.order(1, Action::Change(Close(account(1))));
+    bank.carry();
+    bank.vote_on(back);
+    bank.show_votes_to(1);
+    assert_eq!(bank.outcome(back), Some(Settled));
+    bank.replace_leader_of(1);
+    bank.claim(out);
+    bank.carry_all_but(1, 3);
+    bank.finish();
+    assert_eq!((bank.refusal(1), bank.balance(1)), (Some(Some(Refusal::NotEmpty)), 7));
 }
 
 #[test]

@@ -87,6 +87,9 @@ impl World<'_> {
         self.trace
             .tally
             .note_if(postings.iter().any(|posting| posting.late), Seen::DebitPostedAfterItsCutoff);
+        self.trace
+            .tally
+            .note_if(truths.iter().any(|it| it.has_halted_an_account), Seen::ChangeWaitedForDebits);
     }
 
     fn read_audit_log(&mut self) -> Vec<AuditEntry> {

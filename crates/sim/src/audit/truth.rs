@@ -22,6 +22,7 @@ pub struct Truth {
     pub archive: Vec<u8>,
     /// How many claims and reservations have been logged.
     pub halves: u64,
+    pub has_halted_an_account: bool,
     /// Each entry, with the term of the replica that first called it committed.
     entries: Vec<(Entry, u64)>,
     /// The entry in which this partition first ruled on an ID, and its ruling.
@@ -39,7 +40,19 @@ impl Truth {
     pub fn new(ledger: Partition) -> Self {
         let (archive, entries, rulings, openings, archived) = Default::default();
         let (claims, reserves, foretold) = Default::default();
-        Self { ledger, archive, halves: 0, entries, rulings, claims, reserves, foretold, openings, archived }
+        Self {
+            ledger,
+            archive,
+            halves: 0,
+            has_halted_an_account: false,
+            entries,
+            rulings,
+            claims,
+            reserves,
+            foretold,
+            openings,
+            archived,
+        }
     }
 
     pub fn last_index(&self) -> u64 {
@@ -99,6 +112,7 @@ impl Truth {
                 check!(self.archived.insert(id, position).is_none(), "P2: {id:?} is decided twice");
             }
         }
+        self.has_halted_an_account |= self.ledger.has_halted_an_account();
         self.audit_postings(archive_end, closed_epoch);
         self.entries.push((entry, in_term));
     }

@@ -6,7 +6,7 @@ use replication::simulation::PacketKind;
 use service::{Call, Caller, Cursor, StatementQuery};
 
 use super::scripts;
-use super::stage::{P0, append};
+use super::stage::{P0, P1, P2, append, delivery};
 use crate::network::Envelope;
 use crate::nodes::*;
 use crate::world::World;
@@ -18,9 +18,6 @@ scripts![
     deposed_leader_hears_the_end_of_a_debit_that_it_logged,
     statement_follows_a_debit_whose_ending_a_lost_leader_held,
 ];
-
-const P1: PartitionId = PartitionId(1);
-const P2: PartitionId = PartitionId(2);
 
 /// The partition `to` gets a new leader, which the votes from the partition `from` do not reach.
 pub(super) fn answer_a_credit_and_lose_its_leader(
@@ -64,51 +61,38 @@ fn credit_answered_by_a_lost_leader_is_read(world: &mut World) {
 fn credit_answered_by_a_lost_leader_is_spent(world: &mut World) {
     let credit = answer_a_credit_and_lose_its_leader(world, P1, P0);
     let balance = world.audit.truth(P0).ledger.account(credit.credit).expect("it is open").balance;
-    let all = world.clients.workload.spend_probe_account(P0, balance.0 as u64 + credit.amount.get());
+    let all = world.clients.workload.spend_probe_account(P0, P0, balance.0 as u64 + credit.amount.get());
     world.call(A2.id(), Caller::Operator, Call::Transfer(all));
     world.wait(50..=100);
     world.resume();
 }
 
-/// Neither a1 nor the credit's leader has heard of a1's successor, so the ending of its debit goes to a1.
 fn deposed_leader_hears_the_end_of_a_later_debit(world: &mut World) {
-    world.level_out();
-    let creditor = Nodes::from_iter(world.leader(P1));
-    let heir = if creditor == B1 { B2 } else { B1 };
-    world.hold(move |packet| {
-        packet.goes(ALL, A1) && packet.kind().is_some()
-            || packet.goes(heir, creditor) && packet.kind() == Some(PacketKind::Ping)
-    });
-    world.campaign(heir, P0);
-    world.reach("another leads", |world| world.leader(P0) == Some(heir.id()));
-    let transfer = world.clients.workload.probe_transfer_between(P0, P1);
-    world.call(heir.id(), Caller::Operator, Call::Transfer(transfer));
-    world.reach("the credit commits", |world| world.audit.truth(P1).ruling(transfer.id).is_some());
-    world.wait(5..=10);
-    world.require("a1 still thinks that it leads", world.member(A1).leads);
-    world.resume();
+    let heir = keep_a_succession_secret(world);
+    elect(world, heir);
+    let transfer = pay_from_p0_to_p1(world, heir);
+    let_the_ending_reach_a1(world, transfer);
 }
 
 /// The ending comes behind an echo, so a1's successor closes that fence without it.
 fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) {
-    let delivers = |packet: &Envelope, from| matches!(&packet.message, Message::Work(_, P0, Work::Deliver(it, _)) if it.from() == from);
     world.level_out();
     let transfer = world.clients.workload.probe_transfer_between(P0, P1);
-    world.hold(move |packet| delivers(packet, P2));
+    world.hold(move |packet| delivery(packet, P2, P0));
     let change = world.clients.workload.operator.order(Action::Change(Change::Unblock(transfer.debit)));
     world.clients.insist(world.now, Caller::Operator, change);
     world.wait(50..=60);
 
-    world.hold(move |packet| delivers(packet, P1) || delivers(packet, P2));
+    world.hold(move |packet| delivery(packet, P1, P0) || delivery(packet, P2, P0));
     let call = world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
     world.reach("the transfer is answered", |world| world.is_answered(call));
     world.wait(20..=30);
     world.hold(move |packet| {
-        delivers(packet, P2)
+        delivery(packet, P2, P0)
             || append(packet, A1, ALL)
             || matches!(packet.message, Message::Work(_, _, Work::Consult(..)))
     });
-    world.release(|packet| delivers(packet, P1));
+    world.release(|packet| delivery(packet, P1, P0));
     let query = StatementQuery {
         account: transfer.debit,
         period: Period::default(),
@@ -119,7 +103,7 @@ fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) 
     world.wait(10..=20);
 
     world.kill(A1);
-    world.hold(move |packet| delivers(packet, P1));
+    world.hold(move |packet| delivery(packet, P1, P0));
     world.reach("another leads", |world| world.leader(P0).is_some());
     world.wait(300..=400);
     world.resume();
@@ -127,6 +111,15 @@ fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) 
 
 /// a1 logs the debit and never hears that it committed, so its successor sends the vote before any mark.
 fn deposed_leader_hears_the_end_of_a_debit_that_it_logged(world: &mut World) {
+    let heir = keep_a_succession_secret(world);
+    let transfer = pay_from_p0_to_p1(world, heir);
+    world.wait(15..=20);
+    elect(world, heir);
+    let_the_ending_reach_a1(world, transfer);
+}
+
+/// Neither a1 nor the credit's leader will hear of a1's successor, which is returned. So endings go to a1.
+fn keep_a_succession_secret(world: &mut World) -> Nodes {
     world.level_out();
     let creditor = Nodes::from_iter(world.leader(P1));
     let heir = if creditor == B1 { B2 } else { B1 };
@@ -134,11 +127,21 @@ fn deposed_leader_hears_the_end_of_a_debit_that_it_logged(world: &mut World) {
         packet.goes(ALL, A1) && packet.kind().is_some()
             || packet.goes(heir, creditor) && packet.kind() == Some(PacketKind::Ping)
     });
-    let transfer = world.clients.workload.probe_transfer_between(P0, P1);
-    world.call(heir.id(), Caller::Operator, Call::Transfer(transfer));
-    world.wait(15..=20);
+    heir
+}
+
+fn elect(world: &mut World, heir: Nodes) {
     world.campaign(heir, P0);
     world.reach("another leads", |world| world.leader(P0) == Some(heir.id()));
+}
+
+fn pay_from_p0_to_p1(world: &mut World, gateway: Nodes) -> Transfer {
+    let transfer = world.clients.workload.probe_transfer_between(P0, P1);
+    world.call(gateway.id(), Caller::Operator, Call::Transfer(transfer));
+    transfer
+}
+
+fn let_the_ending_reach_a1(world: &mut World, transfer: Transfer) {
     world.reach("the credit commits", |world| world.audit.truth(P1).ruling(transfer.id).is_some());
     world.wait(5..=10);
     world.require("a1 still thinks that it leads", world.member(A1).leads);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledger::PartitionId;
-use node::CallId;
+use node::{CallId, Message, Work};
 use replication::Site;
 use replication::simulation::{Grant, Inspection, PacketKind};
 use service::{Call, Caller, Reply};
@@ -17,6 +17,8 @@ use crate::trace::say;
 use crate::world::World;
 
 pub const P0: PartitionId = PartitionId(0);
+pub const P1: PartitionId = PartitionId(1);
+pub const P2: PartitionId = PartitionId(2);
 
 /// Longer than any failover, and than any step that a script waits for.
 const FAILOVER: Duration = ms(1500);
@@ -193,4 +195,9 @@ pub fn raft(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
 
 pub fn append(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
     packet.goes(from, to) && packet.kind() == Some(PacketKind::Append)
+}
+
+/// Messages on the channel from one partition to another.
+pub fn delivery(packet: &Envelope, from: PartitionId, to: PartitionId) -> bool {
+    matches!(&packet.message, Message::Work(_, partition, Work::Deliver(it, _)) if (it.from(), *partition) == (from, to))
 }
