@@ -121,10 +121,11 @@ impl Index {
 }
 
 impl Partition {
-    /// A place that is ahead of this replica gets nothing, as one that is level with it does.
-    pub fn plan_feed(&self, FeedRequest { member, after, room, share }: FeedRequest) -> FeedReading {
+    /// `None` if this replica has not been at that place: it is behind, or the place is in a lost history.
+    pub fn plan_feed(&self, FeedRequest { member, after, room, share }: FeedRequest) -> Option<FeedReading> {
         let index = self.state.feeds.0.get(&member);
-        let left = index.map_or(0, |index| index.count).saturating_sub(after.count);
+        let end = index.map(|&Index { count, mark, .. }| FeedPlace { count, mark }).unwrap_or_default();
+        let left = (after == end || after.count < end.count).then(|| end.count - after.count)?;
         let taken = if left <= room.into() { left } else { left.min(share.into()) };
         let trees = index.filter(|_| taken > 0).into_iter().flat_map(Index::trees);
         let excerpt = FeedExcerpt {
@@ -133,7 +134,7 @@ impl Partition {
             movements: Vec::new(),
             complete_through: (taken == left).then(|| self.closed_epoch()),
         };
-        FeedReading { member, end: after.count + taken, trees: trees.collect(), excerpt }
+        Some(FeedReading { member, end: after.count + taken, trees: trees.collect(), excerpt })
     }
 }
 

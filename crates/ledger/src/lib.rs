@@ -55,7 +55,7 @@ pub use command::{Command, Event, Origin, Prior, Request, Ruling};
 pub use cutoff::{Cutoff, Epoch, Position};
 pub use debits::EndedDebit;
 pub use expected::Expected;
-pub use feed::{FeedExcerpt, FeedMark, FeedPlace, FeedRequest};
+pub use feed::{FeedExcerpt, FeedMark, FeedPlace, FeedReading, FeedRequest};
 pub use foresight::Foresight;
 pub use home::IdState;
 pub use image::Image;

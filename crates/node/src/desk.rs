@@ -1,20 +1,20 @@
 //! What a replica tells of the past: an ID's decision, an account's owner, a feed, a statement.
 //!
-//! Any replica serves a feed, since one that is behind only gives less. A [`Matter`] can have "no" for
+//! Any replica that has reached the reader's place serves a feed. A [`Matter`] can have "no" for
 //! its answer, so it comes here only once this replica has proved that it leads, as for a balance read.
 //! Nothing here writes to the log. What does not fit is dropped, and the gateway asks again.
 
 use std::mem;
 
 use ledger::{
-    AccountId, ArchivePosition, Decision, Excerpt, FeedRequest, IdState, MemberId, Origin, Partition,
-    Reading, StatementRequest, TransferId,
+    AccountId, ArchivePosition, Decision, Excerpt, FeedReading, FeedRequest, IdState, MemberId, Origin,
+    Partition, Reading, StatementRequest, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{ArchiveRead, Finding};
 use crate::mail::Mail;
-use crate::message::Answer;
+use crate::message::{Answer, Work};
 use crate::{Map, Time};
 
 const CLAIMED_MAX: usize = 1 << 13;
@@ -27,6 +27,8 @@ pub enum Matter {
     Decision(TransferId),
     Owner(AccountId),
     Statement(Box<StatementRequest>),
+    /// From a place that some replica has not been at.
+    Feed(FeedRequest),
 }
 
 impl Matter {
@@ -81,6 +83,10 @@ impl Desk {
                 Some(reading) => self.read(origin, Reading::Statement(reading), ledger, mail),
                 None => tell(origin, Fact::UnknownCutoff, mail),
             },
+            Matter::Feed(request) => match ledger.plan_feed(request) {
+                Some(reading) => self.read_feed(origin, reading, ledger, mail),
+                None => tell(origin, Fact::Excerpt(Excerpt::FeedLost), mail),
+            },
         }
     }
 
@@ -101,7 +107,13 @@ impl Desk {
     }
 
     pub fn feed(&mut self, origin: Origin, request: FeedRequest, ledger: &Partition, mail: &mut Mail) {
-        let reading = ledger.plan_feed(request);
+        match ledger.plan_feed(request) {
+            Some(reading) => self.read_feed(origin, reading, ledger, mail),
+            None => mail.work(ledger.id(), Work::Consult(origin, Matter::Feed(request))),
+        }
+    }
+
+    fn read_feed(&mut self, origin: Origin, reading: FeedReading, ledger: &Partition, mail: &mut Mail) {
         if !reading.is_empty() {
             self.read(origin, Reading::Feed(reading), ledger, mail);
         } else if let Some(excerpt) = Reading::Feed(reading).run(&mut |_| None) {

@@ -46,9 +46,10 @@ impl Shelf {
         (excerpt.unwrap(), visits)
     }
 
+    /// As a leader answers.
     fn feed(&self, member: u64, after: FeedPlace, room: u16) -> (Excerpt, usize) {
         let request = FeedRequest { member: member.try_into().unwrap(), after, room, share: room };
-        self.run(Reading::Feed(self.partition.plan_feed(request)))
+        self.partition.plan_feed(request).map_or((Excerpt::FeedLost, 0), |plan| self.run(Reading::Feed(plan)))
     }
 
     fn turn_page(&self, member: u64, place: &mut FeedPlace, room: u16) -> (Vec<Movement>, usize) {
@@ -102,10 +103,10 @@ fn a_place_in_a_history_that_was_given_up_is_told_so_and_never_skips() {
     let (mut lost, mut kept, mut place) = (Shelf::new(), Shelf::new(), FeedPlace::default());
     lost.pay([1, 2, 3], 1, 2);
     lost.turn_page(2, &mut place, 10);
-    kept.pay([1], 1, 2);
-    assert_eq!(kept.turn_page(2, &mut place, 10).0, [], "so far it might only be behind");
-    kept.pay([7, 8, 9], 1, 2);
-    assert!(matches!(kept.feed(2, place, 10).0, Excerpt::FeedLost));
+    for id in [1, 7, 8, 9] {
+        kept.pay([id], 1, 2);
+        assert!(matches!(kept.feed(2, place, 10).0, Excerpt::FeedLost), "after {id}");
+    }
 }
 
 #[test]
@@ -123,9 +124,11 @@ fn any_place_at_all_gives_only_the_members_own_postings() {
     shelf.pay(0..40, 1, 2);
     for count in [0, 1, 39, 40, 41, u64::MAX] {
         let place = postcard::from_bytes(&postcard::to_stdvec(&(count, [0_u8; 4])).unwrap()).unwrap();
-        assert_eq!(shelf.turn_page(3, &mut { place }, 1_000).0, []);
-        if let (Excerpt::Feed(excerpt), _) = shelf.feed(2, place, 1_000) {
-            assert_eq!(excerpt.movements.len(), if count == 0 { 40 } else { 0 });
+        for (member, postings) in [(2, 40), (3, 0)] {
+            match shelf.feed(member, place, 1_000).0 {
+                Excerpt::Feed(excerpt) => assert_eq!((count, excerpt.movements.len()), (0, postings)),
+                _ => assert_ne!(count, 0),
+            }
         }
     }
 }

@@ -145,18 +145,14 @@ impl World<'_> {
         self.trace.tally.note_if(!page.postings.is_empty(), Seen::FeedPage);
         for (partition, read) in self.partitions().zip(read) {
             let is_here = |posting: &&Movement| self.setup.placement.of_account(posting.account) == partition;
-            let before = read.len();
             read.extend(page.postings.iter().filter(is_here));
             let truth = self.audit.truth(partition);
             let committed: Vec<_> =
                 postings(truth).filter(|it| it.member == member).map(Movement::from).collect();
             let is_whole = truth.ledger.closed_epoch() >= page.complete_through
                 && committed.iter().skip(read.len()).all(|it| it.cutoff > page.complete_through);
-            let is_sound = committed.starts_with(read) && is_whole;
-            // An override may leave a reader ahead of the truth, but it must not go on from there.
-            let is_excused = self.audit.gave_up_commits && read.len() == before;
             check!(
-                is_sound || is_excused,
+                committed.starts_with(read) && is_whole,
                 "p{}: member {member} has read {read:?} of {committed:?}",
                 partition.0
             );

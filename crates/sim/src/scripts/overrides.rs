@@ -1,8 +1,9 @@
 //! The cluster must wait for nodes that will not return, and an operator declares them lost.
 //! Unless a story says otherwise, every acknowledged transfer has a surviving copy, so none may be lost.
 
+use ledger::Action;
 use replication::{GroupId, LossRefused};
-use service::Caller;
+use service::{BadCursor, Call, Caller, Cursor, FeedQuery, Reply};
 
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::scripts;
@@ -25,6 +26,7 @@ scripts![
     holder_dies_while_the_other_site_catches_up,
     holder_dies_while_its_archive_is_copied,
     claim_from_a_history_that_was_given_up_arrives_late,
+    cursor_from_a_history_that_was_given_up_is_refused,
 ];
 
 fn voter_is_declared_lost_after_a_power_failure(world: &mut World) {
@@ -172,6 +174,38 @@ fn claim_from_a_history_that_was_given_up_arrives_late(world: &mut World) {
     world.wait(50..=60);
     let late = world.release(|_| true);
     world.require("the old claim arrives", late > 0);
+}
+
+/// The new history has a posting that the reader lacks, though it has fewer than the reader has passed.
+fn cursor_from_a_history_that_was_given_up_is_refused(world: &mut World) {
+    world.level_out();
+    cut_off_site_b(world);
+    (0..20).for_each(|_| world.pay_until_settled(A1));
+    let Reply::Feed(page) = turn_page(world, A1, Cursor::default()) else {
+        fail!(MissedAim, "there is no page")
+    };
+    world.require("the feed is read to its end", !page.more);
+    world.kill(A);
+    world.mend();
+    world.settle();
+    declare(world, A);
+    world.pay_until_settled(B1);
+    let cutoff = world.clients.workload.operator.order(Action::CutOff);
+    world.clients.insist(world.now, Caller::Operator, cutoff);
+    world.settle();
+    let reply = turn_page(world, B1, page.next);
+    check!(reply == Reply::BadCursor(BadCursor::Lost), "the old cursor is told {reply:?}");
+    replace(world, A);
+}
+
+/// Of the member whose account `pay` credits.
+fn turn_page(world: &mut World, gateway: Nodes, after: Cursor) -> Reply {
+    let account = world.clients.workload.probe_account(P0);
+    let member = world.audit.truth(P0).ledger.account(account).expect("it is open").member;
+    let query = FeedQuery { member, after, limit: 1000 };
+    let call = world.call(gateway.id(), Caller::Operator, Call::Feed(query));
+    world.reach("the page is answered", |world| world.clients.reply(call).is_some());
+    world.clients.reply(call).cloned().expect("it is answered")
 }
 
 fn give_up_on(world: &mut World, lost: Nodes) {

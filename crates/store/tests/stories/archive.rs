@@ -134,7 +134,7 @@ fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
             FeedRequest { member: 1.try_into().unwrap(), after: Default::default(), room: 1_000, share: 1 };
         let read =
             ArchiveRead { partition: PARTITION, origin: Origin(0), member: request.member, live: true };
-        let job = Job::ReadArchive(vec![(read, Reading::Feed(books.ledger.plan_feed(request)))]);
+        let job = Job::ReadArchive(vec![(read, Reading::Feed(books.ledger.plan_feed(request).unwrap()))]);
         let Done::ArchiveRead(mut done) = machine.run(job) else { panic!("another job was done") };
         let Excerpt::Feed(excerpt) = done.remove(0).1? else { panic!("it is no feed") };
         Some(excerpt.movements.len())
