@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::cluster::Cluster;
 use crate::report::{Backlog, Report};
-use crate::routes::{newest_leader, serving_leader};
+use crate::routes::{is_shut_out, newest_leader, serving_leader};
 use crate::topology::{GroupId, Location, NodeId, Site};
 use crate::voters::NodeSet;
 
@@ -146,7 +146,9 @@ fn group_overview(cluster: &Cluster, group: GroupId) -> GroupOverview {
 /// Why the groups without a leader have none. Groups with the same reason share a line.
 pub fn obstacles(cluster: &Cluster) -> Vec<String> {
     let mut groups_by_reason = BTreeMap::<_, Vec<_>>::new();
-    for group in cluster.topology.groups().filter(|&group| serving_leader(cluster, group).is_none()) {
+    let is_stopped =
+        |&group: &GroupId| is_shut_out(cluster, group) || serving_leader(cluster, group).is_none();
+    for group in cluster.topology.groups().filter(is_stopped) {
         groups_by_reason.entry(obstacle(cluster, group)).or_default().push(group.0.to_string());
     }
     let line = |(reason, groups): (String, Vec<String>)| match groups.len() {
@@ -159,13 +161,16 @@ pub fn obstacles(cluster: &Cluster) -> Vec<String> {
 
 fn obstacle(cluster: &Cluster, group: GroupId) -> String {
     let (members, names) = (cluster.topology.members(group), |nodes| cluster.topology.names(nodes));
-    if let Some(holder) =
-        cluster.grant.holder().filter(|&holder| (members.site(holder) & cluster.alive).is_empty())
-    {
+    let is_away =
+        |&holder: &Site| is_shut_out(cluster, group) || (members.site(holder) & cluster.alive).is_empty();
+    if let Some(holder) = cluster.grant.holder().filter(is_away) {
         return format!(
             "site {holder}, which holds the grant: {} cannot be reached",
             names(members.site(holder))
         );
+    }
+    if cluster.data_reports(group).next().is_none() {
+        return format!("{} to make contact", names(members.data()));
     }
     let Some(newest) = newest_report(cluster, group)
         .filter(|_| cluster.data_reports(group).any(|(_, report)| report.founded))

@@ -34,10 +34,7 @@ impl Routes {
 
     pub fn review(&mut self, cluster: &Cluster) {
         for (group, (route, led_at)) in cluster.topology.groups().zip(&mut self.0) {
-            let holder = cluster.grant.holder().filter(|_| cluster.is_excluded(cluster.me));
-            let unreachable =
-                |holder| (cluster.topology.members(group).site(holder) & cluster.fresh).is_empty();
-            *route = if holder.is_some_and(unreachable) {
+            *route = if is_shut_out(cluster, group) {
                 Route::OtherSiteServes
             } else if let Some((node, report)) = serving_leader(cluster, group) {
                 *led_at = cluster.now;
@@ -49,6 +46,12 @@ impl Routes {
             };
         }
     }
+}
+
+/// The other site holds the grant, and is out of reach. Its leaders may still be remembered as serving.
+pub fn is_shut_out(cluster: &Cluster, group: GroupId) -> bool {
+    let holder = cluster.grant.holder().filter(|_| cluster.is_excluded(cluster.me));
+    holder.is_some_and(|holder| (cluster.topology.members(group).site(holder) & cluster.fresh).is_empty())
 }
 
 /// A site that reaches neither the other nor the witness cannot get the grant, so its callers had better leave.
