@@ -116,14 +116,15 @@ impl Endpoint {
     where
         B: hyper::body::Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>> + Send + Unpin + 'static,
     {
-        let socket = TcpStream::connect(&self.address).await.map_err(Broken::because)?;
+        let explained = |error| Broken(cluster::explain(&error));
+        let socket = TcpStream::connect(&self.address).await.map_err(explained)?;
         socket.set_nodelay(true).map_err(Broken::because)?;
         let mut secured = TlsConnector::from(self.tls.clone())
             .connect(self.server_name.clone(), socket)
             .await
-            .map_err(Broken::because)?;
+            .map_err(explained)?;
         // In TLS 1.3, only the first read tells a client that its certificate was refused.
-        secured.fill_buf().await.map_err(Broken::because)?;
+        secured.fill_buf().await.map_err(explained)?;
         let node =
             Certificate::of_peer(secured.get_ref().1).ok_or_else(|| Broken("it is not a node".into()))?;
         let mut http = http2::Builder::new(TokioExecutor::new());

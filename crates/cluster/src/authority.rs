@@ -4,10 +4,11 @@
 //! that controls the network.
 
 use std::fs;
+use std::path::Path;
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DnType, ExtendedKeyUsagePurpose,
+    IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
 };
 use time::{Duration, OffsetDateTime};
 use uuid::Uuid;
@@ -52,6 +53,26 @@ impl Authority {
         hosts: Vec<String>,
         days: u16,
     ) -> Result<(Serial, Issued), Error> {
+        let key = KeyPair::generate()?;
+        let (serial, cert) = self.sign(identity, hosts, days, &key)?;
+        Ok((serial, Issued { cert, key: key.serialize_pem() }))
+    }
+
+    /// Only the key is taken from the request. Whatever name or rights it asks for are ignored.
+    pub fn grant(&self, identity: &Identity, request: &Path, days: u16) -> Result<(Serial, String), Error> {
+        const ACTION: &str = "read the certificate request";
+        let text = fs::read_to_string(request).of_file(ACTION, request)?;
+        let request = CertificateSigningRequestParams::from_pem(&text).of_file(ACTION, request)?;
+        self.sign(identity, Vec::new(), days, &request.public_key)
+    }
+
+    fn sign(
+        &self,
+        identity: &Identity,
+        hosts: Vec<String>,
+        days: u16,
+        key: &impl PublicKeyData,
+    ) -> Result<(Serial, String), Error> {
         let mut terms = terms(identity.to_string(), hosts, Duration::days(days.into()))?;
         let serial = Serial::random();
         terms.serial_number = Some(serial.0.to_be_bytes().to_vec().into());
@@ -62,8 +83,7 @@ impl Authority {
         if matches!(identity, Identity::Node(_)) {
             terms.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate()?;
-        Ok((serial, Issued { cert: terms.signed_by(&key, &self.0)?.pem(), key: key.serialize_pem() }))
+        Ok((serial, terms.signed_by(key, &self.0)?.pem()))
     }
 }
 

@@ -17,6 +17,10 @@ pub enum Error {
     UnknownNode { name: String, known: String },
     #[error("member {0} has no certificate in the cluster file; run `meridian certs issue --member {0}`")]
     UnknownMember(MemberId),
+    #[error(
+        "there is no key at {0}; run this on a machine that has one, and say whose with --as NAME or --member N"
+    )]
+    KeyElsewhere(PathBuf),
     #[error("cannot make a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
 }

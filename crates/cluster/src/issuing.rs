@@ -12,7 +12,7 @@ use ledger::{MemberId, OperatorName};
 use crate::authority::{Authority, CERTIFICATE_DAYS, Issued};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace_unsynced};
-use crate::{Certificate, Cluster, Credentials, Error, Identity};
+use crate::{Certificate, Cluster, Credentials, Error, Identity, Serial};
 
 impl Cluster {
     /// Gives a certificate to each of `members` that has none, and saves the cluster file.
@@ -33,6 +33,21 @@ impl Cluster {
         self.save()
     }
 
+    /// Certifies the key in a member's own request, so that nobody else ever holds it. Saves the cluster file.
+    pub fn grant(&mut self, member: MemberId, request: &Path, days: u16) -> Result<Credentials, Error> {
+        let holder = Identity::Member(member);
+        let (serial, cert) = Authority::load(self)?.grant(&holder, request, days)?;
+        let files = self.files_of(&holder)?;
+        self.enrol(serial, &cert)?;
+        replace_unsynced(&files.cert, &cert, PUBLIC)?;
+        self.members.insert(member, files.clone());
+        self.save().map(|()| files)
+    }
+
+    fn enrol(&self, serial: Serial, cert: &str) -> Result<(), Error> {
+        replace_unsynced(&self.register().join(format!("{serial}.pem")), cert, PUBLIC)
+    }
+
     pub(crate) fn issue_by(
         &self,
         authority: &Authority,
@@ -43,7 +58,7 @@ impl Cluster {
             if let Identity::Node(name) = to { self.node(name)?.certified_names() } else { Vec::new() };
         let (serial, Issued { cert, key }) = authority.issue(to, hosts, days)?;
         let files = self.files_of(to)?;
-        replace_unsynced(&self.register().join(format!("{serial}.pem")), &cert, PUBLIC)?;
+        self.enrol(serial, &cert)?;
         replace_unsynced(&files.key, &key, SECRET)?;
         replace_unsynced(&files.cert, &cert, PUBLIC)?;
         Ok(files)

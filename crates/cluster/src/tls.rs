@@ -28,7 +28,11 @@ impl Cluster {
 
     /// Connect with [`Node::server_name`], or with the host of the node's address.
     pub fn api_client_tls(&self, caller: Caller) -> Result<Arc<ClientConfig>, Error> {
-        self.client_tls(self.credentials(caller)?.clone(), Port::Api)
+        let files = self.credentials(caller)?;
+        if files.key.try_exists().is_ok_and(|exists| !exists) {
+            return Err(Error::KeyElsewhere(files.key.clone()));
+        }
+        self.client_tls(files.clone(), Port::Api)
     }
 
     /// After the handshake, [`Certificate::of_peer`] says which node it is.

@@ -2,7 +2,10 @@
 
 mod arguments;
 mod commands;
+#[cfg(test)]
+mod documents;
 mod orders;
+mod parcel;
 mod policy;
 mod progress;
 mod report;

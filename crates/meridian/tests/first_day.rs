@@ -1,6 +1,7 @@
-//! An operator's first day: `meridian init`, the files handed out as it says, and the everyday commands.
+//! An operator's first day: `meridian init`, a parcel installed on each machine, and the everyday commands.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-const NODES: [&str; 6] = ["a1", "a2", "a3", "b1", "b2", "b3"];
+const MACHINES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
 const HEADER: &str = "account,member,opening_balance,overdraft_limit";
 
 /// A folder with a new cluster in `prod/`, and whichever of its processes have been started.
@@ -46,23 +47,32 @@ impl Desk {
         assert!(error["message"].as_str().unwrap().contains(complaint), "{words}: {error}");
     }
 
-    /// Each on a machine that has nothing but its own files.
+    /// Runs the unit's own command, on a machine that has nothing but what its parcel brought.
+    fn start(&mut self, name: &str) {
+        let setting = |file: &str, key: &str| {
+            let text = fs::read_to_string(self.path(name).join(file)).unwrap();
+            text.lines().find_map(|line| line.strip_prefix(key)).unwrap().trim_matches('"').to_owned()
+        };
+        let words = setting("etc/systemd/system/meridian.service", "ExecStart=/usr/local/bin/meridian ")
+            .replace("$ROLE", &setting("etc/meridian/node.env", "ROLE="))
+            .replace(" $OPTIONS", "")
+            .replace(" /", " ");
+        self.processes.push(meridian(&self.path(name), &words).stderr(Stdio::null()).spawn().unwrap());
+    }
+
+    fn install(&self, name: &str) {
+        let (status, report) = self.run(&format!("install prod/parcels/{name}.tar --root {name}"));
+        assert_eq!(status, 0, "{report}");
+    }
+
+    fn install_all(&self) {
+        assert_eq!(self.run("pack").0, 0);
+        MACHINES.into_iter().for_each(|name| self.install(name));
+    }
+
     fn start_all(&mut self) {
-        for name in NODES.into_iter().chain(["witness"]) {
-            let machine = self.path(name);
-            let mut files = vec!["cluster.json", "ca.pem"];
-            let mut words = "witness --cluster cluster.json".to_owned();
-            if name != "witness" {
-                files.push("sites/placement.key");
-                words = format!("node --cluster cluster.json --name {name}");
-            }
-            ["nodes", "sites"].iter().for_each(|folder| fs::create_dir_all(machine.join(folder)).unwrap());
-            for file in files {
-                fs::copy(self.path("prod").join(file), machine.join(file)).unwrap();
-            }
-            fs::rename(self.path("prod/nodes").join(name), machine.join("nodes").join(name)).unwrap();
-            self.processes.push(meridian(&machine, &words).stderr(Stdio::null()).spawn().unwrap());
-        }
+        self.install_all();
+        MACHINES.into_iter().for_each(|name| self.start(name));
         let deadline = Instant::now() + Duration::from_secs(60);
         while self.run("status").1["mode"] != "normal" {
             assert!(Instant::now() < deadline, "the cluster never came up");
@@ -102,7 +112,15 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
     let (status, tally) = import("12,7,9999,0");
     assert_eq!((status, &tally["conflicting"]), (1, &json!(["12"])));
 
-    // A member is let in while the nodes run.
+    // Members are let in while the nodes run, and one keeps its key to itself and asks for too much.
+    let key = rcgen::KeyPair::generate().unwrap();
+    let mut terms = rcgen::CertificateParams::default();
+    terms.distinguished_name.push(rcgen::DnType::CommonName, "operator mallory");
+    fs::write(desk.path("8.csr"), terms.serialize_request(&key).unwrap().pem().unwrap()).unwrap();
+    assert_eq!(desk.run("certs issue --member 8 --request 8.csr").0, 0);
+    desk.refuses("balance 34 --member 8", "there is no key");
+    fs::write(desk.path("prod/members/8.key"), key.serialize_pem()).unwrap();
+    assert_eq!((desk.run("balance 34 --member 8").0, desk.run("balance 12 --member 8").0), (0, 1));
     desk.refuses("balance 12 --member 7", "meridian certs issue --member 7");
     assert_eq!(desk.run("certs issue --member 7").0, 0);
     let (status, first) = desk.run("transfer --member 7 --site a --debit 12 --credit 34 --amount 500");
@@ -119,6 +137,105 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
     assert_eq!(outcome("--debit 34 --credit 12 --amount 1"), "1 forbidden");
     assert_eq!(desk.run("balance 34 --site b").1["balance"], "250");
     assert_eq!(desk.run("balance 34 --member 7").0, 1);
+}
+
+/// The files under `folder` that hold a key, or might.
+fn secrets(folder: &Path) -> Vec<String> {
+    let mut found = Vec::new();
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        if path.is_dir() {
+            found.extend(secrets(&path).into_iter().map(|inner| format!("{name}/{inner}")));
+        } else if name.ends_with(".key") || name.ends_with(".tar") {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "others can read {name}");
+            found.push(name.to_owned());
+        }
+    }
+    found.sort();
+    found
+}
+
+#[test]
+fn no_key_goes_or_stays_where_it_is_not_needed() {
+    let desk = Desk::init();
+    desk.install_all();
+    let on = |machine| secrets(&desk.path(machine));
+    assert_eq!(on("b2"), ["etc/meridian/nodes/b2/node.key", "etc/meridian/sites/placement.key"]);
+    assert_eq!(on("witness"), ["etc/meridian/nodes/witness/node.key"]);
+    assert_eq!(on("prod"), ["authority/ca.key", "operator/operator.key", "sites/placement.key"]);
+}
+
+#[test]
+fn a_parcel_fits_only_its_own_machine_and_never_replaces_data() {
+    let desk = Desk::init();
+    assert_eq!(desk.run("pack").0, 0);
+    desk.refuses("pack a1", "packed only once");
+    let parcel = fs::read(desk.path("prod/parcels/a1.tar")).unwrap();
+    for len in (0..parcel.len() - 1_536).step_by(512) {
+        fs::write(desk.path("copy.tar"), &parcel[..len]).unwrap();
+        desk.refuses("install copy.tar --root a1", "not a whole parcel");
+    }
+    desk.install("a1");
+    fs::write(desk.path("copy.tar"), &parcel).unwrap();
+    desk.refuses("install copy.tar --root a1", "never replaces data");
+    desk.refuses("install prod/parcels/a2.tar --root a1", "this machine is a1");
+    desk.refuses(
+        "pack --cluster a1/etc/meridian/cluster.json",
+        "where the cluster's certificates are issued",
+    );
+    desk.refuses("status --cluster a1/etc/meridian/cluster.json", "run this on a machine that has one");
+
+    // A later parcel brings a new certificate, and no data.
+    let cert = || fs::read(desk.path("a1/etc/meridian/nodes/a1/node.pem")).unwrap();
+    let old = cert();
+    assert_eq!((desk.run("certs rotate --node a1").0, desk.run("pack").0), (0, 0));
+    desk.install("a1");
+    assert!(cert() != old && desk.path("a1/var/lib/meridian/identity").exists());
+
+    desk.run("init --dir far --site-a 203.0.113.1,h2,h3 --site-b h4,h5,h6 --witness h7");
+    desk.run("pack --cluster far/cluster.json");
+    desk.refuses("install far/parcels/a1.tar --root new", "is not this machine");
+    desk.refuses("install far/parcels/a1.tar --root a1 --listen 0.0.0.0", "this machine is a1 of cluster");
+    assert_eq!(desk.run("install far/parcels/a1.tar --root new --listen 0.0.0.0").0, 0);
+}
+
+#[test]
+fn status_says_why_a_node_cannot_be_reached() {
+    let mut desk = Desk::init();
+    desk.install_all();
+    desk.start("a1");
+    let says = |cluster: &str, cause: &str| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            let awaited = desk.run(&format!("status --cluster {cluster}")).1["waiting_for"].to_string();
+            if awaited.contains(cause) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{awaited}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    };
+    desk.run(&desk.init.replace("prod", "second"));
+    says("second/cluster.json", "belongs to another cluster");
+    says("second/cluster.json", "it is not running");
+
+    let file = fs::read_to_string(desk.path("prod/cluster.json")).unwrap();
+    let swap = |one, other| file.replace(one, "@").replace(other, one).replace('@', other);
+    for (edited, cause) in [
+        (swap(".1:7400", ".2:7400"), "another node answers"),
+        (swap(":7400", ":7401"), "mixed up"),
+        (file.replace("operator/operator", "../second/operator/operator"), "for another cluster's"),
+        (file.replace("operator/operator", "../a2/etc/meridian/nodes/a2/node"), "not of a kind"),
+    ] {
+        fs::write(desk.path("prod/edited.json"), edited).unwrap();
+        says("prod/edited.json", cause);
+    }
+}
+
+#[test]
+fn a_shell_can_complete_the_commands() {
+    let script = Desk::init().run("completions bash").1;
+    assert!(script["script"].as_str().unwrap().contains("--site-a"));
 }
 
 #[test]
@@ -145,4 +262,6 @@ fn a_mistake_gets_a_clear_error() {
     desk.refuses("status --cluster prod/ca.pem", "cannot read the cluster file");
     desk.refuses("accounts import missing.csv", "missing.csv");
     desk.refuses("node --name c1", "its nodes are a1, a2");
+    desk.refuses("node --name a1 --data prod/ca.pem/data", "cannot use the data folder");
+    desk.refuses("certs issue --member 7 --request prod/ca.pem", "cannot read the certificate request");
 }

@@ -11,7 +11,7 @@ mod metrics;
 mod recent;
 
 pub use calls::Timer;
-pub use log::log_to_stderr;
+pub use log::{LOG_FILTER_VARIABLE, log_to_stderr};
 pub use metrics::metrics;
 pub use recent::{Recent, keep_watch, recent};
 

@@ -20,6 +20,7 @@ use tracing_subscriber::{EnvFilter, Layer, fmt};
 
 /// raft-engine warns of "corruption" at every restart, when it finds the unused end of its last file.
 const USUAL_FILTER: &str = "info,raft_engine=error";
+pub const LOG_FILTER_VARIABLE: &str = "MERIDIAN_LOG";
 const EVENTS_KEPT: usize = 256;
 
 static EVENTS: Mutex<VecDeque<Event>> = Mutex::new(VecDeque::new());
@@ -34,7 +35,7 @@ pub(crate) struct Event {
 
 /// Keep the result until the process ends: dropping it writes the last lines.
 pub fn log_to_stderr(as_json: bool) -> impl Sized {
-    let filter = EnvFilter::try_from_env("MERIDIAN_LOG").unwrap_or_else(|_| USUAL_FILTER.into());
+    let filter = EnvFilter::try_from_env(LOG_FILTER_VARIABLE).unwrap_or_else(|_| USUAL_FILTER.into());
     // A slow log file must not hold up the ledger, so lines are written by a thread of their own.
     let (writer, flush) = tracing_appender::non_blocking(io::stderr());
     let lines = fmt::layer().with_writer(writer).with_target(false);

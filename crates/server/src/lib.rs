@@ -23,7 +23,7 @@ mod replayers;
 mod setup;
 
 use std::collections::BTreeMap;
-use std::net::TcpListener;
+use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -41,6 +41,8 @@ pub struct Options {
     pub name: String,
     /// In place of the cluster file's.
     pub data: Option<PathBuf>,
+    /// In place of the hosts in this node's two addresses.
+    pub listen: Option<IpAddr>,
     /// The addresses at which to dial these peers, in place of the cluster file's.
     pub via: BTreeMap<String, String>,
 }
@@ -55,7 +57,8 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     allow_all_open_files();
     let me = cluster.node(&options.name)?;
     let config = setup::config(cluster, me)?;
-    let policy = Arc::new(PolicyFile::open(options.data.as_ref().unwrap_or(&me.data))?);
+    let policy = PolicyFile::open(options.data.as_ref().unwrap_or(&me.data));
+    let policy = Arc::new(policy.context("cannot use the data folder; check its path and its owner")?);
     let peers = Peers::new(cluster, &config, &options.via, policy.clone())?;
     let api_tls = cluster.api_server_tls(me)?;
     let inbox = Arc::new(Inbox::new()?);
@@ -74,11 +77,14 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     stop_on_panic();
 
     // Only now, so that while the disk is being read, callers are refused at once and go elsewhere.
-    let (api_port, peer_port) = (listen(&me.api, "members")?, listen(&me.peer, "peers")?);
+    let api_port = listen(&me.api, options.listen, "members")?;
+    let peer_port = listen(&me.peer, options.listen, "peers")?;
     let (_workers, replies) = front::start(api_port, api_tls, policy, inbox.clone())?;
     peers.start(peer_port, inbox.clone(), store.clone());
     spawn("monitor", move || monitor::keep_watch(&data));
     tracing::info!(event = "started", name = me.name, api = me.api, peer = me.peer, "started");
+    // So `systemctl start` fails on a mistake. It cannot wait for `ready`, as the first node has no peers yet.
+    let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
 
     Engine::new(config, stored, inbox, store, replies).run()
 }
@@ -102,8 +108,9 @@ fn allow_all_open_files() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
-fn listen(address: &str, whom: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).with_context(|| {
+fn listen(address: &str, host: Option<IpAddr>, whom: &str) -> Result<TcpListener> {
+    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    host.zip(port).map_or_else(|| TcpListener::bind(address), TcpListener::bind).with_context(|| {
         format!("cannot listen for {whom} on {address}; is it this machine's address, and is the port free?")
     })
 }

@@ -114,7 +114,8 @@ impl Directory {
                 }
                 Err(error) if last_complaint.replace(error.kind()) != Some(error.kind()) => {
                     let (name, address) = (self.config.topology.name(peer), &self.addresses[&peer].0);
-                    tracing::warn!("cannot reach {name} at {address}, and will keep trying: {error}");
+                    let why = cluster::explain(&error);
+                    tracing::warn!("cannot reach {name} at {address}, and will keep trying: {why}");
                 }
                 Err(_) => {}
             }
@@ -178,7 +179,7 @@ impl Directory {
             && error.kind() == io::ErrorKind::InvalidData
             && self.may_complain()
         {
-            tracing::warn!("turned away {from} at the peers' port: {error}");
+            tracing::warn!("turned away {from} at the peers' port: {}", cluster::explain(&error));
         }
     }
 

@@ -1,6 +1,7 @@
 //! `meridian certs`
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
@@ -16,6 +17,7 @@ const EXAMPLE: &str = "\
 Example:
   export MERIDIAN_CLUSTER=prod/cluster.json
   meridian certs issue --member 7 --member 8 --operator alice
+  meridian certs issue --member 9 --request 9.csr
   meridian certs rotate --member 7
   meridian certs revoke --member 7 --superseded
   meridian certs list";
@@ -69,6 +71,9 @@ struct Holders {
 struct Issuing {
     #[command(flatten)]
     holders: Holders,
+    /// Certify the key in this member's own signing request, so that it never leaves the member
+    #[arg(long, value_name = "FILE.csr", conflicts_with_all = ["operators", "nodes"])]
+    request: Option<PathBuf>,
     /// How long the certificates last
     #[arg(long, value_name = "N", default_value_t = CERTIFICATE_DAYS, value_parser = value_parser!(u16).range(1..))]
     days: u16,
@@ -108,12 +113,17 @@ impl Holders {
     }
 }
 
-fn issue(Issuing { holders, days, cluster }: Issuing, is_rotation: bool) -> Result<Report> {
+fn issue(Issuing { holders, request, days, cluster }: Issuing, is_rotation: bool) -> Result<Report> {
     let (mut cluster, holders) = (cluster.load()?, holders.identities());
     let lacking: BTreeSet<_> =
         holders.iter().filter(|holder| !cluster.has_issued_to(holder)).cloned().collect();
     if let Some(stranger) = lacking.first().filter(|_| is_rotation) {
         bail!("{stranger} has no certificate to rotate; `meridian certs issue` gives it its first");
+    }
+    if let Some(request) = request {
+        let is_due = is_rotation || !lacking.is_empty();
+        ensure!(is_due, "it has a certificate already; `meridian certs rotate` gives it another");
+        return grant(&mut cluster, holders, &request, days);
     }
     cluster.issue(if is_rotation { &holders } else { &lacking }, days)?;
 
@@ -133,6 +143,16 @@ fn issue(Issuing { holders, days, cluster }: Issuing, is_rotation: bool) -> Resu
         text += "Once they have changed over, end the old ones with `meridian certs revoke --superseded`.\n";
     }
     Ok(Report::new(&json, text))
+}
+
+fn grant(cluster: &mut Cluster, holders: BTreeSet<Identity>, request: &Path, days: u16) -> Result<Report> {
+    let [Identity::Member(member)] = Vec::from_iter(holders)[..] else {
+        bail!("a request is for one member");
+    };
+    let cert = cluster.grant(member, request, days)?.cert;
+    let text =
+        format!("Give member {member} {} and {}. Neither is secret.", cluster.ca.display(), cert.display());
+    Ok(Report::new(&json!({ "ca": cluster.ca, "members": { member.to_string(): { "cert": cert } } }), text))
 }
 
 fn revoke(Revoking { holders, mut serials, superseded, cluster }: Revoking) -> Result<Report> {

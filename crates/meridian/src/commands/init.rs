@@ -87,25 +87,18 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
 fn next_steps(cluster: &Cluster, dir: &Path) -> String {
     let (id, partitions, dir) = (cluster.id, cluster.partitions, dir.display());
     let machines: String =
-        cluster.nodes.iter().map(|node| format!("     {:<8} {}\n", node.name, node.api)).collect();
+        cluster.nodes.iter().map(|node| format!("  {:<8} {}\n", node.name, node.api)).collect();
     format!(
         "\
 Created cluster {id}, with {partitions} partitions, in {dir}.
 
-1. Give each machine its files, in the same layout:
-     cluster.json ca.pem   to every machine; they hold no secret
-     sites/                to the machines of the two sites, and not to the witness
-     nodes/NAME/           to that machine alone. Move it and keep no copy: its data folder founds
-                           the cluster. A machine that loses its disk starts with an empty one.
-2. Start them:
-{machines}   with  meridian node --cluster cluster.json --name NAME
-   and   meridian witness --cluster cluster.json
-3. From a machine that has cluster.json, ca.pem, operator/ and issued/:
-     meridian status --cluster cluster.json
-     meridian accounts import accounts.csv --cluster cluster.json
-4. Keep authority/ offline, as it can make any certificate. It is needed only for
-     meridian certs issue --cluster cluster.json --member N
-   and for `meridian certs rotate`. Revoking does not need it.
+{machines}
+1. Make a parcel for each machine:  meridian pack --cluster {dir}/cluster.json
+2. Move each to its machine, and run there:  meridian install NAME.tar && systemctl enable --now meridian
+3. Issue the certificates that you need with `meridian certs issue`. Then keep {dir}/authority
+   offline, as it can make any certificate.
+
+docs/deployment.md has every step.
 "
     )
 }

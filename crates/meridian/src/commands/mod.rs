@@ -6,6 +6,7 @@ mod balance;
 mod bench;
 mod certs;
 mod check;
+mod completions;
 mod console;
 mod cutoff;
 mod declare_lost;
@@ -13,11 +14,13 @@ mod demo;
 mod drill;
 mod feed;
 mod init;
+mod install;
 mod lab;
 mod limits;
 mod lookup;
 mod members;
 mod node;
+mod pack;
 mod simulate;
 mod statement;
 mod status;
@@ -29,6 +32,8 @@ use crate::report::Report;
 pub enum Command {
     Demo(demo::Args),
     Init(init::Args),
+    Pack(pack::Args),
+    Install(install::Args),
     Accounts(accounts::Args),
     Transfer(transfer::Args),
     Balance(balance::Args),
@@ -50,6 +55,7 @@ pub enum Command {
     Simulate(simulate::Args),
     Node(node::NodeArgs),
     Witness(node::WitnessArgs),
+    Completions(completions::Args),
 }
 
 impl Command {
@@ -57,6 +63,8 @@ impl Command {
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Init(args) => init::run(args),
+            Self::Pack(args) => pack::run(args),
+            Self::Install(args) => install::run(args),
             Self::Accounts(args) => accounts::run(args),
             Self::Transfer(args) => transfer::run(args),
             Self::Balance(args) => balance::run(args),
@@ -78,6 +86,7 @@ impl Command {
             Self::Simulate(args) => simulate::run(args),
             Self::Node(args) => node::run_node(args),
             Self::Witness(args) => node::run_witness(args),
+            Self::Completions(args) => completions::run(args),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! `meridian node` and `meridian witness`: run one process of a cluster until it is stopped.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
@@ -41,6 +42,9 @@ struct Common {
     /// The folder for all its durable state [default: the cluster file's]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Listen on this address, such as 0.0.0.0, where the cluster file's is translated on the way here
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
     /// Reach this peer at another address than the cluster file's, such as a tunnel's
     #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
     via: Vec<(String, String)>,
@@ -63,7 +67,7 @@ pub fn run_witness(args: WitnessArgs) -> Result<Report> {
 }
 
 fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report> {
-    let Common { cluster, data, via, log_json } = common;
+    let Common { cluster, data, listen, via, log_json } = common;
     let cluster = cluster.load()?;
     let witness = &cluster
         .nodes
@@ -78,5 +82,5 @@ fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report>
         _ => {}
     }
     let _flush_on_return = monitor::log_to_stderr(log_json);
-    match server::run(&cluster, &server::Options { name, data, via: via.into_iter().collect() })? {}
+    match server::run(&cluster, &server::Options { name, data, listen, via: via.into_iter().collect() })? {}
 }
