@@ -11,13 +11,13 @@ use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
 use ledger::{ArchiveBatch, Image, PartitionId};
-use node::disk::{Done, Finding, Job, Lookup};
+use node::disk::{Done, Job, Lookup};
 use raft_engine::LogBatch;
 use replication::disk::{LogRead, LogWrite};
 use replication::{Applied, NodeId};
 
+use crate::archive::lookups::{look_up, recall};
 use crate::archive::reader::{self, Readings};
-use crate::archive::{Leads, Place};
 use crate::control::Pacer;
 use crate::shelves::Shelves;
 use crate::{shipping, upkeep};
@@ -185,40 +185,6 @@ fn write_checkpoints(shelves: &Shelves, jobs: Receiver<CheckpointJob>) -> io::Re
         let pacer = Pacer::ahead_of_log(&shelves.control, CHECKPOINT_BYTES_PER_SECOND);
         shelf.checkpoints.write(applied, *image, &shelf.archive, pacer)?;
         shelves.control.done(Done::Checkpointed { partition, index });
-    }
-    Ok(())
-}
-
-type Recalls = Vec<(Lookup, Leads)>;
-
-/// New IDs are answered here. Old ones go on to `recall`, so that no new transfer waits while a retry's
-/// record is read from a cold segment.
-fn look_up(shelves: &Shelves, jobs: Receiver<Vec<Lookup>>, recalls: &Sender<Recalls>) -> io::Result<()> {
-    for lookups in jobs {
-        let (mut answered, mut found) = (Vec::with_capacity(lookups.len()), Vec::new());
-        for lookup in lookups {
-            match shelves[lookup.partition].archive.find(lookup.id) {
-                Place::At(leads) => found.push((lookup, leads)),
-                Place::NotBelow(position) => answered.push((lookup, Finding::AbsentBelow(position))),
-                Place::Unknown => answered.push((lookup, Finding::Unreadable)),
-            }
-        }
-        if !answered.is_empty() {
-            shelves.control.done(Done::LookedUp(answered));
-        }
-        if !found.is_empty() {
-            pass(recalls, found);
-        }
-    }
-    Ok(())
-}
-
-fn recall(shelves: &Shelves, jobs: Receiver<Recalls>) -> io::Result<()> {
-    for found in jobs {
-        let recall = |(lookup, leads): (Lookup, _)| {
-            (lookup, shelves[lookup.partition].archive.recall(lookup.id, leads))
-        };
-        shelves.control.done(Done::LookedUp(found.into_iter().map(recall).collect()));
     }
     Ok(())
 }

@@ -10,6 +10,7 @@
 
 mod growth;
 mod index;
+pub mod lookups;
 pub mod reader;
 mod segments;
 
@@ -112,6 +113,11 @@ impl Archive {
             self.synced.fetch_max(through.0, Ordering::SeqCst);
         }
         Ok(())
+    }
+
+    /// Starts what `find` will read for a new ID, and does not wait for it.
+    pub fn prefetch(&self, id: TransferId) {
+        self.index.prefetch(id);
     }
 
     /// Reads no segment: if the ID may be there, `recall` does that.

@@ -7,8 +7,9 @@ use super::pages::{PAGE_WORDS, Page, spread};
 
 const BLOCK_WORDS: usize = 8;
 const PAGE_BLOCKS: u64 = (PAGE_WORDS / BLOCK_WORDS) as u64;
-/// Two bytes an ID, for about one false "perhaps" in a thousand.
-const PAGE_IDS: u64 = PAGE_BLOCKS * 32;
+/// Enough for about one false "perhaps" in a thousand.
+pub const BYTES_PER_ID: u64 = 2;
+const PAGE_IDS: u64 = PAGE_BLOCKS * size_of::<[u64; BLOCK_WORDS]>() as u64 / BYTES_PER_ID;
 
 pub fn pages_for(ids: u64) -> u64 {
     ids / PAGE_IDS + 1

@@ -9,6 +9,9 @@
 mod filter;
 mod merge;
 mod pages;
+mod plan;
+#[cfg(test)]
+mod race;
 mod run;
 mod runs;
 #[cfg(test)]
@@ -80,6 +83,10 @@ impl Index {
 
     pub fn is_full(&self) -> bool {
         self.recent.lock().filling.len() >= RECENT_IDS_MAX
+    }
+
+    pub fn prefetch(&self, id: TransferId) {
+        self.runs.try_read().inspect(|runs| runs.prefetch(id));
     }
 
     /// `None` if the index cannot say.

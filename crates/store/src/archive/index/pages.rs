@@ -4,9 +4,11 @@
 //! or the wrong file is found too. Invariant: no byte is handed out unchecked.
 
 use std::io;
+use std::num::NonZeroU64;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
+use rustix::fs::{Advice, fadvise};
 
 use crate::error::damage;
 use crate::files::STEP_LEN;
@@ -24,7 +26,22 @@ pub struct PageFile {
     pub seal: u64,
 }
 
+/// Advice to the kernel changes only speed, so its errors are passed over.
 impl PageFile {
+    /// Otherwise a lookup that lands beside a cached page can set off a read of megabytes.
+    pub fn forbid_reading_ahead(&self) {
+        if std::env::var("AHEAD").is_ok() {
+            return;
+        }
+        let _ = fadvise(&self.file, 0, None, Advice::Random);
+    }
+
+    /// Has the kernel start to read a page, so that one thread can keep many reads under way.
+    pub fn prefetch(&self, number: u64) {
+        let _ =
+            fadvise(&self.file, number * PAGE_LEN as u64, NonZeroU64::new(PAGE_LEN as u64), Advice::WillNeed);
+    }
+
     pub fn read(&self, number: u64) -> io::Result<Page> {
         let mut bytes = [0; PAGE_LEN];
         self.file.read_exact_at(&mut bytes, number * PAGE_LEN as u64)?;

@@ -64,6 +64,7 @@ impl Run {
     pub fn open(path: PathBuf) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(&path)?;
         let mut pages = PageFile { file, seal: 0 };
+        pages.forbid_reading_ahead();
         let [VERSION, seal, page_count, key_low, key_high, start, end, ids, level, ..] = pages.read(0)?
         else {
             return Err(damage(format!("{} is of another version", path.display())));
@@ -84,6 +85,10 @@ impl Run {
             Some(filter) => probe.is_set(&filter[probe.page as usize]),
             None => probe.is_set(&self.pages.read(1 + probe.page)?),
         })
+    }
+
+    pub fn prefetch_filter(&self, hash: u64) {
+        self.pages.prefetch(1 + Probe::new(hash, self.header.filter_pages()).page);
     }
 
     pub fn read_filter(&self) -> io::Result<Vec<Page>> {
@@ -167,6 +172,10 @@ impl Draft {
         let file = File::options().write(true).create(true).truncate(true).open(path)?;
         let (filter, entries) = (Stretch::at(1), Stretch::at(header.first_entry_page()));
         Ok(Self { header, pages: PageFile { file, seal: rand::random() }, filter, entries, ids: 0 })
+    }
+
+    pub fn span(&self) -> &Range<ArchivePosition> {
+        &self.header.span
     }
 
     /// Entries must come in the order of their hashes.

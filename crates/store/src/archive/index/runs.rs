@@ -3,11 +3,10 @@
 //! There is no list of files to keep or to trust. Each run says which stretch it covers, and a start
 //! follows them as far as they join. So a lost file shortens what the index speaks for, and hides nothing.
 //!
-//! Runs of one level are merged into one of the next at the pace at which IDs arrive, so the disk sees an
-//! even trickle however large the runs have grown. The newest runs' filters are in memory, within a budget.
+//! Runs are merged as `plan` says, at the pace at which IDs arrive, so the disk sees an even trickle however
+//! large they have grown. The newest runs' filters are in memory, within a budget.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 
@@ -18,13 +17,11 @@ use siphasher::sip::SipHasher13;
 use super::merge::Merge;
 use super::pages::Page;
 use super::run::{Draft, Header, Run};
+use super::{filter, plan};
 use crate::error::is_damage;
 use crate::files::{Reaper, create_dir, sync_dir};
 
-const RUNS_PER_MERGE: usize = 4;
-/// Each merge moves this many entries for each new ID, so it ends before the next of its level is due.
-const MERGE_PACE: u64 = 2;
-/// With no new IDs it still moves this many in a step.
+/// With no new IDs a merge still moves this many entries in a step.
 const MERGE_STEP_MIN: u64 = 500;
 
 pub struct Runs {
@@ -34,8 +31,7 @@ pub struct Runs {
     reaper: Reaper,
     /// Oldest first. It is locked for writing only to swap what is ready, and never across I/O.
     chain: RwLock<Vec<Link>>,
-    /// By the level of their inputs.
-    merges: Mutex<BTreeMap<u64, Merge>>,
+    merges: Mutex<Vec<Merge>>,
 }
 
 struct Link {
@@ -87,6 +83,12 @@ impl Runs {
         Ok(found)
     }
 
+    /// Starts the reads of filters that a search for the ID will need, and does not wait for them.
+    pub fn prefetch(&self, id: TransferId) {
+        let (hash, chain) = (self.hash(id), self.chain.read());
+        chain.iter().filter(|link| link.filter.is_none()).for_each(|link| link.run.prefetch_filter(hash));
+    }
+
     /// Whether memory alone shows that the ID is not stored. It never waits.
     pub fn rules_out(&self, id: TransferId) -> bool {
         let hash = self.hash(id);
@@ -114,20 +116,27 @@ impl Runs {
     /// Does the merging that so many new IDs call for.
     pub fn merge(&self, new_ids: u64) -> io::Result<()> {
         let mut merges = self.merges.lock();
-        let levels = self.chain.read().first().map_or(0, |oldest| oldest.run.header.level + 1);
-        for level in 0..levels {
+        let fours = std::env::var("FOURS").is_ok();
+        let headers: Vec<_> = self.chain.read().iter().map(|link| link.run.header.clone()).collect();
+        let under_way = merges.iter().map(|merge| merge.draft.span().clone()).collect();
+        for span in plan::merges(
+            &headers,
+            under_way,
+            if fours { u64::MAX } else { self.filter_bytes_max / filter::BYTES_PER_ID },
+        ) {
+            if std::env::var("HINTS").is_ok() {
+                break;
+            }
             let chain = self.chain.read();
-            let of_level = chain.iter().map(|link| &link.run).filter(|run| run.header.level == level);
-            let of_level: Vec<_> = of_level.collect();
-            let Some((inputs, waiting)) = of_level.split_at_checked(RUNS_PER_MERGE) else { continue };
-            // A start begins a merge anew, so one that has fallen behind must hurry.
-            let count = (MERGE_STEP_MIN + MERGE_PACE * new_ids) * waiting.len().max(1) as u64;
-            let mut merge = merges.remove(&level).map_or_else(|| Merge::begin(&self.dir, inputs), Ok)?;
-            if merge.advance(inputs, count)? {
+            let runs = chain.iter().map(|link| &link.run);
+            let inputs: Vec<_> = runs.filter(|run| span.contains(&run.header.span.start)).collect();
+            let begun = merges.extract_if(.., |merge| *merge.draft.span() == span).next();
+            let mut merge = begun.map_or_else(|| Merge::begin(&self.dir, &inputs), Ok)?;
+            if merge.advance(&inputs, MERGE_STEP_MIN + plan::pace(&headers, &span) * new_ids)? {
                 drop(chain);
                 self.link(merge.draft.finish(&self.dir)?)?;
             } else {
-                merges.insert(level, merge);
+                merges.push(merge);
             }
         }
         self.fit_filters()
@@ -135,7 +144,7 @@ impl Runs {
 
     /// Durably forgets every run that reaches beyond this position.
     pub fn cut_back(&mut self, to: ArchivePosition) -> io::Result<()> {
-        std::mem::take(self.merges.get_mut()).into_values().try_for_each(|merge| merge.draft.abandon())?;
+        self.merges.get_mut().drain(..).try_for_each(|merge| merge.draft.abandon())?;
         let cut = self.chain.write().extract_if(.., |link| link.run.header.span.end > to).collect();
         self.discard(cut)
     }
