@@ -58,6 +58,10 @@ pub(crate) struct Rows {
 }
 
 impl Rows {
+    pub fn count(&self) -> usize {
+        self.pages.iter().map(|page| page.len()).sum()
+    }
+
     pub fn page_count(&self) -> usize {
         self.pages.len()
     }

@@ -49,6 +49,10 @@ impl Image {
         self.rows.into_pages()
     }
 
+    pub fn account_count(&self) -> usize {
+        self.rows.count()
+    }
+
     pub fn write_to(self, writer: &mut impl Write) -> io::Result<()> {
         self.write_changes(ArchivePosition(0), writer)
     }

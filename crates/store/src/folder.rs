@@ -20,7 +20,7 @@ use ledger::PartitionId;
 use crate::Error;
 use crate::files::{create_dir, sync_dir};
 
-const FORMAT: &str = "5";
+const FORMAT: &str = "6";
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.draft";
 

@@ -17,6 +17,7 @@ use crate::frame::{self, FrameReader, FrameWriter};
 pub struct Header {
     pub applied: Applied,
     pub archive_end: ArchivePosition,
+    pub accounts: u64,
     /// How far the archive of the file before must reach. It is zero if the file stands alone.
     pub since: ArchivePosition,
     /// How many sets of changes lie over the whole image, in this file and those before it.

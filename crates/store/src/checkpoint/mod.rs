@@ -22,7 +22,7 @@ use crate::error::damage;
 use crate::files::{Reaper, create_dir, sync_dir};
 pub use file::{CheckpointFile, Draft, Header};
 
-/// A whole image is written again after this many sets of changes, or once they are half its size.
+/// A whole image is written again after this many sets of changes, or once they waste half its size.
 const LAYERS_MAX: u32 = 12;
 
 /// The two may be at work on one partition at once, so each has its own draft.
@@ -58,8 +58,12 @@ impl Stack {
         Ok(Checkpoint { applied: header.applied.clone(), ledger })
     }
 
+    /// New accounts make a stack larger, but a whole image would be larger by as much.
     fn has_room(&self) -> io::Result<bool> {
-        Ok(self.header().layers < LAYERS_MAX && self.len()? < self.0[0].len()? * 3 / 2)
+        let (lowest, newest) = (&self.0[0], self.header());
+        let growth = newest.accounts as f64 / lowest.header.accounts.max(1) as f64;
+        let whole_len = lowest.len()? as f64 * growth;
+        Ok(newest.layers < LAYERS_MAX && (self.len()? as f64) < 1.5 * whole_len)
     }
 }
 
@@ -108,7 +112,8 @@ impl Checkpoints {
             Some(stack) if stack.has_room()? => (stack.header().archive_end, stack.header().layers + 1),
             _ => (ArchivePosition(0), 0),
         };
-        let header = Header { applied, archive_end: image.archive_end(), since, layers };
+        let (archive_end, accounts) = (image.archive_end(), image.account_count() as u64);
+        let header = Header { applied, archive_end, accounts, since, layers };
         assert!(header.archive_end <= archive.end(), "a checkpoint is ahead of its archive");
         let mut draft = self.draft(Author::ThisNode, header, pacer)?;
         image.write_changes(since, &mut draft.image)?;

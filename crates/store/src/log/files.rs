@@ -19,6 +19,7 @@ use crate::files::{Reaper, sync_dir};
 
 /// Where a file's header holds its version. In version 2 an alignment follows, which for us is always zero.
 const VERSION_AT: u64 = 53;
+const PAGE_LEN: usize = 4096;
 
 pub struct LogFiles {
     pub control: Arc<Control>,
@@ -28,7 +29,7 @@ pub struct LogFiles {
 impl LogFiles {
     fn open_file(&self, path: &Path, create: bool) -> io::Result<LogFile> {
         let file = File::options().read(true).write(true).create(create).open(path)?;
-        Ok(LogFile { file, control: self.control.clone() })
+        Ok(LogFile { file, is_new: create, control: self.control.clone() })
     }
 }
 
@@ -76,6 +77,7 @@ impl FileSystem for LogFiles {
 
 pub struct LogFile {
     file: File,
+    is_new: bool,
     control: Arc<Control>,
 }
 
@@ -122,8 +124,14 @@ impl Read for Cursor {
 }
 
 impl Write for Cursor {
+    /// A new file is written a page at a time. Linux caches a file in pieces as large as the writes that first
+    /// filled it, and once the file is reused, each small write would have to dirty a whole piece.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.log.file.write_at(bytes, self.offset).inspect(|&len| self.offset += len as u64)
+        let room = if self.log.is_new { PAGE_LEN - self.offset as usize % PAGE_LEN } else { usize::MAX };
+        self.log
+            .file
+            .write_at(&bytes[..bytes.len().min(room)], self.offset)
+            .inspect(|&len| self.offset += len as u64)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -127,6 +127,17 @@ fn most_checkpoints_hold_only_changes_and_any_can_be_started_from_or_fetched() {
 }
 
 #[test]
+fn opening_accounts_does_not_make_the_old_ones_be_written_again() {
+    let (mut machine, mut books) = with_many_accounts();
+    for index in 21..24 {
+        machine.submit(Job::Archive(PARTITION, books.open(50_000)));
+        machine.checkpoint(&books, index);
+    }
+    assert_eq!(files_in(&machine.path("checkpoints")).len(), 4);
+    assert!(is_same(&machine.restart().checkpoints[0].ledger, &books.ledger));
+}
+
+#[test]
 fn changes_that_a_crash_leaves_beside_a_later_whole_image_are_passed_over() {
     let (mut machine, mut books) = with_many_accounts();
     go_on(&machine, &mut books, 21);
