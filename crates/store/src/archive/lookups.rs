@@ -51,7 +51,15 @@ pub fn look_up(shelves: &Shelves, jobs: Receiver<Vec<Lookup>>, recalls: &Sender<
 fn answer(shelves: &Shelves, round: &[Lookup], recalls: &Sender<Recalls>, hints: bool) {
     round.iter().filter(|_| hints).for_each(|lookup| shelves[lookup.partition].archive.prefetch(lookup.id));
     let (mut answered, mut found) = (Vec::with_capacity(round.len()), Vec::new());
+    let mut doubtful = Vec::new();
+    let sifts = hints && std::env::var("UNSIFTED").is_err();
     for &lookup in round {
+        match sifts.then(|| shelves[lookup.partition].archive.sift_out(lookup.id)).flatten() {
+            Some(position) => answered.push((lookup, Finding::AbsentBelow(position))),
+            None => doubtful.push(lookup),
+        }
+    }
+    for lookup in doubtful {
         match shelves[lookup.partition].archive.find(lookup.id) {
             Place::At(leads) => found.push((lookup, leads)),
             Place::NotBelow(position) => answered.push((lookup, Finding::AbsentBelow(position))),

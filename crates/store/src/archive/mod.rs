@@ -115,7 +115,7 @@ impl Archive {
         Ok(())
     }
 
-    /// Starts what `find` will read for a new ID, and does not wait for it.
+    /// Starts what `sift_out` will read, and does not wait for it.
     pub fn prefetch(&self, id: TransferId) {
         self.index.prefetch(id);
     }
@@ -134,7 +134,13 @@ impl Archive {
     /// Like `find` for nearly every new ID, but it never reads or waits.
     pub fn rule_out(&self, id: TransferId) -> Option<ArchivePosition> {
         let confirmed = self.confirmed();
-        of_use(self.index.rule_out(id)?, confirmed)
+        of_use(self.index.rule_out(id, Runs::rules_out)?, confirmed)
+    }
+
+    /// Likewise, but it reads the filters that are not in memory, and starts what `find` will read next.
+    pub fn sift_out(&self, id: TransferId) -> Option<ArchivePosition> {
+        let confirmed = self.confirmed();
+        of_use(self.index.rule_out(id, Runs::sifts_out)?, confirmed)
     }
 
     pub fn recall(&self, id: TransferId, leads: Leads) -> Finding {

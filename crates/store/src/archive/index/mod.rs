@@ -99,11 +99,15 @@ impl Index {
         Some(Leads { positions: positions.inspect_err(|error| self.condemn(error)).ok()?, through })
     }
 
-    /// A position below which the ID is not decided, if that is known without a read or a wait.
-    pub fn rule_out(&self, id: TransferId) -> Option<ArchivePosition> {
+    /// A position below which the ID is not decided, if it is not recent and `is_not_stored` is sure.
+    pub fn rule_out(
+        &self,
+        id: TransferId,
+        is_not_stored: fn(&Runs, TransferId) -> bool,
+    ) -> Option<ArchivePosition> {
         let runs = self.runs.try_read()?;
         let through = self.recent.try_lock().filter(|recent| recent.get(id).is_none())?.through;
-        runs.rules_out(id).then_some(through)
+        is_not_stored(&runs, id).then_some(through)
     }
 
     pub fn add(&self, batch: &ArchiveBatch) {

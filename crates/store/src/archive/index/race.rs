@@ -56,7 +56,11 @@ fn lookup_nanoseconds() -> f64 {
 
 fn add(runs: &Runs, ids: u64) {
     let at = runs.through();
-    runs.add((0..ids).map(|_| (TransferId(rand::random()), at)), ArchivePosition(at.0 + 1)).unwrap();
+    runs.add(
+        (0..ids).map(|number| (TransferId((at.0 * ids + number).into()), at)),
+        ArchivePosition(at.0 + 1),
+    )
+    .unwrap();
 }
 
 #[test]
@@ -95,12 +99,17 @@ fn ask() {
         }
     });
     std::thread::sleep(Duration::from_millis(200));
+    let old = std::env::var("OLD").map_or(0.01, |it| it.parse().unwrap());
     let (start, read, cpu) = (Instant::now(), counter("read_bytes:"), lookup_nanoseconds());
     for beat in 0..seconds * 1000 {
         std::thread::sleep(Duration::from_millis(beat).saturating_sub(start.elapsed()));
         let lookup = |_| Lookup {
             partition: PartitionId(rand::random_range(0..6)),
-            id: TransferId(rand::random()),
+            id: TransferId(if rand::random_bool(old) {
+                rand::random_range(0..RUNS * RUN_IDS).into()
+            } else {
+                rand::random()
+            }),
             token: beat,
         };
         store.submit(Job::LookUp((beat * rate / 1000..(beat + 1) * rate / 1000).map(lookup).collect()));

@@ -91,6 +91,10 @@ impl Run {
         self.pages.prefetch(1 + Probe::new(hash, self.header.filter_pages()).page);
     }
 
+    pub fn prefetch_entries(&self, hash: u64) {
+        self.pages.prefetch(self.header.home_page(hash));
+    }
+
     pub fn read_filter(&self) -> io::Result<Vec<Page>> {
         let mut filter = Vec::with_capacity(self.header.filter_pages() as usize);
         while (filter.len() as u64) < self.header.filter_pages() {

@@ -89,6 +89,13 @@ impl Runs {
         chain.iter().filter(|link| link.filter.is_none()).for_each(|link| link.run.prefetch_filter(hash));
     }
 
+    /// Whether the filters show that the ID is not stored. If not, it starts the reads that `search` will need.
+    pub fn sifts_out(&self, id: TransferId) -> bool {
+        let (hash, chain) = (self.hash(id), self.chain.read());
+        let may_hold = |link: &&Link| link.run.may_hold(hash, link.filter.as_deref()).unwrap_or(true);
+        chain.iter().filter(may_hold).inspect(|link| link.run.prefetch_entries(hash)).count() == 0
+    }
+
     /// Whether memory alone shows that the ID is not stored. It never waits.
     pub fn rules_out(&self, id: TransferId) -> bool {
         let hash = self.hash(id);
