@@ -22,7 +22,7 @@ use crate::files::Reaper;
 use crate::folder::Folder;
 use crate::log::Log;
 
-/// The memory for all of a node's ID filters, which is enough for 270 million IDs.
+/// The memory for all of a node's ID filters, which is enough for 270 million IDs. Older ones are read.
 const FILTER_BYTES_MAX: u64 = 512 << 20;
 const LOG_FILE_LEN: u64 = 64 << 20;
 /// The witness logs no payloads, and its folder should stay small.
@@ -143,8 +143,7 @@ impl Start<'_> {
     ) -> io::Result<(Shelf, Option<Checkpoint>)> {
         let newest = checkpoints.newest();
         let checkpointed = newest.as_ref().map_or(ArchivePosition(0), |newest| newest.header().archive_end);
-        let filter_bytes_max = std::env::var("BUDGET").map_or(FILTER_BYTES_MAX, |it| it.parse().unwrap())
-            / self.partitions.len() as u64;
+        let filter_bytes_max = FILTER_BYTES_MAX / self.partitions.len() as u64;
         let runs = Runs::open(self.folder.index(partition), filter_bytes_max, self.reaper.clone())?;
         let archive = Archive::open(self.folder, partition, checkpointed, runs)?;
         let checkpoint = newest.map(|newest| newest.load(partition)).transpose()?;

@@ -19,60 +19,47 @@ pub type Recalls = Vec<(Lookup, Leads)>;
 /// New IDs are answered here. Old ones go on to `recall`, so that no new transfer waits while a retry's
 /// record is read from a cold segment.
 pub fn look_up(shelves: &Shelves, jobs: Receiver<Vec<Lookup>>, recalls: &Sender<Recalls>) -> io::Result<()> {
-    let hints = std::env::var("HINTS").map_or(true, |it| it == "1");
-    let threads: usize = std::env::var("THREADS").map_or(1, |it| it.parse().unwrap());
-    if threads > 1 {
-        std::thread::scope(|scope| {
-            let spawn = |_| {
-                let (sender, rounds) = std::sync::mpsc::channel::<Vec<Lookup>>();
-                scope.spawn(move || rounds.iter().for_each(|round| answer(shelves, &round, recalls, hints)));
-                sender
-            };
-            let pool: Vec<_> = (0..threads).map(spawn).collect();
-            let mut turns = pool.iter().cycle();
-            for lookups in jobs {
-                for share in lookups.chunks(lookups.len().div_ceil(threads)) {
-                    turns.next().unwrap().send(share.to_vec()).unwrap();
-                }
-            }
-        });
-        return Ok(());
-    }
     while let Ok(mut lookups) = jobs.recv() {
         lookups.extend(jobs.try_iter().flatten());
         for round in lookups.chunks(ROUND_LOOKUPS_MAX) {
             shelves.control.check()?;
-            answer(shelves, round, recalls, hints);
+            let doubtful = sift(shelves, round);
+            let found = find(shelves, doubtful);
+            if !found.is_empty() {
+                // The queue is closed only if the store has halted.
+                drop(recalls.send(found));
+            }
         }
     }
     Ok(())
 }
 
-fn answer(shelves: &Shelves, round: &[Lookup], recalls: &Sender<Recalls>, hints: bool) {
-    round.iter().filter(|_| hints).for_each(|lookup| shelves[lookup.partition].archive.prefetch(lookup.id));
-    let (mut answered, mut found) = (Vec::with_capacity(round.len()), Vec::new());
-    let mut doubtful = Vec::new();
-    let sifts = hints && std::env::var("UNSIFTED").is_err();
+/// Answers those that the filters rule out, and returns the rest.
+fn sift(shelves: &Shelves, round: &[Lookup]) -> Vec<Lookup> {
+    round.iter().for_each(|lookup| shelves[lookup.partition].archive.prefetch(lookup.id));
+    let (mut answered, mut doubtful) = (Vec::with_capacity(round.len()), Vec::new());
     for &lookup in round {
-        match sifts.then(|| shelves[lookup.partition].archive.sift_out(lookup.id)).flatten() {
+        match shelves[lookup.partition].archive.sift_out(lookup.id) {
             Some(position) => answered.push((lookup, Finding::AbsentBelow(position))),
             None => doubtful.push(lookup),
         }
     }
-    for lookup in doubtful {
+    tell(shelves, answered);
+    doubtful
+}
+
+/// Answers those for which the index has no lead, and returns the rest.
+fn find(shelves: &Shelves, lookups: Vec<Lookup>) -> Recalls {
+    let (mut answered, mut found) = (Vec::new(), Vec::new());
+    for lookup in lookups {
         match shelves[lookup.partition].archive.find(lookup.id) {
             Place::At(leads) => found.push((lookup, leads)),
             Place::NotBelow(position) => answered.push((lookup, Finding::AbsentBelow(position))),
             Place::Unknown => answered.push((lookup, Finding::Unreadable)),
         }
     }
-    if !answered.is_empty() {
-        shelves.control.done(Done::LookedUp(answered));
-    }
-    if !found.is_empty() {
-        // The queue is closed only if the store has halted.
-        drop(recalls.send(found));
-    }
+    tell(shelves, answered);
+    found
 }
 
 pub fn recall(shelves: &Shelves, jobs: Receiver<Recalls>) -> io::Result<()> {
@@ -80,7 +67,13 @@ pub fn recall(shelves: &Shelves, jobs: Receiver<Recalls>) -> io::Result<()> {
         let recall = |(lookup, leads): (Lookup, _)| {
             (lookup, shelves[lookup.partition].archive.recall(lookup.id, leads))
         };
-        shelves.control.done(Done::LookedUp(found.into_iter().map(recall).collect()));
+        tell(shelves, found.into_iter().map(recall).collect());
     }
     Ok(())
+}
+
+fn tell(shelves: &Shelves, findings: Vec<(Lookup, Finding)>) {
+    if !findings.is_empty() {
+        shelves.control.done(Done::LookedUp(findings));
+    }
 }

@@ -1,8 +1,9 @@
-//! The files under raft-engine, changed in four ways from its own.
+//! The files under raft-engine, changed in five ways from its own.
 //!
 //! A failed sync halts the store, where the engine would panic. Dead files go to the reaper. A
-//! file's header is checked. And a file is synced when it is opened, since a killed process may have left
-//! its last write in the page cache, and replication takes whatever a start finds to be durable.
+//! file's header is checked. A new file is written in pages. And a file is synced when it is opened, since a
+//! killed process may have left its last write in the page cache, and replication takes whatever a start finds
+//! to be durable.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;

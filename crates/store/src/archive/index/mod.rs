@@ -10,8 +10,6 @@ mod filter;
 mod merge;
 mod pages;
 mod plan;
-#[cfg(test)]
-mod race;
 mod run;
 mod runs;
 #[cfg(test)]

@@ -28,11 +28,8 @@ pub struct PageFile {
 
 /// Advice to the kernel changes only speed, so its errors are passed over.
 impl PageFile {
-    /// Otherwise a lookup that lands beside a cached page can set off a read of megabytes.
+    /// Otherwise a merge would read megabytes at a time, and the log's sync would queue behind them.
     pub fn forbid_reading_ahead(&self) {
-        if std::env::var("AHEAD").is_ok() {
-            return;
-        }
         let _ = fadvise(&self.file, 0, None, Advice::Random);
     }
 

@@ -123,17 +123,9 @@ impl Runs {
     /// Does the merging that so many new IDs call for.
     pub fn merge(&self, new_ids: u64) -> io::Result<()> {
         let mut merges = self.merges.lock();
-        let fours = std::env::var("FOURS").is_ok();
         let headers: Vec<_> = self.chain.read().iter().map(|link| link.run.header.clone()).collect();
         let under_way = merges.iter().map(|merge| merge.draft.span().clone()).collect();
-        for span in plan::merges(
-            &headers,
-            under_way,
-            if fours { u64::MAX } else { self.filter_bytes_max / filter::BYTES_PER_ID },
-        ) {
-            if std::env::var("HINTS").is_ok() {
-                break;
-            }
+        for span in plan::merges(&headers, under_way, self.filter_bytes_max / filter::BYTES_PER_ID) {
             let chain = self.chain.read();
             let runs = chain.iter().map(|link| &link.run);
             let inputs: Vec<_> = runs.filter(|run| span.contains(&run.header.span.start)).collect();

@@ -1,10 +1,12 @@
 //! What the store's stories cannot reach in a few seconds: deep merges, crowded pages, a small budget.
 
+use std::os::unix::fs::FileExt;
+
 use ledger::{ArchivePosition, TransferId};
 use tempfile::TempDir;
 
 use super::Runs;
-use super::run::{Draft, Header};
+use super::run::{Draft, Header, Run};
 use crate::files::Reaper;
 
 const RUN_IDS: u64 = 700;
@@ -27,6 +29,7 @@ fn expect_exactly(runs: &Runs, ids: u64) {
         let (id, position) = (TransferId(number.into()), (number < ids).then_some(ArchivePosition(number)));
         assert_eq!(runs.search(id).unwrap(), position.as_slice());
         assert!(position.is_none() || !runs.rules_out(id));
+        assert!(position.is_none() || !runs.sifts_out(id));
     }
 }
 
@@ -54,6 +57,30 @@ fn every_id_is_found_through_merges_and_crashes_whatever_the_memory() {
         let ruled_out = (0..1_000).filter(|number| runs.rules_out(TransferId(u128::MAX - number))).count();
         assert!(if filter_bytes_max == u64::MAX { ruled_out > 950 } else { ruled_out == 0 });
     }
+}
+
+#[test]
+fn a_history_that_has_outgrown_memory_stays_in_few_runs() {
+    let dir = TempDir::new().unwrap();
+    let runs = open(&dir, 0);
+    for _ in 0..1_000 {
+        grow(&runs);
+        let runs = files(&dir).into_iter().filter(|path| path.extension().is_some_and(|it| it == "run"));
+        let merged = runs.filter(|path| Run::open(path.clone()).unwrap().header.level > 0);
+        assert!(merged.count() <= 5, "each costs every lookup a read");
+    }
+    expect_exactly(&runs, 1_000 * RUN_IDS);
+    assert!((0..1_000).filter(|number| runs.sifts_out(TransferId(u128::MAX - number))).count() > 950);
+}
+
+#[test]
+fn a_damaged_filter_on_disk_rules_nothing_out() {
+    let dir = TempDir::new().unwrap();
+    let runs = open(&dir, 0);
+    grow(&runs);
+    let file = std::fs::File::options().write(true).open(&files(&dir)[0]).unwrap();
+    file.write_all_at(&[0; 4096], 4096).unwrap();
+    assert!(!runs.sifts_out(TransferId(7)) && runs.search(TransferId(7)).is_err());
 }
 
 #[test]
