@@ -94,7 +94,7 @@ impl From<BadCursor> for Problem {
                 "this cursor was not given out for this query; use a page's `next` unchanged",
             ),
             BadCursor::Lost => {
-                let message = "an operator's override has given up postings that came before this cursor; go \
+                let message = "an override, or a restore from a backup, has given up this cursor's place; go \
                                back to an earlier cursor, and reconcile";
                 Self::new(Class::Conflict, "cursor_lost", message)
             }

@@ -15,7 +15,10 @@ use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, AccountId, AccountStatus, ArchivePosition, Balance, Map, MemberId, OverdraftLimit};
+use crate::{
+    Account, AccountId, AccountStatus, ArchivePosition, Balance, Map, MemberId, Opening, OverdraftLimit,
+    Placement,
+};
 
 const PAGE_ROWS: usize = 1024;
 const SHARDS: usize = 256;
@@ -32,13 +35,20 @@ pub(crate) struct Row {
     pub limit: OverdraftLimit,
     pub status: AccountStatus,
     pub last_record: ArchivePosition,
-    /// Whether it has ever changed without a record, so that `last_record` does not say when it last did.
+    /// Whether it has ever changed without a posting, so that `last_record` does not say when it last did.
     pub amended: bool,
     /// A hash of the opening terms, which tells a repeated opening from a different one.
     pub terms: [u8; 4],
 }
 
 impl Row {
+    pub fn opened(opening: Opening, last_record: ArchivePosition, placement: &Placement) -> Self {
+        let Opening { account: id, member, balance, limit } = opening;
+        let money = [balance.0.to_le_bytes(), limit.get().to_le_bytes()];
+        let terms = (placement.hash(money.as_flattened()) as u32).to_le_bytes();
+        Self { id, member, balance, limit, status: AccountStatus::Open, last_record, amended: false, terms }
+    }
+
     /// A suspension is the member's, so that it need not visit a million rows.
     pub fn account(&self, suspended: &BTreeSet<MemberId>) -> Account {
         let Self { id, member, balance, limit, mut status, .. } = *self;
@@ -118,7 +128,7 @@ impl AccountTable {
         self.find(id).map(|number| self.aside.get(&number).unwrap_or_else(|| row(&self.pages, number)))
     }
 
-    /// For a change that writes no record.
+    /// For a change that writes no posting.
     pub fn get_to_amend(&mut self, id: AccountId) -> Option<&mut Row> {
         let row = self.get_mut(id)?;
         row.amended = true;

@@ -6,31 +6,22 @@
 use crate::account_table::Row;
 use crate::partition::State;
 use crate::{
-    AccountStatus, ArchiveBatch, Balance, Epoch, FeedMark, Opening, OpeningResult, OrderId, Partition,
-    Posting, Record, Transfer,
+    ArchiveBatch, Balance, Epoch, FeedMark, Opening, OpeningResult, OrderId, Partition, Posting, Record,
+    Transfer,
 };
 
 impl Partition {
     pub(crate) fn open(&mut self, opening: Opening) -> OpeningResult {
-        let Opening { account: id, member, balance, limit } = opening;
-        let money = [balance.0.to_le_bytes(), limit.get().to_le_bytes()];
-        let terms = (self.state.post.placement.hash(money.as_flattened()) as u32).to_le_bytes();
-        match self.accounts.get(id) {
-            Some(known) if (known.member, known.terms) == (member, terms) => OpeningResult::AlreadyOpen,
+        let row = Row::opened(opening, self.records.end(), &self.state.post.placement);
+        match self.accounts.get(row.id) {
+            Some(known) if (known.member, known.terms) == (row.member, row.terms) => {
+                OpeningResult::AlreadyOpen
+            }
             Some(_) => OpeningResult::Conflict,
             None => {
-                let last_record = self.records.push(&Record::Opened(opening));
-                self.accounts.push(Row {
-                    id,
-                    member,
-                    balance,
-                    limit,
-                    status: AccountStatus::Open,
-                    last_record,
-                    amended: false,
-                    terms,
-                });
-                self.state.positions.open(member, balance.0);
+                self.records.push(&Record::Opened(opening));
+                self.accounts.push(row);
+                self.state.positions.open(row.member, row.balance.0);
                 OpeningResult::Opened
             }
         }

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::booking::{Cause, book};
 use crate::office::Note;
-use crate::{Account, AccountId, AccountStatus, Amount, MemberId, OrderId, OverdraftLimit, Partition};
+use crate::{
+    Account, AccountId, AccountStatus, Amount, MemberId, OrderId, OverdraftLimit, Partition, Record,
+};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Change {
@@ -115,6 +117,11 @@ impl Partition {
             Change::Fund(account, amount) => self.fund(id, account, amount)?,
             Change::Suspend(member) => _ = self.state.suspended.insert(member),
             Change::Reinstate(member) => _ = self.state.suspended.remove(&member),
+        }
+        if let Some(row) = change.account().and_then(|id| self.accounts.get(id))
+            && !matches!(change, Change::Fund(..))
+        {
+            self.records.push(&Record::Amended { account: row.id, status: row.status, limit: row.limit });
         }
         Ok(())
     }

@@ -26,6 +26,8 @@ pub struct Delivery {
     first: u64,
     messages: Vec<Message>,
     received: u64,
+    /// The sender's latest: see [`crate::Snapshot`].
+    pub(crate) cut: u64,
 }
 
 impl Channel {
@@ -45,10 +47,10 @@ impl Channel {
     }
 
     /// The messages with these numbers, which are still in the outbox of the partition `from`.
-    pub fn delivery(&self, from: PartitionId, numbers: std::ops::Range<u64>) -> Delivery {
+    pub(crate) fn delivery(&self, from: PartitionId, numbers: std::ops::Range<u64>, cut: u64) -> Delivery {
         let offset = |number: u64| (number - self.acknowledged) as usize;
         let messages = self.outbox.range(offset(numbers.start)..offset(numbers.end)).copied().collect();
-        Delivery { from, first: numbers.start, messages, received: self.received }
+        Delivery { from, first: numbers.start, messages, received: self.received, cut }
     }
 
     pub(crate) fn post(&mut self, message: Message) {

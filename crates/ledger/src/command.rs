@@ -6,8 +6,8 @@ use crate::inspection::Round;
 use crate::join::{DebitVote, HomeVote};
 use crate::office::Note;
 use crate::{
-    AccountId, ArchivePosition, Decision, Delivery, EndedDebit, InspectionId, Opening, OpeningResult, Order,
-    OrderId, Outcome, PartitionId, Signature, Transfer, TransferId,
+    AccountId, ArchivePosition, CutTag, Decision, Delivery, EndedDebit, InspectionId, Opening, OpeningResult,
+    Order, OrderId, Outcome, PartitionId, Signature, Transfer, TransferId,
 };
 
 /// Names the call that started some work, so that the answer finds its way back. The ledger only
@@ -40,6 +40,8 @@ pub enum Command {
     AgeExpected,
     /// For the partition that keeps the register: see [`crate::Sample`].
     Inspect(InspectionId),
+    /// For the partition that keeps the register: see [`crate::Snapshot`].
+    Cut(CutTag),
 }
 
 /// What the home's archive said of an ID. It is looked up before the claim is logged, since applying
@@ -66,6 +68,8 @@ pub(crate) enum Message {
     Office(Note),
     /// The sender has entered this round of inspection.
     Inspect(PartitionId, Round),
+    /// Says nothing. Its delivery brings the number of a new cut to a partition that is idle.
+    Cut,
 }
 
 /// A decision, and the call that brought it about. For any other call it is a replay.

@@ -171,7 +171,7 @@ impl FeedReading {
                     if first >= after.count {
                         excerpt.movements.push(posting.into());
                     } else if posting.mark != after.mark {
-                        return Some(Excerpt::FeedLost);
+                        return Some(Excerpt::PlaceLost);
                     }
                 }
                 _ => return None,

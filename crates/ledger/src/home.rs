@@ -48,6 +48,12 @@ impl Home {
         }
     }
 
+    /// The same claims, with every decision left to the archive, which reaches `end`.
+    pub fn without_rulings(&self, end: ArchivePosition) -> Self {
+        let empty = Generation { since: end, rulings: Map::default() };
+        Self { claims: self.claims.clone(), newer: empty.clone(), older: empty.into(), ..*self }
+    }
+
     pub fn open_claims(&self) -> usize {
         self.claims.len()
     }

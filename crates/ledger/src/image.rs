@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::account_table::{AccountTable, Page, Row, Rows};
 use crate::partition::State;
-use crate::{ArchiveBatch, ArchivePosition, Partition, PartitionId};
+use crate::{ArchiveBatch, ArchiveDigest, ArchivePosition, Partition, PartitionId};
 
-const VERSION: u8 = 6;
+pub(crate) const VERSION: u8 = 7;
 
 #[derive(Clone, Debug)]
 pub struct Image {
@@ -29,6 +29,7 @@ pub struct Image {
 struct Head {
     state: State,
     archive_end: ArchivePosition,
+    archive_digest: ArchiveDigest,
     pages: usize,
 }
 
@@ -108,9 +109,16 @@ fn change(mut page: Page, changes: Changes) -> io::Result<Page> {
 
 impl From<Image> for Partition {
     fn from(Image { head, rows }: Image) -> Self {
-        let Head { state, archive_end, .. } = *head;
+        let Head { state, archive_end, archive_digest, .. } = *head;
         let accounts = AccountTable::from_pages(rows.into_pages().collect());
-        Self { accounts, state, records: ArchiveBatch::at(archive_end), sample: None }
+        Self {
+            accounts,
+            state,
+            records: ArchiveBatch::at(archive_end),
+            archive_digest,
+            sample: None,
+            snapshot: None,
+        }
     }
 }
 
@@ -128,8 +136,8 @@ impl Partition {
 
     pub(crate) fn freeze(&self) -> Image {
         let rows = self.accounts.share();
-        let head =
-            Head { state: self.state.clone(), archive_end: self.archive_end(), pages: rows.page_count() };
+        let (archive_end, archive_digest) = self.archive_so_far();
+        let head = Head { state: self.state.clone(), archive_end, archive_digest, pages: rows.page_count() };
         Image { head: Box::new(head), rows }
     }
 

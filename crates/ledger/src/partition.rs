@@ -5,6 +5,7 @@
 //! are still only reserved. When nothing is in flight, that is zero.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +20,11 @@ use crate::home::Home;
 use crate::inspection::Inspection;
 use crate::join::{DebitVote, HomeVote, Join, Meeting};
 use crate::post::Post;
+use crate::snapshot::Cut;
 use crate::{
-    AccountId, ArchiveBatch, Command, Decision, DeclineReason, Event, Expected, IdState, MemberId, Outcome,
-    PartitionId, Placement, Prior, Record, Register, Request, Ruling, Sample, Transfer, TransferId,
+    AccountId, ArchiveBatch, ArchiveDigest, Command, Decision, DeclineReason, Event, Expected, IdState, Life,
+    MemberId, Outcome, PartitionId, Placement, Prior, Record, Register, Request, Ruling, Sample, Snapshot,
+    Transfer, TransferId,
 };
 
 #[derive(Debug)]
@@ -30,7 +33,10 @@ pub struct Partition {
     pub(crate) state: State,
     /// Records that have not been taken for the archive yet.
     pub(crate) records: ArchiveBatch,
+    /// Of those that have.
+    pub(crate) archive_digest: ArchiveDigest,
     pub(crate) sample: Option<Box<Sample>>,
+    pub(crate) snapshot: Option<Arc<Snapshot>>,
 }
 
 /// All but the accounts. It is small: its size follows the work in flight.
@@ -48,6 +54,8 @@ pub(crate) struct State {
     /// Empty in all partitions but one.
     pub register: Register,
     pub inspection: Inspection,
+    pub cut: Cut,
+    pub life: Option<Life>,
 }
 
 impl Partition {
@@ -72,12 +80,16 @@ impl Partition {
             suspended: BTreeSet::new(),
             register: Register::default(),
             inspection: Inspection::default(),
+            cut: Cut::default(),
+            life: None,
         };
         Self {
             accounts: AccountTable::from_pages(Vec::new()),
             state,
             records: ArchiveBatch::default(),
+            archive_digest: ArchiveDigest::default(),
             sample: None,
+            snapshot: None,
         }
     }
 
@@ -107,13 +119,17 @@ impl Partition {
         match command {
             Command::Claim(request, prior) => self.claim(request, prior, events),
             Command::Reserve(request) => self.reserve(request),
-            Command::Deliver(delivery) => self.state.post.accept(delivery),
+            Command::Deliver(delivery) => {
+                self.join_cut(delivery.cut);
+                self.state.post.accept(delivery);
+            }
             Command::Open(origin, openings, signature) => {
                 let results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
                 self.report_openings(&openings, &results, signature);
                 events.push(Event::Opened(origin, results));
             }
             Command::Order(origin, order) => self.take_order(origin, *order, events),
+            Command::Cut(tag) => self.begin_cut(tag),
             Command::Fence => self.fence(None),
             Command::Expect(account) => self.state.expected.add(account),
             Command::AgeExpected => self.state.expected.age(),
@@ -157,6 +173,7 @@ impl Partition {
             Message::Office(note) => return self.read_note(note, events),
             Message::Mark(from, number) => return self.state.post.send_to(from, Message::Echo(number)),
             Message::Inspect(from, round) => return self.hear_of_inspection(from, round),
+            Message::Cut => return,
             Message::Echo(_) => return self.echo(events),
         };
         match meeting {

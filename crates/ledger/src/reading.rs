@@ -38,8 +38,8 @@ pub enum Reading {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Excerpt {
     Feed(FeedExcerpt),
-    /// A posting that the reader has passed is not in this history: an override has given it up.
-    FeedLost,
+    /// The reader's place is not in this history: an override or a restore has given it up.
+    PlaceLost,
     Statement(StatementExcerpt),
 }
 
@@ -61,6 +61,7 @@ impl Reading {
     pub fn run(self, record_at: &mut impl FnMut(ArchivePosition) -> Option<Record>) -> Option<Excerpt> {
         match self {
             Self::Feed(reading) => reading.run(record_at),
+            Self::Statement(reading) if reading.is_lost => Some(Excerpt::PlaceLost),
             Self::Statement(reading) => reading.run(record_at).map(Excerpt::Statement),
         }
     }

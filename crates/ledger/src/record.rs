@@ -1,4 +1,4 @@
-//! What a partition writes down for ever: openings, postings and decisions.
+//! What a partition writes down for ever: openings, postings, amendments and decisions.
 //!
 //! The archive is one stream of bytes for each partition. It follows from the log alone, so it is the
 //! same on every replica, and a position in it means the same everywhere. A record is framed as
@@ -8,7 +8,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::feed::FAN_OUT;
-use crate::{AccountId, Balance, Decision, Epoch, FeedMark, MemberId, Opening, TransferId};
+use crate::{
+    AccountId, AccountStatus, Balance, Decision, Epoch, FeedMark, MemberId, Opening, OverdraftLimit,
+    TransferId,
+};
 
 /// An offset in bytes from the start of a partition's archive.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
@@ -22,6 +25,12 @@ pub enum Record {
     Decided(Decision),
     /// Part of a member's `feed`: how many bytes before this record each of its children begins.
     Index([u64; FAN_OUT]),
+    /// An account's terms after an operator's change. With these, the archive alone gives every account.
+    Amended {
+        account: AccountId,
+        status: AccountStatus,
+        limit: OverdraftLimit,
+    },
 }
 
 /// One leg of a settled transfer, or a funding.
@@ -68,6 +77,27 @@ impl Record {
 
 fn checksum(framed: &[u8], at: ArchivePosition) -> [u8; CHECKSUM_LEN] {
     (crc32fast::hash(framed) ^ at.0 as u32 ^ (at.0 >> 32) as u32).to_le_bytes()
+}
+
+/// Stands for all of an archive's records so far, so that a copy can be told from another history's.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ArchiveDigest(u64);
+
+impl ArchiveDigest {
+    /// Adds whole, sound records, by their checksums. A CRC over them would be blind, as each holds its own.
+    pub fn after(self, mut records: &[u8]) -> Self {
+        let mut digest = self.0;
+        while let Some(&len) = records.first()
+            && let Some((checksum, rest)) =
+                records.get(1 + usize::from(len)..).and_then(<[u8]>::split_first_chunk)
+        {
+            digest = (digest ^ u64::from(u32::from_le_bytes(*checksum)))
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                .rotate_left(29);
+            records = rest;
+        }
+        Self(digest)
+    }
 }
 
 /// Whole records that follow one another in an archive.

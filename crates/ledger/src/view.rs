@@ -4,8 +4,8 @@ use std::mem;
 
 use crate::partition::State;
 use crate::{
-    Account, AccountId, ArchiveBatch, ArchivePosition, Channel, Expected, IdState, MissingHalf, Partition,
-    PartitionId, Transfer, TransferId,
+    Account, AccountId, ArchiveBatch, ArchiveDigest, ArchivePosition, Channel, Expected, IdState,
+    MissingHalf, Partition, PartitionId, Transfer, TransferId,
 };
 
 impl Partition {
@@ -80,8 +80,13 @@ impl Partition {
         self.records.end()
     }
 
+    pub(crate) fn archive_so_far(&self) -> (ArchivePosition, ArchiveDigest) {
+        (self.records.end(), self.archive_digest.after(&self.records.bytes))
+    }
+
     /// The records written since the last call, if any.
     pub fn take_records(&mut self) -> Option<ArchiveBatch> {
+        self.archive_digest = self.archive_digest.after(&self.records.bytes);
         let next = ArchiveBatch::at(self.records.end());
         (!self.records.bytes.is_empty()).then(|| mem::replace(&mut self.records, next))
     }

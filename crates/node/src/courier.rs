@@ -98,7 +98,7 @@ impl Courier {
 impl Lane {
     fn deliver(&mut self, end: u64, cause: Cause, ledger: &Partition, mail: &mut Mail) {
         let channel = ledger.channel(self.other);
-        mail.work(self.other, Work::Deliver(channel.delivery(ledger.id(), self.sent..end), cause));
+        mail.work(self.other, Work::Deliver(ledger.delivery(self.other, self.sent..end), cause));
         (self.sent, self.told) = (end, Some(channel.received()));
     }
 }

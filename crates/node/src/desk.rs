@@ -85,7 +85,7 @@ impl Desk {
             },
             Matter::Feed(request) => match ledger.plan_feed(request) {
                 Some(reading) => self.read_feed(origin, reading, ledger, mail),
-                None => tell(origin, Fact::Excerpt(Excerpt::FeedLost), mail),
+                None => tell(origin, Fact::Excerpt(Excerpt::PlaceLost), mail),
             },
         }
     }

@@ -68,6 +68,7 @@ impl Leader {
                 | Work::Claim(..)
                 | Work::ClaimAgain(_)
                 | Work::Open(..)
+                | Work::Cut(_)
                 | Work::Expect(_) => true,
                 Work::Reserve(it) | Work::ReserveAgain(it) => !ledger.expected().lists(it.transfer.debit),
                 Work::Read(_, account) => !ledger.expected().lists(*account),

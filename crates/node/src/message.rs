@@ -1,8 +1,8 @@
 //! What nodes tell each other. Any message may be lost, delayed, repeated or reordered.
 
 use ledger::{
-    Account, AccountId, ArchivePosition, Delivery, FeedRequest, MemberId, Opening, OpeningResult, Order,
-    Origin, PartitionId, Prior, Request, Ruling, Signature, Transfer, TransferId,
+    Account, AccountId, ArchivePosition, CutTag, Delivery, FeedRequest, MemberId, Opening, OpeningResult,
+    Order, Origin, PartitionId, Prior, Request, Ruling, Signature, Transfer, TransferId,
 };
 use replication::{Cause, NodeId, Packet};
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,7 @@ pub enum Work {
     Inquire(Origin, Inquiry),
     Read(Origin, AccountId),
     Consult(Origin, Matter),
+    Cut(CutTag),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -57,6 +57,7 @@ impl World<'_> {
         self.compare_replicas();
         self.audit.books();
         self.audit_office();
+        self.audit_cuts();
         let verdict = self.clients.verdict(&self.readers.history);
         check!(
             verdict.violations() == 0 || self.audit.gave_up_commits,

@@ -17,7 +17,8 @@ use crate::world::World;
 /// All that decides a run, but for its seed.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
-    /// Without one, the cluster and its faults are random, and odd seeds have an operator at work.
+    /// Without one, the cluster and its faults are random. Odd seeds have an operator at work, and
+    /// every other pair has backups.
     pub script: Option<&'static Script>,
     /// A safety rule to go without, in order to see the simulator catch that.
     pub removed: Option<Rule>,
@@ -53,7 +54,7 @@ impl Plan {
                         world.clients.workload.add_operator(&mut world.dice);
                     }
                     world.begin();
-                    random_faults(&mut world);
+                    random_faults(&mut world, seed % 4 >= 2);
                 }
             }
             world.end();

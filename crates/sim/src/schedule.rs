@@ -66,7 +66,8 @@ struct Aim {
     span: Duration,
 }
 
-pub fn random_faults(world: &mut World) {
+/// With `cuts`, backups are begun among them.
+pub fn random_faults(world: &mut World, cuts: bool) {
     let variety = world.dice.pick(&[15, 30, 60]);
     let weigh = |kind| match kind {
         Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(1..=3), kind),
@@ -79,6 +80,9 @@ pub fn random_faults(world: &mut World) {
     let end = world.now + world.dice.millis(1500..=4000);
     while world.now < end {
         let (kind, aim) = (world.dice.weighted(&mix), aim(world));
+        if cuts && world.dice.percent(30) {
+            world.ask_for_cut();
+        }
         make(world, kind, aim);
         if !matches!(kind, Move::AwaitDelicateMoment) {
             let longest = world.dice.pick(gaps);

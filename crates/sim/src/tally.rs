@@ -22,6 +22,7 @@ pub enum Seen {
     ChangeWaitedForDebits,
     Cutoff,
     DebitPostedAfterItsCutoff,
+    CutAmidTransfers,
     Replayed,
     Conflict,
     Forbidden,

@@ -129,7 +129,7 @@ impl Proof {
                     self.evidence.legs.undecided.remove(fact);
                 }
             }
-            Record::Index(_) => {}
+            Record::Index(_) | Record::Amended { .. } => {}
         }
     }
 

@@ -157,7 +157,8 @@ impl Bank {
 
     fn hand_over(&mut self, from: PartitionId, to: PartitionId) {
         let channel = self.partitions[from.index()].channel(to);
-        let mut delivery = channel.delivery(from, channel.acknowledged()..channel.posted());
+        let mut delivery =
+            self.partitions[from.index()].delivery(to, channel.acknowledged()..channel.posted());
         let (leader, mut events) = (&mut self.leaders[to.index()], Vec::new());
         // The ledger is given the repeats too, and must drop them itself.
         leader.log.push(Command::Deliver(delivery.clone()));

@@ -1,8 +1,9 @@
 //! Reading one partition's archive back, and what that costs.
 
 use meridian_ledger::{
-    ArchivePosition, Balance, Command, Excerpt, FeedPlace, FeedRequest, Movement, Opening, Origin, Partition,
-    PartitionId, Period, Placement, Prior, Reading, Record, Request, Rest, StatementRequest,
+    ArchivePosition, Balance, Command, CutTag, Excerpt, FeedPlace, FeedRequest, Life, Movement, Opening,
+    Origin, Partition, PartitionId, Period, Placement, Prior, Reading, Record, Request, Rest, Revival,
+    StatementExcerpt, StatementRequest,
 };
 
 use crate::bank::transfer;
@@ -36,6 +37,16 @@ impl Shelf {
         self.archive.extend(self.partition.take_records().unwrap().bytes);
     }
 
+    /// What a restore of a backup taken now would hold.
+    fn restored(&mut self) -> Self {
+        self.partition.apply(Command::Cut(CutTag(1)), &mut Vec::new());
+        let mut revival = Revival::new((**self.partition.snapshot().unwrap()).clone());
+        revival.read(&self.archive).unwrap();
+        let mut partition = revival.finish().unwrap();
+        partition.begin_life(Life(1.try_into().unwrap()));
+        Self { partition, archive: self.archive.clone() }
+    }
+
     /// Also says how many records it took.
     fn run(&self, reading: Reading) -> (Excerpt, usize) {
         let mut visits = 0;
@@ -49,7 +60,9 @@ impl Shelf {
     /// As a leader answers.
     fn feed(&self, member: u64, after: FeedPlace, room: u16) -> (Excerpt, usize) {
         let request = FeedRequest { member: member.try_into().unwrap(), after, room, share: room };
-        self.partition.plan_feed(request).map_or((Excerpt::FeedLost, 0), |plan| self.run(Reading::Feed(plan)))
+        self.partition
+            .plan_feed(request)
+            .map_or((Excerpt::PlaceLost, 0), |plan| self.run(Reading::Feed(plan)))
     }
 
     fn turn_page(&self, member: u64, place: &mut FeedPlace, room: u16) -> (Vec<Movement>, usize) {
@@ -105,7 +118,7 @@ fn a_place_in_a_history_that_was_given_up_is_told_so_and_never_skips() {
     lost.turn_page(2, &mut place, 10);
     for id in [1, 7, 8, 9] {
         kept.pay([id], 1, 2);
-        assert!(matches!(kept.feed(2, place, 10).0, Excerpt::FeedLost), "after {id}");
+        assert!(matches!(kept.feed(2, place, 10).0, Excerpt::PlaceLost), "after {id}");
     }
 }
 
@@ -115,7 +128,38 @@ fn a_place_is_lost_though_its_last_posting_came_about_again_in_the_new_history()
     lost.pay([1, 2, 3], 1, 2);
     lost.turn_page(2, &mut place, 10);
     kept.pay([1, 7, 3, 4], 1, 2);
-    assert!(matches!(kept.feed(2, place, 10).0, Excerpt::FeedLost));
+    assert!(matches!(kept.feed(2, place, 10).0, Excerpt::PlaceLost));
+}
+
+#[test]
+fn after_a_restore_a_place_within_the_cut_goes_on_and_one_beyond_it_is_lost() {
+    let (mut old, mut within) = (Shelf::new(), FeedPlace::default());
+    old.pay([1, 2], 1, 2);
+    old.turn_page(2, &mut within, 10);
+    let (mut new, mut beyond) = (old.restored(), within);
+    old.pay([3], 1, 2);
+    old.turn_page(2, &mut beyond, 10);
+
+    for id in [7, 8, 9] {
+        assert!(matches!(new.feed(2, beyond, 10).0, Excerpt::PlaceLost), "before transfer {id}");
+        new.pay([id], 1, 2);
+    }
+    assert_eq!(ids(&new.turn_page(2, &mut within, 10).0), [7, 8, 9]);
+}
+
+#[test]
+fn a_statement_that_was_begun_before_a_restore_must_be_begun_again() {
+    let mut old = Shelf::new();
+    old.pay([1, 2, 3], 1, 2);
+    let page = |shelf: &Shelf, from| {
+        let request =
+            StatementRequest { account: 2.try_into().unwrap(), period: Period::default(), from, limit: 1 };
+        shelf.run(Reading::Statement(shelf.partition.plan_statement(request).unwrap())).0
+    };
+    let Excerpt::Statement(StatementExcerpt { rest: Rest::From(place), .. }) = page(&old, None) else {
+        panic!()
+    };
+    assert!(matches!(page(&old.restored(), Some(place)), Excerpt::PlaceLost));
 }
 
 #[test]

@@ -7,14 +7,14 @@ mod inputs;
 use std::collections::BTreeMap;
 use std::mem;
 
-use ledger::{Partition, PartitionId};
+use ledger::{CutTag, Partition, PartitionId, Register};
 use replication::{NodeId, Replicator};
 use service::{Call, Caller, Reply, Status};
 
 use crate::disk::{Checkpoint, Done, Job, Stored};
 use crate::gateway::Gateway;
 use crate::mail::Mail;
-use crate::message::Era;
+use crate::message::{Era, Work};
 use crate::replica::Replica;
 use crate::status::{self, Copies};
 use crate::{Config, Message, Replay, Time, group, loss};
@@ -29,6 +29,8 @@ pub enum Input {
     Message(NodeId, Message),
     Disk(Done),
     Replayed(Replay),
+    /// Asks for a cut, for a backup. It may be lost: look for the keeper's snapshot with this tag.
+    Cut(CutTag),
 }
 
 #[derive(Debug)]
@@ -92,6 +94,7 @@ impl Node {
         match input {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),
+            Input::Cut(tag) => self.mail.work(Register::KEEPER, Work::Cut(tag)),
             Input::Disk(done) => self.disk_done(done),
             Input::Replayed(replay) => {
                 let rulings = held(&mut self.replicas, replay.partition()).take_back(replay, &mut self.mail);

@@ -114,6 +114,7 @@ impl Replica {
                 }
             }
             Work::Open(origin, openings, signature) => leader.log(Command::Open(origin, openings, signature)),
+            Work::Cut(tag) => leader.log(Command::Cut(tag)),
             Work::Order(origin, order) => leader.log(Command::Order(origin, order)),
             Work::Read(origin, account) => {
                 leader.read(origin, Query::Balance(account), ledger.id(), replicator)

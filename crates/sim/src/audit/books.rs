@@ -62,7 +62,7 @@ fn audit_accounts(truth: &Truth, truths: &[Truth]) {
                 check!(posting.balance.spendable(opening.limit) >= 0, "P3: {posting:?} passes the limit");
                 (*last, *balance) = (position, posting.balance);
             }
-            Record::Decided(_) | Record::Index(_) => {}
+            Record::Decided(_) | Record::Index(_) | Record::Amended { .. } => {}
         }
     }
     for (id, (.., balance)) in accounts {

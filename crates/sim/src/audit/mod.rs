@@ -2,10 +2,11 @@
 //!
 //! `logs` watches elections and commits, and from them builds each partition's `truth`. `durability`
 //! holds each acknowledgement against the disks (P1). `books` audits the archives at the end,
-//! and `office` the cut-offs and the audit log.
+//! `office` the cut-offs and the audit log, and `cuts` what a backup would hold.
 //! What clients can see for themselves (P2 to P6) is judged by the `history` crate.
 
 mod books;
+mod cuts;
 mod durability;
 mod logs;
 mod office;

@@ -1,12 +1,13 @@
 //! One partition as it really is: every entry that any replica has ever called committed, and the
 //! ledger and archive that follow from them. Replicas are compared with this, and so with each other.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::mem;
+use std::sync::Arc;
 
 use ledger::{
     AccountId, ArchiveBatch, ArchivePosition, Command, Decision, Epoch, Event, IdState, Partition, Record,
-    Request, Transfer, TransferId,
+    Request, Snapshot, Transfer, TransferId,
 };
 use node::disk::Finding;
 use replication::Position;
@@ -23,6 +24,8 @@ pub struct Truth {
     /// How many claims and reservations have been logged.
     pub halves: u64,
     pub has_halted_an_account: bool,
+    /// By the number of their cut.
+    pub snapshots: BTreeMap<u64, Arc<Snapshot>>,
     /// Each entry, with the term of the replica that first called it committed.
     entries: Vec<(Entry, u64)>,
     /// The entry in which this partition first ruled on an ID, and its ruling.
@@ -39,12 +42,13 @@ pub struct Truth {
 impl Truth {
     pub fn new(ledger: Partition) -> Self {
         let (archive, entries, rulings, openings, archived) = Default::default();
-        let (claims, reserves, foretold) = Default::default();
+        let (claims, reserves, foretold, snapshots) = Default::default();
         Self {
             ledger,
             archive,
             halves: 0,
             has_halted_an_account: false,
+            snapshots,
             entries,
             rulings,
             claims,
@@ -83,6 +87,7 @@ impl Truth {
                 _ => {}
             }
             self.ledger.apply(command.clone(), &mut events);
+            self.snapshots.extend(self.ledger.snapshot().map(|it| (it.cut(), it.clone())));
             match command {
                 Command::Claim(Request { transfer, .. }, _)
                     if self.ledger.id_state(transfer.id) == IdState::Claimed(transfer) =>

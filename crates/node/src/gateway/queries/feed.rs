@@ -94,7 +94,7 @@ impl Query for Feed {
         let Answer::Fact(fact) = answer else { return None };
         match *fact {
             Fact::Excerpt(Excerpt::Feed(excerpt)) => self.take(excerpt),
-            Fact::Excerpt(Excerpt::FeedLost) => return Some(Reply::BadCursor(BadCursor::Lost)),
+            Fact::Excerpt(Excerpt::PlaceLost) => return Some(Reply::BadCursor(BadCursor::Lost)),
             _ => {}
         }
         if self.stages.contains(&Stage::Asked) {

@@ -4,7 +4,7 @@
 //! acknowledged debits are posted. The leader then waits for the credits, so the statement holds them all.
 
 use ledger::{Excerpt, Origin, PartitionId, Placement, Rest, StatementExcerpt, StatementRequest};
-use service::{Caller, Reply, StatementPage, StatementQuery};
+use service::{BadCursor, Caller, Reply, StatementPage, StatementQuery};
 
 use super::Query;
 use super::cursor::Seal;
@@ -24,7 +24,7 @@ impl Statement {
     /// Its cursors end with the era, as the positions in them do.
     pub fn new(query: StatementQuery, caller: Caller, placement: Placement, era: Era) -> Result<Self, Reply> {
         let StatementQuery { account, period, cursor, limit } = query;
-        let seal = Seal::new(placement, "statement 1", (account, period, era));
+        let seal = Seal::new(placement, "statement 2", (account, period, era));
         let request = StatementRequest { account, period, from: seal.open(&cursor)?, limit };
         Ok(Self { request, partition: placement.of_account(account), caller, seal, permitted: false })
     }
@@ -64,6 +64,7 @@ impl Query for Statement {
             }
             Answer::Fact(fact) => match *fact {
                 Fact::Excerpt(Excerpt::Statement(excerpt)) => Some(self.page(excerpt)),
+                Fact::Excerpt(Excerpt::PlaceLost) => Some(Reply::BadCursor(BadCursor::Lost)),
                 Fact::UnknownCutoff => Some(Reply::UnknownCutoff),
                 _ => None,
             },

@@ -1,0 +1,156 @@
+//! Makes a ledger again from the snapshots of one cut and the archives below them.
+//!
+//! Each partition refolds its accounts from its records. Then all of them finish, among themselves, what was
+//! in flight at the cut, by the same steps as a live cluster. A transfer that held its ID is decided: as it was
+//! acknowledged, if it was, since the cut holds both of its votes. Any other leaves no trace.
+//! Invariant: the result follows from the cut alone, and has nothing in flight.
+
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+
+use crate::account_table::{AccountTable, Row};
+use crate::{
+    AccountId, ArchiveBatch, ArchiveDigest, ArchivePosition, Command, DamagedRecord, MissingHalf, Partition,
+    PartitionId, Prior, Record, Snapshot,
+};
+
+/// Tells a restored ledger from the one that was backed up, and from any other restore of it. A statement's
+/// place carries it, since the two share their past and not their future. A ledger that was never restored has none.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Life(pub NonZeroU32);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum BadCut {
+    #[error(transparent)]
+    Damaged(#[from] DamagedRecord),
+    #[error("account {0} is opened twice, or is used before it is opened")]
+    Account(AccountId),
+    #[error("the records are not those that the snapshot was taken after")]
+    OtherRecords,
+    #[error("the snapshots of partitions {} and {} are not of one cut", .0.0, .1.0)]
+    Apart(PartitionId, PartitionId),
+    #[error("what was in flight at the cut does not come to an end")]
+    Endless,
+}
+
+/// One partition, while its archive is read from the beginning.
+pub struct Revival {
+    snapshot: Snapshot,
+    accounts: AccountTable,
+    read: ArchivePosition,
+    digest: ArchiveDigest,
+}
+
+impl Revival {
+    pub fn new(snapshot: Snapshot) -> Self {
+        let (read, digest) = Default::default();
+        Self { snapshot, accounts: AccountTable::from_pages(Vec::new()), read, digest }
+    }
+
+    /// Takes the next whole records.
+    pub fn read(&mut self, records: &[u8]) -> Result<(), BadCut> {
+        let mut rest = records;
+        while !rest.is_empty() {
+            let (record, len) = Record::decode(rest, self.read)?;
+            self.fold(record)?;
+            self.read.0 += len as u64;
+            rest = &rest[len..];
+        }
+        self.digest = self.digest.after(records);
+        Ok(())
+    }
+
+    fn fold(&mut self, record: Record) -> Result<(), BadCut> {
+        let (accounts, at) = (&mut self.accounts, self.read);
+        match record {
+            Record::Opened(opening) if accounts.get(opening.account).is_some() => {
+                return Err(BadCut::Account(opening.account));
+            }
+            Record::Opened(opening) => accounts.push(Row::opened(opening, at, &self.snapshot.placement())),
+            Record::Posted(posting) => {
+                let row = accounts.get_mut(posting.account).ok_or(BadCut::Account(posting.account))?;
+                (row.balance, row.last_record) = (posting.balance, at);
+            }
+            Record::Amended { account, status, limit } => {
+                let row = accounts.get_to_amend(account).ok_or(BadCut::Account(account))?;
+                (row.status, row.limit) = (status, limit);
+            }
+            Record::Decided(_) | Record::Index(_) => {}
+        }
+        Ok(())
+    }
+
+    /// The partition as it was at the cut.
+    pub fn finish(self) -> Result<Partition, BadCut> {
+        let Self { snapshot, accounts, read, digest } = self;
+        if (read, digest) != (snapshot.archive_end(), snapshot.archive_digest()) {
+            return Err(BadCut::OtherRecords);
+        }
+        Ok(Partition {
+            accounts,
+            state: snapshot.state,
+            records: ArchiveBatch::at(read),
+            archive_digest: digest,
+            sample: None,
+            snapshot: None,
+        })
+    }
+}
+
+/// Each round ends at least one parked debit's wait, and real cuts take a handful.
+const ROUNDS_MAX: usize = 1 << 20;
+
+impl Partition {
+    /// Finishes what is in flight among all the partitions of a cut, in order. Take their records afterwards.
+    pub fn finish_cut(all: &mut [Self]) -> Result<(), BadCut> {
+        for (sender, receiver) in all.iter().flat_map(|one| all.iter().map(move |other| (one, other))) {
+            let (sent, received) = (sender.channel(receiver.id()), receiver.channel(sender.id()).received());
+            if !(sent.acknowledged()..=sent.posted()).contains(&received) {
+                return Err(BadCut::Apart(sender.id(), receiver.id()));
+            }
+        }
+        for _ in 0..ROUNDS_MAX {
+            if !deliver(all) && !send_missing_halves(all) {
+                break;
+            }
+        }
+        all.iter().all(|partition| partition.work_in_flight() == 0).then_some(()).ok_or(BadCut::Endless)
+    }
+
+    pub fn begin_life(&mut self, life: Life) {
+        self.state.life = Some(life);
+    }
+}
+
+/// Returns whether any outbox held something.
+fn deliver(all: &mut [Partition]) -> bool {
+    let (ids, mut any) = (all.iter().map(Partition::id).collect::<Vec<_>>(), false);
+    for (from, to) in ids.iter().flat_map(|&from| ids.iter().map(move |&to| (from, to))) {
+        let channel = all[from.index()].channel(to);
+        let delivery = all[from.index()].delivery(to, channel.acknowledged()..channel.posted());
+        any |= delivery.message_count() > 0;
+        all[to.index()].apply(Command::Deliver(delivery), &mut Vec::new());
+    }
+    any
+}
+
+/// Returns whether any vote was lone. No message may be on its way.
+fn send_missing_halves(all: &mut [Partition]) -> bool {
+    let lone = all.iter().flat_map(|it| it.lone_votes().filter_map(|transfer| it.missing_half(transfer)));
+    let halves: Vec<_> = lone.collect();
+    for &half in &halves {
+        let placement = all[0].state.post.placement;
+        let (partition, command) = match half {
+            MissingHalf::Reserve(request) => {
+                (placement.of_account(request.transfer.debit), Command::Reserve(request))
+            }
+            // It does not hold its ID, so nobody has been told anything. A denial frees its funds, and the ID stays free.
+            MissingHalf::Claim(request) => {
+                (placement.of_id(request.transfer.id), Command::Claim(request, Prior::Decided))
+            }
+        };
+        all[partition.index()].apply(command, &mut Vec::new());
+    }
+    !halves.is_empty()
+}

@@ -1,0 +1,119 @@
+//! Backups: asks for cuts amid the faults, and at the end restores every one that all partitions took part in.
+
+use std::collections::BTreeMap;
+
+use ledger::{
+    ArchiveBatch, ArchivePosition, Command, CutTag, Decision, Legs, Opening, Partition, Proof, Record,
+    Register, Revival, Snapshot, TransferId,
+};
+use node::{Input, Time};
+use service::{Call, Reply};
+
+use super::Truth;
+use crate::failure::{check, fail};
+use crate::tally::Seen;
+use crate::world::World;
+
+impl World<'_> {
+    /// The tag is the time of asking, so that the audit knows what had been acknowledged by then.
+    pub fn ask_for_cut(&mut self) {
+        let running: Vec<_> = self.running().iter().collect();
+        if !running.is_empty() {
+            let node = self.dice.pick(&running);
+            self.give(node, Input::Cut(CutTag(self.now.as_nanos() as u64)));
+        }
+    }
+
+    pub fn audit_cuts(&mut self) {
+        for number in self.audit.truth(Register::KEEPER).snapshots.keys().copied().collect::<Vec<_>>() {
+            let parts = self.audit.truths().iter().map(|truth| truth.snapshots.get(&number).map(|it| &**it));
+            let Some(parts) = parts.collect::<Option<Vec<_>>>() else { continue };
+            let asked_at = Time::from_nanos(parts[Register::KEEPER.index()].tag().0);
+            let mut ledgers: Vec<_> = parts.into_iter().zip(self.audit.truths()).map(revive).collect();
+            let was_busy = ledgers.iter().any(|ledger| ledger.lone_votes().next().is_some());
+            Partition::finish_cut(&mut ledgers).unwrap_or_else(|why| fail!(Unsafe, "cut {number}: {why}"));
+            let decisions = prove(&mut ledgers, self.audit.truths(), number);
+            if !self.audit.gave_up_commits {
+                self.audit_acknowledged(asked_at, &decisions, ledgers[Register::KEEPER.index()].register());
+            }
+            self.trace.tally.note_if(was_busy, Seen::CutAmidTransfers);
+        }
+        self.compare_snapshots();
+        self.audit.truths().iter().for_each(compare_refolded_accounts);
+    }
+
+    fn audit_acknowledged(&self, by: Time, decisions: &BTreeMap<TransferId, Decision>, register: &Register) {
+        for sent in &self.clients.calls {
+            let Some((_, reply)) = sent.reply.as_ref().filter(|(at, _)| *at <= by) else { continue };
+            let is_kept = match (&sent.call, reply) {
+                (&Call::Transfer(transfer), &Reply::Decided { outcome, .. }) => {
+                    decisions.get(&transfer.id) == Some(&Decision { transfer, outcome })
+                }
+                (Call::Order(order), Reply::Changed { .. } | Reply::Cutoff(_)) => {
+                    register.outcome(order.id)
+                        == self.audit.truth(Register::KEEPER).ledger.register().outcome(order.id)
+                }
+                _ => true,
+            };
+            check!(is_kept, "a cut asked for at {by:?} lacks {:?}, which had got {reply:?}", sent.call);
+        }
+    }
+
+    fn compare_snapshots(&self) {
+        for partition in self.partitions() {
+            let ledgers =
+                self.holders(partition).iter().filter_map(|node| self.node(node)?.ledger(partition));
+            for snapshot in ledgers.filter_map(Partition::snapshot) {
+                let truth = self.audit.truth(partition).snapshots.get(&snapshot.cut());
+                let is_same = truth.is_some_and(|truth| truth.to_bytes() == snapshot.to_bytes());
+                check!(is_same, "p{}: replicas' snapshots of cut {} differ", partition.0, snapshot.cut());
+            }
+        }
+    }
+}
+
+fn revive((snapshot, truth): (&Snapshot, &Truth)) -> Partition {
+    let mut revival = Revival::new(Snapshot::from_bytes(&snapshot.to_bytes()).expect("it reads back"));
+    let read = revival.read(&truth.archive[..snapshot.archive_end().0 as usize]);
+    read.and_then(|()| revival.finish()).unwrap_or_else(|why| fail!(Unsafe, "cut {}: {why}", snapshot.cut()))
+}
+
+/// The archive alone must give each account's balance, limit and status.
+fn compare_refolded_accounts(truth: &Truth) {
+    let mut copy = Partition::from(truth.ledger.image());
+    copy.apply(Command::Cut(CutTag(u64::MAX)), &mut Vec::new());
+    let revived = revive((copy.snapshot().expect("it has begun a cut"), truth));
+    for (_, record) in truth.records() {
+        if let Record::Opened(Opening { account, .. }) = record {
+            let [refolded, held] = [&revived, &truth.ledger].map(|ledger| ledger.account(account));
+            check!(refolded == held, "the archive gives {refolded:?} for {held:?}");
+        }
+    }
+}
+
+/// No transfer may be there by half. Returns the decisions.
+fn prove(ledgers: &mut [Partition], truths: &[Truth], number: u64) -> BTreeMap<TransferId, Decision> {
+    let (mut legs, mut decisions) = (Legs::default(), BTreeMap::new());
+    for (ledger, truth) in ledgers.iter_mut().zip(truths) {
+        let finished = ledger.take_records().unwrap_or_else(|| ArchiveBatch::at(ledger.archive_end()));
+        let archive = [&truth.archive[..finished.start.0 as usize], &finished.bytes].concat();
+        let mut proof = Proof::of_image(ledger.image());
+        while let Some(wanted) = proof.wanted() {
+            proof.read(&archive[wanted.start as usize..wanted.end as usize]).expect("the records are sound");
+        }
+        let evidence = proof.finish();
+        check!(evidence.flaws.is_empty(), "cut {number}: {:?}", evidence.flaws);
+        legs.merge(&evidence.legs);
+        let mut at = 0;
+        while let Ok((record, len)) = Record::decode(&archive[at..], ArchivePosition(at as u64)) {
+            if let Record::Decided(decision) = record {
+                let again = decisions.insert(decision.transfer.id, decision);
+                check!(again.is_none(), "cut {number} decides {decision:?} twice");
+            }
+            at += len;
+        }
+    }
+    let odd = legs.unmatched.remainder().or(legs.undecided.remainder());
+    check!(legs.net == 0 && odd.is_none(), "cut {number} holds half of a transfer: {}, {odd:?}", legs.net);
+    decisions
+}
