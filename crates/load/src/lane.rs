@@ -18,7 +18,7 @@ use crate::Job;
 use crate::alarm::Alarm;
 use crate::lines::{Lines, News};
 use crate::retries::{Errand, Retries};
-use crate::run::{Note, NoteSender, Shared};
+use crate::stream::{Note, NoteSender, Shared};
 
 const TICK: Duration = Duration::from_millis(5);
 /// As long as a member's client waits for one attempt.

@@ -19,8 +19,8 @@ use service::{Call, Caller, Reply};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::pace::OUTAGE_PATIENCE;
 use crate::population::THIN_BALANCE;
-use crate::run::OUTAGE_PATIENCE;
 use crate::{Load, Population, Stream, Workload};
 
 /// The longest pause between two changes.
