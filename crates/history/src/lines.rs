@@ -88,7 +88,7 @@ struct TransferLine {
     #[serde_as(as = "DisplayFromStr")]
     amount: u64,
     sent: Time,
-    answer: Option<TimedAnswer>,
+    answer: Option<Timed<Told>>,
 }
 
 #[serde_as]
@@ -100,14 +100,15 @@ struct ReadLine {
     #[serde_as(as = "DisplayFromStr")]
     account: u64,
     sent: Time,
-    answer: Option<TimedAnswer>,
+    answer: Option<Timed<Told>>,
 }
 
+/// An answer, with when it came.
 #[derive(Deserialize, Serialize)]
-struct TimedAnswer {
-    at: Time,
+pub(crate) struct Timed<Answer> {
+    pub at: Time,
     #[serde(flatten)]
-    told: Told,
+    pub told: Answer,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -145,7 +146,7 @@ impl From<&Event> for Line {
             }),
             Event::Attempt(Attempt { caller, site, request, sent, answer }) => {
                 let caller = if let Caller::Member(member) = caller { Some(member) } else { None };
-                let answer = answer.map(|(at, answer)| TimedAnswer { at, told: answer.into() });
+                let answer = answer.map(|(at, answer)| Timed { at, told: answer.into() });
                 match request {
                     Request::Balance(account) => {
                         Self::Read(ReadLine { caller, site, account: account.get(), sent, answer })
@@ -172,7 +173,7 @@ impl TryFrom<Line> for Event {
     type Error = Invalid;
 
     fn try_from(line: Line) -> Result<Self, Invalid> {
-        let attempt = |caller: Option<MemberId>, site, request, sent, answer: Option<TimedAnswer>| {
+        let attempt = |caller: Option<MemberId>, site, request, sent, answer: Option<Timed<Told>>| {
             let caller = caller.map_or(Caller::Operator, Caller::Member);
             let answer = answer.map(|answer| Ok((answer.at, answer.told.try_into()?))).transpose()?;
             Ok(Self::Attempt(Attempt { caller, site, request, sent, answer }))

@@ -11,6 +11,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use service::Caller;
 use uuid::Uuid;
 
+use crate::lines::Timed;
 use crate::{OfficeAnswer, OfficeAttempt, OfficeRequest, Time};
 
 #[serde_as]
@@ -27,7 +28,7 @@ pub(crate) struct OfficeLine {
     #[serde(flatten)]
     asked: Asked,
     sent: Time,
-    answer: Option<TimedAnswer>,
+    answer: Option<Timed<Told>>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -42,13 +43,6 @@ enum Asked {
     Reinstate { id: Uuid, member: MemberId },
     Cutoff { id: Uuid },
     Fetch { cutoff: Option<Number> },
-}
-
-#[derive(Deserialize, Serialize)]
-struct TimedAnswer {
-    at: Time,
-    #[serde(flatten)]
-    told: Told,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -85,7 +79,7 @@ struct PositionLine {
 impl From<&OfficeAttempt> for OfficeLine {
     fn from(&OfficeAttempt { caller, request, sent, ref answer }: &OfficeAttempt) -> Self {
         let caller = if let Caller::Member(member) = caller { Some(member) } else { None };
-        let answer = answer.as_ref().map(|(at, answer)| TimedAnswer { at: *at, told: answer.into() });
+        let answer = answer.as_ref().map(|(at, answer)| Timed { at: *at, told: answer.into() });
         Self { caller, asked: request.into(), sent, answer }
     }
 }

@@ -12,6 +12,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use indexmap::IndexSet;
 use indexmap::map::Entry;
 
 use crate::command::Message;
@@ -36,7 +37,7 @@ pub struct Foresight {
     unsure: Vec<Transfer>,
     /// Events that have been told, and that the log has yet to bring.
     rulings: Map<Transfer, Outcome>,
-    endings: Map<u64, ()>,
+    endings: IndexSet<u64, foldhash::fast::RandomState>,
     accounts: Map<AccountId, Ahead>,
 }
 
@@ -65,7 +66,7 @@ impl Foresight {
             votes: Map::default(),
             unsure: Vec::new(),
             rulings: Map::default(),
-            endings: Map::default(),
+            endings: IndexSet::default(),
             accounts: Map::default(),
         }
     }
@@ -100,7 +101,7 @@ impl Foresight {
                 }
                 Message::EndDebit { transfer, settled } if self.is_before_any_echo(partition) => {
                     let ended = partition.state.debits.ending(transfer, settled);
-                    self.endings.insert(ended.number, ());
+                    self.endings.insert(ended.number);
                     self.count_ending(&ended, 1);
                     events.push(Event::DebitEnded(ended));
                     None
@@ -191,7 +192,7 @@ impl Foresight {
                 assert_eq!(foreseen, decision.outcome, "a ruling foreseen is the ruling made");
                 self.count_credit(*decision, -1);
             }
-            Event::DebitEnded(ended) if self.endings.swap_remove(&ended.number).is_some() => {
+            Event::DebitEnded(ended) if self.endings.swap_remove(&ended.number) => {
                 self.count_ending(ended, -1);
             }
             _ => return false,

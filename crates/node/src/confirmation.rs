@@ -14,9 +14,9 @@ use crate::office::Inquiry;
 
 const QUERIES_MAX: usize = 1 << 16;
 
+/// Any but a balance, which counts what is foreseen and so need not wait for it.
 #[derive(Debug)]
 pub(crate) enum Query {
-    Balance(AccountId),
     Office(Inquiry),
     Desk(Matter),
 }
@@ -48,11 +48,12 @@ impl Queries {
         balances + self.unconfirmed.len() + self.behind.len() < QUERIES_MAX
     }
 
+    pub fn push_balance(&mut self, round: u64, origin: Origin, account: AccountId) {
+        self.arrived.push_back((Asker { round, origin }, account));
+    }
+
     pub fn push(&mut self, round: u64, origin: Origin, query: Query) {
-        match query {
-            Query::Balance(account) => self.arrived.push_back((Asker { round, origin }, account)),
-            query => self.unconfirmed.push_back((Asker { round, origin }, query)),
-        }
+        self.unconfirmed.push_back((Asker { round, origin }, query));
     }
 
     /// The ledger must have all that is committed, or else the rounds up to `through` must be confirmed.
@@ -96,9 +97,6 @@ impl Queries {
             match query {
                 Query::Office(inquiry) => mail.answer(origin, Answer::Office(inquiry.answer(ledger))),
                 Query::Desk(matter) => self.matters.push((origin, matter)),
-                Query::Balance(_) => {
-                    unreachable!("a balance counts what is foreseen, and need not wait for it")
-                }
             }
         }
     }

@@ -31,8 +31,9 @@ pub(crate) struct Leader {
     courier: Courier,
     chaser: Chaser,
     foresight: Foresight,
-    /// How many ageings of the expected accounts have been logged, and when the next is due.
-    ageings: (u64, Time),
+    /// Of the expected accounts, in all terms.
+    ageings_logged: u64,
+    next_ageing_at: Time,
     pub queries: Queries,
     /// The newer and the older half of the debits lately logged.
     reserves: [IndexSet<Transfer, foldhash::fast::RandomState>; 2],
@@ -46,7 +47,8 @@ impl Leader {
             term,
             backlog,
             foresight: Foresight::new(ledger),
-            ageings: (ledger.expected().ageings(), now),
+            ageings_logged: ledger.expected().ageings(),
+            next_ageing_at: now,
             next_entry_at: now,
             courier: Courier::new(ledger, config.placement.all().count(), cause, now),
             chaser: Chaser::at_once(ledger, now),
@@ -148,11 +150,26 @@ impl Leader {
         partition: PartitionId,
         replicator: &mut Replicator,
     ) {
-        if self.queries.has_room()
-            && let Some(round) = replicator.confirm_read(group(partition))
-        {
+        if let Some(round) = self.next_round(partition, replicator) {
             self.queries.push(round, origin, query);
         }
+    }
+
+    pub fn read_balance(
+        &mut self,
+        origin: Origin,
+        account: AccountId,
+        partition: PartitionId,
+        replicator: &mut Replicator,
+    ) {
+        if let Some(round) = self.next_round(partition, replicator) {
+            self.queries.push_balance(round, origin, account);
+        }
+    }
+
+    /// The round that will confirm a query, if there is room for one.
+    fn next_round(&self, partition: PartitionId, replicator: &mut Replicator) -> Option<u64> {
+        self.queries.has_room().then(|| replicator.confirm_read(group(partition)))?
     }
 
     pub fn begin_reads(&mut self, ledger: &Partition, replicator: &Replicator, mail: &mut Mail) {
@@ -205,9 +222,10 @@ impl Leader {
     }
 
     fn age_expected(&mut self, ledger: &Partition, config: &Config, now: Time) {
-        let ((logged, due), expected) = (self.ageings, ledger.expected());
-        if now >= due && expected.count() > 0 && expected.ageings() == logged && self.has_caught_up(ledger) {
-            self.ageings = (logged + 1, now + config.tuning.expect_for);
+        let is_due = now >= self.next_ageing_at && ledger.expected().count() > 0;
+        if is_due && ledger.expected().ageings() == self.ageings_logged && self.has_caught_up(ledger) {
+            self.ageings_logged += 1;
+            self.next_ageing_at = now + config.tuning.expect_for;
             self.backlog.push(&Command::AgeExpected);
         }
     }

@@ -116,9 +116,7 @@ impl Replica {
             Work::Open(origin, openings, signature) => leader.log(Command::Open(origin, openings, signature)),
             Work::Cut(tag) => leader.log(Command::Cut(tag)),
             Work::Order(origin, order) => leader.log(Command::Order(origin, order)),
-            Work::Read(origin, account) => {
-                leader.read(origin, Query::Balance(account), ledger.id(), replicator)
-            }
+            Work::Read(origin, account) => leader.read_balance(origin, account, ledger.id(), replicator),
             Work::Inquire(origin, inquiry) => {
                 leader.read(origin, Query::Office(inquiry), ledger.id(), replicator)
             }

@@ -140,13 +140,7 @@ fn holder_dies_while_its_archive_is_copied(world: &mut World) {
         world.cut(A, B1);
         world.wait(100..=110);
     }
-    world.kill(A);
-    world.hold(|_| false);
-    world.join(A, B);
-    world.settle();
-    declare(world, A);
-    world.expect_service();
-    replace(world, A);
+    lose_the_holder(world);
 }
 
 /// It says how far an archive was searched for its ID, but of an archive that no longer exists.
@@ -158,13 +152,7 @@ fn claim_from_a_history_that_was_given_up_arrives_late(world: &mut World) {
     world.hold(|packet| packet.goes(A2, A1) && packet.kind().is_none());
     let call = world.pay(A2);
     world.wait(60..=70);
-    world.kill(A);
-    world.hold(|_| false);
-    world.join(A, B);
-    world.settle();
-    declare(world, A);
-    world.expect_service();
-    replace(world, A);
+    lose_the_holder(world);
     world.start(A);
     let again = world.call(B1.id(), Caller::Operator, world.clients.calls[call.0 as usize].call.clone());
     world.reach("the transfer is sent again, and settles", |world| world.is_answered(again));
@@ -206,6 +194,17 @@ fn turn_page(world: &mut World, gateway: Nodes, after: Cursor) -> Reply {
     let call = world.call(gateway.id(), Caller::Operator, Call::Feed(query));
     world.reach("the page is answered", |world| world.clients.reply(call).is_some());
     world.clients.reply(call).cloned().expect("it is answered")
+}
+
+/// Packets that are held already stay so.
+fn lose_the_holder(world: &mut World) {
+    world.kill(A);
+    world.hold(|_| false);
+    world.join(A, B);
+    world.settle();
+    declare(world, A);
+    world.expect_service();
+    replace(world, A);
 }
 
 fn give_up_on(world: &mut World, lost: Nodes) {
