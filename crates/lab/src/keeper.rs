@@ -72,7 +72,7 @@ impl Keeper {
             // The lock is never given back: the owner must not go on to report a lab that vanished.
             let mut process = process.lock().expect("nothing panics under this lock");
             let _ = process.wait();
-            std::process::exit(farewell(signal));
+            cluster::exit(farewell(signal));
         });
         Ok(())
     }

@@ -65,8 +65,6 @@ impl Report {
                 std::thread::park();
             }
         }
-        let _ = io::stdout().flush();
-        // An ordinary exit frees the TLS library's random generator, and a handshake on another thread then aborts.
-        signal_hook::low_level::exit(self.exit as i32)
+        cluster::exit(self.exit as i32)
     }
 }
