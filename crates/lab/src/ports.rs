@@ -4,9 +4,11 @@
 //! take it. So the block lies outside the range that the kernel picks from. The relay listens in the
 //! block for as long as the lab is up, which keeps other labs out even while every node is dead.
 
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self as unix, UnixDatagram};
+use std::{fs, mem};
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
@@ -27,7 +29,10 @@ impl Ports {
         blocks.shuffle(&mut rand::rng());
         // Some machines give the kernel nearly every port; a block that it may use is better than none.
         blocks.sort_by_key(|block| block.ports().any(|port| ephemeral.contains(&port)));
-        blocks.into_iter().find(|block| block.is_free()).context("there are no free ports on 127.0.0.1")
+        blocks
+            .into_iter()
+            .find(|block| block.claim() && block.is_free())
+            .context("there are no free ports on 127.0.0.1")
     }
 
     pub fn api(self, machine: Machine) -> SocketAddr {
@@ -56,6 +61,12 @@ impl Ports {
         self.0..self.0 + BLOCK_LEN
     }
 
+    /// Keeps other labs out until the relay listens. The kernel lets go of the name when this process ends.
+    fn claim(self) -> bool {
+        let name = unix::SocketAddr::from_abstract_name(format!("meridian-lab-{}", self.0));
+        name.and_then(|name| UnixDatagram::bind_addr(&name)).map(mem::forget).is_ok()
+    }
+
     fn is_free(self) -> bool {
         self.ports().all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok())
     }
@@ -74,4 +85,17 @@ fn ephemeral_range() -> Option<RangeInclusive<u16>> {
     let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
     let (first, last) = text.trim().split_once(char::is_whitespace)?;
     Some(first.parse().ok()?..=last.trim().parse().ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::Ports;
+
+    #[test]
+    fn labs_that_are_founded_together_get_different_ports_though_none_listens_yet() {
+        let blocks: BTreeSet<_> = (0..200).map(|_| Ports::find_free().unwrap().0).collect();
+        assert_eq!(blocks.len(), 200);
+    }
 }
