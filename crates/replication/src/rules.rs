@@ -1,6 +1,6 @@
 //! The safety rules, by name, so that a simulator can remove one and see its checks fail.
 //!
-//! In any other build every rule is kept, and the question compiles to nothing.
+//! The one program holds the simulator too. No file, flag or message sets this, and a real node checks so as it starts.
 
 use crate::Tuning;
 
@@ -30,7 +30,27 @@ pub enum Rule {
     ReadQuorum,
 }
 
+impl Rule {
+    pub const ALL: [Self; 11] = [
+        Self::Gate,
+        Self::Grant,
+        Self::WitnessFilter,
+        Self::WaitForWitness,
+        Self::Mute,
+        Self::Floor,
+        Self::Forget,
+        Self::Confirm,
+        Self::BootOrder,
+        Self::Outbid,
+        Self::ReadQuorum,
+    ];
+}
+
 impl Tuning {
+    pub fn keeps_every_rule(&self) -> bool {
+        Rule::ALL.into_iter().all(|rule| self.keeps(rule))
+    }
+
     #[cfg(feature = "simulation")]
     pub(crate) fn keeps(&self, rule: Rule) -> bool {
         self.removed != Some(rule)

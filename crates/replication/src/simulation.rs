@@ -9,22 +9,6 @@ pub use crate::rules::Rule;
 use crate::writer::{NodeState, decode};
 use crate::{GroupId, NodeId, Packet, Position, Replicator};
 
-impl Rule {
-    pub const ALL: [Self; 11] = [
-        Self::Gate,
-        Self::Grant,
-        Self::WitnessFilter,
-        Self::WaitForWitness,
-        Self::Mute,
-        Self::Floor,
-        Self::Forget,
-        Self::Confirm,
-        Self::BootOrder,
-        Self::Outbid,
-        Self::ReadQuorum,
-    ];
-}
-
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum PacketKind {
     Ping,

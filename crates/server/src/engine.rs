@@ -69,6 +69,7 @@ impl Engine {
         let links = config.topology.nodes().map(|peer| (peer, config.topology.name(peer).to_owned(), None));
         let links = Links(links.collect());
         let replayers = Replayers::start(config.partitions_held(), &inbox);
+        assert!(config.tuning.replication.keeps_every_rule(), "only a simulated node may lack a safety rule");
         let node = Node::start(config, rand::random(), stored, Time::ZERO);
         Self {
             node,
