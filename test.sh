@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-PARTS=(rust python java guide alerts console)
+PARTS=(rust python java guide alerts console audit)
 TOOLS=$PWD/target/tools
 
 # Each part has two functions: needs_PART names the programs that it needs, and test_PART runs it.
@@ -74,6 +74,16 @@ needs_console() {
 test_console() {
   prepare_lab
   python -m pytest tests/test_console.py
+}
+
+needs_audit() {
+  need "Go 1.25 or later, from go.dev" go -C audit list
+}
+
+# A run of it takes six minutes and 5 GB: see audit/README.md.
+test_audit() {
+  go -C audit vet .
+  gofmt -d audit | (! grep .)
 }
 
 missing=()
