@@ -111,6 +111,7 @@ impl From<RetryReason> for Problem {
             RetryReason::OutcomeUnknown => "outcome_unknown",
             RetryReason::Witness => "witness",
             RetryReason::DeclaredLost => "declared_lost",
+            RetryReason::Draining => "draining",
             RetryReason::RateLimited => "rate_limited",
         };
         let class = if retry == RetryReason::RateLimited { Class::RateLimited } else { Class::Retry };

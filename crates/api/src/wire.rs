@@ -245,4 +245,4 @@ numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
 numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict);
 numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow);
-numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, DeclaredLost, RateLimited);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, DeclaredLost, RateLimited, Draining);

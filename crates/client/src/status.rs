@@ -66,6 +66,8 @@ fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
         mode: Mode::Unavailable,
         grant: None,
         grant_epoch: 0,
+        evicted: None,
+        draining: false,
         declared_lost: Vec::new(),
         waiting_for: cluster.data_nodes().zip(troubles).map(awaited).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),

@@ -1,8 +1,9 @@
-//! What operators have decreed about callers: which certificates are revoked, and each member's limits.
+//! What operators have decreed outside the ledger: which certificates are revoked, each member's limits, which
+//! nodes are drained, and which site is evicted.
 //!
 //! It is kept out of the ledger's log on purpose. A stolen key must be shut out even while the cluster
 //! has no quorum, and by the witness, which is sent no entries. It needs no order either: a revocation is
-//! never undone, and of two limits the later wins.
+//! never undone, and of two decrees on anything else the later wins.
 //!
 //! Invariant: `merge` loses no revocation, and copies that have merged the same things are equal,
 //! in whatever order they did.
@@ -14,12 +15,17 @@ use std::num::NonZeroU32;
 use ledger::{MemberId, OperatorName};
 use serde::{Deserialize, Serialize};
 
-use crate::Serial;
+use crate::{Serial, Site};
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(default)]
 pub struct Policy {
     pub revoked: BTreeMap<Serial, Stamp>,
     pub limits: BTreeMap<Limited, LimitSet>,
+    /// By the node's name.
+    pub drained: BTreeMap<String, Decree<bool>>,
+    /// One decree for both sites, so that no merge can evict the two.
+    pub evicted: Option<Decree<Eviction>>,
 }
 
 /// An operator's change to the policy. It is safe to repeat.
@@ -28,6 +34,25 @@ pub struct Policy {
 pub struct Amendment {
     pub revoke: Vec<Serial>,
     pub limits: BTreeMap<Limited, Limit>,
+    /// By the node's name. `false` undoes it.
+    pub drain: BTreeMap<String, bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub evict: Option<Eviction>,
+}
+
+/// The greater is the later.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct Decree<T> {
+    pub set: Stamp,
+    pub value: T,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Eviction {
+    A,
+    B,
+    None,
 }
 
 /// When something was decreed, in milliseconds since 1970 by some node's clock, and by whom.
@@ -75,15 +100,20 @@ impl Policy {
         }
     }
 
-    pub fn amend(&mut self, Amendment { revoke, limits }: Amendment, stamp: Stamp) {
+    pub fn amend(&mut self, Amendment { revoke, limits, drain, evict }: Amendment, stamp: Stamp) {
         for serial in revoke {
             self.revoked.entry(serial).or_insert(stamp);
         }
         for (whom, limit) in limits {
-            // It must outrank the one that it replaces, even if that was stamped by a clock that is ahead.
-            let earliest = self.limits.get(&whom).map_or(0, |old| old.set.at_ms.saturating_add(1));
-            self.limits
-                .insert(whom, LimitSet { set: Stamp { at_ms: stamp.at_ms.max(earliest), ..stamp }, limit });
+            let set = stamp.after(self.limits.get(&whom).map(|old| old.set));
+            self.limits.insert(whom, LimitSet { set, limit });
+        }
+        for (name, value) in drain {
+            let set = stamp.after(self.drained.get(&name).map(|old| old.set));
+            self.drained.insert(name, Decree { set, value });
+        }
+        if let Some(value) = evict {
+            self.evicted = Some(Decree { set: stamp.after(self.evicted.map(|old| old.set)), value });
         }
     }
 
@@ -93,6 +123,31 @@ impl Policy {
         }
         for (whom, set) in other.limits {
             self.limits.entry(whom).and_modify(|ours| *ours = set.max(*ours)).or_insert(set);
+        }
+        for (name, decree) in other.drained {
+            self.drained.entry(name).and_modify(|ours| *ours = decree.max(*ours)).or_insert(decree);
+        }
+        self.evicted = self.evicted.max(other.evicted);
+    }
+}
+
+impl Stamp {
+    /// A decree must outrank the one that it replaces, even if that was stamped by a clock that is ahead.
+    fn after(self, old: Option<Self>) -> Self {
+        Self { at_ms: self.at_ms.max(old.map_or(0, |old| old.at_ms.saturating_add(1))), ..self }
+    }
+}
+
+impl Eviction {
+    pub fn of(site: Site) -> Option<Self> {
+        [Self::A, Self::B].into_iter().find(|eviction| eviction.site() == Some(site))
+    }
+
+    pub fn site(self) -> Option<Site> {
+        match self {
+            Self::A => Some(Site::A),
+            Self::B => Some(Site::B),
+            Self::None => None,
         }
     }
 }

@@ -43,18 +43,21 @@ export function showCluster(cluster) {
   );
 }
 
-function verdict(cluster, { mode, grant, seen_by, nodes }) {
+function verdict(cluster, { mode, grant, evicted, seen_by, nodes }) {
   const [holder, other] = grant ? [siteName(grant), siteName(OTHER[grant])] : [];
   if (mode === "normal") {
-    const tone = nodes.every((node) => node.ready) ? "good" : "warn";
+    const drained = nodes.filter((node) => node.duty === "drained");
+    const idle = ["a", "b"].find((it) => cluster.nodesOf(it).every((node) => node.duty === "drained"));
+    const tone = nodes.every((node) => node.ready) && !drained.length ? "good" : "warn";
     return {
       tone,
-      title: "Both sites serve",
+      title: idle ? sentence(`${siteName(idle)} is drained`) : "Both sites serve",
       text: "Every transfer is saved in both sites before it is acknowledged.",
     };
   }
   if (mode === "degraded") {
-    const text = `The witness has granted it service. New transfers are saved in ${holder} only.`;
+    const why = evicted === OTHER[grant] ? `An operator has evicted ${other}.` : "The witness has granted it service.";
+    const text = `${why} New transfers are saved in ${holder} only.`;
     return { tone: "warn", title: sentence(`${holder} serves alone`), text };
   }
   if (mode === "recovering") {
@@ -92,8 +95,8 @@ function site(cluster, name) {
       : !own.length && !nodes.some((node) => node.up)
         ? ["warn", "out of reach"]
         : cluster.status.grant === OTHER[name]
-          ? ["busy", "catching up"]
-          : ["good", "serving"];
+          ? cluster.status.evicted === name ? ["warn", "evicted"] : ["busy", "catching up"]
+          : nodes.every((node) => node.duty === "drained") ? ["warn", "drained"] : ["good", "serving"];
   return html(
     "article",
     { class: "panel site", "data-site": name, "data-tone": tone },
@@ -123,15 +126,16 @@ function machine(cluster, node) {
   const details = [lag, sync].filter(Boolean).join(" · ");
   return html(
     "li",
-    { "data-tone": tone, title: [state, details, cluster.silent[node.name]].filter(Boolean).join("\n") },
+    { "data-tone": tone, title: [state, details, node.release && `release ${node.release}`, cluster.silent[node.name]].filter(Boolean).join("\n") },
     html("b", { class: "dot" }, node.name),
     html("span", {}, state),
     html("small", {}, details),
   );
 }
 
-function condition(cluster, { name, site, up, ready, catch_up }) {
+function condition(cluster, { name, site, up, ready, duty, catch_up }) {
   const { mode, seen_by, partitions } = cluster.status;
+  if (duty === "stopping" || duty === "stopped") return ["warn", up ? "stopping" : "stopped"];
   if (!up && cluster.isAlive(name)) return ["warn", `cut off from ${seen_by}`];
   if (!up) return ["bad", name in cluster.silent ? "no answer" : "no contact"];
   if (catch_up) {
@@ -143,6 +147,8 @@ function condition(cluster, { name, site, up, ready, catch_up }) {
   if (!ready && site !== "witness")
     return mode === "unavailable" ? ["warn", "waiting"] : ["busy", "catching up"];
   const led = partitions.filter((it) => it.leader === name).map((it) => it.id);
+  if (!led.length && duty === "drained") return ["warn", "drained"];
+  if (!led.length && site === cluster.status.evicted) return ["warn", "evicted"];
   return [
     "good",
     led.length > 4 ? `leads ${led.length} partitions` : led.length ? `leads ${led.join(", ")}` : "ready",

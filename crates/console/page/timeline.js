@@ -96,6 +96,8 @@ function words(cluster, { event, message, tellers, subjects, pauseMs, epoch }) {
   switch (event) {
     case "started":
       return `${who} started`;
+    case "stopping":
+      return `${who} began to hand over`;
     case "contact_lost":
       return `${who} lost contact with ${names(cluster, subjects)}`;
     case "contact_made":

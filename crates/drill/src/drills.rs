@@ -8,11 +8,11 @@ use load::{Job, Pace, Workload};
 use service::{Mode, Status};
 
 use crate::faults::{BadDisk, NOTICE};
-use crate::figures::seconds;
+use crate::figures::{ms, seconds};
 use crate::overload::{self, Surge};
 use crate::stage::GLANCE;
 use crate::trial::Trial;
-use crate::{Figures, LATENCY_LIMIT, Stage, chaos};
+use crate::{Figures, LATENCY_LIMIT, Stage, chaos, rolling};
 
 const STORM: Duration = Duration::from_secs(5);
 /// By then a failover is over, and what is left of the cluster must carry the whole load.
@@ -46,6 +46,8 @@ pub enum Drill {
     OldDisk,
     /// Kill every process at once, and start them again. Their unsynced writes do survive
     PowerLoss,
+    /// Stop and start every process in turn. At most 50 ms without service, and p99 under 20 ms
+    RollingRestart,
     /// Kills, pauses, cuts, flapping and bad disks, drawn from the seed, amid cut-offs and account changes
     Chaos,
 }
@@ -112,6 +114,7 @@ impl Drill {
             Self::Rejoin => come_back(trial, format!("started {}", options.site)),
             Self::OldDisk => spoil_disks(trial),
             Self::PowerLoss => lose_power(trial),
+            Self::RollingRestart => rolling::run(trial),
             Self::Chaos => chaos::run(trial),
         }
     }
@@ -122,6 +125,7 @@ impl Drill {
             Self::LeaderKill | Self::LeaderPause => (Some(350), Some(3_000)),
             Self::SiteLoss | Self::LinkCut => (Some(500), Some(3_000)),
             Self::WitnessLoss => (Some(100), None),
+            Self::RollingRestart => (Some(50), None),
             _ => (None, None),
         };
         if let Some(limit) = outage_max.filter(|&limit| fault.outage_ms > limit) {
@@ -130,6 +134,9 @@ impl Drill {
         if let Some(limit) = recovered_max.filter(|&limit| fault.recovered_ms.is_none_or(|time| time > limit))
         {
             missed.push(format!("p99 was not back under 20 ms within {limit} ms"));
+        }
+        if self == Self::RollingRestart && figures.p99_ms.is_none_or(|p99| p99 >= ms(LATENCY_LIMIT)) {
+            missed.push("p99 was not under 20 ms".to_owned());
         }
         if let (Self::Rejoin, [started, normal]) = (self, &fault.events[..])
             && figures.failures.is_empty()

@@ -108,6 +108,12 @@ impl Lab {
         self.ensure_running(target)
     }
 
+    /// Returns once they have exited. One that is paused is woken, or it could not hear.
+    pub fn stop(&self, target: Target) -> Result<()> {
+        self.signal(target, Signal::TERM).and_then(|()| self.resume(target))?;
+        State::load(&self.folder)?.processes_of(target).iter().try_for_each(Process::await_exit)
+    }
+
     pub fn kill(&self, target: Target) -> Result<()> {
         self.change(|state| end(&state.processes_of(target)))
     }

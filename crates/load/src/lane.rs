@@ -190,7 +190,10 @@ impl Lane {
         let answer = Answer::from(reply);
         match answer {
             Answer::Retry(
-                RetryReason::NoQuorum | RetryReason::OtherSiteServes | RetryReason::DeclaredLost,
+                RetryReason::NoQuorum
+                | RetryReason::OtherSiteServes
+                | RetryReason::DeclaredLost
+                | RetryReason::Draining,
             ) => self.lines.shun(flight.node),
             Answer::Decided { replayed: false, .. } | Answer::Account(_) => self.lines.trust(flight.node, at),
             _ => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledger::PartitionId;
 use replication::{Location, NodeId, Overview, Site, Topology};
-use service::{CatchUp, Mode, NodeStatus, PartitionStatus, Status};
+use service::{CatchUp, Duty, Mode, NodeStatus, PartitionStatus, Status};
 
 use crate::mail::Mail;
 use crate::{Message, Time};
@@ -90,6 +90,14 @@ pub(crate) fn status(
         },
         up: node.up,
         ready: node.ready,
+        duty: match node.duty {
+            replication::Duty::Serving => Duty::Serving,
+            replication::Duty::Drained => Duty::Drained,
+            replication::Duty::Stopping => Duty::Stopping,
+            replication::Duty::Stopped => Duty::Stopped,
+        },
+        release: None,
+        protocol: None,
         entries_behind: node.entries_behind,
         catch_up: copies.of(node.node, now).filter(|_| !node.ready),
         round_trip_us: node.round_trip.map(|time| time.as_micros() as u64),
@@ -111,6 +119,8 @@ pub(crate) fn status(
         },
         grant: overview.grant.map(site_name),
         grant_epoch: overview.grant_epoch,
+        evicted: overview.evicted.map(site_name),
+        draining: overview.draining,
         nodes: nodes.collect(),
         partitions: partitions.collect(),
         declared_lost: overview.declared_lost.iter().copied().map(name).collect(),

@@ -19,6 +19,10 @@ pub struct Tuning {
     pub resend_after: Duration,
     /// When a call that has no answer gets `retry`. Clients give up at two seconds.
     pub call_deadline: Duration,
+    /// How long a node that is told to stop waits for others to take its place.
+    pub hand_over_within: Duration,
+    /// How long it gives the others to hear that it is stopping, and then to hear that it has stopped.
+    pub notice: Duration,
     /// The most calls that a gateway holds.
     pub calls_max: usize,
     /// How many of them it lets into the cluster at a time, however slow that is.
@@ -42,6 +46,8 @@ impl Default for Tuning {
             chase_after: Duration::from_millis(100),
             resend_after: Duration::from_millis(200),
             call_deadline: Duration::from_millis(1500),
+            hand_over_within: Duration::from_secs(3),
+            notice: Duration::from_millis(150),
             calls_max: 16_384,
             window_min: 1024,
             work_in_flight_max: 200_000,

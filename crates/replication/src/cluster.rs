@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::causes::Causes;
 use crate::clock::{TICK, Time};
+use crate::duty::{Duty, Orders};
 use crate::facts::Position;
 use crate::grant::Grant;
 use crate::loss::Declaration;
@@ -32,6 +33,9 @@ pub struct Cluster {
     pub fenced: bool,
     pub causes: Causes,
     pub disk: DiskHealth,
+    pub orders: Orders,
+    /// Whether this process is stopping.
+    pub own_duty: Duty,
     /// This node's own reports, by group.
     pub reports: Vec<Option<Report>>,
     /// The nodes that complete round trips with this one, itself included.
@@ -60,6 +64,8 @@ impl Cluster {
             fenced,
             causes: Causes::default(),
             disk: DiskHealth::default(),
+            orders: Orders::default(),
+            own_duty: Duty::Serving,
             reports: topology.groups().map(|_| None).collect(),
             alive: NodeSet::EMPTY.with(me),
             fresh: NodeSet::EMPTY.with(me),
@@ -99,13 +105,17 @@ impl Cluster {
     }
 
     pub fn detect_failures(&mut self) {
+        let stopped: NodeSet = self.topology.nodes().filter(|&it| self.duty(it) == Duty::Stopped).collect();
         let within = |wait| {
-            let answers = |&node: &NodeId| node == self.me || self.peer(node).answered_within(wait, self.now);
-            self.topology.nodes().filter(answers).collect::<NodeSet>()
+            let answers = |&node: &NodeId| self.peer(node).answered_within(wait, self.now);
+            (self.topology.nodes().filter(answers).collect::<NodeSet>() - stopped).with(self.me)
         };
         let (alive, fresh) = (within(self.tuning.detect), within(self.tuning.detect / 2));
-        if !alive.covers(self.alive) {
-            let nodes = self.topology.names(self.alive - alive);
+        for node in ((self.alive - alive) & stopped).iter() {
+            tracing::info!(event = "peer_stopped", "{} has stopped, as planned", self.topology.name(node));
+        }
+        if !(alive | stopped).covers(self.alive) {
+            let nodes = self.topology.names(self.alive - alive - stopped);
             tracing::warn!(event = "contact_lost", nodes, "lost contact");
         }
         if !self.alive.covers(alive) {
@@ -189,6 +199,7 @@ impl Cluster {
                 echo: self.peer(to).echo(self.now),
                 urgent,
                 disk: self.disk,
+                duty: self.own_duty,
                 reports: Arc::clone(&reports),
                 markers: markers(to, self.peer(to).boot),
                 causes: self.causes.clone(),

@@ -56,6 +56,10 @@ pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
     let closed = |group| cluster.data_reports(group).any(|(_, report)| report.closed == grant.epoch);
     grant.released = grant.released || groups().all(closed);
 
+    if let Some(evicting) = evict(cluster, grant) {
+        return evicting;
+    }
+
     let working = |grant| groups().filter(|&group| would_work(cluster, group, grant)).count();
     let (working_now, all) = (working(grant), groups().count());
     if working_now == all {
@@ -67,8 +71,27 @@ pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
         None => working(*next) == all,
     };
     let flaps = if flapping { grant.flaps.saturating_add(1) } else { 0 };
-    let choices = Site::BOTH.map(|site| Grant { epoch: grant.epoch + 1, released: false, site, flaps });
-    choices.into_iter().find(helps).unwrap_or(grant)
+    let next = |site| Grant { epoch: grant.epoch + 1, released: false, site, flaps };
+    cluster.sites_by_duty().map(next).into_iter().find(helps).unwrap_or(grant)
+}
+
+/// The grant that an eviction calls for, once the other site could serve alone under it.
+///
+/// It takes nothing from a holder: if the evicted site has the grant, the order waits for its release.
+fn evict(cluster: &Cluster, grant: Grant) -> Option<Grant> {
+    let site = cluster.orders.evicted?.other();
+    let groups = || cluster.topology.groups();
+    let is_closing = |group| cluster.data_reports(group).any(|(_, report)| report.closing == grant.epoch);
+    let next = Grant { epoch: grant.epoch + 1, released: false, site, flaps: 0 };
+    let works_alone = |group| {
+        let evicted = cluster.topology.members(group).site(site.other());
+        cluster.data_reports(group).any(|(node, report)| {
+            let report = Report { up: report.without_stragglers().up - evicted, ..*report };
+            cluster.could_commit_under(next, group, node, &report)
+        })
+    };
+    let is_due = grant.holder().is_none_or(|holder| holder == site && groups().any(is_closing));
+    (is_due && groups().all(works_alone)).then_some(next)
 }
 
 fn would_work(cluster: &Cluster, group: GroupId, grant: Grant) -> bool {

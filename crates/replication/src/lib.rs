@@ -14,6 +14,7 @@
 //! | `grant`, `witness` | the one decision that lets a site go on alone |
 //! | `facts`, `log` | what a log says of its own group, and how much of it is kept |
 //! | `replica` | raft-rs, and around it elections, feeding, the gate, reads and changes of voters |
+//! | `duty` | planned work: who is drained or stopping, and which site is evicted |
 //! | `loss`, `causes` | the operator's override, for when the cluster must otherwise wait |
 //! | `routes`, `overview` | where work should go, and what an operator is told |
 
@@ -22,6 +23,7 @@ mod causes;
 mod clock;
 mod cluster;
 pub mod disk;
+mod duty;
 mod facts;
 mod grant;
 mod log;
@@ -45,6 +47,7 @@ mod writer;
 
 pub use causes::Cause;
 pub use clock::Time;
+pub use duty::{Duty, Orders};
 pub use facts::{Applied, Position};
 pub use loss::LossRefused;
 pub use overview::{GroupOverview, Mode, NodeOverview, Overview};

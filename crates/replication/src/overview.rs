@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::cluster::Cluster;
+use crate::duty::Duty;
 use crate::report::{Backlog, Report};
 use crate::routes::{is_shut_out, newest_leader, serving_leader};
 use crate::topology::{GroupId, Location, NodeId, Site};
@@ -26,6 +27,10 @@ pub struct Overview {
     pub mode: Mode,
     pub grant: Option<Site>,
     pub grant_epoch: u64,
+    /// By order, whether or not that has taken effect.
+    pub evicted: Option<Site>,
+    /// Whether this node sends callers elsewhere.
+    pub draining: bool,
     /// Each completes the sentence "The cluster is waiting for ...".
     pub waiting_for: Vec<String>,
     /// Those named in the newest declaration of loss, once that is on this node's disk.
@@ -38,6 +43,7 @@ pub struct Overview {
 pub struct NodeOverview {
     pub node: NodeId,
     pub up: bool,
+    pub duty: Duty,
     /// Admitted and level in all its groups.
     pub ready: bool,
     /// Summed over its groups. A node that keeps up is at 0.
@@ -67,6 +73,7 @@ pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
     let mode = if leaderless { Mode::Unavailable } else { serving_mode(cluster) };
     let mut waiting_for = obstacles(cluster);
     waiting_for.extend(absentees(cluster, &nodes, mode));
+    waiting_for.extend(cluster.orders.evicted.map(|site| eviction(cluster, site)));
     if cluster.fenced {
         let me = cluster.topology.name(cluster.me);
         waiting_for = vec![format!("an operator to empty the data folder of {me}, which was declared lost")];
@@ -75,6 +82,8 @@ pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
         mode,
         grant: cluster.grant.holder(),
         grant_epoch: cluster.grant.epoch,
+        evicted: cluster.orders.evicted,
+        draining: cluster.is_draining(),
         waiting_for,
         declared_lost: declared_lost.iter().collect(),
         nodes,
@@ -93,7 +102,7 @@ pub fn serving_mode(cluster: &Cluster) -> Mode {
     };
     match cluster.grant.holder() {
         None => Mode::Normal,
-        Some(holder) if in_touch(holder.other()) => Mode::Recovering,
+        Some(holder) if in_touch(holder.other()) && !cluster.is_evicted(holder.other()) => Mode::Recovering,
         Some(_) => Mode::Degraded,
     }
 }
@@ -121,6 +130,7 @@ fn node_overview(cluster: &Cluster, node: NodeId) -> NodeOverview {
     NodeOverview {
         node,
         up,
+        duty: cluster.duty(node),
         ready: up && lagging().next().is_none(),
         entries_behind: if holds_entries { lagging().map(behind).sum() } else { 0 },
         round_trip: (up && node != cluster.me).then(|| cluster.peer(node).round_trip),
@@ -216,6 +226,17 @@ fn lost_logs(cluster: &Cluster, group: GroupId) -> String {
          back, or stop them and declare them lost",
         cluster.topology.names(keepers)
     )
+}
+
+fn eviction(cluster: &Cluster, site: Site) -> String {
+    if cluster.is_evicted(site) {
+        format!("an operator to undo the eviction of site {site}")
+    } else {
+        format!(
+            "site {} and the witness to be fit to go on alone: site {site} is to be evicted",
+            site.other()
+        )
+    }
 }
 
 /// What stands between a cluster that serves and one that is whole.

@@ -8,6 +8,7 @@ use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::causes::Causes;
+use crate::duty::Duty;
 use crate::facts::{Control, Position};
 use crate::grant::Grant;
 use crate::loss::Declaration;
@@ -42,6 +43,7 @@ pub struct Ping {
     /// Whether the receiver should act on it before its next tick.
     pub urgent: bool,
     pub disk: DiskHealth,
+    pub duty: Duty,
     /// By group, for those of which the sender is a member.
     pub reports: Arc<[Option<Report>]>,
     /// The committed markers that admit the receiver's boot.

@@ -3,7 +3,6 @@
 //! There is at most one turn a `beat`, and all that a turn has for a peer leaves in one write. The busier
 //! the node, the longer its turns, and the more has come by the time one ends.
 
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
@@ -22,6 +21,7 @@ use crate::beat::Beat;
 use crate::front::Replies;
 use crate::inbox::{Arrival, Inbox};
 use crate::link::{self, Link};
+use crate::releases::Releases;
 use crate::replayers::Replayers;
 
 /// A transfer meets about six turns, and waits half of this for each.
@@ -37,6 +37,7 @@ pub(crate) struct Engine {
     responders: Slab<Responder>,
     replies: Replies,
     replayers: Replayers,
+    releases: Arc<Releases>,
 }
 
 /// Each peer's name, and its link while there is one, in the order of their IDs.
@@ -65,6 +66,7 @@ impl Engine {
         inbox: Arc<Inbox>,
         store: Arc<Store>,
         replies: Replies,
+        releases: Arc<Releases>,
     ) -> Self {
         let links = config.topology.nodes().map(|peer| (peer, config.topology.name(peer).to_owned(), None));
         let links = Links(links.collect());
@@ -80,16 +82,17 @@ impl Engine {
             responders: Slab::new(),
             replies,
             replayers,
+            releases,
         }
     }
 
-    pub fn run(mut self) -> Result<Infallible> {
+    pub fn run(&mut self) -> Result<()> {
         // By default Linux may stretch each wait by 50 µs, and a transfer meets several.
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
         let mut beat = Beat::new(BEAT);
         let write_gap = link::write_gap(self.links.0.len());
-        loop {
+        while !self.node.has_stopped() {
             beat.rest();
             let mut readable = self.wait()?.into_iter();
             beat.begin();
@@ -106,6 +109,7 @@ impl Engine {
             self.turn(now, &mut effects);
             self.links.each(|_, link| link.flush(instant, write_gap));
         }
+        Ok(())
     }
 
     /// Returns whether each link has something to read.
@@ -171,7 +175,12 @@ impl Engine {
         let mut findings = Vec::new();
         for effect in effects.drain(..) {
             match effect {
-                Effect::Reply(id, reply) => replies.push((self.responders.remove(id.0 as usize), reply)),
+                Effect::Reply(id, mut reply) => {
+                    if let Reply::Status(status) = &mut reply {
+                        self.releases.add_to(status);
+                    }
+                    replies.push((self.responders.remove(id.0 as usize), reply));
+                }
                 Effect::Send(peer, message) => {
                     if let Some(Some(link)) = self.links.slot(peer) {
                         link.queue(&message);

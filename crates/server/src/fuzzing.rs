@@ -42,14 +42,12 @@ fn messages(bytes: &[u8]) -> io::Result<Vec<Message>> {
 #[test]
 fn fuzz_the_hello() {
     let (hello, mut silent) = (Hello { layout: *b"same", placement_key: *b"keys" }, Peer(&[], Vec::new()));
-    hello.exchange(&mut silent, Some(Purpose::Messages)).unwrap_err();
+    hello.exchange(&mut silent, Some(Purpose::Messages), |_, _| {}).unwrap_err();
     let ours = silent.1;
     let kinds = fuzz::run(20_000, vec![ours.clone()], spoil_bytes, |bytes| {
-        let heard = hello.exchange(&mut Peer(bytes, Vec::new()), None);
-        assert!(
-            heard.is_err() || (bytes[0] == ours[0] && bytes[2..6] == ours[2..6]),
-            "a stranger was let in"
-        );
+        let heard = hello.exchange(&mut Peer(bytes, Vec::new()), None, |_, _| {});
+        let layout = || &bytes[5 + usize::from(bytes[3])..][..4];
+        assert!(heard.is_err() || (bytes[0] == ours[0] && layout() == b"same"), "a stranger was let in");
         kinds_in(&heard)
     });
     assert!(kinds.contains("Some Copy"), "{kinds:?}");
@@ -59,7 +57,7 @@ fn fuzz_the_hello() {
 fn fuzz_the_policy() {
     let stamp = json!({ "at_ms": 1, "by": "alice" });
     let limits = json!({ "7": { "set": stamp, "limit": { "reads_per_s": 5 } } });
-    let policy = json!({ "revoked": { "A".repeat(32): stamp }, "limits": limits });
+    let policy = json!({ "revoked": { "A".repeat(32): stamp }, "limits": limits, "drained": { "a1": { "set": stamp, "value": true } } });
     let kinds = fuzz::run(50_000, vec![framed(policy.to_string().as_bytes())], spoil_bytes, |bytes| {
         let Ok(policy) = read_policy(&mut &bytes[..]) else { return "refused".into() };
         let passed_on = framed(&serde_json::to_vec(&policy).unwrap());

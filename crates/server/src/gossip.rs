@@ -10,9 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::{Certificate, Policy, PolicyFile};
+use replication::Orders;
 use rustls::CommonState;
 use tokio::runtime::{Builder, Handle};
 use tokio::task::{AbortHandle, spawn_blocking};
+
+use crate::inbox::{Arrival, Inbox};
+use crate::setup;
 
 const POLICY_BYTES_MAX: u32 = 32 << 20;
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -39,6 +43,26 @@ impl Gossip {
                 while !matches!(spawn_blocking(tell.clone()).await, Ok(Ok(()))) {
                     tokio::time::sleep(TELL_AGAIN_AFTER).await;
                 }
+            }
+        });
+    }
+
+    /// Gives the node the orders that are in the policy: at once, and after each change.
+    pub fn instruct(&self, inbox: Arc<Inbox>) {
+        let mut changes = self.policy.watch();
+        let mut given = Orders::default();
+        let mut give = move |policy: &Policy| {
+            let orders = setup::orders(policy);
+            if given != orders {
+                tracing::warn!(event = "orders", "{orders}");
+                inbox.push(Arrival::Input(node::Input::Orders(orders.clone())));
+                given = orders;
+            }
+        };
+        give(&changes.borrow_and_update());
+        self.watcher.spawn(async move {
+            while changes.changed().await.is_ok() {
+                give(&changes.borrow_and_update());
             }
         });
     }

@@ -7,8 +7,49 @@ use std::io::{self, Read, Write};
 
 use node::Config;
 use replication::Location;
+use service::{RELEASE, Versions};
 
-const VERSION: u8 = 2;
+/// Of all that passes between nodes, the entries of the logs included.
+const PROTOCOL: Versions = Versions::only(3);
+
+/// The first thing that a node says. Its form never changes, so that any two releases can tell why they
+/// do not fit: three bytes of versions, and a name after its length.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub(crate) struct Release {
+    pub name: String,
+    pub protocol: Versions,
+}
+
+impl Release {
+    pub fn own() -> Self {
+        Self { name: RELEASE.to_owned(), protocol: PROTOCOL }
+    }
+
+    /// Why this node cannot work with one that runs it.
+    pub fn mismatch(&self) -> Option<String> {
+        let Self { name, protocol } = self;
+        (!PROTOCOL.works_with(*protocol)).then(|| {
+            format!(
+                "its release {name} {protocol} of the peers' protocol, and this node's {RELEASE} {PROTOCOL}"
+            )
+        })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let Versions { writes, reads_from, reads_to } = self.protocol;
+        [&[writes, reads_from, reads_to, self.name.len() as u8], self.name.as_bytes()].concat()
+    }
+
+    fn read(stream: &mut impl Read) -> io::Result<Self> {
+        let [writes, reads_from, reads_to, len] = read(stream)?;
+        let mut name = vec![0; len.into()];
+        stream.read_exact(&mut name)?;
+        Ok(Self {
+            name: name.escape_ascii().to_string(),
+            protocol: Versions { writes, reads_from, reads_to },
+        })
+    }
+}
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Purpose {
@@ -42,20 +83,23 @@ impl Hello {
     }
 
     /// Both ends call this. Returns the purpose that the other end gave, which only a dialler does.
-    pub fn exchange(
+    /// `note` hears its release, even if that is refused.
+    pub fn exchange<Stream: Read + Write>(
         self,
-        stream: &mut (impl Read + Write),
+        stream: &mut Stream,
         purpose: Option<Purpose>,
+        note: impl FnOnce(&Stream, &Release),
     ) -> io::Result<Option<Purpose>> {
-        let head = [VERSION, purpose.map_or(0, |purpose| purpose as u8)];
+        let head = [Release::own().encode(), vec![purpose.map_or(0, |purpose| purpose as u8)]].concat();
         stream.write_all(&[&head[..], &self.layout, &self.placement_key].concat())?;
         stream.flush()?;
-        let [version, purpose] = read(stream)?;
-        if version != VERSION {
-            return refuse(format!(
-                "it speaks version {version} of the peer protocol, and this node version {VERSION}"
-            ));
+        let release = Release::read(stream)?;
+        note(stream, &release);
+        if let Some(why) = release.mismatch() {
+            // It has been logged, once, and will knock many times a second.
+            return Err(io::Error::new(io::ErrorKind::Unsupported, why));
         }
+        let [purpose] = read(stream)?;
         if read(stream)? != self.layout {
             return refuse("its cluster file lists other nodes or partitions than this node's");
         }

@@ -19,13 +19,17 @@ mod hello;
 mod inbox;
 mod link;
 mod peers;
+mod releases;
 mod replayers;
 mod setup;
+mod signals;
 
 use std::collections::BTreeMap;
+use std::mem::ManuallyDrop;
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use cluster::{Cluster, PolicyFile};
@@ -52,8 +56,9 @@ pub fn found(cluster: &Cluster) -> Result<()> {
     cluster.nodes.iter().try_for_each(|node| Ok(store::format(&node.data, &setup::identity(cluster, node)?)?))
 }
 
-/// Runs one node, or the witness, on the calling thread. It returns only if it cannot go on.
-pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infallible> {
+/// Runs one node, or the witness, on the calling thread. It returns once a signal has stopped it, or if it
+/// cannot go on. Either way the caller must exit, as the other threads are left running.
+pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     allow_all_open_files();
     let me = cluster.node(&options.name)?;
     let config = setup::config(cluster, me)?;
@@ -62,6 +67,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     let peers = Peers::new(cluster, &config, &options.via, policy.clone())?;
     let api_tls = cluster.api_server_tls(me)?;
     let inbox = Arc::new(Inbox::new()?);
+    let has_started = signals::watch(inbox.clone())?;
 
     let (done, fatal) = (inbox.clone(), inbox.clone());
     let data = options.data.as_ref().unwrap_or(&me.data).clone();
@@ -75,18 +81,23 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<std::convert::Infalli
     )?;
     let store = Arc::new(store);
     stop_on_panic();
+    has_started.store(true, Ordering::SeqCst);
 
     // Only now, so that while the disk is being read, callers are refused at once and go elsewhere.
     let api_port = listen(&me.api, options.listen, "members")?;
     let peer_port = listen(&me.peer, options.listen, "peers")?;
     let (_workers, replies) = front::start(api_port, api_tls, policy, inbox.clone())?;
+    let releases = peers.releases();
     peers.start(peer_port, inbox.clone(), store.clone());
     spawn("monitor", move || monitor::keep_watch(&data));
     tracing::info!(event = "started", name = me.name, api = me.api, peer = me.peer, "started");
     // So `systemctl start` fails on a mistake. It cannot wait for `ready`, as the first node has no peers yet.
     let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
 
-    Engine::new(config, stored, inbox, store, replies).run()
+    // Freeing the ledgers would take seconds, and closing the store could wait for a hung disk.
+    ManuallyDrop::new(Engine::new(config, stored, inbox, store, replies, releases)).run()?;
+    tracing::info!("stopped");
+    Ok(())
 }
 
 /// A node with a dead thread would go on answering pings. Its peers cope far better with its death.

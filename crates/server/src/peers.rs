@@ -16,13 +16,14 @@ use ledger::PartitionId;
 use node::Config;
 use replication::{Location, NodeId};
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection, StreamOwned};
+use rustls::{ClientConfig, ClientConnection, CommonState, ServerConfig, ServerConnection, StreamOwned};
 use store::Store;
 
 use crate::gossip::{Gossip, Pass};
-use crate::hello::{Hello, Purpose};
+use crate::hello::{Hello, Purpose, Release};
 use crate::inbox::{Arrival, Inbox};
 use crate::link::Link;
+use crate::releases::Releases;
 use crate::{setup, spawn};
 
 const DIAL_EVERY: Duration = Duration::from_millis(50);
@@ -42,6 +43,7 @@ struct Directory {
     hello: Hello,
     complained: Mutex<Option<Instant>>,
     gossip: Gossip,
+    releases: Arc<Releases>,
     addresses: BTreeMap<NodeId, (String, ServerName<'static>)>,
     client_tls: Arc<ClientConfig>,
     server_tls: Arc<ServerConfig>,
@@ -62,6 +64,7 @@ impl Peers {
             config: config.clone(),
             hello: Hello::new(config),
             gossip: Gossip::start(policy)?,
+            releases: Arc::default(),
             complained: Mutex::default(),
             addresses: config.topology.nodes().zip(cluster.nodes.iter().map(address)).collect(),
             server_tls: cluster.peer_server_tls(me)?,
@@ -69,7 +72,12 @@ impl Peers {
         })))
     }
 
+    pub fn releases(&self) -> Arc<Releases> {
+        self.0.releases.clone()
+    }
+
     pub fn start(self, port: TcpListener, inbox: Arc<Inbox>, store: Arc<Store>) {
+        self.0.gossip.instruct(inbox.clone());
         for peer in self.0.config.topology.nodes().filter(|&peer| peer != self.0.config.me) {
             let directory = self.0.clone();
             self.0.gossip.on_each_change(move || directory.dial(peer, Purpose::Gossip).map(drop));
@@ -136,7 +144,7 @@ impl Directory {
         let tls = ClientConnection::new(self.client_tls.clone(), name.clone()).map_err(io::Error::other)?;
         let mut stream = StreamOwned::new(tls, socket?);
         set_timeout(&stream.sock, HANDSHAKE_TIMEOUT)?;
-        self.hello.exchange(&mut stream, Some(purpose))?;
+        self.hello.exchange(&mut stream, Some(purpose), |it, release| self.note(&it.conn, release))?;
         let pass = self.gossip.admit(&stream.conn, &stream.sock)?;
         if purpose != Purpose::Copy {
             self.gossip.tell(&mut stream).and_then(|()| self.gossip.hear(&mut stream))?;
@@ -153,7 +161,8 @@ impl Directory {
                 ServerConnection::new(self.server_tls.clone()).map_err(io::Error::other)?,
                 socket,
             );
-            let purpose = self.hello.exchange(&mut stream, None)?;
+            let purpose =
+                self.hello.exchange(&mut stream, None, |it, release| self.note(&it.conn, release))?;
             let pass = self.gossip.admit(&stream.conn, &stream.sock)?;
             drop(handshake);
             match (self.identify(&stream.conn), purpose) {
@@ -191,6 +200,12 @@ impl Directory {
             *last = Some(Instant::now());
         }
         is_due
+    }
+
+    fn note(&self, connection: &CommonState, release: &Release) {
+        if let Some(Identity::Node(name)) = Certificate::of_peer(connection).map(|it| it.identity) {
+            self.releases.note(&name, release);
+        }
     }
 
     fn identify(&self, connection: &ServerConnection) -> Option<NodeId> {

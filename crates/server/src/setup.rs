@@ -1,10 +1,10 @@
-//! What the cluster file means to a node and to its store.
+//! What the cluster file and the policy mean to a node and to its store.
 
 use anyhow::Result;
-use cluster::{Cluster, Site};
+use cluster::{Cluster, Eviction, Policy, Site};
 use ledger::Placement;
 use node::{Config, Tuning};
-use replication::{Location, NodeId, Topology};
+use replication::{Location, NodeId, Orders, Topology};
 
 pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
     let location = |site| match site {
@@ -20,6 +20,16 @@ pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
     };
     let me = id_of(&topology, &me.name).expect("it came from the same list");
     Ok(Config { me, topology, placement, tuning: Tuning::default() })
+}
+
+pub(crate) fn orders(policy: &Policy) -> Orders {
+    let drained = policy.drained.iter().filter(|(_, decree)| decree.value).map(|(name, _)| name.clone());
+    let evicted = policy.evicted.and_then(|decree| match decree.value {
+        Eviction::A => Some(replication::Site::A),
+        Eviction::B => Some(replication::Site::B),
+        Eviction::None => None,
+    });
+    Orders { drained: drained.collect(), evicted }
 }
 
 pub(crate) fn id_of(topology: &Topology, name: &str) -> Option<NodeId> {

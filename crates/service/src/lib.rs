@@ -6,6 +6,7 @@
 mod loss;
 mod pages;
 mod status;
+mod versions;
 
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use loss::{Loss, LossAnswer};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
-pub use status::{CatchUp, Mode, NodeStatus, PartitionStatus, Status};
+pub use status::{CatchUp, Duty, Mode, NodeStatus, PartitionStatus, Status};
+pub use versions::{RELEASE, Versions};
 
 /// The most accounts that one call may open.
 pub const OPENINGS_MAX: usize = 10_000;
@@ -138,6 +140,8 @@ pub enum RetryReason {
     DeclaredLost,
     /// The caller is over its limit, or over its share of a busy node. The call was not started.
     RateLimited,
+    /// The node is stopping or drained, or its site is evicted. The call was not started.
+    Draining,
 }
 
 impl RetryReason {
@@ -157,6 +161,7 @@ impl RetryReason {
                 "you are over your rate limit, or your share of a busy node; wait, and send the same request again"
             }
             Self::DeclaredLost => "this node was declared lost; send the same request to another",
+            Self::Draining => "this node is stopping, or out of service; send the same request to another",
             Self::Witness => "the witness holds no accounts; send the request to a node of either site",
         }
     }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Versions;
+
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Status {
     /// The node whose view this is.
@@ -11,6 +13,10 @@ pub struct Status {
     pub grant: Option<String>,
     /// Grows with each grant.
     pub grant_epoch: u64,
+    /// The site that an operator has ordered out. The order has taken effect once the other holds the grant.
+    pub evicted: Option<String>,
+    /// Whether the node whose view this is sends callers elsewhere: it is drained, evicted or stopping.
+    pub draining: bool,
     /// What stands between the cluster and normal service, in plain words.
     pub waiting_for: Vec<String>,
     /// The nodes named in the newest declaration of loss. They may since have rejoined, with empty disks.
@@ -23,6 +29,7 @@ impl Status {
     /// Whether a load balancer should send calls to the node whose view this is.
     pub fn is_ready(&self) -> bool {
         self.mode != Mode::Unavailable
+            && !self.draining
             && self.nodes.iter().any(|node| node.name == self.seen_by && node.ready)
     }
 }
@@ -48,6 +55,10 @@ pub struct NodeStatus {
     pub up: bool,
     /// Whether it is up, may vote again since its last start, and is level in all its partitions.
     pub ready: bool,
+    pub duty: Duty,
+    /// What it ran when it last spoke to the node whose view this is, if it ever has.
+    pub release: Option<String>,
+    pub protocol: Option<Versions>,
     /// Summed over its partitions.
     pub entries_behind: u64,
     pub catch_up: Option<CatchUp>,
@@ -55,6 +66,19 @@ pub struct NodeStatus {
     pub round_trip_us: Option<u64>,
     /// How long its log has lately taken to sync, while it is up.
     pub disk_sync_us: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Duty {
+    #[default]
+    Serving,
+    /// By an operator's order, it works only where no other node can.
+    Drained,
+    /// It has been told to stop, and is handing over.
+    Stopping,
+    /// It is down, and said so first.
+    Stopped,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

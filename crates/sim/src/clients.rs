@@ -249,6 +249,7 @@ fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
         Reply::Account(_) => Some(Seen::Read),
         Reply::Retry(RetryReason::Overloaded) => Some(Seen::RetryOverloaded),
         Reply::Retry(RetryReason::OtherSiteServes) => Some(Seen::RetryOtherSiteServes),
+        Reply::Retry(RetryReason::Draining) => Some(Seen::RetryDraining),
         Reply::Retry(RetryReason::NoQuorum) => Some(Seen::RetryNoQuorum),
         Reply::Retry(RetryReason::OutcomeUnknown) => Some(Seen::RetryOutcomeUnknown),
         _ => None,

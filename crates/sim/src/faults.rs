@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use ledger::PartitionId;
-use node::{Node, Time};
+use node::{Input, Node, Time};
 use replication::{LossRefused, NodeId};
 
 use crate::audit::group;
@@ -70,6 +70,7 @@ impl World<'_> {
             let node = Node::start(self.setup.config(id), boot, stored, reading);
             let machine = self.machine_mut(id);
             (machine.process, machine.clock) = (Some(Process::new(node, now)), Clock::new(now, reading));
+            machine.give(Input::Orders(machine.orders.clone()), now);
         }
     }
 
@@ -134,6 +135,8 @@ impl World<'_> {
 
     pub fn heal_but_for(&mut self, dead: Nodes) {
         self.mend();
+        self.undo_orders();
+        self.kill(self.stopping());
         self.start(ALL - dead);
         for machine in &mut self.machines {
             let disk = &mut machine.disk;

@@ -34,6 +34,7 @@ mod soak;
 mod survey;
 mod tally;
 mod trace;
+mod upkeep;
 mod workload;
 mod world;
 

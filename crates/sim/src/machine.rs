@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use node::disk::Done;
 use node::{CallId, Input, Node, Time};
-use replication::NodeId;
+use replication::{NodeId, Orders};
 
 use crate::clock::Clock;
 use crate::disk::{Contents, Disk, Task};
@@ -15,6 +15,8 @@ pub struct Machine {
     pub clock: Clock,
     pub disk: Disk,
     pub backup: Contents,
+    /// The last that it heard. They outlast its process.
+    pub orders: Orders,
     /// What was on the disk before it was swapped for an old or an empty one. No system can help that
     /// loss, so this counts toward P1 until the node has caught up.
     pub lost: Vec<Contents>,
@@ -27,6 +29,7 @@ pub struct Process {
     pub replays: Vec<(Time, node::Replay)>,
     pub turn_at: Time,
     pub paused_until: Time,
+    pub is_stopping: bool,
     /// The calls that await a reply, each with the time on this machine's clock when the node took it.
     pub calls: BTreeMap<CallId, Time>,
     /// How many turns in a row the node has asked for at once, with nothing coming in or going out.
@@ -69,6 +72,7 @@ impl Process {
             replays: Vec::new(),
             turn_at: now,
             paused_until: now,
+            is_stopping: false,
             calls: BTreeMap::new(),
             idle_turns: 0,
         }

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use ledger::PartitionId;
-use replication::NodeId;
 use replication::simulation::PacketKind;
+use replication::{NodeId, Site};
 use service::Reply;
 use strum::{EnumIter, IntoEnumIterator};
 
@@ -27,6 +27,10 @@ enum Move {
     KillSite,
     KillAll,
     Restart,
+    Stop,
+    Drain,
+    Evict,
+    UndoOrders,
     BadDisk,
     BadWitnessDisk,
     BackUp,
@@ -155,6 +159,13 @@ fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span 
         Move::KillSite => world.kill(site),
         Move::KillAll => world.kill(ALL),
         Move::Restart => world.restart(some),
+        Move::Stop => {
+            let nodes = world.dice.pick(&[one, some]);
+            world.stop(nodes);
+        }
+        Move::Drain => order(world, some, None),
+        Move::Evict => order(world, other.into(), Some(if site == A { Site::A } else { Site::B })),
+        Move::UndoOrders => order(world, Nodes::default(), None),
         Move::BadDisk => spoil_if_survivable(world, one),
         Move::BadWitnessDisk => spoil_if_survivable(world, W),
         Move::BackUp => world.back_up(),
@@ -189,6 +200,13 @@ fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span 
         Move::Mend => world.mend(),
         Move::Heal => world.heal(),
     }
+}
+
+/// Often only some nodes hear of it.
+fn order(world: &mut World, drained: Nodes, evicted: Option<Site>) {
+    let some = Nodes(world.dice.nonce());
+    let hearers = world.dice.pick(&[ALL, some]);
+    world.order(hearers, drained, evicted);
 }
 
 /// A commit is on three disks, or under a grant on two, and no system survives the loss of them all.

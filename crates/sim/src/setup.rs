@@ -91,6 +91,8 @@ fn tuning(dice: &mut Dice) -> Tuning {
         chase_after: dice.pick(&[ms(1), usual.chase_after, ms(80)]),
         resend_after: dice.pick(&[ms(25), usual.resend_after, usual.resend_after]),
         call_deadline: dice.pick(&[ms(250), usual.call_deadline]),
+        hand_over_within: dice.pick(&[ms(20), ms(500)]),
+        notice: dice.pick(&[Duration::ZERO, usual.notice]),
         calls_max: dice.pick(&[3, usual.calls_max, usual.calls_max]),
         window_min: dice.pick(&[2, usual.window_min, usual.window_min]),
         work_in_flight_max: dice.pick(&[8, usual.work_in_flight_max, usual.work_in_flight_max]),

@@ -61,6 +61,8 @@ pub enum Seen {
     CrashDuringCheckpoint,
     CrashDuringFetch,
     CrashDuringChangeOfVoters,
+    Stopped,
+    RetryDraining,
     BadDisk,
     BadWitnessDisk,
     TwoBadDisks,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledger::{Image, PartitionId};
 use node::disk::{Done, Finding, Job};
 use node::{Effect, Input, Message, Node, Time, Work};
-use replication::{Applied, NodeId, Topology};
+use replication::{Applied, NodeId, Orders, Topology};
 
 use crate::audit::Audit;
 use crate::clients::Clients;
@@ -56,7 +56,15 @@ impl<'run> World<'run> {
         let machine = |id| {
             let contents = Contents { founding: true, ..Contents::default() };
             let (clock, disk) = (Clock::new(Time::ZERO, Time::ZERO), Disk::new(contents, setup.sync));
-            Machine { id, process: None, clock, disk, backup: Contents::default(), lost: Vec::new() }
+            Machine {
+                id,
+                process: None,
+                clock,
+                disk,
+                backup: Contents::default(),
+                orders: Orders::default(),
+                lost: Vec::new(),
+            }
         };
         Self {
             machines: setup.nodes.iter().map(machine).collect(),
@@ -179,6 +187,7 @@ impl<'run> World<'run> {
         }
         self.audit_waiting_calls(node);
         self.effects = effects;
+        self.exit_if_stopped(node);
     }
 
     fn send(&mut self, mut envelope: Envelope) {

@@ -23,9 +23,11 @@ pub enum Error {
     )]
     Layout { dir: PathBuf, found: String, expected: String },
     #[error(
-        "the data folder {dir} has format {found}, which this release cannot read; run the one that wrote it"
+        "the data folder {dir} has format {found}, and this release, {}, {ours}; nothing was changed, so \
+         run the release that wrote it",
+        service::RELEASE
     )]
-    Format { dir: PathBuf, found: String },
+    Format { dir: PathBuf, found: String, ours: service::Versions },
     #[error("the disk under {dir} is full; free some space and start the node again ({cause})")]
     Full { dir: PathBuf, cause: io::Error },
     #[error(

@@ -16,11 +16,13 @@ use std::path::{Path, PathBuf};
 
 use fs_err::File;
 use ledger::PartitionId;
+use service::Versions;
 
 use crate::Error;
 use crate::files::{create_dir, sync_dir};
 
-const FORMAT: &str = "6";
+/// Of all that is in the folder. Its identity names the newest that may have been written there.
+const FORMAT: Versions = Versions::only(6);
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.draft";
 
@@ -59,9 +61,9 @@ impl Folder {
         })?;
         let is_new = is_empty(&dir).map_err(disk)?;
         if is_new {
-            write_identity(&dir, identity).map_err(disk)?;
+            write_identity(&dir, identity, FORMAT.writes).map_err(disk)?;
         }
-        check_identity(&dir, identity)?;
+        take_over(&dir, identity, FORMAT)?;
         Ok(Self { dir, is_new, _lock: lock })
     }
 
@@ -103,15 +105,24 @@ fn is_empty(dir: &Path) -> io::Result<bool> {
     Ok(entries.iter().all(|entry| entry.file_name() == "lost+found" || entry.file_name() == IDENTITY_DRAFT))
 }
 
-fn write_identity(dir: &Path, Identity { cluster, node, layout }: &Identity) -> io::Result<()> {
+fn write_identity(dir: &Path, Identity { cluster, node, layout }: &Identity, format: u8) -> io::Result<()> {
     let mut draft = File::create(dir.join(IDENTITY_DRAFT))?;
-    write!(draft, "meridian-format {FORMAT}\ncluster {cluster}\nnode {node}\nlayout {layout}\n")?;
+    write!(draft, "meridian-format {format}\ncluster {cluster}\nnode {node}\nlayout {layout}\n")?;
     draft.sync_all()?;
     fs_err::rename(draft.path(), dir.join(IDENTITY))?;
     sync_dir(dir)
 }
 
-fn check_identity(dir: &Path, expected: &Identity) -> Result<(), Error> {
+/// Raises the folder's format before anything is written in a newer one, so that older releases keep out.
+fn take_over(dir: &Path, identity: &Identity, ours: Versions) -> Result<(), Error> {
+    if check_identity(dir, identity, ours)? < ours.writes {
+        write_identity(dir, identity, ours.writes).map_err(|cause| Error::disk(dir, cause))?;
+    }
+    Ok(())
+}
+
+/// Returns the folder's format.
+fn check_identity(dir: &Path, expected: &Identity, ours: Versions) -> Result<u8, Error> {
     let text = match fs_err::read(dir.join(IDENTITY)) {
         Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => String::new(),
@@ -121,10 +132,10 @@ fn check_identity(dir: &Path, expected: &Identity) -> Result<(), Error> {
         let value = text.lines().find_map(|line| line.strip_prefix(name));
         value.map(str::to_owned).ok_or_else(|| Error::Foreign(dir.to_owned()))
     };
-    let format = field("meridian-format ")?;
-    if format != FORMAT {
-        return Err(Error::Format { dir: dir.to_owned(), found: format });
-    }
+    let found = field("meridian-format ")?;
+    let Some(format) = found.parse().ok().filter(|&format| ours.reads(format)) else {
+        return Err(Error::Format { dir: dir.to_owned(), found, ours });
+    };
     let found = Identity { cluster: field("cluster ")?, node: field("node ")?, layout: field("layout ")? };
     if (&found.cluster, &found.node) != (&expected.cluster, &expected.node) {
         return Err(Error::WrongOwner {
@@ -140,5 +151,23 @@ fn check_identity(dir: &Path, expected: &Identity) -> Result<(), Error> {
             expected: expected.layout.clone(),
         });
     }
-    Ok(())
+    Ok(format)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upgrade_can_be_rolled_back_until_a_release_writes_what_the_old_one_cannot_read() {
+        let (folder, old) = (tempfile::tempdir().unwrap(), Versions::only(1));
+        let (learner, writer) = (Versions { reads_to: 2, ..old }, Versions { writes: 2, reads_to: 2, ..old });
+        let identity = Identity { cluster: "ours".into(), node: "a1".into(), layout: "usual".into() };
+        write_identity(folder.path(), &identity, old.writes).unwrap();
+        let opens = |release| take_over(folder.path(), &identity, release).is_ok();
+
+        assert!(!opens(Versions::only(2)));
+        assert!([learner, old, writer, learner].into_iter().all(opens));
+        assert!(!opens(old));
+    }
 }

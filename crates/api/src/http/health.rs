@@ -24,7 +24,8 @@ pub(super) async fn ready(session: Caller) -> Result<Json<Value>, Problem> {
     if status.is_ready() {
         return Ok(Json(json!({ "ready": true })));
     }
-    let why = [vec![format!("{} is not ready", status.seen_by)], status.waiting_for].concat();
+    let state = if status.draining { "is stopping, or out of service" } else { "is not ready" };
+    let why = [vec![format!("{} {state}", status.seen_by)], status.waiting_for].concat();
     Err(Problem::new(Class::Retry, "not_ready", why.join("; ")))
 }
 

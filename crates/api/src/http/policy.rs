@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::routing::{MethodRouter, get};
 use cluster::{Amendment, Policy, PolicyFile, Stamp};
 
-use super::{BATCH_BYTES_MAX, Caller, request};
+use super::{BATCH_BYTES_MAX, Caller, request, status};
 use crate::Problem;
 use crate::problem::Class;
 
@@ -39,6 +39,11 @@ async fn amend(
     if !amendment.revoke.is_empty() && file.current().revoked.len() + amendment.revoke.len() > REVOKED_MAX {
         let message = format!("at most {REVOKED_MAX} certificates can be revoked");
         return Err(Problem::invalid("too_many_revocations", message));
+    }
+    if amendment.concerns_duties()
+        && let Some(why) = amendment.objection(&*status(session).await?)
+    {
+        return Err(Problem::new(Class::Conflict, "order_refused", why));
     }
     tracing::info!(operator = %by, amendment = %serde_json::json!(amendment), "amending the policy");
     let at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;

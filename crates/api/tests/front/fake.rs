@@ -164,6 +164,8 @@ impl State {
             grant: None,
             grant_epoch: 0,
             waiting_for: Vec::new(),
+            evicted: None,
+            draining: false,
             declared_lost: Vec::new(),
             nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],
             partitions: Vec::new(),

@@ -40,6 +40,9 @@ enum Action {
     /// Start a lab, new or old, and return once both sites serve
     #[command(after_help = AFTER_HELP)]
     Up(Up),
+    /// Have processes hand their work over and exit (SIGTERM)
+    #[command(after_help = AFTER_HELP)]
+    Stop(Aim),
     /// Kill processes outright (SIGKILL)
     #[command(after_help = AFTER_HELP)]
     Kill(Aim),
@@ -156,6 +159,7 @@ pub fn run(Args { action }: Args) -> Result<Report> {
     };
     match action {
         Action::Up(args) => up(args),
+        Action::Stop(aim) => strike(aim, Lab::stop, "stopped"),
         Action::Kill(aim) => strike(aim, Lab::kill, "killed"),
         Action::Start(aim) => strike(aim, Lab::start, "started"),
         Action::Pause(aim) => strike(aim, Lab::pause, "paused"),

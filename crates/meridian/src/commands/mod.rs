@@ -11,6 +11,7 @@ mod console;
 mod cutoff;
 mod declare_lost;
 mod demo;
+mod drain;
 mod drill;
 mod feed;
 mod init;
@@ -47,6 +48,8 @@ pub enum Command {
     Console(console::Args),
     Certs(certs::Args),
     Limits(limits::Args),
+    Drain(drain::DrainArgs),
+    Evict(drain::EvictArgs),
     DeclareLost(declare_lost::Args),
     Lab(lab::Args),
     Bench(bench::Args),
@@ -78,6 +81,8 @@ impl Command {
             Self::Console(args) => console::run(args),
             Self::Certs(args) => certs::run(args),
             Self::Limits(args) => limits::run(args),
+            Self::Drain(args) => drain::drain(args),
+            Self::Evict(args) => drain::evict(args),
             Self::DeclareLost(args) => declare_lost::run(args),
             Self::Lab(args) => lab::run(args),
             Self::Bench(args) => bench::run(args),

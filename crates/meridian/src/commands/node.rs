@@ -11,7 +11,8 @@ use crate::report::Report;
 
 /// Run one node of a site
 ///
-/// It logs to stderr; MERIDIAN_LOG=debug says more. It is safe to kill at any moment.
+/// It logs to stderr; MERIDIAN_LOG=debug says more. SIGTERM has it hand its work over and exit, within
+/// four seconds; a second signal ends it at once. It is safe to kill at any moment.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian node --cluster /etc/meridian/cluster.json --name a1")]
 pub struct NodeArgs {
@@ -82,5 +83,6 @@ fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report>
         _ => {}
     }
     let _flush_on_return = monitor::log_to_stderr(log_json);
-    match server::run(&cluster, &server::Options { name, data, listen, via: via.into_iter().collect() })? {}
+    server::run(&cluster, &server::Options { name, data, listen, via: via.into_iter().collect() })?;
+    Ok(Report::new(&serde_json::json!({ "stopped": true }), ""))
 }

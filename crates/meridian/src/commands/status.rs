@@ -1,6 +1,6 @@
 //! `meridian status`
 
-use service::{CatchUp, Mode, NodeStatus, Status};
+use service::{CatchUp, Duty, Mode, NodeStatus, Status};
 
 use super::block_on;
 use crate::arguments::{CallerArgs, ClusterArgs};
@@ -51,19 +51,22 @@ pub(super) fn headline(status: &Status) -> String {
 }
 
 fn table(status: &Status) -> Vec<String> {
-    let heading = ["NODE", "SITE", "STATE", "ENTRIES BEHIND", "LEADS PARTITIONS"].map(String::from);
+    let heading =
+        ["NODE", "SITE", "STATE", "RELEASE", "ENTRIES BEHIND", "LEADS PARTITIONS"].map(String::from);
     let rows: Vec<_> =
         [heading].into_iter().chain(status.nodes.iter().map(|node| row(status, node))).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let line = |row: &[String; 5]| {
+    let line = |row: &[String; 6]| {
         let cells = row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}  ", width(column)));
         cells.collect::<String>().trim_end().to_owned()
     };
     rows.iter().map(line).collect()
 }
 
-fn row(status: &Status, node: &NodeStatus) -> [String; 5] {
-    [node.name.clone(), node.site.clone(), state(node), node.entries_behind.to_string(), led_by(status, node)]
+fn row(status: &Status, node: &NodeStatus) -> [String; 6] {
+    let evicted = if status.evicted.as_ref() == Some(&node.site) { ", evicted" } else { "" };
+    let (release, behind) = (node.release.clone().unwrap_or("?".into()), node.entries_behind.to_string());
+    [node.name.clone(), node.site.clone(), state(node) + evicted, release, behind, led_by(status, node)]
 }
 
 pub(super) fn led_by(status: &Status, node: &NodeStatus) -> String {
@@ -72,6 +75,15 @@ pub(super) fn led_by(status: &Status, node: &NodeStatus) -> String {
 }
 
 pub(super) fn state(node: &NodeStatus) -> String {
+    match node.duty {
+        Duty::Serving => health(node),
+        Duty::Drained => health(node) + ", drained",
+        Duty::Stopping if node.up => "stopping".into(),
+        Duty::Stopping | Duty::Stopped => "stopped".into(),
+    }
+}
+
+fn health(node: &NodeStatus) -> String {
     match (node.up, node.ready, node.catch_up) {
         (false, ..) => "down".into(),
         (true, true, _) => "ready".into(),

@@ -69,6 +69,16 @@ fn service_returns_by_itself_after_a_power_loss() {
 }
 
 #[test]
+fn every_process_can_be_restarted_in_turn() {
+    let report = drill("rolling-restart --seconds 1");
+    let events = report["events"].as_array().unwrap();
+    assert_eq!(
+        events.iter().filter(|event| event["what"].as_str().unwrap().starts_with("stopped")).count(),
+        7
+    );
+}
+
+#[test]
 fn service_returns_by_itself_after_chaos() {
     let checked = &drill("chaos --seed 1 --seconds 15")["verdict"]["checked"];
     assert!(

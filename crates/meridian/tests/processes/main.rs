@@ -20,3 +20,4 @@ mod scale;
 mod shapes;
 mod strangers;
 mod tidiness;
+mod upkeep;

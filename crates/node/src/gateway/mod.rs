@@ -101,6 +101,10 @@ impl Gateway {
         mail.effects.push(Effect::Reply(id, reply));
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.held == 0
+    }
+
     /// A call waits until all its partitions have leaders, so that an outage leaves no half-done work.
     pub fn start_waiting_calls(&mut self, config: &Config, mail: &mut Mail) {
         let least = config.tuning.window_min;

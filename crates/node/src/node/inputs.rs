@@ -19,6 +19,7 @@ impl Node {
             _ if self.config.topology.location(self.config.me) == Location::Witness => {
                 Reply::Retry(RetryReason::Witness)
             }
+            _ if self.replicator.is_draining() => Reply::Retry(RetryReason::Draining),
             call => return self.gateway.call(id, caller, call, &self.config, &mut self.mail),
         };
         self.mail.effects.push(Effect::Reply(id, reply));

@@ -2,15 +2,17 @@
 //!
 //! The witness is a node too, with no replicas and no use for its gateway.
 
+mod departure;
 mod inputs;
 
 use std::collections::BTreeMap;
 use std::mem;
 
 use ledger::{CutTag, Partition, PartitionId, Register};
-use replication::{NodeId, Replicator};
+use replication::{NodeId, Orders, Replicator};
 use service::{Call, Caller, Reply, Status};
 
+use self::departure::Departure;
 use crate::disk::{Checkpoint, Done, Job, Stored};
 use crate::gateway::Gateway;
 use crate::mail::Mail;
@@ -31,6 +33,10 @@ pub enum Input {
     Replayed(Replay),
     /// Asks for a cut, for a backup. It may be lost: look for the keeper's snapshot with this tag.
     Cut(CutTag),
+    /// All that stand. They come after each start, and after each change.
+    Orders(Orders),
+    /// Hand everything over. See [`Node::has_stopped`].
+    Stop,
 }
 
 #[derive(Debug)]
@@ -50,6 +56,7 @@ pub struct Node {
     replicas: BTreeMap<PartitionId, Replica>,
     gateway: Gateway,
     copies: Copies,
+    departure: Departure,
     mail: Mail,
     replication_effects: Vec<replication::Effect>,
     next_sweep: Time,
@@ -77,6 +84,7 @@ impl Node {
             replicas,
             gateway: Gateway::new(config.me, boot),
             copies: Copies::default(),
+            departure: Departure::NotPlanned,
             mail: Mail::new(config.me, config.placement.all().count(), now),
             replication_effects: Vec::new(),
             next_sweep: now,
@@ -96,6 +104,8 @@ impl Node {
             Input::Message(from, message) => self.receive(from, message),
             Input::Cut(tag) => self.mail.work(Register::KEEPER, Work::Cut(tag)),
             Input::Disk(done) => self.disk_done(done),
+            Input::Orders(orders) => self.replicator.obey(orders),
+            Input::Stop => self.begin_departure(),
             Input::Replayed(replay) => {
                 let rulings = held(&mut self.replicas, replay.partition()).take_back(replay, &mut self.mail);
                 rulings.for_each(|ruling| self.gateway.ruled(ruling, &mut self.mail));
@@ -237,14 +247,15 @@ impl Node {
 
     fn find_nearest(&mut self) {
         for partition in self.config.placement.all() {
-            let mut replicas = self.config.replicas_by_distance(partition).into_iter();
-            self.mail.nearest[partition.index()] =
-                replicas.find(|&node| self.replicator.is_level(node, group(partition)));
+            let replicas = self.config.replicas_by_distance(partition).into_iter();
+            let level = replicas.filter(|&node| self.replicator.is_level(node, group(partition)));
+            self.mail.nearest[partition.index()] = level.min_by_key(|&node| self.replicator.duty(node));
         }
     }
 
     fn sweep(&mut self) {
         self.next_sweep = self.mail.now + self.config.tuning.sweep;
+        self.follow_departure();
         self.find_nearest();
         self.gateway.sweep(&self.config, &mut self.mail);
         self.copies.announce(&self.config.topology, &mut self.mail);

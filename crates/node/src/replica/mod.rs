@@ -8,7 +8,7 @@ mod storage;
 use std::collections::VecDeque;
 use std::mem;
 
-use ledger::{ArchivePosition, Command, Event, Partition, PartitionId, Ruling};
+use ledger::{ArchivePosition, Command, Event, Partition, PartitionId, Prior, Ruling};
 use replication::Replicator;
 
 use self::loan::Loan;
@@ -103,6 +103,10 @@ impl Replica {
         match work {
             Work::Claim(..) | Work::Reserve(_) | Work::Expect(_) | Work::Open(..)
                 if !leader.takes_new_work(ledger, config) => {}
+            // The word of a replica that is catching up may be too old, and the claim would wait to be chased.
+            Work::Claim(request, Prior::AbsentBelow(searched)) if searched < ledger.recalls_since() => {
+                self.look_up(request.transfer.id, Asker::Claim(request), mail)
+            }
             Work::Claim(request, prior) => leader.log(Command::Claim(request, prior)),
             Work::Reserve(request) if !leader.is_new_reserve(request.transfer) => {}
             Work::Reserve(request) | Work::ReserveAgain(request) => leader.log(Command::Reserve(request)),

@@ -84,7 +84,7 @@ impl Replica {
             able().filter(|(_, report)| report.backlog == Backlog::Small).map(|(node, report)| {
                 let proper = report.voters.all().has(node) && !cluster.is_excluded(node);
                 let rank = self.members.succession().position(|other| other == node);
-                (node, (proper, report.durable, Reverse(rank)))
+                (node, (proper, report.durable, Reverse((cluster.duty(node), rank))))
             })
         };
         let (_, mine) = claims().find(|&(node, _)| node == self.me)?;

@@ -8,6 +8,7 @@ use raft::eraftpb::{self, MessageType};
 use super::Replica;
 use super::leader::Leader;
 use crate::cluster::Cluster;
+use crate::duty::Duty;
 use crate::report::Backlog;
 use crate::topology::NodeId;
 use crate::voters::NodeSet;
@@ -39,7 +40,8 @@ impl Replica {
 
     fn choose_heir(&self, cluster: &Cluster, leader: &Leader) -> Option<(NodeId, &'static str)> {
         let (tuning, voters) = (&cluster.tuning, self.facts.voters);
-        if leader.last_handover.is_some_and(|at| cluster.now < at + tuning.settle) {
+        let can_wait = cluster.duty(self.me) < Duty::Stopping;
+        if can_wait && leader.last_handover.is_some_and(|at| cluster.now < at + tuning.settle) {
             return None;
         }
         let proper = (voters.incoming & self.members.data()).those(|node| !cluster.is_excluded(node));
@@ -52,19 +54,28 @@ impl Replica {
             })
         };
         let heirs = (proper & leader.level() & cluster.fresh).without(self.me).those(is_able);
-        let first = |among: NodeSet| self.members.succession().find(|&node| among.has(node));
+        let duty = |node| cluster.duty(node);
+        let first = |among: NodeSet| {
+            self.members.succession().filter(|&node| among.has(node)).min_by_key(|&node| duty(node))
+        };
         let sync_time = |node| cluster.disk_of(node).sync_time;
 
         if !proper.has(self.me) {
             return Some((first(heirs)?, "this replica does not vote, or its site lacks the grant"));
         }
+        if let Some(heir) = first(heirs).filter(|&heir| duty(heir) < duty(self.me)) {
+            return Some((heir, "this node is drained, or stopping"));
+        }
+        let heirs = heirs.those(|node| duty(node) == duty(self.me));
         if sync_time(self.me) > tuning.slow_disk {
             return Some((
                 first(heirs.those(|node| 4 * sync_time(node) < sync_time(self.me)))?,
                 "this disk is slow",
             ));
         }
-        let [usual, ..] = self.members.ranked(cluster.grant.holder().unwrap_or(self.members.leading_site));
+        let home = cluster.grant.holder().unwrap_or(self.members.leading_site);
+        let usual = [home, home.other()].map(|site| self.members.ranked(site)).concat();
+        let usual = usual.into_iter().min_by_key(|&node| duty(node))?;
         let steady = leader.level_for(tuning.settle, cluster.now);
         let ready = (heirs & steady).has(usual) && sync_time(usual) <= tuning.slow_disk / 2;
         let calm = self.facts.possible_voters == voters.incoming && !self.awaits_control();

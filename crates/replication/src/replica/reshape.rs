@@ -60,6 +60,7 @@ impl Replica {
         }
         let hold_down = cluster.grant.hold_down(cluster.tuning.hold_down);
         let returned = leader.back_since.is_some_and(|since| cluster.now >= since + hold_down)
+            && !cluster.is_evicted(self.site.other())
             && is_back(leader.level(), &self.members, self.site.other());
         let shrunk = (voters & self.members.site(self.site.other())).is_empty();
         let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
@@ -77,15 +78,16 @@ impl Replica {
         let tuning = &cluster.tuning;
         let recorded = |opening| opening <= leader.gate.acknowledged || !tuning.keeps(Rule::WaitForWitness);
         let away = self.members.site(self.site.other()) & self.facts.voters.all();
-        let gone = (away & leader.listening & self.fit(cluster, leader)).is_empty();
+        let gone = (away & leader.listening & self.fit(cluster, leader)).is_empty()
+            || cluster.is_evicted(self.site.other());
         gone && self.opening(cluster).is_some_and(recorded) && tuning.keeps(Rule::Grant)
     }
 
-    /// The usual voters, unless one is unfit or has only just come back.
+    /// The usual voters, unless one is unfit, is off duty, or has only just come back.
     fn wanted_voters(&self, cluster: &Cluster, leader: &Leader, alone: bool) -> NodeSet {
         let (fit, voters) = (self.fit(cluster, leader), self.facts.voters.all());
         let trusted = voters | leader.level_for(cluster.tuning.settle, cluster.now);
-        let drawback = |node| (node != self.me, !fit.has(node), !trusted.has(node));
+        let drawback = |node| (node != self.me, !fit.has(node), cluster.duty(node), !trusted.has(node));
         let among = self.members.all() - (cluster.declaration.lost - voters - fit);
         self.members.choose_voters(among, alone.then_some(self.site), fit, drawback)
     }

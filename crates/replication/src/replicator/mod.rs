@@ -11,6 +11,7 @@ use bytes::Bytes;
 use crate::clock::{Clock, Time};
 use crate::cluster::Cluster;
 use crate::disk::{Entry, LogRead, LogWrite, StoredLog};
+use crate::duty::{Duty, Orders};
 use crate::facts::Applied;
 use crate::overview::{self, Overview};
 use crate::packet::Packet;
@@ -205,6 +206,30 @@ impl Replicator {
     /// Whether `node` completes round trips with this one, and is admitted and level in the group.
     pub fn is_level(&self, node: NodeId, group: GroupId) -> bool {
         overview::is_level(&self.cluster, node, group)
+    }
+
+    /// They replace the ones before, and are not stored: the caller gives them again after each start.
+    pub fn obey(&mut self, orders: Orders) {
+        (self.cluster.orders, self.should_steer) = (orders, true);
+    }
+
+    /// Tells the others that this process is stopping, or has stopped. There is no way back.
+    pub fn announce(&mut self, duty: Duty) {
+        (self.cluster.own_duty, self.should_ping) = (duty.max(self.cluster.own_duty), true);
+    }
+
+    pub fn duty(&self, node: NodeId) -> Duty {
+        self.cluster.duty(node)
+    }
+
+    /// Whether callers should be sent elsewhere. Cheap enough to ask for each.
+    pub fn is_draining(&self) -> bool {
+        self.cluster.is_draining()
+    }
+
+    /// Whether this node leads or votes anywhere that another could.
+    pub fn awaits_relief(&self) -> bool {
+        self.cluster.topology.groups().any(|group| self.cluster.awaits_relief(group))
     }
 
     pub fn overview(&self) -> Overview {

@@ -15,6 +15,7 @@ mod outages;
 mod overrides;
 mod races;
 mod stage;
+mod upkeep;
 
 use crate::world::World;
 
@@ -36,6 +37,7 @@ impl Script {
             gateways::SCRIPTS,
             grants::SCRIPTS,
             overrides::SCRIPTS,
+            upkeep::SCRIPTS,
         ]
         .into_iter()
         .flatten()

@@ -1,0 +1,162 @@
+//! `meridian drain` and `meridian evict`: give an order, and wait to see it take effect.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use cluster::{Amendment, Cluster, Eviction, Site};
+use serde_json::json;
+use service::{Caller, Duty, Mode, Status};
+
+use super::block_on;
+use crate::arguments::ClusterArgs;
+use crate::policy::Answers;
+use crate::progress::Progress;
+use crate::report::Report;
+
+const DRAIN_HELP: &str = "\
+Example:
+  meridian drain a1 --cluster prod/cluster.json
+  meridian drain b --cluster prod/cluster.json
+  meridian drain b --undo --cluster prod/cluster.json
+
+Exit status: 0 once it has taken effect; 1 if it is refused, or is given and has yet to take effect.";
+
+const EVICT_HELP: &str = "\
+Example:
+  meridian evict b --cluster prod/cluster.json
+  meridian evict b --undo --cluster prod/cluster.json
+
+Exit status: 0 once it has taken effect; 1 if it is refused, or is given and has yet to take effect.";
+
+const GLANCE: Duration = Duration::from_millis(100);
+
+/// Move the work off a node or a site, until that is undone
+///
+/// A drained node leads nothing, sends callers elsewhere, and gives its vote to a spare if its site has one.
+/// It keeps up with the logs, so transfers are still saved in both sites, and it stands in if the others
+/// fail. The order outlasts restarts.
+#[derive(clap::Args)]
+#[command(after_help = DRAIN_HELP)]
+pub struct DrainArgs {
+    /// A node's name, or a site: a or b
+    target: String,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// Have the other site serve alone, until that is undone
+///
+/// For a site that is slow or comes and goes, and so is never taken for dead. The witness grants service to
+/// the other, and NEW TRANSFERS ARE THEN ACKNOWLEDGED BY ONE SITE ONLY. The evicted site sends callers away,
+/// keeps up as well as it can, and has no vote. The order outlasts restarts.
+#[derive(clap::Args)]
+#[command(after_help = EVICT_HELP)]
+pub struct EvictArgs {
+    /// The site to put out: a or b
+    site: Site,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// Put it back in service
+    #[arg(long)]
+    undo: bool,
+    /// How long to wait for the order to take effect. It stands either way
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u32,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
+    let (cluster, drains) = (common.cluster.load()?, !common.undo);
+    let (what, nodes): (_, Vec<_>) = match target.parse() {
+        Ok(site @ (Site::A | Site::B)) => {
+            let nodes = cluster.data_nodes().filter(|node| node.site == site);
+            (format!("Site {site}"), nodes.map(|node| node.name.clone()).collect())
+        }
+        _ => (target.clone(), vec![cluster.node(&target)?.name.clone()]),
+    };
+    let drain = nodes.iter().map(|name| (name.clone(), drains)).collect();
+    let awaited = |status: &Status| {
+        let leads = |name| status.partitions.iter().any(|it| it.leader.as_ref() == Some(name));
+        let mut named = status.nodes.iter().filter(|node| nodes.contains(&node.name));
+        named.find_map(|node| match node.duty {
+            Duty::Serving if drains => Some(format!("{} to hear the order", status.seen_by)),
+            Duty::Drained if !drains => Some(format!("{} to hear the order", status.seen_by)),
+            _ => (drains && leads(&node.name)).then(|| format!("another node to lead for {}", node.name)),
+        })
+    };
+    let done = if drains {
+        format!("{what} is drained. `meridian drain {target} --undo` puts it back in service.")
+    } else {
+        format!("{what} is no longer drained.")
+    };
+    give(&cluster, Amendment { drain, ..Amendment::default() }, &common, awaited, done)
+}
+
+pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
+    let cluster = common.cluster.load()?;
+    let eviction = Eviction::of(site).context("only site a or site b can be evicted")?;
+    if common.undo {
+        if let Some(other) = status(&cluster)?.evicted.filter(|evicted| evicted != site.name()) {
+            bail!("it is site {other} that is evicted, and not site {site}");
+        }
+        let awaited = |status: &Status| {
+            (status.evicted.is_some() || status.mode != Mode::Normal).then(|| status.waiting_for.join("; "))
+        };
+        let amendment = Amendment { evict: Some(Eviction::None), ..Amendment::default() };
+        let done = format!("Site {site} is back, and every transfer is saved in both sites.");
+        return give(&cluster, amendment, &common, awaited, done);
+    }
+    let awaited = |status: &Status| {
+        let is_there = |name: &String| cluster.node(name).is_ok_and(|node| node.site == site);
+        if status.grant.as_deref().is_none_or(|holder| holder == site.name()) {
+            return Some("the witness to grant service to the other site".to_owned());
+        }
+        let counts_on_it = status.partitions.iter().any(|it| it.voters.iter().any(is_there));
+        (counts_on_it || status.mode == Mode::Unavailable).then(|| format!("site {site} to lose its votes"))
+    };
+    let done = format!(
+        "Site {site} is evicted. New transfers are acknowledged by one site only, until \
+         `meridian evict {site} --undo`."
+    );
+    give(&cluster, Amendment { evict: Some(eviction), ..Amendment::default() }, &common, awaited, done)
+}
+
+/// `awaited` says what has yet to happen, if anything.
+fn give(
+    cluster: &Cluster,
+    amendment: Amendment,
+    common: &Common,
+    awaited: impl Fn(&Status) -> Option<String>,
+    done: String,
+) -> Result<Report> {
+    if let Some(why) = amendment.objection(&status(cluster)?) {
+        let json = json!({ "reason": "order_refused", "message": why });
+        return Ok(Report::new(&json, format!("Refused: {why}.")).answer(false));
+    }
+    let answers = Answers::gather(cluster, Some(&amendment))?;
+    let saved_at: Vec<_> = answers.heard.iter().map(|(name, _)| name).collect();
+    let (progress, end) = (Progress::start(), Instant::now() + Duration::from_secs(common.wait.into()));
+    let waiting_for = loop {
+        match awaited(&status(cluster)?) {
+            Some(what) if Instant::now() < end => progress.show(&format!("waiting for {what}")),
+            last => break last,
+        }
+        sleep(GLANCE);
+    };
+    let json = json!({ "amendment": amendment, "saved_at": saved_at, "waiting_for": waiting_for });
+    let pending =
+        |what| format!("The order is given and stands, but the cluster is still waiting for {what}.");
+    Ok(Report::new(&json, waiting_for.as_ref().map_or(done, pending)).answer(waiting_for.is_none()))
+}
+
+fn status(cluster: &Cluster) -> Result<Status> {
+    let status = block_on(client::status(cluster, Caller::Operator))??;
+    ensure!(!status.seen_by.is_empty(), "no node answers: {}", status.waiting_for.join("; "));
+    Ok(status)
+}

@@ -1,0 +1,98 @@
+//! Planned work: nodes that are drained or about to stop, and a site that is evicted.
+//!
+//! All of it is preference. It says who had better lead, vote or hold the grant, among the choices that the
+//! rules allow anyway, so nodes that disagree about it lose time and nothing else.
+//! Invariant: whatever a node does here, a false alarm of the failure detector could have made it do.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::Cluster;
+use crate::routes::newest_leader;
+use crate::topology::{GroupId, Location, NodeId, Site};
+
+/// What operators have ordered, as far as this node has heard.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct Orders {
+    /// By name.
+    pub drained: BTreeSet<String>,
+    pub evicted: Option<Site>,
+}
+
+impl fmt::Display for Orders {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let drained = self.drained.iter().map(String::as_str).collect::<Vec<_>>().join(", ");
+        match (drained.as_str(), self.evicted) {
+            ("", None) => write!(formatter, "nothing is drained or evicted any more"),
+            ("", Some(site)) => write!(formatter, "an operator has evicted site {site}"),
+            (_, None) => write!(formatter, "an operator has drained {drained}"),
+            (_, Some(site)) => {
+                write!(formatter, "an operator has drained {drained}, and evicted site {site}")
+            }
+        }
+    }
+}
+
+/// Work goes to the node with the least of these.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Duty {
+    #[default]
+    Serving,
+    /// It keeps up with the logs, and leads, votes and takes calls only where no other can.
+    Drained,
+    Stopping,
+    /// It has said its last word, and counts as dead without the wait for its silence.
+    Stopped,
+}
+
+impl Cluster {
+    /// Only a node itself can say that it is stopping, and its next boot has forgotten that.
+    pub fn duty(&self, node: NodeId) -> Duty {
+        let reported = || self.peer(node).ping.as_ref().map(|ping| ping.duty).unwrap_or_default();
+        let own_word = if node == self.me { self.own_duty } else { reported() };
+        let is_drained = self.orders.drained.contains(self.topology.name(node));
+        own_word.max(if is_drained { Duty::Drained } else { Duty::Serving })
+    }
+
+    /// Whether the order to evict this site has taken effect, which it does through the grant.
+    pub fn is_evicted(&self, site: Site) -> bool {
+        self.orders.evicted == Some(site) && self.grant.excludes(site)
+    }
+
+    /// Whether callers should be sent elsewhere. A drained node stands in while they have nowhere to go.
+    pub fn is_draining(&self) -> bool {
+        let relieves = |node| {
+            self.site_of(node).is_some() && !self.is_excluded(node) && self.duty(node) == Duty::Serving
+        };
+        match self.duty(self.me) {
+            _ if self.site_of(self.me).is_some_and(|site| self.is_evicted(site)) => true,
+            Duty::Serving => false,
+            Duty::Drained => self.alive.iter().any(relieves),
+            Duty::Stopping | Duty::Stopped => true,
+        }
+    }
+
+    /// The sites, first the one that had better get a grant.
+    pub fn sites_by_duty(&self) -> [Site; 2] {
+        let best = |site| self.topology.at(Location::Site(site)).iter().map(|node| self.duty(node)).min();
+        let mut sites = Site::BOTH;
+        sites.sort_by_key(|&site| (self.orders.evicted == Some(site), best(site)));
+        sites
+    }
+
+    /// Whether this node has a role in the group that another could take over.
+    pub fn awaits_relief(&self, group: GroupId) -> bool {
+        let members = self.topology.members(group);
+        let Some(site) = members.site_of(self.me) else { return false };
+        let staying = (self.up(group) & members.data()).those(|node| self.duty(node) < Duty::Stopping);
+        // With no leader, this node's vote or its log may be what the election needs.
+        let Some((_, report)) = newest_leader(self, group).filter(|&(leader, _)| leader != self.me) else {
+            return !staying.is_empty();
+        };
+        // A leader that is new has yet to learn who is level, and so has yet to choose its voters.
+        let spares = (staying & members.site(site) & report.level) - report.voters.outgoing;
+        report.voters.all().has(self.me) && (!report.serves || !spares.is_empty() || report.voters.is_joint())
+    }
+}

@@ -1,0 +1,36 @@
+//! SIGTERM and SIGINT. The first has the node hand its work over, and a second ends the process at once.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::{emulate_default_handler, exit};
+
+use crate::inbox::{Arrival, Inbox};
+
+/// The node keeps a shorter limit by itself, unless its thread is stuck.
+const STOP_WITHIN: Duration = Duration::from_secs(10);
+
+/// Set the flag before anyone can come to rely on this node. Until then there is nothing to hand over.
+pub(crate) fn watch(inbox: Arc<Inbox>) -> io::Result<Arc<AtomicBool>> {
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let flag = Arc::new(AtomicBool::new(false));
+    let has_started = flag.clone();
+    crate::spawn("signals", move || {
+        let mut signals = signals.forever();
+        signals.next();
+        if !has_started.load(Ordering::SeqCst) {
+            exit(0);
+        }
+        inbox.push(Arrival::Input(node::Input::Stop));
+        crate::spawn("deadline", || {
+            std::thread::sleep(STOP_WITHIN);
+            exit(2);
+        });
+        signals.for_each(|signal| drop(emulate_default_handler(signal)));
+    });
+    Ok(flag)
+}

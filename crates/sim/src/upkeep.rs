@@ -1,0 +1,60 @@
+//! What operators do on purpose: stop a process, drain nodes, evict a site.
+//!
+//! The gossip that spreads orders is not simulated. Any machines may miss any order, which is worse.
+
+use node::Input;
+use replication::{NodeId, Orders, Site};
+
+use crate::nodes::{ALL, DATA, Nodes, name};
+use crate::tally::Seen;
+use crate::trace::say;
+use crate::world::World;
+
+impl World<'_> {
+    /// SIGTERM. Each process exits when it sees fit.
+    pub fn stop(&mut self, nodes: Nodes) {
+        let nodes = nodes & self.running();
+        say!(self, Story, "STOP {nodes}");
+        for node in nodes.iter() {
+            self.machine_mut(node).process.iter_mut().for_each(|process| process.is_stopping = true);
+            self.give(node, Input::Stop);
+        }
+    }
+
+    pub fn stopping(&self) -> Nodes {
+        self.setup.nodes.those(|node| self.machine(node).process.as_ref().is_some_and(|it| it.is_stopping))
+    }
+
+    pub fn exit_if_stopped(&mut self, node: NodeId) {
+        if self.node(node).is_some_and(|node| node.has_stopped()) {
+            say!(self, Story, "{} has stopped", name(node));
+            self.trace.tally.note(Seen::Stopped);
+            self.kill(node.into());
+        }
+    }
+
+    pub fn drain(&mut self, nodes: Nodes) {
+        self.order(ALL, nodes, None);
+    }
+
+    pub fn evict(&mut self, site: Site) {
+        self.order(ALL, Nodes::default(), Some(site));
+    }
+
+    pub fn undo_orders(&mut self) {
+        if self.machines.iter().any(|machine| machine.orders != Orders::default()) {
+            self.order(ALL, Nodes::default(), None);
+        }
+    }
+
+    /// Replaces the orders of the `hearers`. Nothing is refused here, however foolish.
+    pub fn order(&mut self, hearers: Nodes, drained: Nodes, evicted: Option<Site>) {
+        let (hearers, drained) = (hearers & self.setup.nodes, drained & DATA & self.setup.nodes);
+        let orders = Orders { drained: drained.iter().map(|node| name(node).to_owned()).collect(), evicted };
+        say!(self, Story, "ORDERS at {hearers}: {orders}");
+        for node in hearers.iter() {
+            self.machine_mut(node).orders = orders.clone();
+            self.give(node, Input::Orders(orders.clone()));
+        }
+    }
+}
