@@ -17,7 +17,7 @@ use crate::account_table::{AccountTable, Page, Row, Rows};
 use crate::partition::State;
 use crate::{ArchiveBatch, ArchiveDigest, ArchivePosition, Partition, PartitionId};
 
-pub(crate) const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Image {
@@ -123,11 +123,6 @@ impl From<Image> for Partition {
 }
 
 impl Partition {
-    /// Most of what an image copies is the newest rulings, and now and then there are few of those.
-    pub fn is_quick_to_image(&self) -> bool {
-        self.state.home.has_just_begun_a_generation()
-    }
-
     /// The records must have been taken, as the image counts on the archive to hold them.
     pub fn image(&self) -> Image {
         assert!(self.records.bytes.is_empty(), "an image would leave records out of the archive");

@@ -41,6 +41,7 @@ mod post;
 mod proof;
 mod read;
 mod reading;
+mod recent;
 mod record;
 mod register;
 mod revival;

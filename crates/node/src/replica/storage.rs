@@ -60,9 +60,7 @@ impl Replica {
         let opened = ledger.account_count() as u64 - self.accounts_checkpointed;
         let worth =
             config.tuning.checkpoint_after_bytes.max(self.accounts_checkpointed * LOG_BYTES_PER_ACCOUNT);
-        // An image is taken on this thread, so one that comes cheap is worth taking early.
-        let percent = if ledger.is_quick_to_image() { 125 } else { 100 };
-        percent * (self.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
+        100 * (self.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
     }
 
     pub fn checkpoint(&mut self, replicator: &Replicator, mail: &mut Mail) {
