@@ -4,6 +4,7 @@ mod arguments;
 mod commands;
 #[cfg(test)]
 mod documents;
+mod memory;
 mod orders;
 mod parcel;
 mod policy;
@@ -14,9 +15,6 @@ use clap::Parser;
 
 use crate::commands::Command;
 use crate::report::Report;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A clearing ledger for two sites and a witness.
 #[derive(Parser)]
@@ -37,6 +35,7 @@ Example:
 Exit status: 0 done, 1 it ran and the answer is no, 2 it could not run.";
 
 fn main() {
+    memory::keep_what_is_freed();
     match CommandLine::try_parse() {
         Ok(CommandLine { json: true, command: Command::Feed(args) }) if args.follow => Report::failure(
             "usage",
