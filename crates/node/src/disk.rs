@@ -10,6 +10,8 @@ use ledger::{
 use replication::disk::{Entry, LogRead, LogWrite, StoredLog};
 use replication::{Applied, NodeId};
 
+use crate::Time;
+
 #[derive(Debug)]
 pub enum Job {
     WriteLog(LogWrite),
@@ -38,7 +40,8 @@ pub enum Job {
 
 #[derive(Debug)]
 pub enum Done {
-    LogWritten,
+    /// With how long the disk took. The node may hear of it much later, if its own turns are long.
+    LogWritten(Time),
     LogRead(LogRead, Vec<Entry>),
     /// Lookups now see the archive up to this position. One of these may stand for many batches, and
     /// they need come no more often than once for each MiB.

@@ -59,9 +59,9 @@ impl Writer {
         self.in_flight = Some((now, state));
     }
 
-    pub fn finish(&mut self, now: Time) {
-        let (began, state) = self.in_flight.take().expect("a write finished that was never begun");
-        (self.durable, self.sync_time) = (state, self.averaged_with(now - began));
+    pub fn finish(&mut self, took: Duration) {
+        let (_, state) = self.in_flight.take().expect("a write finished that was never begun");
+        (self.durable, self.sync_time) = (state, self.averaged_with(took));
     }
 
     pub fn health(&self, now: Time, hung_after: Duration) -> DiskHealth {

@@ -45,7 +45,8 @@ impl World<'_> {
             let (machine, tally) = (&mut self.machines[nodes::index(node)], &mut self.trace.tally);
             tally.note(Seen::Crash);
             tally.note_if(changing_voters, Seen::CrashDuringChangeOfVoters);
-            tally.note_if(machine.disk.any(|task| matches!(task, Task::WriteLog(_))), Seen::CrashDuringWrite);
+            tally
+                .note_if(machine.disk.any(|task| matches!(task, Task::WriteLog(..))), Seen::CrashDuringWrite);
             tally.note_if(
                 machine.disk.any(|task| matches!(task, Task::Checkpoint(..))),
                 Seen::CrashDuringCheckpoint,

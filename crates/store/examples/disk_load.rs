@@ -62,7 +62,7 @@ impl Node {
         let archived = Arc::new([0; 6].map(AtomicU64::new));
         let ends = archived.clone();
         let on_done = move |done| match done {
-            Done::LogWritten => written.0.send(()).unwrap(),
+            Done::LogWritten(_) => written.0.send(()).unwrap(),
             Done::LookedUp(findings) => looked_up.0.send((Instant::now(), findings[0].1)).unwrap(),
             Done::Archived(partition, end) => ends[partition.index()].store(end.0, Ordering::Relaxed),
             Done::Checkpointed { .. } | Done::Fetched(_) => stored.0.send(()).unwrap(),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ledger::{ArchiveBatch, Image, PartitionId};
 use node::disk::{Done, Job, Lookup};
@@ -127,9 +127,10 @@ fn write_log(shelves: &Shelves, writes: Receiver<LogWrite>, reader: &Sender<Read
     let mut batch = LogBatch::default();
     for write in writes {
         shelves.control.check()?;
+        let began = Instant::now();
         let len = shelves.log.write(write, &mut batch)?;
         shelves.control.logged.fetch_add(len as u64, Ordering::Relaxed);
-        shelves.control.done(Done::LogWritten);
+        shelves.control.done(Done::LogWritten(began.elapsed()));
         if shelves.log.calls_for_purge() {
             pass(reader, ReaderJob::Purge);
         }

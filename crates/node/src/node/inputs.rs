@@ -52,7 +52,7 @@ impl Node {
     pub(super) fn disk_done(&mut self, done: Done) {
         let Self { replicator, replicas, mail, .. } = self;
         match done {
-            Done::LogWritten => replicator.log_written(mail.now),
+            Done::LogWritten(took) => replicator.log_written(mail.now, took),
             Done::LogRead(read, entries) => replicator.log_read(read, entries),
             Done::Archived(partition, end) => held(replicas, partition).archived(end),
             Done::LookedUp(findings) => {

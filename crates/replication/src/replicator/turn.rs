@@ -43,9 +43,9 @@ impl Replicator {
             .outside(self.replicas.iter().filter_map(Replica::round_due).fold(self.next_tick, Time::min))
     }
 
-    pub fn log_written(&mut self, now: Time) {
+    pub fn log_written(&mut self, now: Time, took: Time) {
         self.cluster.now = self.clock.advance(now);
-        self.writer.finish(self.cluster.now);
+        self.writer.finish(took);
         self.finish_write();
     }
 

@@ -279,9 +279,9 @@ impl World {
             Event::Write(began, _) if now - began < self.machine(me.0).sync_time => {
                 self.schedule(me, STEP, event)
             }
-            Event::Write(_, write) => {
+            Event::Write(began, write) => {
                 self.machine(me.0).disk.write(write);
-                replicator.log_written(now);
+                replicator.log_written(now, now - began);
             }
             Event::Read(read) => {
                 self.log_reads += 1;

@@ -19,7 +19,8 @@ use crate::failure::check;
 
 /// Work in flight.
 pub enum Task {
-    WriteLog(LogWrite),
+    /// With how long it takes.
+    WriteLog(LogWrite, Time),
     ReadLog(LogRead),
     Archive(PartitionId, ArchivePosition),
     Checkpoint(PartitionId, Rc<CheckpointFile>),
@@ -52,8 +53,9 @@ impl Disk {
     }
 
     pub fn write_log(&mut self, now: Time, write: LogWrite, dice: &mut Dice) {
-        check!(!self.any(|task| matches!(task, Task::WriteLog(_))), "two log writes are in flight");
-        self.begin(now + self.sync / 2 + dice.up_to(self.sync), Task::WriteLog(write));
+        check!(!self.any(|task| matches!(task, Task::WriteLog(..))), "two log writes are in flight");
+        let takes = self.sync / 2 + dice.up_to(self.sync);
+        self.begin(now + takes, Task::WriteLog(write, takes));
     }
 
     pub fn read_log(&mut self, now: Time, read: LogRead, dice: &mut Dice) {
@@ -206,9 +208,9 @@ impl Disk {
 
     fn land(&mut self, task: Task) -> Done {
         match task {
-            Task::WriteLog(write) => {
+            Task::WriteLog(write, took) => {
                 self.contents.write(write);
-                Done::LogWritten
+                Done::LogWritten(took)
             }
             Task::ReadLog(read) => Done::LogRead(read, self.contents.read(read)),
             Task::Archive(partition, end) => {

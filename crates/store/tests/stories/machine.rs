@@ -132,7 +132,7 @@ impl Machine {
 
     pub fn log(&self, groups: impl IntoIterator<Item = GroupWrite>) {
         let write = LogWrite { node_state: None, groups: groups.into_iter().collect() };
-        assert!(matches!(self.run(Job::WriteLog(write)), Done::LogWritten));
+        assert!(matches!(self.run(Job::WriteLog(write)), Done::LogWritten(_)));
     }
 
     pub fn settle(&self, books: &mut Books, transfers: usize) -> Vec<Settled> {
