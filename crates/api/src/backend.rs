@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use cluster::{Certificate, Identity, Serial};
 use ledger::{OperatorName, Signature};
 use monitor::Timer;
-use service::{Call, Caller, Reply, RetryReason};
+use service::{Call, Caller, OtherVerification, Reply, RetryReason, Verification, VerificationOrder};
 use tokio::sync::mpsc::{self, UnboundedSender};
 
 use crate::callers::Seat;
@@ -25,6 +25,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// How many calls it can hold. The front shares that among the callers.
     fn calls_max(&self) -> usize;
+
+    /// Takes up the order if it is new, and says how far it has come. It must not block.
+    fn verify(&self, order: VerificationOrder) -> Result<Verification, OtherVerification>;
 }
 
 /// The way back for one call's reply. It never blocks, and works on any thread. Dropping it answers
@@ -94,6 +97,11 @@ impl Session {
     /// The name in the caller's certificate, if it is an operator's.
     pub fn operator(&self) -> Option<OperatorName> {
         self.operator
+    }
+
+    /// For what only an operator may ask of this node.
+    pub fn operators_backend(&self) -> Option<&dyn Backend> {
+        self.operator.map(|_| &*self.backend)
     }
 
     /// Starts tagged calls, whose replies will arrive through `answers`.

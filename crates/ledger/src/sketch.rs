@@ -16,8 +16,9 @@ const CELLS: usize = 256;
 const HASH_BITS: u32 = 60;
 const NAMED_IN_TEXT_MAX: usize = 10;
 
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Sketch(Vec<Cell>);
+/// In rows, since serde knows no longer arrays.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Sketch(Box<[[Cell; 32]; CELLS / 32]>);
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 struct Cell {
@@ -48,15 +49,10 @@ impl Fact {
     }
 }
 
-impl Default for Sketch {
-    fn default() -> Self {
-        Self(vec![Cell::default(); CELLS])
-    }
-}
-
 impl Sketch {
     pub(crate) fn add(&mut self, Fact { account, hash }: Fact) {
-        self.0[cell_of(account)].add(Cell { hashes: hash, weighted: hash * i128::from(account.get()) });
+        self.0.as_flattened_mut()[cell_of(account)]
+            .add(Cell { hashes: hash, weighted: hash * i128::from(account.get()) });
     }
 
     pub(crate) fn remove(&mut self, fact: Fact) {
@@ -64,13 +60,18 @@ impl Sketch {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.0.iter_mut().zip(&other.0).for_each(|(cell, &other)| cell.add(other));
+        self.0
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(other.0.as_flattened())
+            .for_each(|(cell, &other)| cell.add(other));
     }
 
     /// `None` if the two hold the same facts.
     pub fn differences_from(&self, other: &Self) -> Option<Suspects> {
         let mut suspects = Suspects::default();
-        for (place, (ours, theirs)) in self.0.iter().zip(&other.0).enumerate().filter(|(_, (a, b))| a != b) {
+        let pairs = self.0.as_flattened().iter().zip(other.0.as_flattened());
+        for (place, (ours, theirs)) in pairs.enumerate().filter(|(_, (a, b))| a != b) {
             let hashes = ours.hashes.wrapping_sub(theirs.hashes);
             let difference = Cell { hashes, weighted: ours.weighted.wrapping_sub(theirs.weighted) };
             match difference.sole_account().filter(|&account| cell_of(account) == place) {

@@ -75,7 +75,7 @@ impl Leader {
                 Work::Reserve(it) | Work::ReserveAgain(it) => !ledger.expected().lists(it.transfer.debit),
                 Work::Read(_, account) => !ledger.expected().lists(*account),
                 Work::Consult(_, matter) => !matter.needs_every_credit(),
-                Work::Order(..) | Work::Inquire(..) => false,
+                Work::Order(..) | Work::Inquire(..) | Work::Inspect(_) => false,
             }
     }
 

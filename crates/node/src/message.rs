@@ -1,8 +1,8 @@
 //! What nodes tell each other. Any message may be lost, delayed, repeated or reordered.
 
 use ledger::{
-    Account, AccountId, ArchivePosition, CutTag, Delivery, FeedRequest, MemberId, Opening, OpeningResult,
-    Order, Origin, PartitionId, Prior, Request, Ruling, Signature, Transfer, TransferId,
+    Account, AccountId, ArchivePosition, CutTag, Delivery, FeedRequest, InspectionId, MemberId, Opening,
+    OpeningResult, Order, Origin, PartitionId, Prior, Request, Ruling, Signature, Transfer, TransferId,
 };
 use replication::{Cause, NodeId, Packet};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,7 @@ pub enum Work {
     Read(Origin, AccountId),
     Consult(Origin, Matter),
     Cut(CutTag),
+    Inspect(InspectionId),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -20,6 +20,7 @@ use store::Store;
 use crate::beat::Beat;
 use crate::front::Replies;
 use crate::inbox::{Arrival, Inbox};
+use crate::inspector::Inspector;
 use crate::link::{self, Link};
 use crate::releases::Releases;
 use crate::replayers::Replayers;
@@ -38,6 +39,7 @@ pub(crate) struct Engine {
     replies: Replies,
     replayers: Replayers,
     releases: Arc<Releases>,
+    inspector: Inspector,
 }
 
 /// Each peer's name, and its link while there is one, in the order of their IDs.
@@ -67,6 +69,7 @@ impl Engine {
         store: Arc<Store>,
         replies: Replies,
         releases: Arc<Releases>,
+        inspector: Inspector,
     ) -> Self {
         let links = config.topology.nodes().map(|peer| (peer, config.topology.name(peer).to_owned(), None));
         let links = Links(links.collect());
@@ -83,6 +86,7 @@ impl Engine {
             replies,
             replayers,
             releases,
+            inspector,
         }
     }
 
@@ -196,6 +200,7 @@ impl Engine {
                 }
                 Effect::Disk(job) => self.store.submit(job),
                 Effect::Replay(replay) => self.replayers.submit(replay),
+                Effect::Sample(sample) => self.inspector.take(sample),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
             }
         }

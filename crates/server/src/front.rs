@@ -11,8 +11,8 @@ use service::Reply;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
+use crate::backend::Backend;
 use crate::beat::Beat;
-use crate::inbox::Inbox;
 
 thread_local! {
     /// A worker rests it out whenever it runs out of tasks.
@@ -31,7 +31,7 @@ pub(crate) fn start(
     port: TcpListener,
     tls: Arc<rustls::ServerConfig>,
     policy: Arc<cluster::PolicyFile>,
-    inbox: Arc<Inbox>,
+    backend: Backend,
 ) -> Result<(Runtime, Replies)> {
     let workers = std::thread::available_parallelism().map_or(1, usize::from).min(WORKERS_MAX);
     let runtime = Builder::new_multi_thread()
@@ -43,7 +43,7 @@ pub(crate) fn start(
         .build()?;
     port.set_nonblocking(true)?;
     let port = runtime.block_on(async { tokio::net::TcpListener::from_std(port) })?;
-    runtime.spawn(api::serve(port, tls, policy, inbox));
+    runtime.spawn(api::serve(port, tls, policy, Arc::new(backend)));
 
     let (replies, mut turns): (Replies, _) = mpsc::unbounded_channel();
     runtime.spawn(async move {

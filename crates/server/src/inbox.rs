@@ -78,13 +78,3 @@ impl Inbox {
         self.queue.lock().expect("nothing panics while holding the inbox")
     }
 }
-
-impl api::Backend for Inbox {
-    fn calls_max(&self) -> usize {
-        node::Tuning::default().calls_max
-    }
-
-    fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {
-        self.push(Arrival::Calls(caller, calls));
-    }
-}

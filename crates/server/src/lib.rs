@@ -9,6 +9,7 @@
 //! One thread, the `engine`, owns the node and every peer's socket, so a Raft message costs no hand-over
 //! between threads. It never waits for anything but its next input. Nothing here decides an answer.
 
+mod backend;
 mod beat;
 mod engine;
 mod front;
@@ -17,6 +18,7 @@ mod fuzzing;
 mod gossip;
 mod hello;
 mod inbox;
+mod inspector;
 mod link;
 mod peers;
 mod releases;
@@ -36,8 +38,10 @@ use cluster::{Cluster, PolicyFile};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::Store;
 
+use crate::backend::Backend;
 use crate::engine::Engine;
 use crate::inbox::{Arrival, Inbox};
+use crate::inspector::Inspector;
 use crate::peers::Peers;
 
 #[derive(Clone, Debug)]
@@ -86,8 +90,10 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     // Only now, so that while the disk is being read, callers are refused at once and go elsewhere.
     let api_port = listen(&me.api, options.listen, "members")?;
     let peer_port = listen(&me.peer, options.listen, "peers")?;
-    let (_workers, replies) = front::start(api_port, api_tls, policy, inbox.clone())?;
     let releases = peers.releases();
+    let inspector = Inspector::start(store.clone());
+    let backend = Backend { inbox: inbox.clone(), inspector: inspector.clone() };
+    let (_workers, replies) = front::start(api_port, api_tls, policy, backend)?;
     peers.start(peer_port, inbox.clone(), store.clone());
     spawn("monitor", move || monitor::keep_watch(&data));
     tracing::info!(event = "started", name = me.name, api = me.api, peer = me.peer, "started");
@@ -95,7 +101,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
 
     // Freeing the ledgers would take seconds, and closing the store could wait for a hung disk.
-    ManuallyDrop::new(Engine::new(config, stored, inbox, store, replies, releases)).run()?;
+    ManuallyDrop::new(Engine::new(config, stored, inbox, store, replies, releases, inspector)).run()?;
     tracing::info!("stopped");
     Ok(())
 }

@@ -6,6 +6,7 @@
 mod loss;
 mod pages;
 mod status;
+mod verification;
 mod versions;
 
 use std::time::Duration;
@@ -19,6 +20,9 @@ use serde::{Deserialize, Serialize};
 pub use loss::{Loss, LossAnswer};
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use status::{CatchUp, Duty, Mode, NodeStatus, PartitionStatus, Status};
+pub use verification::{
+    Damage, OtherVerification, ReplicaCheck, StoredPart, Verification, VerificationOrder,
+};
 pub use versions::{RELEASE, Versions};
 
 /// The most accounts that one call may open.

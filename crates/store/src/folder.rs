@@ -9,6 +9,7 @@
 //! damaged/N/               what a start could not trust, kept for the operator
 //! ```
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::TryLockError;
 use std::io::{self, Write};
@@ -23,6 +24,7 @@ use crate::files::{create_dir, sync_dir};
 
 /// Of all that is in the folder. Its identity names the newest that may have been written there.
 const FORMAT: Versions = Versions::only(6);
+const ARCHIVES: &str = "archive";
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.draft";
 
@@ -54,17 +56,30 @@ impl Folder {
         let disk = |cause| Error::disk(dir, cause);
         let dir = std::path::absolute(dir).map_err(disk)?;
         create_dir(&dir).map_err(disk)?;
-        let lock = File::open(&dir).map_err(disk)?.into_file();
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::InUse(dir.clone()),
-            TryLockError::Error(cause) => disk(cause),
-        })?;
+        let lock = lock(&dir)?;
         let is_new = is_empty(&dir).map_err(disk)?;
         if is_new {
             write_identity(&dir, identity, FORMAT.writes).map_err(disk)?;
         }
         take_over(&dir, identity, FORMAT)?;
         Ok(Self { dir, is_new, _lock: lock })
+    }
+
+    /// Claims any node's folder, and changes nothing in it.
+    pub fn visit(dir: &Path) -> Result<(Self, Identity), Error> {
+        let folder = Self { dir: dir.to_owned(), is_new: false, _lock: lock(dir)? };
+        Ok((folder, read_identity(dir, FORMAT)?.0))
+    }
+
+    /// Those that have an archive or a checkpoint here.
+    pub fn partitions(&self) -> io::Result<BTreeSet<PartitionId>> {
+        let mut partitions = BTreeSet::new();
+        for dir in [self.dir.join(ARCHIVES), self.checkpoints()].into_iter().filter(|dir| dir.exists()) {
+            for entry in fs_err::read_dir(dir)? {
+                partitions.extend(entry?.file_name().to_string_lossy().parse().ok().map(PartitionId));
+            }
+        }
+        Ok(partitions)
     }
 
     pub fn log(&self) -> PathBuf {
@@ -76,7 +91,11 @@ impl Folder {
     }
 
     pub fn archive(&self, partition: PartitionId) -> PathBuf {
-        self.dir.join(format!("archive/{}", partition.0))
+        self.dir.join(Self::archive_within(partition))
+    }
+
+    pub fn archive_within(partition: PartitionId) -> PathBuf {
+        Path::new(ARCHIVES).join(partition.0.to_string())
     }
 
     pub fn index(&self, partition: PartitionId) -> PathBuf {
@@ -97,6 +116,14 @@ impl Folder {
         }
         Ok(place)
     }
+}
+
+fn lock(dir: &Path) -> Result<std::fs::File, Error> {
+    let lock = File::open(dir).map_err(|cause| Error::disk(dir, cause))?.into_file();
+    lock.try_lock().map(|()| lock).map_err(|error| match error {
+        TryLockError::WouldBlock => Error::InUse(dir.to_owned()),
+        TryLockError::Error(cause) => Error::disk(dir, cause),
+    })
 }
 
 /// The root of a new file system counts as empty, and so does a first start that was cut short.
@@ -121,8 +148,8 @@ fn take_over(dir: &Path, identity: &Identity, ours: Versions) -> Result<(), Erro
     Ok(())
 }
 
-/// Returns the folder's format.
-fn check_identity(dir: &Path, expected: &Identity, ours: Versions) -> Result<u8, Error> {
+/// With the folder's format.
+fn read_identity(dir: &Path, ours: Versions) -> Result<(Identity, u8), Error> {
     let text = match fs_err::read(dir.join(IDENTITY)) {
         Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => String::new(),
@@ -137,6 +164,12 @@ fn check_identity(dir: &Path, expected: &Identity, ours: Versions) -> Result<u8,
         return Err(Error::Format { dir: dir.to_owned(), found, ours });
     };
     let found = Identity { cluster: field("cluster ")?, node: field("node ")?, layout: field("layout ")? };
+    Ok((found, format))
+}
+
+/// Returns the folder's format.
+fn check_identity(dir: &Path, expected: &Identity, ours: Versions) -> Result<u8, Error> {
+    let (found, format) = read_identity(dir, ours)?;
     if (&found.cluster, &found.node) != (&expected.cluster, &expected.node) {
         return Err(Error::WrongOwner {
             dir: dir.to_owned(),

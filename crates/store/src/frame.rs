@@ -76,6 +76,7 @@ pub struct FrameReader<R> {
     payload: io::Cursor<Vec<u8>>,
     checksum: u32,
     ended: bool,
+    checked_len: u64,
 }
 
 impl<R: Read> FrameReader<R> {
@@ -85,7 +86,18 @@ impl<R: Read> FrameReader<R> {
         if tag != TAG {
             return Err(damage("the stream is damaged, or of an unknown version"));
         }
-        Ok(Self { source, payload: Default::default(), checksum: 0, ended: false })
+        Ok(Self {
+            source,
+            payload: Default::default(),
+            checksum: 0,
+            ended: false,
+            checked_len: TAG.len() as u64,
+        })
+    }
+
+    /// How far into the stream the next frame begins.
+    pub fn checked_len(&self) -> u64 {
+        self.checked_len
     }
 
     /// Checks that the stream ends here.
@@ -110,6 +122,7 @@ impl<R: Read> FrameReader<R> {
         if payload.len() != len as usize || checksum(self.checksum, &payload) != expected {
             return Err(damage("a checksum does not match"));
         }
+        self.checked_len += (HEADER_LEN + payload.len()) as u64;
         (self.payload, self.checksum, self.ended) = (io::Cursor::new(payload), expected, len == 0);
         Ok(())
     }

@@ -10,6 +10,7 @@
 //! | `checkpoint` | each partition's newest image |
 //! | `archive` | each partition's records for ever, and the index of its IDs |
 //! | `shipping` | copying from a peer, to catch up or to repair |
+//! | `inspect` | reading it all back, for `meridian verify` |
 //! | `workers`, `upkeep` | the threads |
 
 mod archive;
@@ -19,6 +20,7 @@ mod error;
 mod files;
 mod folder;
 mod frame;
+mod inspect;
 mod log;
 mod shelves;
 mod shipping;
@@ -30,14 +32,16 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use ledger::PartitionId;
+use ledger::{PartitionId, Proof};
 use node::disk::{Done, Finding, Job, Lookup, Stored};
+use service::ReplicaCheck;
 
 use control::Control;
 pub use error::Error;
 use files::Reaper;
 use folder::Folder;
 pub use folder::Identity;
+pub use inspect::{OnStep, check_folder, place_in_archive};
 use log::Log;
 use shelves::{Shelves, WITNESS_LOG_FILE_LEN};
 pub use shipping::{Peers, Stream};
@@ -96,6 +100,15 @@ impl Store {
     /// always does. It never blocks. Submit the others.
     pub fn look_up_at_once(&self, lookup: &Lookup) -> Option<Finding> {
         self.shelves[lookup.partition].archive.rule_out(lookup.id).map(Finding::AbsentBelow)
+    }
+
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.shelves.archives().map(|archive| archive.partition).collect()
+    }
+
+    /// Checks a partition's checkpoint and finishes its proof, on the caller's thread. It can take hours.
+    pub fn check(&self, proof: Proof, bytes_per_second: u64, on_step: &mut OnStep) -> ReplicaCheck {
+        inspect::running(&self.shelves, proof, bytes_per_second, on_step)
     }
 
     /// Answers a peer that called [`Peers::connect`], on the caller's thread. It can take minutes.

@@ -40,7 +40,7 @@ pub struct Shelves {
     pub log: Log,
     by_partition: BTreeMap<PartitionId, Shelf>,
     /// Last, so that the folder is freed only after its files are closed.
-    _folder: Folder,
+    pub folder: Folder,
 }
 
 impl Shelves {
@@ -66,7 +66,7 @@ impl Shelves {
         };
         control.check()?;
         log.remove_forgotten_files()?;
-        Ok((Self { control, peers, log, by_partition, _folder: folder }, stored))
+        Ok((Self { control, peers, log, by_partition, folder }, stored))
     }
 
     pub fn get(&self, partition: PartitionId) -> Option<&Shelf> {

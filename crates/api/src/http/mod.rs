@@ -13,6 +13,7 @@ pub(crate) mod postings;
 mod request;
 mod response;
 mod unparsed;
+mod verification;
 
 use std::sync::Arc;
 
@@ -58,6 +59,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .route("/v1/losses", post(declare_lost))
         .merge(office::routes())
         .route("/v1/policy", policy::route(policy))
+        .route("/v1/verification", post(verification::verify))
         .route("/livez", get(health::live))
         .route("/readyz", get(health::ready))
         .route("/metrics", get(health::metrics))

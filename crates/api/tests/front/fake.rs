@@ -12,7 +12,10 @@ use ledger::{
     Account, AccountId, AccountStatus, Balance, Decision, DeclineReason, Opening, OpeningResult, Outcome,
     Transfer, TransferId,
 };
-use service::{Call, Caller, Mode, NodeStatus, Reply, RetryReason, Status};
+use service::{
+    Call, Caller, Mode, NodeStatus, OtherVerification, Reply, RetryReason, Status, Verification,
+    VerificationOrder,
+};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -131,6 +134,10 @@ impl FakeNode {
 impl Backend for State {
     fn calls_max(&self) -> usize {
         CALLS_MAX
+    }
+
+    fn verify(&self, _: VerificationOrder) -> Result<Verification, OtherVerification> {
+        Err(OtherVerification)
     }
 
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {

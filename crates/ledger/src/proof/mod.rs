@@ -16,8 +16,8 @@ use crate::inspection::Cut;
 use crate::partition::State;
 use crate::sketch::Fact;
 use crate::{
-    AccountId, ArchivePosition, Balance, DamagedRecord, Image, MemberId, Outcome, Placement, Position,
-    Posting, Record, Sample, Sketch, TransferId,
+    AccountId, ArchivePosition, Balance, DamagedRecord, Image, MemberId, Outcome, PartitionId, Placement,
+    Position, Posting, Record, Sample, Sketch, TransferId,
 };
 pub use evidence::{Evidence, Flaw, Legs, Milestones};
 
@@ -63,6 +63,14 @@ impl Proof {
         proof.evidence.legs.net = proof.issuer;
         image.into_pages().for_each(|page| page.iter().for_each(|row| proof.take_row(row)));
         proof
+    }
+
+    pub fn partition(&self) -> PartitionId {
+        self.evidence.partition
+    }
+
+    pub fn archive_end(&self) -> ArchivePosition {
+        self.evidence.archive_end
     }
 
     /// The next bytes of the archive that it needs.

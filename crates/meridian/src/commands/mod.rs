@@ -26,6 +26,7 @@ mod simulate;
 mod statement;
 mod status;
 mod transfer;
+mod verify;
 
 use crate::report::Report;
 
@@ -45,6 +46,7 @@ pub enum Command {
     Members(members::Args),
     Audit(audit::Args),
     Status(status::Args),
+    Verify(verify::Args),
     Console(console::Args),
     Certs(certs::Args),
     Limits(limits::Args),
@@ -78,6 +80,7 @@ impl Command {
             Self::Members(args) => members::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Status(args) => status::run(args),
+            Self::Verify(args) => verify::run(args),
             Self::Console(args) => console::run(args),
             Self::Certs(args) => certs::run(args),
             Self::Limits(args) => limits::run(args),

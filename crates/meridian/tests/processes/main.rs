@@ -21,3 +21,4 @@ mod shapes;
 mod strangers;
 mod tidiness;
 mod upkeep;
+mod verifying;

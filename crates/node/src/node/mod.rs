@@ -8,7 +8,7 @@ mod inputs;
 use std::collections::BTreeMap;
 use std::mem;
 
-use ledger::{CutTag, Partition, PartitionId, Register};
+use ledger::{CutTag, InspectionId, Partition, PartitionId, Register, Sample};
 use replication::{NodeId, Orders, Replicator};
 use service::{Call, Caller, Reply, Status};
 
@@ -37,6 +37,8 @@ pub enum Input {
     Orders(Orders),
     /// Hand everything over. See [`Node::has_stopped`].
     Stop,
+    /// Has every replica in the cluster yield an [`Effect::Sample`]. It may be lost, and is safe to repeat.
+    Inspect(InspectionId),
 }
 
 #[derive(Debug)]
@@ -48,6 +50,8 @@ pub enum Effect {
     Replay(Replay),
     /// A ledger that has been replaced. Freeing it takes long enough to be done elsewhere.
     Discard(Box<Partition>),
+    /// Check it or drop it, off the node's thread.
+    Sample(Box<Sample>),
 }
 
 pub struct Node {
@@ -103,6 +107,7 @@ impl Node {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),
             Input::Cut(tag) => self.mail.work(Register::KEEPER, Work::Cut(tag)),
+            Input::Inspect(id) => self.mail.work(Register::KEEPER, Work::Inspect(id)),
             Input::Disk(done) => self.disk_done(done),
             Input::Orders(orders) => self.replicator.obey(orders),
             Input::Stop => self.begin_departure(),

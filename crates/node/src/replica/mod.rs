@@ -121,6 +121,8 @@ impl Replica {
             Work::Cut(tag) => leader.log(Command::Cut(tag)),
             Work::Order(origin, order) => leader.log(Command::Order(origin, order)),
             Work::Read(origin, account) => leader.read_balance(origin, account, ledger.id(), replicator),
+            Work::Inspect(id) if id == ledger.inspection() => {}
+            Work::Inspect(id) => leader.log(Command::Inspect(id)),
             Work::Inquire(origin, inquiry) => {
                 leader.read(origin, Query::Office(inquiry), ledger.id(), replicator)
             }

@@ -1,6 +1,6 @@
 //! What a replica hands to its disk, and when: records for the archive, and checkpoints.
 //!
-//! Invariant: the disk gets the records before any checkpoint that counts on them.
+//! Invariant: the disk gets the records before any checkpoint or sample that counts on them.
 
 use bytes::Bytes;
 use ledger::{ArchivePosition, Partition};
@@ -42,9 +42,11 @@ impl Replica {
     }
 
     pub(super) fn archive(&mut self, mail: &mut Mail) {
-        if let Some(records) = self.ledger.as_mut().and_then(|ledger| ledger.take_records()) {
+        let Some(ledger) = &mut self.ledger else { return };
+        if let Some(records) = ledger.take_records() {
             mail.disk(Job::Archive(self.id, records));
         }
+        mail.effects.extend(ledger.take_sample().map(Effect::Sample));
     }
 
     pub fn archived(&mut self, end: ArchivePosition) {

@@ -28,7 +28,7 @@ use crate::folder::Folder;
 pub use growth::Edition;
 use index::Index;
 pub use index::{Leads, Runs};
-use segments::Segments;
+pub use segments::Segments;
 
 /// An index that is further behind than this says `Unreadable`, since its "absent" would be of no use.
 const INDEX_LAG_MAX: u64 = 1 << 20;
@@ -216,7 +216,7 @@ impl Archive {
         Ok(())
     }
 
-    fn note_damage(&self, at: ArchivePosition) {
+    pub fn note_damage(&self, at: ArchivePosition) {
         let mut damage = self.damage.lock();
         if damage.len() < DAMAGE_NOTED_MAX && damage.insert(at) {
             tracing::warn!(

@@ -24,17 +24,24 @@ pub struct Segments {
 impl Segments {
     pub fn open(dir: PathBuf) -> io::Result<Self> {
         create_dir(&dir)?;
-        Ok(Self { dir, written: None.into() })
+        Ok(Self::at(dir))
+    }
+
+    /// Touches nothing.
+    pub fn at(dir: PathBuf) -> Self {
+        Self { dir, written: None.into() }
+    }
+
+    /// The file that holds a byte, and the offset in it.
+    pub fn place_of(&self, position: u64) -> (PathBuf, u64) {
+        (self.path(position / SEGMENT_LEN), position % SEGMENT_LEN)
     }
 
     /// How far the stream runs without a gap.
     pub fn unbroken_len(&self) -> io::Result<u64> {
         let mut len = 0;
         loop {
-            let segment_len = match fs_err::metadata(self.path(len / SEGMENT_LEN)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
-                metadata => metadata?.len().min(SEGMENT_LEN),
-            };
+            let segment_len = self.len_of(len / SEGMENT_LEN)?;
             len += segment_len;
             if segment_len < SEGMENT_LEN {
                 return Ok(len);
@@ -67,6 +74,16 @@ impl Segments {
         Ok(bytes)
     }
 
+    /// The start of the range, as far as the files hold it without a gap.
+    pub fn read_what_exists(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut end = range.start;
+        for (segment, offset, part) in parts(range.clone()) {
+            let held = self.len_of(segment)?.saturating_sub(offset).min(part.len() as u64);
+            end += if end == range.start + part.start as u64 { held } else { 0 };
+        }
+        self.read(range.start..end)
+    }
+
     pub fn write(&self, start: u64, bytes: &[u8]) -> io::Result<()> {
         let mut written = self.written.lock();
         for (segment, offset, part) in parts(start..start + bytes.len() as u64) {
@@ -86,6 +103,13 @@ impl Segments {
             File::open(self.path(segment))?.sync_data()?;
         }
         sync_dir(&self.dir)
+    }
+
+    fn len_of(&self, segment: u64) -> io::Result<u64> {
+        match fs_err::metadata(self.path(segment)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            metadata => Ok(metadata?.len().min(SEGMENT_LEN)),
+        }
     }
 
     fn open_to_write(&self, segment: u64) -> io::Result<File> {

@@ -73,6 +73,12 @@ impl From<CheckpointFile> for Stack {
     }
 }
 
+/// `3` for the lowest file of partition 3, then `3.1` and so on.
+pub fn path(dir: &Path, partition: PartitionId, place: usize) -> PathBuf {
+    let lowest = dir.join(partition.0.to_string());
+    if place == 0 { lowest } else { lowest.with_extension(place.to_string()) }
+}
+
 pub struct Checkpoints {
     dir: PathBuf,
     partition: PartitionId,
@@ -104,6 +110,13 @@ impl Checkpoints {
 
     pub fn newest(&self) -> Option<Stack> {
         self.newest.lock().clone()
+    }
+
+    /// The newest checkpoint's files, opened by name. They stay whole for as long as the stack is held.
+    pub fn open_afresh(&self) -> (Option<Stack>, Vec<io::Result<File>>) {
+        let newest = self.newest.lock();
+        let places = 0..newest.as_ref().map_or(0, |stack| stack.files().len());
+        (newest.clone(), places.map(|place| File::open(self.path(place))).collect())
     }
 
     /// Stores the node's own image, unless a later one is stored.
@@ -158,10 +171,8 @@ impl Checkpoints {
         if dead.is_empty() { Ok(()) } else { sync_dir(&self.dir) }
     }
 
-    /// `3` for the lowest file of partition 3, then `3.1` and so on.
     fn path(&self, place: usize) -> PathBuf {
-        let lowest = self.dir.join(self.partition.0.to_string());
-        if place == 0 { lowest } else { lowest.with_extension(place.to_string()) }
+        path(&self.dir, self.partition, place)
     }
 
     fn draft_path(&self, author: Author) -> PathBuf {

@@ -1,0 +1,120 @@
+//! One thing that is wrong: where, in words and in fields, and what to do about it.
+
+use ledger::{ArchivePosition, Evidence, Flaw, Legs, PartitionId, Suspects};
+use serde::Serialize;
+use service::{Damage, StoredPart};
+
+#[derive(Debug, Serialize)]
+pub struct Finding {
+    pub kind: Kind,
+    /// Empty if it is about the ledger as a whole.
+    pub nodes: Vec<String>,
+    pub partition: Option<PartitionId>,
+    /// Within the nodes' data folders.
+    pub file: Option<String>,
+    pub offset: Option<u64>,
+    pub accounts: Vec<String>,
+    pub message: String,
+    pub advice: &'static str,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    DamagedArchive,
+    DamagedCheckpoint,
+    /// One replica's balances do not follow from its own archive.
+    Unproved,
+    AccountsDiffer,
+    ArchivesDiffer,
+    StatesDiffer,
+    Unbalanced,
+}
+
+const AWAIT_REPAIR: &str = "A running node copies such records from a peer by itself. Check its disk, and verify \
+    again. If every replica has the same damage, take that file from a backup.";
+const RESTART: &str = "Check the node's disk. While the mode is `normal`, restart the node: it sets the damaged \
+    files aside and catches up from its peers. Do one node at a time, and verify again.";
+pub const REBUILD: &str = "Most replicas agree and are sound, so this one is wrong. Stop its node now, since it may \
+    give wrong answers. Keep its data folder for study. While the mode is `normal`, start it with an empty one. \
+    Do one node at a time, and verify again.";
+pub const ESCALATE: &str = "No majority of sound replicas is known, so empty no data folder. Block the accounts \
+    named, keep this report, and follow \"When verify finds something\" in the runbook.";
+pub const DO_NOT_START: &str = "Do not start the node on this folder, and keep it for study. Verify the running \
+    cluster. If the rest of it is sound and the mode is `normal`, start the node with an empty folder.";
+
+impl Finding {
+    fn new(kind: Kind, message: String, advice: &'static str) -> Self {
+        let (nodes, accounts) = Default::default();
+        Self { kind, nodes, partition: None, file: None, offset: None, accounts, message, advice }
+    }
+
+    fn naming(self, suspects: &Suspects) -> Self {
+        Self { accounts: suspects.named.iter().map(ToString::to_string).collect(), ..self }
+    }
+
+    pub fn at(self, nodes: &[String], partition: PartitionId) -> Self {
+        Self { nodes: nodes.to_vec(), partition: Some(partition), ..self }
+    }
+
+    pub fn of_damage(Damage { part, file, offset }: Damage) -> Self {
+        let (kind, advice) = match part {
+            StoredPart::Archive => (Kind::DamagedArchive, AWAIT_REPAIR),
+            StoredPart::Checkpoint => (Kind::DamagedCheckpoint, RESTART),
+        };
+        let message = format!("{file} is damaged or cut short from byte {offset}");
+        Self { file: Some(file), offset: Some(offset), ..Self::new(kind, message, advice) }
+    }
+
+    pub fn of_flaw(flaw: &Flaw, advice: &'static str) -> Self {
+        let finding = Self::new(Kind::Unproved, flaw.to_string(), advice);
+        match flaw {
+            Flaw::Unexplained(suspects) => finding.naming(suspects),
+            Flaw::PastLimit(account) => Self { accounts: vec![account.to_string()], ..finding },
+            Flaw::Position(_) | Flaw::Issuer => finding,
+        }
+    }
+
+    /// How one replica differs from those on the nodes called `others`.
+    pub fn of_differences(
+        ours: &Evidence,
+        theirs: &Evidence,
+        others: &str,
+        advice: &'static str,
+    ) -> Vec<Self> {
+        let accounts = ours.rows.differences_from(&theirs.rows).map(|suspects| {
+            Self::new(Kind::AccountsDiffer, format!("it differs from {others} on {suspects}"), advice)
+                .naming(&suspects)
+        });
+        let archive = ours.archive.first_difference(&theirs.archive).map(|range| {
+            let (file, offset) = store::place_in_archive(ours.partition, ArchivePosition(range.start));
+            let len = range.end - range.start;
+            let message = format!(
+                "its checksums hold, but it differs from {others} within {len} bytes of byte {offset} of {file}"
+            );
+            Self { file: Some(file), offset: Some(offset), ..Self::new(Kind::ArchivesDiffer, message, advice) }
+        });
+        let mut findings: Vec<_> = accounts.into_iter().chain(archive).collect();
+        if ours.rest != theirs.rest || findings.is_empty() {
+            let message =
+                format!("it differs from {others} in its sums, recent IDs, work in flight or register");
+            findings.push(Self::new(Kind::StatesDiffer, message, advice));
+        }
+        findings
+    }
+
+    /// What is wrong with the legs of all partitions together.
+    pub fn of_legs(legs: &Legs) -> impl Iterator<Item = Self> {
+        let unbalanced = |message| Self::new(Kind::Unbalanced, message, ESCALATE);
+        let total =
+            (legs.net != 0).then(|| unbalanced(format!("all balances sum to {}, not to zero", legs.net)));
+        let strays = [(&legs.unmatched, "debits"), (&legs.undecided, "decisions")].map(|(sketch, what)| {
+            let payers = sketch.remainder()?;
+            Some(
+                unbalanced(format!("credits and {what} do not match, in transfers from {payers}"))
+                    .naming(&payers),
+            )
+        });
+        total.into_iter().chain(strays.into_iter().flatten())
+    }
+}

@@ -1,0 +1,90 @@
+//! `meridian verify`: the nodes gather the evidence, and `verdict` judges it.
+
+mod finding;
+mod text;
+mod verdict;
+
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use clap::value_parser;
+use client::VerifyOptions;
+
+use self::verdict::{Conclusion, Verdict};
+use super::block_on;
+use crate::arguments::ClusterArgs;
+use crate::progress::Progress;
+use crate::report::Report;
+
+/// Prove that the replicas agree, that the disks are sound, and that the books add up
+///
+/// Every replica is checked at one point in its log, while transfers flow. Each node reads back its
+/// checkpoints and all of its archive, and proves that every balance follows from its postings. Then the
+/// replicas are compared, every credit is matched with its debit and its decision, and all is added up.
+/// It changes nothing that a member can see. Stop it at any time, and the nodes stop within a minute.
+///
+/// Exit status: 0 all is sound, 1 something is wrong, 2 nothing is known to be wrong but not all was checked.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  meridian verify --cluster lab/lab.json\n  meridian verify --data /var/lib/meridian",
+    mut_arg("cluster", |it| it.required(false).required_unless_present("data")),
+)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: Option<ClusterArgs>,
+    /// Check only this data folder, whose node must be stopped, as far as its checkpoints reach
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// How fast each running node may read its disk
+    #[arg(long, value_name = "N", default_value = "64")]
+    mb_per_s: NonZeroU16,
+    /// How long to wait for a replica that is behind, or a node that falls silent
+    #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = value_parser!(u16).range(1..))]
+    wait: u16,
+}
+
+pub fn run(args: Args) -> Result<Report> {
+    let options = VerifyOptions { mb_per_s: args.mb_per_s, patience: Duration::from_secs(args.wait.into()) };
+    let verdict = match (args.data, args.cluster) {
+        (Some(dir), _) => verify_folder(&dir)?,
+        (None, Some(cluster)) => verify_cluster(&cluster.load()?, options)?,
+        (None, None) => bail!("give --cluster or --data"),
+    };
+    let report = Report::new(&verdict, verdict.to_string());
+    Ok(match verdict.verdict {
+        Conclusion::Sound => report,
+        Conclusion::Unsound => report.answer(false),
+        Conclusion::Incomplete => report.could_not_run(),
+    })
+}
+
+fn verify_cluster(cluster: &cluster::Cluster, options: VerifyOptions) -> Result<Verdict> {
+    let progress = Progress::start();
+    let show = |read: u64, all: u64| match all {
+        0 => progress.show("waiting for the replicas to reach the same point in their logs"),
+        _ => progress.show(&format!("the nodes have read {} of {} MB of archives", read / MB, all / MB)),
+    };
+    let answers = block_on(client::verify(cluster, options, show))??;
+    let answers = answers.into_iter().map(|(name, answer)| (name, answer.map_err(|why| why.to_string())));
+    Ok(Verdict::of_cluster(cluster.partitions.get(), answers))
+}
+
+const MB: u64 = 1_000_000;
+
+fn verify_folder(dir: &Path) -> Result<Verdict> {
+    let (progress, mut read) = (Progress::start(), 0);
+    let checked = store::check_folder(dir, &mut |_, len| {
+        read += len as u64;
+        progress.show(&format!("read {} MB", read / MB));
+        Ok(())
+    });
+    let (node, checks) = match checked {
+        Err(store::Error::InUse(_)) => bail!("its node is running; stop it, or check it with --cluster"),
+        Err(store::Error::Foreign(_)) => bail!("{} is not a node's data folder", dir.display()),
+        checked => checked?,
+    };
+    ensure!(!checks.is_empty(), "{node} holds no partitions here, so there is nothing to check");
+    Ok(Verdict::of_folder(&node, checks))
+}

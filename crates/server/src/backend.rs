@@ -1,0 +1,33 @@
+//! Where the front's calls go: nearly all to the engine, and an operator's long work to threads of its own.
+
+use std::sync::Arc;
+
+use api::Responder;
+use node::Input;
+use service::{Call, Caller, OtherVerification, Verification, VerificationOrder};
+
+use crate::inbox::{Arrival, Inbox};
+use crate::inspector::Inspector;
+
+pub(crate) struct Backend {
+    pub inbox: Arc<Inbox>,
+    pub inspector: Inspector,
+}
+
+impl api::Backend for Backend {
+    fn calls_max(&self) -> usize {
+        node::Tuning::default().calls_max
+    }
+
+    fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {
+        self.inbox.push(Arrival::Calls(caller, calls));
+    }
+
+    fn verify(&self, order: VerificationOrder) -> Result<Verification, OtherVerification> {
+        let progress = self.inspector.ask(order)?;
+        if order.begin && !progress.awaited.is_empty() {
+            self.inbox.push(Arrival::Input(Input::Inspect(order.id)));
+        }
+        Ok(progress)
+    }
+}

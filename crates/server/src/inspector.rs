@@ -1,0 +1,122 @@
+//! This node's part in `meridian verify`: it checks the samples that its replicas yield for an operator.
+//!
+//! While a sample lives, every account that changes costs memory. So one thread does nothing but visit
+//! their accounts, and another then reads the disk at the operator's pace. Both give way to all others.
+//! Invariant: no work goes on unless somebody has lately asked about it. An inspection that a start comes
+//! across in the old log costs nothing more.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use ledger::{InspectionId, PartitionId, Proof, Sample};
+use service::{OtherVerification, StoredPart, Verification, VerificationOrder};
+use store::Store;
+
+/// After this long without being asked about, an order gives way to another, and later it is dropped.
+const YIELD_AFTER: Duration = Duration::from_secs(5);
+const ABANDON_AFTER: Duration = Duration::from_secs(60);
+const NICENESS: i32 = 10;
+
+#[derive(Clone)]
+pub(crate) struct Inspector {
+    store: Arc<Store>,
+    job: Arc<Mutex<Option<Job>>>,
+    /// It holds at most one for each partition for longer than it takes to drop it.
+    samples: Sender<Box<Sample>>,
+}
+
+struct Job {
+    order: VerificationOrder,
+    asked_at: Instant,
+    /// Whether the operator has been given all that there is to give.
+    delivered: bool,
+    sampled: BTreeSet<PartitionId>,
+    progress: Verification,
+}
+
+impl Inspector {
+    pub fn start(store: Arc<Store>) -> Self {
+        let ((samples, to_visit), (proofs, to_read)) = (mpsc::channel(), mpsc::channel());
+        let inspector = Self { store, job: Arc::default(), samples };
+        let (visitor, reader) = (inspector.clone(), inspector.clone());
+        in_background("verify-accounts", move || {
+            to_visit.into_iter().filter_map(|it| visitor.visit(*it)).for_each(|it| drop(proofs.send(it)));
+        });
+        in_background("verify-disk", move || {
+            to_read.into_iter().for_each(|(id, proof)| reader.read(id, proof))
+        });
+        inspector
+    }
+
+    /// Never blocks.
+    pub fn take(&self, sample: Box<Sample>) {
+        self.samples.send(sample).expect("its thread lives as long as the process");
+    }
+
+    /// Takes up an order if it is new, and says how far it has come.
+    pub fn ask(&self, order: VerificationOrder) -> Result<Verification, OtherVerification> {
+        let (held, mut slot) = (self.store.partitions(), self.lock());
+        slot.take_if(|job| {
+            job.order.id != order.id && (job.delivered || job.asked_at.elapsed() > YIELD_AFTER)
+        });
+        let job = slot.get_or_insert_with(|| {
+            let (sampled, progress) = Default::default();
+            Job { order, asked_at: Instant::now(), delivered: false, sampled, progress }
+        });
+        if job.order.id != order.id {
+            return Err(OtherVerification);
+        }
+        let awaited: Vec<_> = held.into_iter().filter(|it| !job.sampled.contains(it)).collect();
+        let is_idle = job.progress.under_way == 0;
+        (job.asked_at, job.delivered) = (Instant::now(), is_idle && awaited.is_empty());
+        let replicas = if is_idle { job.progress.replicas.clone() } else { Vec::new() };
+        Ok(Verification { awaited, replicas, ..job.progress })
+    }
+
+    fn visit(&self, sample: Sample) -> Option<(InspectionId, Proof)> {
+        let id = sample.inspection;
+        let is_new = self.with_job(id, |job| {
+            let is_new = job.sampled.insert(sample.image.partition());
+            if is_new {
+                job.progress.under_way += 1;
+                job.progress.archive_bytes += sample.image.archive_end().0;
+            }
+            is_new
+        });
+        is_new?.then(|| (id, Proof::of_sample(sample)))
+    }
+
+    fn read(&self, id: InspectionId, proof: Proof) {
+        let Some(mb_per_s) = self.with_job(id, |job| job.order.mb_per_s.get()) else { return };
+        let check = self.store.check(proof, u64::from(mb_per_s) * 1_000_000, &mut |part, len| {
+            let len = if part == StoredPart::Archive { len as u64 } else { 0 };
+            self.with_job(id, |job| job.progress.archive_bytes_read += len).ok_or(io::ErrorKind::Other.into())
+        });
+        self.with_job(id, |job| {
+            job.progress.under_way -= 1;
+            job.progress.replicas.push(check);
+        });
+    }
+
+    /// `None` unless this inspection is still wanted.
+    fn with_job<T>(&self, id: InspectionId, work: impl FnOnce(&mut Job) -> T) -> Option<T> {
+        let mut slot = self.lock();
+        slot.take_if(|job| job.asked_at.elapsed() > ABANDON_AFTER);
+        slot.as_mut().filter(|job| job.order.id == id).map(work)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Job>> {
+        self.job.lock().expect("a panic stops the process")
+    }
+}
+
+fn in_background(name: &str, work: impl FnOnce() + Send + 'static) {
+    crate::spawn(name, || {
+        // On Linux this concerns the calling thread alone.
+        let _ = rustix::process::nice(NICENESS);
+        work();
+    });
+}
