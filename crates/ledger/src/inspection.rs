@@ -29,6 +29,12 @@ pub(crate) struct Inspection {
     heard_at: Vec<Option<ArchivePosition>>,
 }
 
+impl Inspection {
+    pub fn round_number(&self) -> u64 {
+        self.round.number
+    }
+}
+
 /// Which of a partition's records are about transfers that had committed by the instant.
 #[derive(Clone, Debug)]
 pub(crate) struct Cut {

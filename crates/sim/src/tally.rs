@@ -23,6 +23,7 @@ pub enum Seen {
     Cutoff,
     DebitPostedAfterItsCutoff,
     CutAmidTransfers,
+    Inspected,
     Replayed,
     Conflict,
     Forbidden,

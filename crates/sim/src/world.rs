@@ -182,7 +182,8 @@ impl<'run> World<'run> {
                 Effect::Reply(call, reply) => self.replied(node, call, reply),
                 Effect::Send(to, message) => self.send(Envelope { from: node, to, message }),
                 Effect::Disk(job) => self.begin_disk_job(node, job),
-                Effect::Replay(_) | Effect::Discard(_) | Effect::Sample(_) => {}
+                Effect::Sample(sample) => self.audit_sample(*sample),
+                Effect::Replay(_) | Effect::Discard(_) => {}
             }
         }
         self.audit_waiting_calls(node);

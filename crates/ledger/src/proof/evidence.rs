@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, ArchivePosition, MemberId, PartitionId, Placement, Sketch, Suspects};
+use crate::{AccountId, ArchivePosition, Image, MemberId, PartitionId, Placement, Sketch, Suspects};
 
 const MILESTONES_MAX: usize = 512;
 
@@ -12,6 +12,8 @@ const MILESTONES_MAX: usize = 512;
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Evidence {
     pub partition: PartitionId,
+    /// How many inspections had begun. Two operators at once can make one ID stand for two instants.
+    pub round: u64,
     pub accounts: u64,
     pub postings: u64,
     pub archive_end: ArchivePosition,
@@ -25,9 +27,12 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub(super) fn new(partition: PartitionId, archive_end: ArchivePosition, rest: u64) -> Self {
+    pub(super) fn of(image: &Image) -> Self {
+        let (state, partition, archive_end) = (image.state(), image.partition(), image.archive_end());
+        let rest = state.post.placement.hash(&postcard::to_stdvec(state).expect("a vector takes any state"));
+        let round = state.inspection.round_number();
         let (flaws, rows, archive, legs) = Default::default();
-        Self { partition, accounts: 0, postings: 0, archive_end, flaws, rows, rest, archive, legs }
+        Self { partition, round, accounts: 0, postings: 0, archive_end, flaws, rows, rest, archive, legs }
     }
 }
 

@@ -49,8 +49,7 @@ impl Proof {
     }
 
     fn begin(image: Image, cut: Cut) -> Self {
-        let state @ State { post, positions, .. } = image.state();
-        let rest = post.placement.hash(&postcard::to_stdvec(state).expect("a vector takes any state"));
+        let State { post, positions, .. } = image.state();
         let mut proof = Self {
             key: post.placement,
             cut,
@@ -58,7 +57,7 @@ impl Proof {
             links: Sketch::default(),
             positions: positions.members().collect(),
             issuer: positions.issuer(),
-            evidence: Evidence::new(post.id, image.archive_end(), rest),
+            evidence: Evidence::of(&image),
         };
         proof.evidence.legs.net = proof.issuer;
         image.into_pages().for_each(|page| page.iter().for_each(|row| proof.take_row(row)));

@@ -2,12 +2,14 @@
 //!
 //! `logs` watches elections and commits, and from them builds each partition's `truth`. `durability`
 //! holds each acknowledgement against the disks (P1). `books` audits the archives at the end,
-//! `office` the cut-offs and the audit log, and `cuts` what a backup would hold.
+//! `office` the cut-offs and the audit log, `cuts` what a backup would hold, and `inspections` what
+//! `meridian verify` would find.
 //! What clients can see for themselves (P2 to P6) is judged by the `history` crate.
 
 mod books;
 mod cuts;
 mod durability;
+mod inspections;
 mod logs;
 mod office;
 mod truth;
@@ -34,6 +36,7 @@ pub struct Audit {
     declared_lost: Nodes,
     /// If so, clients were told things that are no longer true, and their history cannot be judged.
     pub gave_up_commits: bool,
+    inspections: inspections::Inspections,
     truths: Vec<Truth>,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// What each node looked like after its last turn.
@@ -48,6 +51,7 @@ impl Audit {
             truths: setup.placement.all().map(|id| Truth::new(setup.empty_ledger(id))).collect(),
             declared_lost: Nodes::default(),
             gave_up_commits: false,
+            inspections: Default::default(),
             leaders: BTreeMap::new(),
             views: setup.nodes.iter().map(|_| View::default()).collect(),
             images: BTreeMap::new(),

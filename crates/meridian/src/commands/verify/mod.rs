@@ -68,7 +68,7 @@ fn verify_cluster(cluster: &cluster::Cluster, options: VerifyOptions) -> Result<
     };
     let answers = block_on(client::verify(cluster, options, show))??;
     let answers = answers.into_iter().map(|(name, answer)| (name, answer.map_err(|why| why.to_string())));
-    Ok(Verdict::of_cluster(cluster.partitions.get(), answers))
+    Ok(Verdict::of_cluster(cluster.partitions.get(), answers.collect()))
 }
 
 const MB: u64 = 1_000_000;

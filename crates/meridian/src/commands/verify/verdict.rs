@@ -20,6 +20,9 @@ pub struct Verdict {
     pub partitions: Vec<PartitionSummary>,
     /// The sum of every balance, the issuer's included. It needs a replica of every partition.
     pub total: Option<String>,
+    /// The instant that is being judged, if it must be one.
+    #[serde(skip)]
+    round: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
@@ -58,11 +61,10 @@ struct Camp {
 type Camps = BTreeMap<PartitionId, Vec<Camp>>;
 
 impl Verdict {
-    pub fn of_cluster(
-        partitions: u16,
-        answers: impl IntoIterator<Item = (String, Result<Verification, String>)>,
-    ) -> Self {
-        let (mut verdict, mut camps) = (Self::default(), Camps::new());
+    pub fn of_cluster(partitions: u16, answers: Vec<(String, Result<Verification, String>)>) -> Self {
+        let checks = answers.iter().flat_map(|(_, answer)| answer).flat_map(|answer| &answer.replicas);
+        let round = checks.filter_map(|check| Some(check.evidence.as_ref()?.round)).max();
+        let (mut verdict, mut camps) = (Self { round, ..Self::default() }, Camps::new());
         for (node, answer) in answers {
             match answer {
                 Ok(answer) => verdict.take_answer(&node, answer, &mut camps),
@@ -117,6 +119,9 @@ impl Verdict {
             let why = trouble.unwrap_or_else(|| "nothing beyond the damage was read".into());
             return self.gap(Some(node), Some(partition), why);
         };
+        if self.round.is_some_and(|round| round != evidence.round) {
+            return self.gap(Some(node), Some(partition), "another verification got in the way; try again");
+        }
         let camps = camps.entry(partition).or_default();
         match camps.iter_mut().find(|camp| camp.evidence == evidence) {
             Some(camp) => camp.nodes.extend(name),
@@ -198,7 +203,7 @@ mod tests {
             };
             (format!("n{number}"), Ok(Verification { replicas: vec![check], ..Verification::default() }))
         };
-        Verdict::of_cluster(partitions, (1..).zip(replicas).map(answer))
+        Verdict::of_cluster(partitions, (1..).zip(replicas).map(answer).collect())
     }
 
     fn advice(verdict: &Verdict) -> Vec<&str> {
@@ -223,6 +228,12 @@ mod tests {
         rich.legs.net += 9;
         let verdict = judge(1, vec![rich; 2]);
         assert_eq!((verdict.findings[0].kind, verdict.total.as_deref()), (Kind::Unbalanced, Some("9")));
+    }
+
+    #[test]
+    fn replicas_of_different_instants_are_not_compared() {
+        let verdict = judge(1, vec![Evidence { round: 2, ..replica(1) }, replica(0)]);
+        assert_eq!((verdict.verdict, verdict.not_checked.len()), (Conclusion::Incomplete, 1));
     }
 
     #[test]
