@@ -5,6 +5,7 @@
 //! seed still draws the timing and the load, and every check of a random run applies. When the script
 //! ends all is healed, and the cluster must return to normal.
 
+mod ambushes;
 mod degraded;
 mod disks;
 mod foresight;
@@ -33,6 +34,7 @@ impl Script {
             disks::SCRIPTS,
             races::SCRIPTS,
             foresight::SCRIPTS,
+            ambushes::SCRIPTS,
             office::SCRIPTS,
             gateways::SCRIPTS,
             grants::SCRIPTS,
