@@ -1,13 +1,14 @@
 //! The files under raft-engine, changed in five ways from its own.
 //!
 //! A failed sync halts the store, where the engine would panic. Dead files go to the reaper. A
-//! file's header is checked. A new file is written in pages. And a file is synced when it is opened, since a
+//! file's header is checked. A file grows page by page. And a file is synced when it is opened, since a
 //! killed process may have left its last write in the page cache, and replication takes whatever a start finds
 //! to be durable.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
@@ -30,7 +31,7 @@ pub struct LogFiles {
 impl LogFiles {
     fn open_file(&self, path: &Path, create: bool) -> io::Result<LogFile> {
         let file = File::options().read(true).write(true).create(create).open(path)?;
-        Ok(LogFile { file, is_new: create, control: self.control.clone() })
+        Ok(LogFile { reused_len: file.metadata()?.len().into(), file, control: self.control.clone() })
     }
 }
 
@@ -78,7 +79,8 @@ impl FileSystem for LogFiles {
 
 pub struct LogFile {
     file: File,
-    is_new: bool,
+    /// How much of it was there when it was opened, and still is.
+    reused_len: AtomicU64,
     control: Arc<Control>,
 }
 
@@ -99,6 +101,7 @@ impl LogFile {
 
 impl Handle for LogFile {
     fn truncate(&self, len: usize) -> io::Result<()> {
+        self.reused_len.fetch_min(len as u64, Relaxed);
         self.file.set_len(len as u64)
     }
 
@@ -125,10 +128,11 @@ impl Read for Cursor {
 }
 
 impl Write for Cursor {
-    /// A new file is written a page at a time. Linux caches a file in pieces as large as the writes that first
+    /// A file grows a page at a time. Linux caches a file in pieces as large as the writes that first
     /// filled it, and once the file is reused, each small write would have to dirty a whole piece.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let room = if self.log.is_new { PAGE_LEN - self.offset as usize % PAGE_LEN } else { usize::MAX };
+        let is_reused = self.offset < self.log.reused_len.load(Relaxed);
+        let room = if is_reused { bytes.len() } else { PAGE_LEN - self.offset as usize % PAGE_LEN };
         self.log
             .file
             .write_at(&bytes[..bytes.len().min(room)], self.offset)
