@@ -11,6 +11,8 @@ use crate::routes::{Route, Routes};
 
 /// A shorter pause that changes nothing is not told.
 const PAUSE_WORTH_TELLING: Duration = Duration::from_millis(50);
+/// Every node refuses calls until it has met its peers, and that is no error unless it lasts.
+const START_WORTH_TELLING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Story {
@@ -29,7 +31,10 @@ impl Story {
         if routes().all(|route| matches!(route, Route::Leader { .. })) {
             return self.serve(cluster);
         }
-        self.paused.get_or_insert(cluster.now);
+        let pause = cluster.now - *self.paused.get_or_insert(cluster.now);
+        if self.told.is_none() && pause < START_WORTH_TELLING {
+            return;
+        }
         self.struck |= self.alive < alive_before;
         let refuses = routes().any(|route| matches!(route, Route::OtherSiteServes | Route::NoQuorum));
         if refuses && self.told.replace(Mode::Unavailable) != Some(Mode::Unavailable) {
