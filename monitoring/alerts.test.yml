@@ -178,3 +178,19 @@ tests:
             exp_annotations:
               summary: The sites have lost each other three times or more in half an hour.
               runbook: docs/runbook.md#meridianflapping
+
+  - name: a certificate with 59 days left is named, and not one with 61
+    interval: 1m
+    input_series:
+      - series: 'meridian_certificate_expiry_seconds{node="a1"}'
+        values: 5097600x10
+      - series: 'meridian_certificate_expiry_seconds{node="a2"}'
+        values: 5270400x10
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeridianCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: a1}
+            exp_annotations:
+              summary: The certificate of a1 ends within 60 days.
+              runbook: docs/runbook.md#meridiancertificateexpiring

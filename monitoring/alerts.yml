@@ -85,3 +85,11 @@ groups:
         annotations:
           summary: The sites have lost each other three times or more in half an hour.
           runbook: docs/runbook.md#meridianflapping
+
+      - alert: MeridianCertificateExpiring
+        expr: meridian_certificate_expiry_seconds - time() < 60 * 86400
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate of {{ $labels.node }} ends within 60 days.
+          runbook: docs/runbook.md#meridiancertificateexpiring

@@ -74,15 +74,20 @@ impl Second {
 }
 
 /// Wakes as each second ends, and never returns. `data` is the node's data folder.
-pub fn keep_watch(data: &Path) {
+pub fn keep_watch(data: &Path, certificate_expiry: impl Fn() -> Option<i64>) {
     let gauge = |name, help| register_int_gauge!(name, help).expect("the name is unique");
     let free = gauge("meridian_disk_free_bytes", "Room left on the disk of the data folder.");
     let size = gauge("meridian_disk_size_bytes", "The size of the disk of the data folder.");
+    let expiry =
+        gauge("meridian_certificate_expiry_seconds", "When this node's certificate ends, in Unix time.");
     let mut before = Second::all_so_far();
     loop {
         if let Ok(disk) = rustix::fs::statvfs(data) {
             free.set(disk.f_bavail.saturating_mul(disk.f_frsize) as i64);
             size.set(disk.f_blocks.saturating_mul(disk.f_frsize) as i64);
+        }
+        if let Some(at) = certificate_expiry() {
+            expiry.set(at);
         }
         std::thread::sleep(Duration::from_secs(1) - Duration::new(0, unix_time().subsec_nanos()));
         let now = Second::all_so_far();

@@ -95,7 +95,9 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let backend = Backend { inbox: inbox.clone(), inspector: inspector.clone() };
     let (_workers, replies) = front::start(api_port, api_tls, policy, backend)?;
     peers.start(peer_port, inbox.clone(), store.clone());
-    spawn("monitor", move || monitor::keep_watch(&data));
+    let certificate = me.cert.clone();
+    let expiry = move || Some(cluster::Certificate::load(&certificate).ok()?.expires.unix_timestamp());
+    spawn("monitor", move || monitor::keep_watch(&data, expiry));
     tracing::info!(event = "started", name = me.name, api = me.api, peer = me.peer, "started");
     // So `systemctl start` fails on a mistake. It cannot wait for `ready`, as the first node has no peers yet.
     let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
