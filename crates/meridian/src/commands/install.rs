@@ -52,6 +52,7 @@ pub struct Args {
 }
 
 pub fn run(Args { parcel, listen, root }: Args) -> Result<Report> {
+    ensure!(root.is_some() || rustix::process::geteuid().is_root(), "this needs root; run it with sudo");
     let top = std::path::absolute(root.as_deref().unwrap_or("/".as_ref()))?;
     let (files, data) = (top.join("etc/meridian"), top.join("var/lib/meridian"));
     let opened = open(&parcel, &data)?;
@@ -91,7 +92,7 @@ fn open(parcel: &Path, data: &Path) -> Result<Opened> {
         create_folders(data)?;
         tempfile::Builder::new().prefix(UNPACKING).permissions(Permissions::from_mode(0o700)).tempdir_in(data)
     };
-    let folder = private().with_context(|| format!("cannot write to {}; are you root?", data.display()))?;
+    let folder = private().with_context(|| format!("cannot write to {}", data.display()))?;
     Opened::new(file, folder)
         .with_context(|| format!("{} is not a whole parcel from `meridian pack`", parcel.display()))
 }
