@@ -3,11 +3,12 @@
 //! Invariant: every call gets exactly one reply, and none reaches the node without a ticket from `share`.
 //! The tickets are also what bounds the channels here.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use cluster::{Certificate, Identity, Serial};
-use ledger::{OperatorName, Signature};
+use ledger::{ArchivePosition, CutTag, OperatorName, PartitionId, Signature, Snapshot};
 use monitor::Timer;
 use service::{Call, Caller, OtherVerification, Reply, RetryReason, Verification, VerificationOrder};
 use tokio::sync::mpsc::{self, UnboundedSender};
@@ -28,6 +29,15 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Takes up the order if it is new, and says how far it has come. It must not block.
     fn verify(&self, order: VerificationOrder) -> Result<Verification, OtherVerification>;
+
+    /// Asks for a cut, for a backup. It must not block.
+    fn begin_cut(&self, tag: CutTag);
+
+    /// Of the latest cut, if this node has it to hand. It may block.
+    fn snapshot(&self, partition: PartitionId) -> Option<Arc<Snapshot>>;
+
+    /// A step of sound records, unless this node's archive ends before them. It may block.
+    fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>>;
 }
 
 /// The way back for one call's reply. It never blocks, and works on any thread. Dropping it answers

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cluster::Serial;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Bytes;
+use hyper::client::conn::http2::SendRequest;
 use hyper::{Method, Request, StatusCode};
 use serde::de::DeserializeOwned;
 
@@ -12,7 +13,9 @@ use crate::link::silent;
 use crate::stream::REPLIES_BYTES_MAX;
 use crate::{Broken, Endpoint};
 
-const TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) type Requests = SendRequest<Full<Bytes>>;
 
 pub(crate) struct Failure {
     /// `None` unless the node answered, and refused.
@@ -34,25 +37,32 @@ impl Endpoint {
         path: &str,
         body: Vec<u8>,
     ) -> Result<(T, Serial), Failure> {
-        let request = Request::builder().method(method).uri(format!("https://{}{path}", self.address));
-        let request = request.body(Full::new(Bytes::from(body))).map_err(Broken::because)?;
-        let exchange = async {
+        let call = async {
             let (mut requests, serial) = self.speak_http2().await?;
-            let (head, body) = requests.send_request(request).await.map_err(Broken::because)?.into_parts();
-            let body = Limited::new(body, REPLIES_BYTES_MAX).collect().await;
-            Ok::<_, Broken>((
-                head.status,
-                body.map_err(|error| Broken(error.to_string()))?.to_bytes(),
-                serial,
-            ))
+            let json =
+                exchange(&mut requests, method, format!("https://{}{path}", self.address), body).await?;
+            Ok((serde_json::from_slice(&json).map_err(Broken::because)?, serial))
         };
-        let (status, json, serial) =
-            tokio::time::timeout(TIMEOUT, exchange).await.map_err(|_| silent())??;
-        if !status.is_success() {
-            let problem: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();
-            let why = Broken(problem["message"].as_str().unwrap_or(status.as_str()).to_owned());
-            return Err(Failure { status: Some(status), why });
-        }
-        Ok((serde_json::from_slice(&json).map_err(Broken::because)?, serial))
+        tokio::time::timeout(TIMEOUT, call).await.map_err(|_| silent())?
     }
+}
+
+/// One request on an open connection, and the body of its answer.
+pub(crate) async fn exchange(
+    requests: &mut Requests,
+    method: Method,
+    url: String,
+    body: Vec<u8>,
+) -> Result<Bytes, Failure> {
+    let request = Request::builder().method(method).uri(url).body(Full::new(Bytes::from(body)));
+    let answer = requests.send_request(request.map_err(Broken::because)?).await;
+    let (head, body) = answer.map_err(Broken::because)?.into_parts();
+    let body = Limited::new(body, REPLIES_BYTES_MAX).collect().await;
+    let body = body.map_err(|error| Broken(error.to_string()))?.to_bytes();
+    if !head.status.is_success() {
+        let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        let why = Broken(problem["message"].as_str().unwrap_or(head.status.as_str()).to_owned());
+        return Err(Failure { status: Some(head.status), why });
+    }
+    Ok(body)
 }

@@ -25,6 +25,7 @@
 
 mod accounts_file;
 mod answer;
+mod backup;
 mod client;
 mod follower;
 mod import;
@@ -39,6 +40,7 @@ mod verification;
 
 pub use accounts_file::{AccountsFile, BadFile};
 pub use answer::{BalanceAnswer, NoAnswer, TransferAnswer};
+pub use backup::BackupLine;
 pub use client::{Client, Options};
 pub use follower::Follower;
 pub use import::{ImportError, Tally, import};

@@ -34,6 +34,13 @@ impl Cluster {
     /// Writes the cluster file `file`, and beside it the certificates and keys. It overwrites nothing.
     /// The nodes' data folders are named, and left for the caller to found.
     pub fn create(file: &Path, partitions: NonZeroU16, nodes: Vec<NodePlan>) -> Result<Self, Error> {
+        let cluster = Self::reserve(file, partitions, nodes)?;
+        cluster.found_authority()?;
+        cluster.complete(rand::random())
+    }
+
+    /// Fails unless the layout is good and its places are free. It writes nothing.
+    pub(crate) fn reserve(file: &Path, partitions: NonZeroU16, nodes: Vec<NodePlan>) -> Result<Self, Error> {
         let cluster = Self::lay_out(&path::absolute(file).of_file("create", file)?, partitions, nodes);
         check_layout(&cluster)?;
         let own =
@@ -42,17 +49,21 @@ impl Cluster {
         if let Some(taken) = own.into_iter().chain(of_nodes).find(|path| path.exists()) {
             return Err(Error::Exists(taken.clone()));
         }
-
-        let (authority, issued) = Authority::generate(cluster.id)?;
-        replace(&cluster.ca_key, &issued.key, SECRET)?;
-        replace(&cluster.ca, &issued.cert, PUBLIC)?;
-        replace(&cluster.placement_key, &format!("{:032x}\n", rand::random::<u128>()), SECRET)?;
-        let nodes = cluster.nodes.iter().map(|node| Identity::Node(node.name.clone()));
-        for holder in nodes.chain([Identity::Operator(Default::default())]) {
-            cluster.issue_by(&authority, &holder, CERTIFICATE_DAYS)?;
-        }
-        cluster.save()?;
         Ok(cluster)
+    }
+
+    pub(crate) fn found_authority(&self) -> Result<(), Error> {
+        let (authority, issued) = Authority::generate(self.id)?;
+        replace(&self.ca_key, &issued.key, SECRET)?;
+        replace(&self.ca, &issued.cert, PUBLIC)?;
+        let nodes = self.nodes.iter().map(|node| Identity::Node(node.name.clone()));
+        let mut holders = nodes.chain([Identity::Operator(Default::default())]);
+        holders.try_for_each(|holder| self.issue_by(&authority, &holder, CERTIFICATE_DAYS).map(drop))
+    }
+
+    pub(crate) fn complete(self, placement_key: [u8; 16]) -> Result<Self, Error> {
+        replace(&self.placement_key, &format!("{:032x}\n", u128::from_be_bytes(placement_key)), SECRET)?;
+        self.save().map(|()| self)
     }
 
     fn lay_out(file: &Path, partitions: NonZeroU16, nodes: Vec<NodePlan>) -> Self {

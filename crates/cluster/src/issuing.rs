@@ -112,7 +112,7 @@ impl Cluster {
         Credentials::named(&self.folder().join("operator"), &name.to_string())
     }
 
-    fn register(&self) -> PathBuf {
+    pub(crate) fn register(&self) -> PathBuf {
         self.folder().join("issued")
     }
 }

@@ -19,6 +19,7 @@ mod objection;
 mod own;
 mod policy;
 mod policy_file;
+mod succession;
 mod tls;
 
 pub use authority::CERTIFICATE_DAYS;

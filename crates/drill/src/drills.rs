@@ -12,7 +12,7 @@ use crate::figures::{ms, seconds};
 use crate::overload::{self, Surge};
 use crate::stage::GLANCE;
 use crate::trial::Trial;
-use crate::{Figures, LATENCY_LIMIT, Stage, chaos, rolling};
+use crate::{Figures, LATENCY_LIMIT, Stage, chaos, restore, rolling};
 
 const STORM: Duration = Duration::from_secs(5);
 /// By then a failover is over, and what is left of the cluster must carry the whole load.
@@ -48,6 +48,8 @@ pub enum Drill {
     PowerLoss,
     /// Stop and start every process in turn. At most 50 ms without service, and p99 under 20 ms
     RollingRestart,
+    /// Back up twice, lose every disk, and restore. No outcome from before the last backup is lost
+    Restore,
     /// Kills, pauses, cuts, flapping and bad disks, drawn from the seed, amid cut-offs and account changes
     Chaos,
 }
@@ -72,6 +74,9 @@ impl Drill {
             (stage.progress)(&format!("waiting for {trouble}"));
             Ok(())
         })?;
+        if self == Self::Restore {
+            return restore::run(stage);
+        }
         if self == Self::Rejoin {
             build_backlog(&mut stage, options)?;
         }
@@ -115,6 +120,7 @@ impl Drill {
             Self::OldDisk => spoil_disks(trial),
             Self::PowerLoss => lose_power(trial),
             Self::RollingRestart => rolling::run(trial),
+            Self::Restore => unreachable!("it runs a trial of its own"),
             Self::Chaos => chaos::run(trial),
         }
     }

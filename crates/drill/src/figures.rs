@@ -9,6 +9,7 @@ use serde::{Serialize, Serializer};
 
 use crate::overload::SurgeFigures;
 use crate::plot::Plot;
+use crate::restore::RestoreFigures;
 use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
 
 const WINDOW: Duration = Duration::from_secs(10);
@@ -72,6 +73,8 @@ pub struct Figures {
     pub flood: Option<load::FloodFigures>,
     #[serde(flatten)]
     pub surge: Option<SurgeFigures>,
+    #[serde(flatten)]
+    pub restore: Option<RestoreFigures>,
     pub violations: u64,
     /// Targets of speed or size that were not met.
     pub missed: Vec<String>,
@@ -190,6 +193,7 @@ impl Figures {
             fault: FaultFigures::new(&timeline, span, marks),
             cutoffs: seen.cutoffs,
             flood: None,
+            restore: None,
             surge: seen.surge,
             violations: verdict.violations(),
             missed: seen.missed,

@@ -10,6 +10,7 @@ mod faults;
 mod figures;
 mod overload;
 mod plot;
+mod restore;
 mod rolling;
 mod stage;
 mod summary;

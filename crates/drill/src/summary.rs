@@ -69,6 +69,7 @@ impl Figures {
             rows.push(("Flood", format!("{sent_per_s} lookups/s from one member: {fates}")));
         }
         rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
+        rows.extend(self.restore.as_ref().map(|restore| ("Backups", restore.to_string())));
         rows.extend(self.costs().into_iter().flatten());
         if let Some(surge) = &self.surge {
             let SurgeFigures { surge_offered_per_s: offered, surge_final_per_s: answered, .. } = surge;
@@ -108,6 +109,6 @@ impl Figures {
     }
 }
 
-fn millis(time: Option<f64>) -> String {
+pub(crate) fn millis(time: Option<f64>) -> String {
     time.map_or("-".to_owned(), |time| format!("{time:.1} ms"))
 }

@@ -90,6 +90,13 @@ impl Trial {
         })
     }
 
+    /// Has every bank read its feed from the beginning, from now on.
+    pub fn follow_feeds(&mut self) -> Result<()> {
+        (self.stage.progress)("reading the feeds");
+        self.readers = Some(Readers::connect(&self.stage.cluster, &self.stage.load)?);
+        Ok(())
+    }
+
     pub fn now(&self) -> Duration {
         self.stream.elapsed()
     }

@@ -41,6 +41,12 @@ impl Lab {
             State::exists(folder),
             "there is no lab in {shown}; `meridian lab up --dir {shown}` makes one"
         );
+        Self::at(folder, program)
+    }
+
+    /// The folder is made if need be, and may have no lab yet.
+    pub fn at(folder: &Path, program: &Path) -> Result<Self> {
+        fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
         Ok(Self { folder: folder.canonicalize()?, program: program.to_owned(), group: 0 })
     }
 

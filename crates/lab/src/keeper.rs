@@ -49,8 +49,7 @@ impl Keeper {
     }
 
     fn start(folder: &Path, program: &Path, flags: &[&str]) -> Result<Self> {
-        fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
-        let mut lab = Lab { folder: folder.canonicalize()?, program: program.to_owned(), group: 0 };
+        let mut lab = Lab::at(folder, program)?;
         let mut command = lab.helper_command("keeper");
         let process =
             command.args(flags).stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0).spawn();

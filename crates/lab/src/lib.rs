@@ -19,6 +19,7 @@ mod machine;
 mod ports;
 mod process;
 mod pump;
+mod rebirth;
 mod relay;
 mod setup;
 mod state;

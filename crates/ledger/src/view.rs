@@ -5,12 +5,16 @@ use std::mem;
 use crate::partition::State;
 use crate::{
     Account, AccountId, ArchiveBatch, ArchiveDigest, ArchivePosition, Channel, Expected, IdState,
-    MissingHalf, Partition, PartitionId, Transfer, TransferId,
+    MissingHalf, Partition, PartitionId, Placement, Transfer, TransferId,
 };
 
 impl Partition {
     pub fn id(&self) -> PartitionId {
         self.state.post.id
+    }
+
+    pub fn placement(&self) -> Placement {
+        self.state.post.placement
     }
 
     /// The account as it stands here. Its balance is not a read: see [`crate::Reads`].

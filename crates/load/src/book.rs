@@ -15,6 +15,7 @@ use history::{
 use ledger::{AccountId, Action, TransferId};
 
 use crate::population::scramble;
+use crate::rollback::Rollback;
 use crate::{Job, Latencies, Population};
 
 /// One transfer in so many is submitted again at the end. A forgotten decline moves no money, so no
@@ -32,6 +33,7 @@ pub(crate) struct Book {
     /// For the same sample: each outcome told, and each credit seen in a feed.
     told: Vec<(TransferId, Time)>,
     fed: Vec<(TransferId, Time)>,
+    pub rollback: Rollback,
 }
 
 impl Book {
@@ -45,10 +47,12 @@ impl Book {
             to_ask_again: Vec::new(),
             told: Vec::new(),
             fed: Vec::new(),
+            rollback: Rollback::default(),
         }
     }
 
-    pub fn record_attempt(&mut self, attempt: Attempt) {
+    pub fn record_attempt(&mut self, mut attempt: Attempt) {
+        self.rollback.review(&mut attempt);
         let accounts = match attempt.request {
             Request::Transfer(transfer) => {
                 if let Some((at, Answer::Decided { .. })) = attempt.answer
@@ -91,6 +95,11 @@ impl Book {
         {
             self.file = Some(Err(error));
         }
+    }
+
+    /// Of the transfers that have been answered.
+    pub fn sample(&self) -> impl Iterator<Item = TransferId> {
+        self.told.iter().map(|&(id, _)| id)
     }
 
     /// A sample of the transfers, then a read of every account that was named. Also says how many.

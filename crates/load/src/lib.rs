@@ -19,6 +19,7 @@ mod pace;
 mod population;
 mod readers;
 mod retries;
+mod rollback;
 mod run;
 mod shape;
 mod stamps;

@@ -98,6 +98,10 @@ impl Load {
         lock(&self.book).as_ref().map(|book| book.feed_lags(since)).unwrap_or_default()
     }
 
+    pub(crate) fn with_book<T>(&self, read: impl FnOnce(&mut Book) -> T) -> Option<T> {
+        lock(&self.book).as_mut().map(read)
+    }
+
     pub(crate) fn take_attempts(&self) -> Vec<Attempt> {
         self.to_hand_in.as_ref().map_or_else(Vec::new, |kept| std::mem::take(&mut lock(kept)))
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::causes::Causes;
 use crate::grant::Grant;
-use crate::topology::{Members, NodeId, Site};
+use crate::topology::{GroupId, Members, NodeId, Site, Topology};
 use crate::voters::{NodeSet, Voters};
 
 /// The place of an entry, ordered as Raft orders logs.
@@ -119,6 +119,11 @@ impl Applied {
             facts: Facts { voters, possible_voters: voters.all(), ..Facts::default() },
             causes: Causes::default(),
         }
+    }
+
+    /// Where the log of a restored group starts. It is past the origin, so an empty disk must fetch a checkpoint.
+    pub fn restored(topology: &Topology, group: GroupId) -> Self {
+        Self { index: Position::ORIGIN.index + 1, ..Self::origin(topology.members(group)) }
     }
 
     /// One that knows nothing but an index, for testing code that only stores it.

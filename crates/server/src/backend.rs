@@ -1,16 +1,20 @@
 //! Where the front's calls go: nearly all to the engine, and an operator's long work to threads of its own.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
 
 use api::Responder;
+use ledger::{ArchivePosition, CutTag, PartitionId, Snapshot};
 use node::Input;
 use service::{Call, Caller, OtherVerification, Verification, VerificationOrder};
+use store::Store;
 
 use crate::inbox::{Arrival, Inbox};
 use crate::inspector::Inspector;
 
 pub(crate) struct Backend {
     pub inbox: Arc<Inbox>,
+    pub store: Arc<Store>,
     pub inspector: Inspector,
 }
 
@@ -29,5 +33,19 @@ impl api::Backend for Backend {
             self.inbox.push(Arrival::Input(Input::Inspect(order.id)));
         }
         Ok(progress)
+    }
+
+    fn begin_cut(&self, tag: CutTag) {
+        self.inbox.push(Arrival::Input(Input::Cut(tag)));
+    }
+
+    fn snapshot(&self, partition: PartitionId) -> Option<Arc<Snapshot>> {
+        let (reply, snapshot) = mpsc::channel();
+        self.inbox.push(Arrival::SnapshotWanted(partition, reply));
+        snapshot.recv().ok()
+    }
+
+    fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>> {
+        self.store.records(partition, wanted)
     }
 }

@@ -149,6 +149,10 @@ impl Engine {
             Arrival::DiskFailed(error) => {
                 return Err(error).context("stopping, as the disk can no longer be trusted");
             }
+            Arrival::SnapshotWanted(partition, reply) => {
+                let snapshot = self.node.ledger(partition).and_then(|ledger| ledger.snapshot().cloned());
+                snapshot.into_iter().for_each(|snapshot| drop(reply.send(snapshot)));
+            }
             Arrival::Link(peer, link) => *self.links.slot(peer).expect("only peers get links") = Some(link),
         }
         Ok(())

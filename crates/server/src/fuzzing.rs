@@ -41,7 +41,8 @@ fn messages(bytes: &[u8]) -> io::Result<Vec<Message>> {
 
 #[test]
 fn fuzz_the_hello() {
-    let (hello, mut silent) = (Hello { layout: *b"same", placement_key: *b"keys" }, Peer(&[], Vec::new()));
+    let (hello, mut silent) =
+        (Hello { cluster: [7; 16], layout: *b"same", placement_key: *b"keys" }, Peer(&[], Vec::new()));
     hello.exchange(&mut silent, Some(Purpose::Messages), |_, _| {}).unwrap_err();
     let ours = silent.1;
     let kinds = fuzz::run(20_000, vec![ours.clone()], spoil_bytes, |bytes| {

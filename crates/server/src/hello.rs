@@ -10,7 +10,7 @@ use replication::Location;
 use service::{RELEASE, Versions};
 
 /// Of all that passes between nodes, the entries of the logs included.
-const PROTOCOL: Versions = Versions::only(3);
+const PROTOCOL: Versions = Versions::only(4);
 
 /// The first thing that a node says. Its form never changes, so that any two releases can tell why they
 /// do not fit: three bytes of versions, and a name after its length.
@@ -62,13 +62,15 @@ pub(crate) enum Purpose {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hello {
+    /// A restored cluster has the authority of the old one, so a certificate does not tell the two apart.
+    pub cluster: [u8; 16],
     pub layout: [u8; 4],
     /// Zero for the witness, which does not have the key.
     pub placement_key: [u8; 4],
 }
 
 impl Hello {
-    pub fn new(Config { me, topology, placement, .. }: &Config) -> Self {
+    pub fn new(cluster: [u8; 16], Config { me, topology, placement, .. }: &Config) -> Self {
         let mut layout = crc32fast::Hasher::new();
         layout.update(&placement.partitions.get().to_le_bytes());
         for node in topology.nodes() {
@@ -79,7 +81,7 @@ impl Hello {
         }
         let placement_key =
             if topology.location(*me) == Location::Witness { 0 } else { placement.fingerprint() };
-        Self { layout: layout.finalize().to_le_bytes(), placement_key: placement_key.to_le_bytes() }
+        Self { cluster, layout: layout.finalize().to_le_bytes(), placement_key: placement_key.to_le_bytes() }
     }
 
     /// Both ends call this. Returns the purpose that the other end gave, which only a dialler does.
@@ -91,7 +93,7 @@ impl Hello {
         note: impl FnOnce(&Stream, &Release),
     ) -> io::Result<Option<Purpose>> {
         let head = [Release::own().encode(), vec![purpose.map_or(0, |purpose| purpose as u8)]].concat();
-        stream.write_all(&[&head[..], &self.layout, &self.placement_key].concat())?;
+        stream.write_all(&[&head[..], &self.cluster, &self.layout, &self.placement_key].concat())?;
         stream.flush()?;
         let release = Release::read(stream)?;
         note(stream, &release);
@@ -100,6 +102,9 @@ impl Hello {
             return Err(io::Error::new(io::ErrorKind::Unsupported, why));
         }
         let [purpose] = read(stream)?;
+        if read(stream)? != self.cluster {
+            return refuse("it belongs to another cluster, which this one was restored from or into");
+        }
         if read(stream)? != self.layout {
             return refuse("its cluster file lists other nodes or partitions than this node's");
         }

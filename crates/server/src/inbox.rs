@@ -6,9 +6,10 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
 use api::Responder;
+use ledger::{PartitionId, Snapshot};
 use node::Input;
 use replication::NodeId;
 use rustix::event::{EventfdFlags, eventfd};
@@ -20,6 +21,8 @@ pub(crate) enum Arrival {
     Calls(Caller, Vec<(Call, Responder)>),
     Input(Input),
     DiskFailed(store::Error),
+    /// The sender is dropped if there is none.
+    SnapshotWanted(PartitionId, mpsc::Sender<Arc<Snapshot>>),
     Link(NodeId, Box<Link>),
 }
 

@@ -23,6 +23,7 @@ mod link;
 mod peers;
 mod releases;
 mod replayers;
+mod seedbed;
 mod setup;
 mod signals;
 
@@ -43,6 +44,7 @@ use crate::engine::Engine;
 use crate::inbox::{Arrival, Inbox};
 use crate::inspector::Inspector;
 use crate::peers::Peers;
+pub use crate::seedbed::Seedbed;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -92,7 +94,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let peer_port = listen(&me.peer, options.listen, "peers")?;
     let releases = peers.releases();
     let inspector = Inspector::start(store.clone());
-    let backend = Backend { inbox: inbox.clone(), inspector: inspector.clone() };
+    let backend = Backend { inbox: inbox.clone(), store: store.clone(), inspector: inspector.clone() };
     let (_workers, replies) = front::start(api_port, api_tls, policy, backend)?;
     peers.start(peer_port, inbox.clone(), store.clone());
     let certificate = me.cert.clone();

@@ -62,7 +62,7 @@ impl Peers {
             |node: &cluster::Node| (via.get(&node.name).unwrap_or(&node.peer).clone(), node.server_name());
         Ok(Self(Arc::new(Directory {
             config: config.clone(),
-            hello: Hello::new(config),
+            hello: Hello::new(cluster.id.into_bytes(), config),
             gossip: Gossip::start(policy)?,
             releases: Arc::default(),
             complained: Mutex::default(),

@@ -11,6 +11,7 @@
 //! | `archive` | each partition's records for ever, and the index of its IDs |
 //! | `shipping` | copying from a peer, to catch up or to repair |
 //! | `inspect` | reading it all back, for `meridian verify` |
+//! | `seedbed` | filling a new folder from a backup |
 //! | `workers`, `upkeep` | the threads |
 
 mod archive;
@@ -22,20 +23,23 @@ mod folder;
 mod frame;
 mod inspect;
 mod log;
+mod seedbed;
 mod shelves;
 mod shipping;
 mod upkeep;
 mod workers;
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use ledger::{PartitionId, Proof};
+use ledger::{ArchivePosition, PartitionId, Proof};
 use node::disk::{Done, Finding, Job, Lookup, Stored};
 use service::ReplicaCheck;
 
+pub use archive::sound_records;
 use control::Control;
 pub use error::Error;
 use files::Reaper;
@@ -43,6 +47,7 @@ use folder::Folder;
 pub use folder::Identity;
 pub use inspect::{OnStep, check_folder, place_in_archive};
 use log::Log;
+pub use seedbed::Seedbed;
 use shelves::{Shelves, WITNESS_LOG_FILE_LEN};
 pub use shipping::{Peers, Stream};
 use workers::Queues;
@@ -109,6 +114,14 @@ impl Store {
     /// Checks a partition's checkpoint and finishes its proof, on the caller's thread. It can take hours.
     pub fn check(&self, proof: Proof, bytes_per_second: u64, on_step: &mut OnStep) -> ReplicaCheck {
         inspect::running(&self.shelves, proof, bytes_per_second, on_step)
+    }
+
+    /// A step of sound records, for a backup. `None` unless the partition is here, and has some of them.
+    pub fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>> {
+        let archive = &self.shelves.get(partition)?.archive;
+        let end = Some(wanted.end.min(archive.confirmed()))
+            .filter(|&end| wanted.start < end || wanted.is_empty())?;
+        archive.read_sound(wanted.start, end).ok().map(|batch| batch.bytes)
     }
 
     /// Answers a peer that called [`Peers::connect`], on the caller's thread. It can take minutes.

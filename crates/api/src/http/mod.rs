@@ -3,6 +3,7 @@
 //! Invariant: every error is JSON with a `reason` and a `message`. No handler uses an extractor that
 //! would refuse a request in words of its own.
 
+mod backup;
 mod batch;
 mod console;
 mod health;
@@ -58,6 +59,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .route("/v1/status", get(|session| async { status(session).await.map(Json) }))
         .route("/v1/losses", post(declare_lost))
         .merge(office::routes())
+        .merge(backup::routes())
         .route("/v1/policy", policy::route(policy))
         .route("/v1/verification", post(verification::verify))
         .route("/livez", get(health::live))

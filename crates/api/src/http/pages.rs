@@ -127,7 +127,7 @@ fn part(path: Part) -> String {
     path.map(|path| path.0).unwrap_or_default()
 }
 
-fn parameters<T: DeserializeOwned>(uri: &Uri) -> Result<T, Problem> {
+pub(super) fn parameters<T: DeserializeOwned>(uri: &Uri) -> Result<T, Problem> {
     let parsed = serde_urlencoded::from_str(uri.query().unwrap_or_default());
     parsed.map_err(|error| Problem::invalid("invalid_parameter", error.to_string()))
 }

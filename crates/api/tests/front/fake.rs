@@ -140,6 +140,20 @@ impl Backend for State {
         Err(OtherVerification)
     }
 
+    fn begin_cut(&self, _: ledger::CutTag) {}
+
+    fn snapshot(&self, _: ledger::PartitionId) -> Option<Arc<ledger::Snapshot>> {
+        None
+    }
+
+    fn records(
+        &self,
+        _: ledger::PartitionId,
+        _: std::ops::Range<ledger::ArchivePosition>,
+    ) -> Option<Vec<u8>> {
+        None
+    }
+
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {
         let mut desk = self.desk.lock().unwrap();
         desk.received += calls.len();

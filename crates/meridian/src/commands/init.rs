@@ -30,6 +30,18 @@ pub struct Args {
     /// The folder to write to
     #[arg(long)]
     dir: PathBuf,
+    #[command(flatten)]
+    machines: Machines,
+    /// How many partitions hold the accounts; it can never be changed [default: one for each machine of the sites]
+    #[arg(long, value_name = "N")]
+    partitions: Option<NonZeroU16>,
+    /// Issue this member's certificate too; repeat it for several
+    #[arg(long = "member", value_name = "N", value_parser = api::text::member)]
+    members: Vec<MemberId>,
+}
+
+#[derive(clap::Args)]
+pub struct Machines {
     /// Three or more machines in one data center
     #[arg(long, value_name = "MACHINE,...", required = true, value_delimiter = ',', value_parser = machine)]
     site_a: Vec<Machine>,
@@ -39,12 +51,6 @@ pub struct Args {
     /// A small machine at a third location
     #[arg(long, value_name = "MACHINE", value_parser = machine)]
     witness: Machine,
-    /// How many partitions hold the accounts; it can never be changed [default: one for each machine of the sites]
-    #[arg(long, value_name = "N")]
-    partitions: Option<NonZeroU16>,
-    /// Issue this member's certificate too; repeat it for several
-    #[arg(long = "member", value_name = "N", value_parser = api::text::member)]
-    members: Vec<MemberId>,
 }
 
 #[derive(Clone)]
@@ -66,17 +72,23 @@ fn machine(text: &str) -> Result<Machine, &'static str> {
     Ok(Machine { api: format!("{host}:{port}"), peer: format!("{host}:{}", port + 1) })
 }
 
-pub fn run(args: Args) -> anyhow::Result<Report> {
-    let plan = |name, site, Machine { api, peer }| NodePlan { name, site, api, peer };
-    let mut nodes = Vec::new();
-    for (site, machines) in [(Site::A, args.site_a), (Site::B, args.site_b)] {
-        nodes.extend(
-            (1..).zip(machines).map(|(number, machine)| plan(format!("{site}{number}"), site, machine)),
-        );
+impl Machines {
+    pub fn plans(self) -> Vec<NodePlan> {
+        let plan = |name, site, Machine { api, peer }| NodePlan { name, site, api, peer };
+        let mut nodes = Vec::new();
+        for (site, machines) in [(Site::A, self.site_a), (Site::B, self.site_b)] {
+            nodes.extend(
+                (1..).zip(machines).map(|(number, machine)| plan(format!("{site}{number}"), site, machine)),
+            );
+        }
+        nodes.push(plan("witness".into(), Site::Witness, self.witness));
+        nodes
     }
-    let partitions = args.partitions.map_or_else(|| u16::try_from(nodes.len())?.try_into(), Ok)?;
-    nodes.push(plan("witness".into(), Site::Witness, args.witness));
+}
 
+pub fn run(args: Args) -> anyhow::Result<Report> {
+    let nodes = args.machines.plans();
+    let partitions = args.partitions.map_or_else(|| u16::try_from(nodes.len() - 1)?.try_into(), Ok)?;
     let mut cluster = Cluster::create(&args.dir.join("cluster.json"), partitions, nodes)?;
     server::found(&cluster)?;
     cluster.issue_members(args.members)?;
@@ -84,18 +96,27 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     Ok(Report::new(&json, next_steps(&cluster, &args.dir)))
 }
 
-fn next_steps(cluster: &Cluster, dir: &Path) -> String {
-    let (id, partitions, dir) = (cluster.id, cluster.partitions, dir.display());
+pub fn parcel_steps(cluster: &Cluster, dir: &Path) -> String {
     let machines: String =
         cluster.nodes.iter().map(|node| format!("  {:<8} {}\n", node.name, node.api)).collect();
     format!(
         "\
+{machines}
+1. Make a parcel for each machine:  meridian pack --cluster {}/cluster.json
+2. Move each to its machine, and run there:  meridian install NAME.tar && systemctl enable --now meridian
+",
+        dir.display()
+    )
+}
+
+fn next_steps(cluster: &Cluster, dir: &Path) -> String {
+    let (id, partitions, steps, dir) =
+        (cluster.id, cluster.partitions, parcel_steps(cluster, dir), dir.display());
+    format!(
+        "\
 Created cluster {id}, with {partitions} partitions, in {dir}.
 
-{machines}
-1. Make a parcel for each machine:  meridian pack --cluster {dir}/cluster.json
-2. Move each to its machine, and run there:  meridian install NAME.tar && systemctl enable --now meridian
-3. Issue the certificates that you need with `meridian certs issue`. Then keep {dir}/authority
+{steps}3. Issue the certificates that you need with `meridian certs issue`. Then keep {dir}/authority
    offline, as it can make any certificate.
 
 docs/deployment.md has every step.

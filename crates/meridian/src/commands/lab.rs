@@ -11,6 +11,7 @@ use lab::{Farewell, Keeper, Lab, Link, Plan, Roster, Target};
 use load::Population;
 use serde_json::json;
 
+use super::backup::Which;
 use crate::progress::Progress;
 use crate::report::Report;
 
@@ -77,6 +78,17 @@ enum Action {
         #[command(flatten)]
         folder: Folder,
     },
+    /// Make the lab a new cluster, restored from a backup of its own; or make a new lab from any backup
+    #[command(after_help = "Example:\n  meridian lab restore --from backups --dir lab")]
+    Restore {
+        /// The folder of backups
+        #[arg(long, value_name = "DIR")]
+        from: PathBuf,
+        #[command(flatten)]
+        which: Which,
+        #[command(flatten)]
+        folder: Folder,
+    },
     /// End every process; the folder stays, and `up` starts it again
     #[command(after_help = AFTER_HELP)]
     Down(Folder),
@@ -122,7 +134,7 @@ struct Up {
     shape: Shape,
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 #[group(id = "shape")]
 pub struct Shape {
     /// How many machines a new lab has in each site; with over three, each holds only some partitions [default: 3]
@@ -174,6 +186,7 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Heal { link, folder } => {
             folder.apply(&[link.0, link.1], |lab| lab.heal(link), format!("healed {link}"))
         }
+        Action::Restore { from, which, folder } => restore(&from, &which, folder),
         Action::Down(folder) => folder.apply(&[], Lab::down, "the lab is down".to_owned()),
         Action::Relay(folder) => lab::run_relay(&folder.dir).map(|()| Report::new(&(), "")),
         Action::Keeper { remove, folder } => {
@@ -218,6 +231,13 @@ pub fn bring_up(
     keeper.lab().prepare(plan)?;
     keeper.lab().up(|trouble| progress.show(&format!("starting the lab: waiting for {trouble}")))?;
     Ok(keeper)
+}
+
+fn restore(from: &Path, which: &Which, folder: Folder) -> Result<Report> {
+    which.if_sound(&backup::Folder::new(from), |checked, progress| {
+        Lab::at(&folder.dir, &current_exe()?)?.restore_backup(checked, progress)?;
+        up(Up { folder, accounts: None, sample: None, shape: Shape::default() })
+    })
 }
 
 fn up(Up { folder, accounts, sample, shape }: Up) -> Result<Report> {

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod audit;
+mod backup;
 mod balance;
 mod bench;
 mod certs;
@@ -22,6 +23,7 @@ mod lookup;
 mod members;
 mod node;
 mod pack;
+mod restore;
 mod simulate;
 mod statement;
 mod status;
@@ -53,6 +55,8 @@ pub enum Command {
     Drain(drain::DrainArgs),
     Evict(drain::EvictArgs),
     DeclareLost(declare_lost::Args),
+    Backup(backup::Args),
+    Restore(restore::Args),
     Lab(lab::Args),
     Bench(bench::Args),
     Drill(drill::Args),
@@ -87,6 +91,8 @@ impl Command {
             Self::Drain(args) => drain::drain(args),
             Self::Evict(args) => drain::evict(args),
             Self::DeclareLost(args) => declare_lost::run(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Restore(args) => restore::run(args),
             Self::Lab(args) => lab::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Drill(args) => drill::run(args),

@@ -79,6 +79,13 @@ fn every_process_can_be_restarted_in_turn() {
 }
 
 #[test]
+fn a_restored_cluster_keeps_every_outcome_from_before_its_backup() {
+    let report = drill("restore --seconds 4");
+    assert!(report["looked_up"] != 0 && report["sent_again"] != 0, "{report:#}");
+    assert_eq!(report["verdict"]["checked"]["feeds_ended"], 140);
+}
+
+#[test]
 fn service_returns_by_itself_after_chaos() {
     let checked = &drill("chaos --seed 1 --seconds 15")["verdict"]["checked"];
     assert!(

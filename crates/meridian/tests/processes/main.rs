@@ -2,6 +2,7 @@
 //!
 //! These tests judge answers and the return of service, never speed, so they hold on a small machine.
 
+mod backups;
 mod certificates;
 mod document;
 mod drills;

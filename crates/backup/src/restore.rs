@@ -1,0 +1,97 @@
+//! Founds a new cluster on a backup that has been checked.
+//!
+//! It keeps the placement key, so IDs and cursors mean what they did. With the authority it keeps members' and
+//! operators' certificates too. Old nodes are kept out twice over: the cluster has a new ID, which peers and data
+//! folders are held to, and every node's certificate that was ever issued is revoked in it.
+
+use std::num::NonZeroU32;
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Result, ensure};
+use cluster::{Amendment, Cluster, Identity, NodePlan, PolicyFile, Site, Stamp};
+use ledger::{Life, Partition};
+use server::Seedbed;
+
+use crate::crew::Crew;
+use crate::manifest::checksum;
+use crate::{Checked, Manifest, Progress};
+
+pub struct Destination<'a> {
+    /// The new cluster file. Nothing is overwritten.
+    pub file: &'a Path,
+    pub nodes: Vec<NodePlan>,
+    /// Whose authority and certificates to keep. With none, everyone needs a new certificate.
+    pub predecessor: Option<&'a Cluster>,
+    /// The nodes that get the data, if not all. The others start empty, and copy it from these.
+    pub fill: Vec<String>,
+}
+
+impl Manifest {
+    /// Under another authority, its revocations would be void and its members strangers.
+    pub fn ensure_is_of(&self, predecessor: &Cluster) -> Result<()> {
+        ensure!(
+            checksum(fs_err::read(&predecessor.ca)?) == self.authority,
+            "{} has another authority than the cluster {} that was backed up",
+            predecessor.file.display(),
+            self.cluster
+        );
+        Ok(())
+    }
+}
+
+impl Checked {
+    pub fn restore(mut self, destination: Destination, progress: Progress) -> Result<Cluster> {
+        let Destination { file, nodes, predecessor, fill } = destination;
+        let mut former_nodes = Vec::new();
+        if let Some(predecessor) = predecessor {
+            self.manifest.ensure_is_of(predecessor)?;
+            former_nodes = predecessor.issued()?;
+            former_nodes.retain(|certificate| matches!(certificate.identity, Identity::Node(_)));
+        }
+        let at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let revoke = former_nodes.iter().map(|certificate| certificate.serial).collect();
+        self.manifest
+            .policy
+            .amend(Amendment { revoke, ..Amendment::default() }, Stamp { at_ms, by: Default::default() });
+        let life = Life(rand::random::<NonZeroU32>());
+        self.ledgers.iter_mut().for_each(|ledger| ledger.begin_life(life));
+
+        let cluster = Cluster::create_successor(file, self.ledgers[0].placement(), nodes, predecessor)?;
+        fill.iter().try_for_each(|name| cluster.node(name).map(drop))?;
+        let is_filled = |node: &&cluster::Node| {
+            fill.is_empty() || node.site == Site::Witness || fill.contains(&node.name)
+        };
+        let filled: Vec<_> = cluster.nodes.iter().filter(is_filled).collect();
+        let beds = filled.iter().map(|node| Seedbed::new(&cluster, node)).collect::<Result<Vec<_>>>()?;
+        // Before the data, so that no folder can serve without it.
+        for node in filled {
+            PolicyFile::open(&node.data)?.change(|policy| policy.merge(self.manifest.policy.clone()))?;
+        }
+        self.plant(&beds, progress)?;
+        Ok(cluster)
+    }
+
+    fn plant(&self, beds: &[Seedbed], progress: Progress) -> Result<()> {
+        let mut jobs = Vec::new();
+        for (ledger, archive) in self.ledgers.iter().zip(&self.archives) {
+            let holders: Vec<_> = beds.iter().filter(|bed| bed.holds(ledger.id())).collect();
+            ensure!(
+                !holders.is_empty(),
+                "none of the nodes to fill holds partition {}; name more",
+                ledger.id().0
+            );
+            jobs.extend(holders.into_iter().map(|bed| (bed, ledger, archive)));
+        }
+        let total = jobs.iter().map(|(_, ledger, _)| ledger.archive_end().0).sum();
+        let plant = |(bed, ledger, archive): (&Seedbed, &Partition, &crate::archive::Archive),
+                     crew: &Crew| {
+            let batches = archive.batches().map(|batch| {
+                let batch = batch?;
+                crew.advance(batch.bytes.len()).map(|()| batch)
+            });
+            bed.plant(ledger, batches)
+        };
+        Crew::new("writing the nodes' data", total).run(jobs, progress, plant).map(drop)
+    }
+}

@@ -1,0 +1,65 @@
+//! Creates the files of a cluster that takes over another's ledger, from a backup.
+
+use std::fs;
+use std::path::Path;
+
+use ledger::Placement;
+
+use crate::authority::{Authority, CERTIFICATE_DAYS};
+use crate::error::OfFile;
+use crate::files::{PUBLIC, SECRET, replace};
+use crate::{Cluster, Credentials, Error, Identity, NodePlan};
+
+impl Cluster {
+    /// Like [`Self::create`], with a given placement key. With a `predecessor` it has a copy of that one's
+    /// authority, operators and members, so only the nodes' certificates are new.
+    pub fn create_successor(
+        file: &Path,
+        placement: Placement,
+        nodes: Vec<NodePlan>,
+        predecessor: Option<&Self>,
+    ) -> Result<Self, Error> {
+        let inherited =
+            predecessor.map(|it| Authority::load(it).map(|authority| (it, authority))).transpose()?;
+        let mut cluster = Self::reserve(file, placement.partitions, nodes)?;
+        match inherited {
+            Some((predecessor, authority)) => {
+                cluster.inherit(predecessor)?;
+                for node in &cluster.nodes {
+                    cluster.issue_by(&authority, &Identity::Node(node.name.clone()), CERTIFICATE_DAYS)?;
+                }
+            }
+            None => cluster.found_authority()?,
+        }
+        cluster.complete(placement.key)
+    }
+
+    /// Keys that have been handed to their holders are not there to copy.
+    fn inherit(&mut self, predecessor: &Self) -> Result<(), Error> {
+        copy(&predecessor.ca, &self.ca, PUBLIC)?;
+        copy(&predecessor.ca_key, &self.ca_key, SECRET)?;
+        for certificate in predecessor.issued()? {
+            let name = format!("{}.pem", certificate.serial);
+            copy(&predecessor.register().join(&name), &self.register().join(name), PUBLIC)?;
+            if matches!(certificate.identity, Identity::Node(_)) {
+                continue;
+            }
+            let (theirs, ours) =
+                (predecessor.files_of(&certificate.identity)?, self.files_of(&certificate.identity)?);
+            let Credentials { cert, key } = &ours;
+            for (from, to, mode) in [(&theirs.cert, cert, PUBLIC), (&theirs.key, key, SECRET)] {
+                if from.exists() {
+                    copy(from, to, mode)?;
+                }
+            }
+            if let Identity::Member(member) = certificate.identity {
+                self.members.insert(member, ours);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn copy(from: &Path, to: &Path, mode: u32) -> Result<(), Error> {
+    replace(to, &fs::read_to_string(from).of_file("copy", from)?, mode)
+}

@@ -1,0 +1,73 @@
+//! `meridian restore`
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use backup::{Destination, Folder};
+use cluster::Cluster;
+use serde_json::json;
+
+use super::backup::{Which, describe};
+use super::init::{Machines, parcel_steps};
+use crate::report::Report;
+
+const AFTER_HELP: &str = "\
+A MACHINE is written as for `meridian init`. All that the old cluster did after the backup is lost, so stop
+it for good first. Its nodes cannot join the new one, but while they run they answer members.
+
+Example:
+  meridian restore --from /backups/prod --succeeds prod/cluster.json --dir prod2 \\
+      --site-a 10.1.0.1,10.1.0.2,10.1.0.3 --site-b 10.2.0.1,10.2.0.2,10.2.0.3 --witness witness.example.com";
+
+/// Create a new cluster from a backup: its file, its nodes' certificates, and their data folders
+///
+/// It checks the backup first, calls no machine, and overwrites nothing.
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// The folder of backups
+    #[arg(long, value_name = "DIR")]
+    from: PathBuf,
+    #[command(flatten)]
+    which: Which,
+    /// The old cluster's file, with its `authority` and `issued` beside it. Members keep their certificates
+    #[arg(long, value_name = "FILE", required_unless_present = "new_authority")]
+    succeeds: Option<PathBuf>,
+    /// The old authority is lost or stolen. Every member and operator needs a new certificate
+    #[arg(long, conflicts_with = "succeeds")]
+    new_authority: bool,
+    /// The folder to write to
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    machines: Machines,
+    /// Write the data for these nodes only; the others start empty, and copy it from them [default: all]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    fill: Vec<String>,
+}
+
+pub fn run(Args { from, which, succeeds, dir, machines, fill, .. }: Args) -> Result<Report> {
+    let predecessor = succeeds.as_deref().map(Cluster::load).transpose()?;
+    let file = dir.join("cluster.json");
+    anyhow::ensure!(!file.exists(), "{} exists; restore into a new folder", file.display());
+    which.if_sound(&Folder::new(&from), |checked, progress| {
+        let (mut json, text) = describe(&checked);
+        let destination =
+            Destination { file: &file, nodes: machines.plans(), predecessor: predecessor.as_ref(), fill };
+        let cluster = checked.restore(destination, progress)?;
+        json["restored"] = json!({ "cluster": cluster.file, "id": cluster.id, "nodes": cluster.nodes });
+        let certificates = match predecessor {
+            Some(_) => "Revoke again any certificate that was revoked after the backup",
+            None => "Issue every member a certificate with `meridian certs issue`",
+        };
+        let text = format!(
+            "{text}\nRestored it as cluster {}, in {}.\n\n{}3. {certificates}.\n\
+             4. Tell the members to send again all that they sent since shortly before that time.\n\n\
+             docs/operations.md has every step.",
+            cluster.id,
+            dir.display(),
+            parcel_steps(&cluster, &dir)
+        );
+        Ok(Report::new(&json, text))
+    })
+}

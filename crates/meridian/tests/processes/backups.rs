@@ -1,0 +1,172 @@
+//! Backups are taken, damaged and restored, as an operator would and as an operator should not.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::{Value, json};
+use service::Caller;
+
+use crate::harness::{LIGHT_LOAD, Room, https, member, until};
+
+const TAKE: &str = "backup take --to backups --cluster lab.json";
+const ID: &str = "--id 0c0ffee0-0000-4000-8000-00000000000";
+
+/// Member 7 has account 1, with 100. Member 8 has account 2, and member 9 account 3.
+fn three_banks() -> Room {
+    let room = Room::new();
+    let accounts = "account,member,opening_balance,overdraft_limit\n1,7,100,0\n2,8,0,0\n3,9,0,0\n";
+    fs::write(room.folder().join("accounts.csv"), accounts).unwrap();
+    room.succeed("lab up --dir . --accounts accounts.csv");
+    room
+}
+
+/// The answer, be it yes or no.
+fn ask(room: &Room, words: &str) -> Value {
+    room.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish().1
+}
+
+fn pay(room: &Room, id: u8, amount: u64) -> Value {
+    ask(room, &format!("transfer --debit 1 --credit 2 --amount {amount} {ID}{id} --member 7"))
+}
+
+#[test]
+fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after() {
+    let room = three_banks();
+    assert_eq!([&pay(&room, 1, 30)["outcome"], &pay(&room, 2, 90)["outcome"]], ["settled", "declined"]);
+    ask(&room, "cutoff take");
+    assert_eq!(room.succeed(TAKE)["builds_on"], json!([]));
+    for change in ["accounts fund 1 --amount 500", "accounts set-limit 2 --limit 40", "accounts block 3"] {
+        room.succeed(&format!("{change} --cluster lab.json --timeout 60"));
+    }
+    room.succeed("certs revoke --member 9 --cluster lab.json");
+    room.succeed("limits set 8 --reads 5000 --cluster lab.json");
+    let pasts = ["audit", "cutoff show 1", "statement 1", "balance 2", "balance 3"];
+    let (before, within) = (pasts.map(|it| ask(&room, it)), ask(&room, "feed --member 8")["next"].clone());
+    let second = room.succeed(TAKE);
+    assert!(second["builds_on"] == json!([1]) && second["new_bytes"].as_u64() < second["bytes"].as_u64());
+    pay(&room, 3, 5);
+    let beyond = ask(&room, "feed --member 8")["next"].clone();
+
+    room.succeed("lab wipe all --dir .");
+    room.succeed("lab restore --from backups --dir .");
+    assert_eq!(pasts.map(|it| ask(&room, it)), before);
+    assert_eq!(ask(&room, &format!("lookup {}3", &ID[5..]))["reason"], "unknown_transfer");
+    let feed = |cursor: &Value| ask(&room, &format!("feed --member 8 --after {}", cursor.as_str().unwrap()));
+    assert_eq!(feed(&beyond)["reason"], "cursor_lost");
+    for (again, outcome) in [(pay(&room, 1, 30), "settled"), (pay(&room, 2, 90), "declined")] {
+        assert_eq!((&again["outcome"], &again["replayed"]), (&json!(outcome), &json!(true)));
+    }
+    assert_eq!(pay(&room, 4, 7)["replayed"], false);
+    until(|| feed(&within)["postings"][0]["balance"] == "37");
+    assert_eq!(feed(&beyond)["reason"], "cursor_lost");
+    let at_a1 = |caller, request| https(&room.cluster(), caller, "a1", request, &Value::Null).unwrap().1;
+    assert_eq!(at_a1(member(9), "GET /livez")["reason"], "certificate_revoked");
+    assert_eq!(at_a1(Caller::Operator, "GET /v1/policy")["limits"]["8"]["limit"]["reads_per_s"], 5000);
+    assert_eq!(room.succeed(TAKE)["builds_on"], json!([1, 2]), "its history goes on from the backup's");
+}
+
+#[test]
+fn after_a_restore_of_an_earlier_backup_the_next_builds_on_no_other_history() {
+    let room = three_banks();
+    room.succeed(TAKE);
+    pay(&room, 1, 30);
+    room.succeed(TAKE);
+    room.succeed("lab restore --from backups --backup 1 --dir .");
+    // Its records are as long as those that it stands in for.
+    pay(&room, 1, 31);
+    let third = room.succeed(TAKE);
+    assert!(third["builds_on"] == json!([]) && third["began_afresh"].is_string(), "{third}");
+    assert_eq!(room.succeed("backup check backups")["contents"]["transfers"], 1);
+}
+
+#[test]
+fn an_old_node_cannot_join_the_restored_cluster_and_an_empty_one_gets_the_restored_ledger() {
+    let room = three_banks();
+    room.succeed(TAKE);
+    room.succeed("lab restore --from backups --dir .");
+    room.succeed("lab wipe b1 --dir .");
+    let old_data = "node --name b1 --cluster lab.json --data former/1/nodes/b1/data";
+    room.refuse(old_data, "of cluster");
+
+    let is_up = || room.succeed("status --cluster lab.json")["nodes"][3]["up"] == true;
+    until(|| !is_up());
+    let old_node = room.spawn("node --name b1 --cluster former/1/lab.json");
+    let said = |words| fs::read_to_string(room.lab().log_file("a1")).unwrap().contains(words);
+    until(|| said("another cluster"));
+    assert!(!is_up());
+    drop(old_node);
+    let old_certificate = cluster::Certificate::load(&room.folder().join("former/1/nodes/b1/node.pem"));
+    let policy = https(&room.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null).unwrap().1;
+    assert!(policy["revoked"][old_certificate.unwrap().serial.to_string()].is_object());
+
+    room.succeed("lab up --dir .");
+    assert_eq!(pay(&room, 1, 100)["outcome"], "settled");
+    room.succeed("verify --cluster lab.json");
+}
+
+#[test]
+fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
+    let room = three_banks();
+    room.succeed(TAKE);
+    pay(&room, 1, 30);
+    room.succeed(TAKE);
+    room.succeed("lab down --dir .");
+    let flip = |file: &Path| {
+        let mut bytes = fs::read(file).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(file, bytes).unwrap();
+    };
+    let truncate = |file: &Path| fs::write(file, &fs::read(file).unwrap()[2..]).unwrap();
+    let remove = |file: &Path| fs::remove_file(file).unwrap();
+    let [first, second] = ["000001", "000002"].map(|it| fs::read_dir(room.folder().join("backups").join(it)));
+    let records =
+        first.unwrap().map(|it| it.unwrap().path()).filter(|it| it.extension().unwrap() == "records");
+    for file in records.chain(second.unwrap().map(|it| it.unwrap().path())) {
+        let sound = fs::read(&file).unwrap();
+        for spoil in [flip, truncate, remove].iter().skip(if sound.is_empty() { 2 } else { 0 }) {
+            spoil(&file);
+            let (status, report) = room.spawn("backup check backups").finish();
+            assert!(
+                status == Some(1) && file.ends_with(report["file"].as_str().unwrap()),
+                "{file:?}: {report}"
+            );
+            fs::write(&file, &sound).unwrap();
+        }
+    }
+
+    let restore = "restore --from backups --succeeds lab.json --dir new --site-a h1,h2,h3 --site-b h4,h5,h6 --witness h7";
+    flip(&room.folder().join("backups/000002/0.snapshot"));
+    assert_eq!(room.spawn(restore).finish().0, Some(1));
+    assert!(!room.folder().join("new").exists());
+    room.succeed(&format!("{restore} --backup 1 --fill a1"));
+    let has_data = |node| room.folder().join(format!("new/nodes/{node}/data/checkpoints/0")).exists();
+    assert_eq!(["a1", "a2"].map(has_data), [true, false]);
+}
+
+#[test]
+fn a_backup_outlasts_its_nodes_and_one_that_is_interrupted_spoils_nothing() {
+    let room = Room::new();
+    room.succeed("lab up --dir . --sample 200000");
+    room.succeed(TAKE);
+    let load = room.spawn(&format!("bench --cluster lab.json --seconds 5 {LIGHT_LOAD}")).under_way();
+    let slowly = format!("{TAKE} --full --mb-per-s 1");
+    let copied = || {
+        let files = fs::read_dir(room.folder().join("backups/partial")).into_iter().flatten();
+        files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>()
+    };
+    let interrupted = room.spawn(&slowly);
+    until(|| copied() > 0);
+    room.refuse(TAKE, "another backup");
+    drop(interrupted);
+    assert_eq!(room.succeed("backup check backups")["backup"], 1);
+
+    let (left, resumed) = (copied(), room.spawn(&slowly));
+    until(|| copied() > left);
+    room.succeed("lab kill a --dir .");
+    room.succeed("lab pause b1 --dir .");
+    assert_eq!(resumed.finish().1["backup"], 2);
+    room.succeed("lab up --dir .");
+    assert_eq!(room.succeed("backup check backups")["contents"]["accounts"], 201_000);
+    load.keeps_the_promises();
+}
