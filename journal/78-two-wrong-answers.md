@@ -46,4 +46,20 @@ A third reader went through [35](35-one-round.md) against P1 to P7, and found no
 - a hand-over that is abandoned, leaving messages in hand that never reach the log (proposals wait, and are never dropped within a term);
 - a huge credit that overtakes a foreseen one at a new leader, and a second reservation of a debit whose ending is in hand.
 
-Reading is not proof: the first fix there had also looked whole.
+Reading is not proof: the first fix there had also looked whole. So we asked why no seed had found its three bugs. Random faults strike
+machines and links, and those bugs need one *channel* that lags, or a leader that is deposed and not told. The script
+`channels_lag_while_leaders_are_deposed_in_secret` draws only such moves, 60 a run, under load. We removed each rule in turn:
+
+| Removed | Random seeds, of 1,600 ([35](35-one-round.md)) | This script, of 200 |
+|---|---|---|
+| A new leader holds reads back | 14 | 31 |
+| A new leader holds debits back | 1 | 2 |
+| Only listed accounts are foreseen | 1 | 2 |
+| The list does not age before the fence closes | 0 | 3 |
+| No credit is foreseen beyond an echo | 0 | 29 |
+| The first debit vote is the one foreseen | 0 | 12 |
+| A deposed leader drops a delivery that is ahead of it (the third bug) | found by reading | 10 |
+| No ending is foreseen beyond an echo (the first two) | found by reading | **0** |
+
+The last row still rests on its own scripts. With every rule in place, at `8297919`, 5,000 further seeds broke nothing. They held
+59,311 elections and 1,546,795 answers after one round, and in 861 of them a change waited for debits.

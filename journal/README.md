@@ -63,4 +63,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [58 Watching a node](58-watching-a-node.md): a tenth of a microsecond a transfer, and a log that is also the timeline.
 - [59 The console](59-the-console.md): a login with no cookie and no new port, and the false things that its screenshots showed.
 - [60 The second audit](60-the-second-audit.md): traffic aimed at the instant after an answer, and three bugs that only reading found.
-- [78 Two wrong answers](78-two-wrong-answers.md): a change that now waits for its debits, and a feed called complete after an override.
+- [78 Two wrong answers](78-two-wrong-answers.md): a change that now waits for its debits, a feed called complete after an override, and chance aimed at the one round.
