@@ -25,7 +25,7 @@ pub struct Contents {
     pub accounts: u64,
     /// Settled or declined.
     pub transfers: u64,
-    /// Those of them that were in flight at the cut.
+    /// Those of them that had committed at the cut, and were not yet recorded in full.
     pub finished_after_the_cut: u64,
     pub postings: u64,
     pub cutoffs: u64,

@@ -39,20 +39,27 @@ impl Source {
         }
     }
 
-    /// Every partition's snapshot of one cut that was begun during this call.
+    /// Every partition's snapshot of a cut in which all that was acknowledged before this call has committed.
     pub fn cut(&mut self, progress: Progress) -> Result<Vec<Snapshot>> {
-        let started = Instant::now();
+        let (started, mut first) = (Instant::now(), None::<Vec<Snapshot>>);
         loop {
-            match self.try_cut() {
-                Err(trouble) if started.elapsed() < self.patience => {
-                    progress(&format!("waiting for a cut: {trouble}"));
-                    // A node that is cut off from the others takes the request, and cannot pass it on.
-                    self.current = rand::random_range(0..self.lines.len());
+            let trouble = match (self.try_cut(), &first) {
+                (Ok(cut), Some(first)) if Snapshot::covers(&cut, first) => return Ok(cut),
+                (Ok(_), Some(_)) => anyhow!("some partition is behind with the others' messages"),
+                (Ok(cut), None) => {
+                    first = Some(cut);
+                    continue;
                 }
-                cut => {
-                    return cut.map_err(|it| it.context("the cluster makes no cut; see `meridian status`"));
-                }
-            }
+                (Err(trouble), _) => trouble,
+            };
+            ensure!(
+                started.elapsed() < self.patience,
+                trouble.context("the cluster makes no cut; see `meridian status`")
+            );
+            progress(&format!("waiting for a cut: {trouble}"));
+            // A node that is cut off from the others takes the request, and cannot pass it on.
+            self.current = rand::random_range(0..self.lines.len());
+            sleep(ROUND_GAP);
         }
     }
 

@@ -57,6 +57,13 @@ impl Channel {
         self.outbox.push_back(message);
     }
 
+    /// For a `revival`. The other messages keep their numbers.
+    pub(crate) fn blank_out_votes(&mut self) {
+        let votes =
+            self.outbox.iter_mut().filter(|it| matches!(it, Message::HomeVote(..) | Message::DebitVote(..)));
+        votes.for_each(|vote| *vote = Message::Blank);
+    }
+
     /// Returns the messages that are next in order.
     pub(crate) fn accept(&mut self, mut delivery: Delivery) -> Vec<Message> {
         if let Some(done) = delivery.received.checked_sub(self.acknowledged) {

@@ -69,7 +69,7 @@ pub(crate) enum Message {
     /// The sender has entered this round of inspection.
     Inspect(PartitionId, Round),
     /// Says nothing. Its delivery brings the number of a new cut to a partition that is idle.
-    Cut,
+    Blank,
 }
 
 /// A decision, and the call that brought it about. For any other call it is a replay.

@@ -88,6 +88,15 @@ impl Debits {
         self.lines.keys().copied().collect()
     }
 
+    pub fn reservations(&self) -> Vec<Transfer> {
+        self.holds.iter().filter(|(_, hold)| !matches!(hold, Hold::Parked)).map(|(&it, _)| it).collect()
+    }
+
+    pub fn forget_parked(&mut self) {
+        self.holds.retain(|_, hold| !matches!(hold, Hold::Parked));
+        self.lines.values_mut().for_each(|line| line.parked.clear());
+    }
+
     /// Puts a debit at the back of its account's line, unless it is parked or reserved already.
     pub fn arrive(&mut self, request: Request) {
         let indexmap::map::Entry::Vacant(hold) = self.holds.entry(request.transfer) else { return };

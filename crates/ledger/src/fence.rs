@@ -43,6 +43,14 @@ impl Fence {
         self.waiting.len()
     }
 
+    pub fn holds_a_credit(&self) -> bool {
+        self.waiting.iter().any(|action| matches!(action, Fenced::Credit(_)))
+    }
+
+    pub fn forget_credits(&mut self) {
+        self.waiting.retain(|action| !matches!(action, Fenced::Credit(_)));
+    }
+
     /// Returns the number of the mark to send to all partitions, unless one is out already. That one will
     /// do, since nobody foresees beyond its echoes until it has closed.
     pub fn open(&mut self, partitions: usize, action: Option<Fenced>) -> Option<u64> {

@@ -36,6 +36,10 @@ impl Home {
         Self { claims: self.claims.clone(), recent: self.recent.emptied_at(end) }
     }
 
+    pub fn forget_claims(&mut self) {
+        self.claims.clear();
+    }
+
     pub fn open_claims(&self) -> usize {
         self.claims.len()
     }

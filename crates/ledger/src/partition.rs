@@ -173,7 +173,7 @@ impl Partition {
             Message::Office(note) => return self.read_note(note, events),
             Message::Mark(from, number) => return self.state.post.send_to(from, Message::Echo(number)),
             Message::Inspect(from, round) => return self.hear_of_inspection(from, round),
-            Message::Cut => return,
+            Message::Blank => return,
             Message::Echo(_) => return self.echo(events),
         };
         match meeting {

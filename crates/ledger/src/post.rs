@@ -41,7 +41,7 @@ impl Post {
             Message::EndClaim(id, _) => self.placement.of_id(id),
             Message::EndDebit { transfer, .. } => self.placement.of_account(transfer.debit),
             Message::Office(_) => Register::KEEPER,
-            Message::Mark(..) | Message::Echo(_) | Message::Inspect(..) | Message::Cut => {
+            Message::Mark(..) | Message::Echo(_) | Message::Inspect(..) | Message::Blank => {
                 unreachable!("a mark is addressed")
             }
         };

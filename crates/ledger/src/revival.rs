@@ -1,18 +1,21 @@
 //! Makes a ledger again from the snapshots of one cut and the archives below them.
 //!
-//! Each partition refolds its accounts from its records. Then all of them finish, among themselves, what was
-//! in flight at the cut, by the same steps as a live cluster. A transfer that held its ID is decided: as it was
-//! acknowledged, if it was, since the cut holds both of its votes. Any other leaves no trace.
-//! Invariant: the result follows from the cut alone, and has nothing in flight.
+//! Each partition refolds its accounts from its records. A transfer that had committed at the cut is then
+//! completed, and any other leaves no trace. To decide one now could contradict what its member was told later.
+//! Operators' orders are carried through, since some partitions may have obeyed them already.
+//! Invariant: every decision in the result is one that the ledger had made, and nothing is in flight.
 
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
 use crate::account_table::{AccountTable, Row};
+use crate::command::Message;
+use crate::join::Join;
+use crate::partition::State;
 use crate::{
-    AccountId, ArchiveBatch, ArchiveDigest, ArchivePosition, Command, DamagedRecord, MissingHalf, Partition,
-    PartitionId, Prior, Record, Snapshot,
+    AccountId, ArchiveBatch, ArchiveDigest, ArchivePosition, Channel, Command, DamagedRecord, Partition,
+    PartitionId, Record, Snapshot,
 };
 
 /// Tells a restored ledger from the one that was backed up, and from any other restore of it. A statement's
@@ -98,9 +101,6 @@ impl Revival {
     }
 }
 
-/// Each round ends at least one parked debit's wait, and real cuts take a handful.
-const ROUNDS_MAX: usize = 1 << 20;
-
 impl Partition {
     /// Finishes what is in flight among all the partitions of a cut, in order. Take their records afterwards.
     pub fn finish_cut(all: &mut [Self]) -> Result<(), BadCut> {
@@ -110,47 +110,43 @@ impl Partition {
                 return Err(BadCut::Apart(sender.id(), receiver.id()));
             }
         }
-        for _ in 0..ROUNDS_MAX {
-            if !deliver(all) && !send_missing_halves(all) {
-                break;
-            }
-        }
+        all.iter_mut().for_each(Self::forget_votes);
+        while deliver(all) {}
+        all.iter_mut().for_each(Self::release_the_rest);
+        while deliver(all) {}
         all.iter().all(|partition| partition.work_in_flight() == 0).then_some(()).ok_or(BadCut::Endless)
     }
 
     pub fn begin_life(&mut self, life: Life) {
         self.state.life = Some(life);
     }
+
+    /// Parked debits too, or they would vote as the others end.
+    fn forget_votes(&mut self) {
+        let State { post, join, debits, fence, .. } = &mut self.state;
+        post.channels.iter_mut().for_each(Channel::blank_out_votes);
+        *join = Join::default();
+        debits.forget_parked();
+        fence.forget_credits();
+    }
+
+    /// Once every ending has come, whatever still holds an ID or funds had not committed.
+    fn release_the_rest(&mut self) {
+        self.state.home.forget_claims();
+        for transfer in self.state.debits.reservations() {
+            self.state.post.send(Message::EndDebit { transfer, settled: false });
+        }
+    }
 }
 
-/// Returns whether any outbox held something.
+/// Hands over every outbox. Returns whether any is not yet empty.
 fn deliver(all: &mut [Partition]) -> bool {
-    let (ids, mut any) = (all.iter().map(Partition::id).collect::<Vec<_>>(), false);
+    let ids: Vec<_> = all.iter().map(Partition::id).collect();
     for (from, to) in ids.iter().flat_map(|&from| ids.iter().map(move |&to| (from, to))) {
         let channel = all[from.index()].channel(to);
         let delivery = all[from.index()].delivery(to, channel.acknowledged()..channel.posted());
-        any |= delivery.message_count() > 0;
         all[to.index()].apply(Command::Deliver(delivery), &mut Vec::new());
     }
-    any
-}
-
-/// Returns whether any vote was lone. No message may be on its way.
-fn send_missing_halves(all: &mut [Partition]) -> bool {
-    let lone = all.iter().flat_map(|it| it.lone_votes().filter_map(|transfer| it.missing_half(transfer)));
-    let halves: Vec<_> = lone.collect();
-    for &half in &halves {
-        let placement = all[0].state.post.placement;
-        let (partition, command) = match half {
-            MissingHalf::Reserve(request) => {
-                (placement.of_account(request.transfer.debit), Command::Reserve(request))
-            }
-            // It does not hold its ID, so nobody has been told anything. A denial frees its funds, and the ID stays free.
-            MissingHalf::Claim(request) => {
-                (placement.of_id(request.transfer.id), Command::Claim(request, Prior::Decided))
-            }
-        };
-        all[partition.index()].apply(command, &mut Vec::new());
-    }
-    !halves.is_empty()
+    let is_empty = |channel: &Channel| channel.acknowledged() == channel.posted();
+    !all.iter().flat_map(|partition| &partition.state.post.channels).all(is_empty)
 }

@@ -66,6 +66,16 @@ impl Snapshot {
         self.archive_digest
     }
 
+    /// Whether every transfer that had both its votes in the `earlier` cut has committed in this one. A transfer
+    /// can be acknowledged on its votes alone, so a backup takes cuts until one covers its first.
+    pub fn covers(cut: &[Self], earlier: &[Self]) -> bool {
+        let has_all = |receiver: &Self| {
+            let sent = earlier.iter().map(|it| it.state.post.channels[receiver.partition().index()].posted());
+            sent.zip(&receiver.state.post.channels).all(|(sent, channel)| sent <= channel.received())
+        };
+        cut.iter().all(|snapshot| has_all(snapshot) && !snapshot.state.fence.holds_a_credit())
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(&(image::VERSION, self)).expect("a vector takes any snapshot")
     }
@@ -94,7 +104,7 @@ impl Partition {
             self.state.cut.tag = tag;
             self.join_cut(self.state.cut.number + 1);
             let post = &mut self.state.post;
-            post.placement.all().for_each(|to| post.send_to(to, Message::Cut));
+            post.placement.all().for_each(|to| post.send_to(to, Message::Blank));
         }
     }
 

@@ -27,18 +27,28 @@ impl World<'_> {
     }
 
     pub fn audit_cuts(&mut self) {
-        for number in self.audit.truth(Register::KEEPER).snapshots.keys().copied().collect::<Vec<_>>() {
-            let parts = self.audit.truths().iter().map(|truth| truth.snapshots.get(&number).map(|it| &**it));
-            let Some(parts) = parts.collect::<Option<Vec<_>>>() else { continue };
-            let asked_at = Time::from_nanos(parts[Register::KEEPER.index()].tag().0);
-            let mut ledgers: Vec<_> = parts.into_iter().zip(self.audit.truths()).map(revive).collect();
+        let truths = self.audit.truths();
+        let whole =
+            |number| truths.iter().map(|truth| Some((**truth.snapshots.get(number)?).clone())).collect();
+        let cuts: Vec<Vec<Snapshot>> =
+            self.audit.truth(Register::KEEPER).snapshots.keys().filter_map(whole).collect();
+        for (place, cut) in cuts.iter().enumerate() {
+            let (number, mut ledgers) =
+                (cut[0].cut(), cut.iter().zip(truths).map(revive).collect::<Vec<_>>());
             let was_busy = ledgers.iter().any(|ledger| ledger.lone_votes().next().is_some());
             Partition::finish_cut(&mut ledgers).unwrap_or_else(|why| fail!(Unsafe, "cut {number}: {why}"));
-            let decisions = prove(&mut ledgers, self.audit.truths(), number);
-            if !self.audit.gave_up_commits {
-                self.audit_acknowledged(asked_at, &decisions, ledgers[Register::KEEPER.index()].register());
+            let decisions = prove(&mut ledgers, truths, number);
+            for &decision in decisions.values() {
+                let credit = self.audit.truth(self.setup.placement.of_account(decision.transfer.credit));
+                let is_true = credit.ruling(decision.transfer.id).is_some_and(|(_, ruled)| ruled == decision);
+                check!(is_true, "cut {number} invents {decision:?}");
             }
-            self.trace.tally.note_if(was_busy, Seen::CutAmidTransfers);
+            let covered = cuts[..=place].iter().rfind(|earlier| Snapshot::covers(cut, earlier));
+            if let Some(earlier) = covered.filter(|_| !self.audit.gave_up_commits) {
+                let asked_at = Time::from_nanos(earlier[Register::KEEPER.index()].tag().0);
+                self.audit_acknowledged(asked_at, &decisions, ledgers[Register::KEEPER.index()].register());
+                self.trace.tally.note_if(was_busy, Seen::CutAmidTransfers);
+            }
         }
         self.compare_snapshots();
         self.audit.truths().iter().for_each(compare_refolded_accounts);
