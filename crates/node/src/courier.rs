@@ -24,8 +24,10 @@ pub(crate) struct Courier {
 struct Lane {
     other: PartitionId,
     sent: u64,
-    /// The acknowledgement as of the last sweep, and when it last moved or had nothing to wait for.
-    acknowledged: (u64, Time),
+    /// As of the last sweep.
+    acknowledged: u64,
+    /// When that last moved, or had nothing to wait for.
+    waiting_since: Time,
     /// How many of the other's messages are in the log or the backlog.
     taken: u64,
     /// How many of them it has been told were applied. `None` if it may not have heard.
@@ -40,7 +42,8 @@ impl Courier {
             Lane {
                 other,
                 sent: acknowledged,
-                acknowledged: (acknowledged, now),
+                acknowledged,
+                waiting_since: now,
                 taken: channel.received(),
                 told: None,
             }
@@ -73,17 +76,17 @@ impl Courier {
 
     pub fn start_again(&mut self, other: PartitionId, now: Time) {
         let lane = &mut self.lanes[other.index()];
-        (lane.sent, lane.acknowledged.1, lane.told) = (0, now, None);
+        (lane.sent, lane.waiting_since, lane.told) = (0, now, None);
     }
 
     /// Sends again what has long gone unacknowledged, and the acknowledgements that found no ride.
     pub fn sweep(&mut self, ledger: &Partition, tuning: &Tuning, mail: &mut Mail) {
         for lane in &mut self.lanes {
             let acknowledged = ledger.channel(lane.other).acknowledged();
-            if acknowledged != lane.acknowledged.0 || lane.sent <= acknowledged {
-                lane.acknowledged = (acknowledged, mail.now);
-            } else if mail.now >= lane.acknowledged.1 + tuning.resend_after {
-                (lane.sent, lane.acknowledged.1) = (acknowledged, mail.now);
+            if acknowledged != lane.acknowledged || lane.sent <= acknowledged {
+                (lane.acknowledged, lane.waiting_since) = (acknowledged, mail.now);
+            } else if mail.now >= lane.waiting_since + tuning.resend_after {
+                (lane.sent, lane.waiting_since) = (acknowledged, mail.now);
             }
         }
         self.send(ledger, mail);
