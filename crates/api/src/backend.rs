@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use cluster::{Certificate, Identity, Serial};
 use ledger::{ArchivePosition, CutTag, OperatorName, PartitionId, Signature, Snapshot};
@@ -146,7 +146,7 @@ impl Session {
     }
 
     fn sign(&self) -> Signature {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let now = monitor::unix_time();
         Signature { operator: self.operator.unwrap_or_default(), at_unix_ms: now.as_millis() as u64 }
     }
 

@@ -1,6 +1,6 @@
 //! When each job of a stream ended, and the figures that follow from that.
 //!
-//! Every latency is kept, at four bytes each, so percentiles are exact and any span can be asked about.
+//! Every latency is kept, in slices of time, so any span can be asked about.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use ledger::{AccountId, Outcome, Placement};
 use serde::{Deserialize, Serialize};
 use service::RetryReason;
 
-use crate::Job;
 use crate::workload::HEAT;
+use crate::{Job, Latencies};
 
 const SLICE: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
@@ -66,9 +66,9 @@ impl Timeline {
     pub(crate) fn merge(&mut self, other: Self) {
         for (index, theirs) in other.slices.into_iter().enumerate() {
             let ours = grown_to(&mut self.slices, index);
-            ours.transfers.0.extend(theirs.transfers.0);
-            ours.reads.0.extend(theirs.reads.0);
-            ours.repeats.0.extend(theirs.repeats.0);
+            ours.transfers.append(theirs.transfers);
+            ours.reads.append(theirs.reads);
+            ours.repeats.append(theirs.repeats);
             ours.sample.extend(theirs.sample);
             ours.answers += theirs.answers;
         }
@@ -76,8 +76,8 @@ impl Timeline {
             let ours = grown_to(&mut self.commits, partition);
             commits.into_iter().enumerate().for_each(|(time, committed)| *grown_to(ours, time) |= committed);
         }
-        self.lateness.0.extend(other.lateness.0);
-        self.widening.0.extend(other.widening.0);
+        self.lateness.append(other.lateness);
+        self.widening.append(other.widening);
         self.ended += other.ended;
         self.unanswered += other.unanswered;
         self.declined += other.declined;
@@ -137,7 +137,7 @@ impl Timeline {
             spans.iter().flat_map(|span| slice_of(span.start)..=slice_of(span.end)).collect();
         slices.dedup();
         let slices = slices.into_iter().filter_map(|number| self.slices.get(number));
-        Latencies(slices.flat_map(|slice| &slice.transfers.0).copied().collect())
+        Latencies::joined(slices.map(|slice| &slice.transfers))
     }
 
     pub fn reads(&self, span: Range<Duration>) -> Latencies {
@@ -207,41 +207,12 @@ impl Timeline {
     }
 
     fn gather(&self, span: Range<Duration>, kind: fn(&Slice) -> &Latencies) -> Latencies {
-        Latencies(self.within(&span).flat_map(|slice| &kind(slice).0).copied().collect())
+        Latencies::joined(self.within(&span).map(kind))
     }
 
     /// Both ends are rounded down to a slice.
     fn within(&self, span: &Range<Duration>) -> impl Iterator<Item = &Slice> {
         self.slices.iter().take(slice_of(span.end)).skip(slice_of(span.start))
-    }
-}
-
-/// In µs, in no order.
-#[derive(Debug, Default, Deserialize, Serialize)]
-pub struct Latencies(Vec<u32>);
-
-impl Latencies {
-    pub fn push(&mut self, time: Duration) {
-        self.0.push(time.as_micros().try_into().unwrap_or(u32::MAX));
-    }
-
-    pub fn count(&self) -> u64 {
-        self.0.len() as u64
-    }
-
-    /// The least latency that at least this share of them do not exceed.
-    pub fn quantile(&mut self, share: f64) -> Option<Duration> {
-        let last = self.0.len().checked_sub(1)?;
-        let rank = ((self.0.len() as f64 * share).ceil() as usize).saturating_sub(1).min(last);
-        Some(Duration::from_micros((*self.0.select_nth_unstable(rank).1).into()))
-    }
-}
-
-impl FromIterator<Duration> for Latencies {
-    fn from_iter<T: IntoIterator<Item = Duration>>(times: T) -> Self {
-        let mut latencies = Self::default();
-        times.into_iter().for_each(|time| latencies.push(time));
-        latencies
     }
 }
 
@@ -320,12 +291,5 @@ mod tests {
     fn the_hot_accounts_shares_are_measured_though_the_accounts_move() {
         let shares = run_with(ms(0)..ms(0)).hot_shares().map(|share| (share.unwrap() * 100.0).round());
         assert_eq!(shares, [15.0, 25.0]);
-    }
-
-    #[test]
-    fn quantiles_are_exact() {
-        let mut latencies: Latencies = (1..=1000).rev().map(ms).collect();
-        let quantiles = [0.5, 0.99, 0.999, 1.0].map(|share| latencies.quantile(share).unwrap());
-        assert_eq!(quantiles, [500, 990, 999, 1000].map(ms));
     }
 }

@@ -17,6 +17,6 @@ pub use recent::{Recent, keep_watch, recent};
 
 use std::time::{Duration, SystemTime};
 
-fn unix_time() -> Duration {
+pub fn unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -1,7 +1,6 @@
 //! Operators read and amend this node's copy of the policy. It passes a change on to its peers.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use axum::Json;
 use axum::extract::Request;
@@ -46,7 +45,7 @@ async fn amend(
         return Err(Problem::new(Class::Conflict, "order_refused", why));
     }
     tracing::info!(operator = %by, amendment = %serde_json::json!(amendment), "amending the policy");
-    let at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let at_ms = monitor::unix_time().as_millis() as u64;
     let change = move || file.change(|policy| policy.amend(amendment, Stamp { at_ms, by }));
     let saved = tokio::task::spawn_blocking(change).await.expect("amending does not panic");
     saved.map(Json).map_err(|error| Problem::new(Class::Retry, "not_saved", error.to_string()))
