@@ -26,7 +26,12 @@ EXAMPLES = {
         CLIENTS / "java/examples/Bank.java",
     ],
 }
-FAULTS = {"killed": ["kill a"], "paused": ["pause a"], "cut_off": ["cut a:witness", "cut a:b"]}
+FAULTS = {
+    "killed": ["kill a"],
+    "stopped": ["stop a"],
+    "paused": ["pause a"],
+    "cut_off": ["cut a:witness", "cut a:b"],
+}
 HANG_SECONDS = 300
 
 PAYER, PAYEE = 1, 2
