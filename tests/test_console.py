@@ -100,12 +100,13 @@ def test_a_link_that_is_cut_from_the_demos_console_goes_degraded_and_returns_onc
 
 
 def test_planned_work_is_shown_as_planned(browser, lab):
-    lab.run("up")
+    lab.run("up", "--sample", "10")
     with door_to(lab) as link, visit(browser, link[0]) as page:
         verdict, site_a = page.locator("#verdict"), page.locator('.site[data-site="a"]')
         lab.operate("drain", "a")
         expect(verdict).to_contain_text("Site A is drained")
         expect(site_a.locator("li", has_text="drained")).to_have_count(3)
+        expect(look_up(page, "1")).to_contain_text("Balance")
         lab.operate("evict", "a")
         expect(verdict).to_contain_text("An operator has evicted site A")
         lab.run("stop", "a1")

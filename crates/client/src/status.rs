@@ -50,7 +50,7 @@ async fn ask(endpoint: &Endpoint) -> Result<Status, Broken> {
 fn knowledge(view: &Status) -> impl Ord + use<> {
     let terms: u128 = view.partitions.iter().map(|partition| u128::from(partition.term)).sum();
     let in_touch = view.nodes.iter().filter(|node| node.up).count();
-    (view.grant_epoch, view.mode != Mode::Unavailable, in_touch, terms)
+    (view.grant_epoch, view.mode != Mode::Unavailable, !view.draining, in_touch, terms)
 }
 
 fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {

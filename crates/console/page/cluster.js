@@ -55,6 +55,7 @@ export class Cluster {
       this.siteOf(status.seen_by, status.nodes) !== "witness",
       status.grant_epoch,
       status.mode !== "unavailable",
+      !status.draining,
       status.nodes.filter((node) => node.up).length,
     ];
     const better = (one, other) =>

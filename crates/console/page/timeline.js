@@ -96,6 +96,8 @@ function words(cluster, { event, message, tellers, subjects, pauseMs, epoch }) {
   switch (event) {
     case "started":
       return `${who} started`;
+    case "peer_stopped":
+      return message;
     case "stopping":
       return `${who} began to hand over`;
     case "contact_lost":

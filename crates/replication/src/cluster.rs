@@ -36,6 +36,8 @@ pub struct Cluster {
     pub orders: Orders,
     /// Whether this process is stopping.
     pub own_duty: Duty,
+    /// At any time since its start. To turn callers away at each later lag would only make them rush about.
+    pub has_caught_up: bool,
     /// This node's own reports, by group.
     pub reports: Vec<Option<Report>>,
     /// The nodes that complete round trips with this one, itself included.
@@ -66,6 +68,7 @@ impl Cluster {
             disk: DiskHealth::default(),
             orders: Orders::default(),
             own_duty: Duty::Serving,
+            has_caught_up: false,
             reports: topology.groups().map(|_| None).collect(),
             alive: NodeSet::EMPTY.with(me),
             fresh: NodeSet::EMPTY.with(me),

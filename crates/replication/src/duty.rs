@@ -10,6 +10,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
+use crate::overview::is_ready;
 use crate::routes::newest_leader;
 use crate::topology::{GroupId, Location, NodeId, Site};
 
@@ -61,17 +62,19 @@ impl Cluster {
         self.orders.evicted == Some(site) && self.grant.excludes(site)
     }
 
-    /// Whether callers should be sent elsewhere. A drained node stands in while they have nowhere to go.
+    /// Whether callers should be sent elsewhere. A node that is drained, or busy catching up after a start,
+    /// stands in while they have nowhere better to go.
     pub fn is_draining(&self) -> bool {
-        let relieves = |node| {
-            self.site_of(node).is_some() && !self.is_excluded(node) && self.duty(node) == Duty::Serving
-        };
-        match self.duty(self.me) {
-            _ if self.site_of(self.me).is_some_and(|site| self.is_evicted(site)) => true,
-            Duty::Serving => false,
-            Duty::Drained => self.alive.iter().any(relieves),
-            Duty::Stopping | Duty::Stopped => true,
+        if self.own_duty >= Duty::Stopping {
+            return true;
         }
+        let Some(site) = self.site_of(self.me) else { return false };
+        let is_fit = self.duty(self.me) == Duty::Serving && (self.has_caught_up || is_ready(self, self.me));
+        let relieves = |node| {
+            let is_on_duty = !self.is_excluded(node) && self.duty(node) == Duty::Serving;
+            self.site_of(node).is_some() && is_on_duty && is_ready(self, node)
+        };
+        self.is_evicted(site) || !is_fit && self.alive.iter().any(relieves)
     }
 
     /// The sites, first the one that had better get a grant.

@@ -66,6 +66,16 @@ pub fn is_level(cluster: &Cluster, node: NodeId, group: GroupId) -> bool {
         && newest_leader(cluster, group).is_some_and(|(_, report)| report.level.has(node))
 }
 
+/// Whether it is up, and level in all its groups.
+pub fn is_ready(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.alive.has(node) && lagging(cluster, node).next().is_none()
+}
+
+fn lagging(cluster: &Cluster, node: NodeId) -> impl Iterator<Item = GroupId> {
+    let is_member = move |&group: &GroupId| cluster.topology.members(group).all().has(node);
+    cluster.topology.groups().filter(is_member).filter(move |&group| !is_level(cluster, node, group))
+}
+
 pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
     let nodes: Vec<_> = cluster.topology.nodes().map(|node| node_overview(cluster, node)).collect();
     let groups: Vec<_> = cluster.topology.groups().map(|group| group_overview(cluster, group)).collect();
@@ -116,11 +126,6 @@ fn newest_report(cluster: &Cluster, group: GroupId) -> Option<&Report> {
 
 fn node_overview(cluster: &Cluster, node: NodeId) -> NodeOverview {
     let topology = &cluster.topology;
-    let lagging = || {
-        topology
-            .groups()
-            .filter(|&group| topology.members(group).all().has(node) && !is_level(cluster, node, group))
-    };
     let behind = |group| {
         let committed = newest_report(cluster, group).map_or(0, |report| report.committed.index);
         committed.saturating_sub(cluster.report(node, group).map_or(0, |report| report.applied))
@@ -131,8 +136,8 @@ fn node_overview(cluster: &Cluster, node: NodeId) -> NodeOverview {
         node,
         up,
         duty: cluster.duty(node),
-        ready: up && lagging().next().is_none(),
-        entries_behind: if holds_entries { lagging().map(behind).sum() } else { 0 },
+        ready: is_ready(cluster, node),
+        entries_behind: if holds_entries { lagging(cluster, node).map(behind).sum() } else { 0 },
         round_trip: (up && node != cluster.me).then(|| cluster.peer(node).round_trip),
         disk_sync: up.then(|| cluster.disk_of(node).sync_time),
     }

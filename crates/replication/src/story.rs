@@ -37,7 +37,9 @@ impl Story {
         }
         self.struck |= self.alive < alive_before;
         let refuses = routes().any(|route| matches!(route, Route::OtherSiteServes | Route::NoQuorum));
-        if refuses && self.told.replace(Mode::Unavailable) != Some(Mode::Unavailable) {
+        // A process that has just started has had no time to reach anybody.
+        let has_looked = cluster.now >= cluster.tuning.detect;
+        if refuses && has_looked && self.told.replace(Mode::Unavailable) != Some(Mode::Unavailable) {
             let awaited = obstacles(cluster).join("; ");
             tracing::error!(event = "unavailable", "refusing calls, and waiting for {awaited}");
         }

@@ -144,7 +144,7 @@ pub enum RetryReason {
     DeclaredLost,
     /// The caller is over its limit, or over its share of a busy node. The call was not started.
     RateLimited,
-    /// The node is stopping or drained, or its site is evicted. The call was not started.
+    /// The node is starting, stopping or drained, or its site is evicted. The call was not started.
     Draining,
 }
 
@@ -165,7 +165,9 @@ impl RetryReason {
                 "you are over your rate limit, or your share of a busy node; wait, and send the same request again"
             }
             Self::DeclaredLost => "this node was declared lost; send the same request to another",
-            Self::Draining => "this node is stopping, or out of service; send the same request to another",
+            Self::Draining => {
+                "this node is starting, stopping or out of service; send the same request to another"
+            }
             Self::Witness => "the witness holds no accounts; send the request to a node of either site",
         }
     }

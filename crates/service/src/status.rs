@@ -15,7 +15,7 @@ pub struct Status {
     pub grant_epoch: u64,
     /// The site that an operator has ordered out. The order has taken effect once the other holds the grant.
     pub evicted: Option<String>,
-    /// Whether the node whose view this is sends callers elsewhere: it is drained, evicted or stopping.
+    /// Whether the node whose view this is sends callers elsewhere: it is starting, stopping, drained or evicted.
     pub draining: bool,
     /// What stands between the cluster and normal service, in plain words.
     pub waiting_for: Vec<String>,

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde_json::{Value, json};
-use service::{Call, Reply, RetryReason};
+use service::{Call, Duty, Reply, RetryReason};
 
 use super::{Caller, status};
 use crate::Problem;
@@ -24,7 +24,12 @@ pub(super) async fn ready(session: Caller) -> Result<Json<Value>, Problem> {
     if status.is_ready() {
         return Ok(Json(json!({ "ready": true })));
     }
-    let state = if status.draining { "is stopping, or out of service" } else { "is not ready" };
+    let own = status.nodes.iter().find(|node| node.name == status.seen_by);
+    let state = match own.map(|node| node.duty) {
+        Some(Duty::Drained) => "is drained",
+        Some(Duty::Stopping | Duty::Stopped) => "is stopping",
+        Some(Duty::Serving) | None => "is not ready",
+    };
     let why = [vec![format!("{} {state}", status.seen_by)], status.waiting_for].concat();
     Err(Problem::new(Class::Retry, "not_ready", why.join("; ")))
 }

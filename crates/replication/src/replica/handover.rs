@@ -9,6 +9,7 @@ use super::Replica;
 use super::leader::Leader;
 use crate::cluster::Cluster;
 use crate::duty::Duty;
+use crate::overview::is_ready;
 use crate::report::Backlog;
 use crate::topology::NodeId;
 use crate::voters::NodeSet;
@@ -79,6 +80,7 @@ impl Replica {
         let steady = leader.level_for(tuning.settle, cluster.now);
         let ready = (heirs & steady).has(usual) && sync_time(usual) <= tuning.slow_disk / 2;
         let calm = self.facts.possible_voters == voters.incoming && !self.awaits_control();
-        (ready && calm).then_some((usual, "it is the usual leader"))
+        // One that is still catching up in other groups is too busy to lead well.
+        (ready && calm && is_ready(cluster, usual)).then_some((usual, "it is the usual leader"))
     }
 }

@@ -7,6 +7,7 @@ use std::mem::take;
 use super::{Effect, Replicator, seats};
 use crate::clock::{TICK, Time};
 use crate::disk::LogWrite;
+use crate::overview::is_ready;
 use crate::replica::Replica;
 use crate::report::Report;
 use crate::witness::Seat;
@@ -62,6 +63,7 @@ impl Replicator {
         }
         self.renew_reports();
         self.announce_grant();
+        self.cluster.has_caught_up = self.cluster.has_caught_up || is_ready(&self.cluster, self.cluster.me);
         self.routes.review(&self.cluster);
         self.story.follow(&self.cluster, &self.routes);
         self.ping();

@@ -7,7 +7,7 @@ use replication::simulation::PacketKind;
 use service::{Call, Caller, Mode, Reply, RetryReason};
 
 use super::scripts;
-use super::stage::P0;
+use super::stage::{P0, append};
 use crate::dice::ms;
 use crate::failure::{check, fail};
 use crate::nodes::*;
@@ -16,6 +16,7 @@ use crate::world::World;
 scripts![
     every_process_restarts_in_turn_unnoticed,
     stopping_node_answers_the_calls_that_it_holds,
+    node_that_is_catching_up_sends_callers_elsewhere,
     stopping_leader_has_no_spare,
     site_stops_without_the_wait_for_its_silence,
     stopping_leader_is_cut_off,
@@ -61,6 +62,16 @@ fn stopping_node_answers_the_calls_that_it_holds(world: &mut World) {
     world.expect("a3 exits", |world| !world.running().has(A3.id()));
     check!(world.is_answered(held), "a3 left with a call unanswered");
     check!(world.clients.reply(late) == Some(&Reply::Retry(RetryReason::Draining)), "a3 took a new call");
+}
+
+fn node_that_is_catching_up_sends_callers_elsewhere(world: &mut World) {
+    world.kill(A3);
+    world.settle();
+    world.hold(|packet| append(packet, DATA, A3));
+    world.start(A3);
+    world.expect_refusal_at(A3);
+    world.mend();
+    world.expect_service_at(A3);
 }
 
 fn stopping_leader_has_no_spare(world: &mut World) {
