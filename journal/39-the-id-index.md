@@ -42,3 +42,4 @@ for each run that did not fit, and **here the runs lose,** six to one. That is 1
 which grow by 2 bytes an ID. We did not measure either design from a cold disk. By arithmetic, one thread that waits 100 µs for
 each read would fall behind 40,000 transfers a second with either, and far sooner with the runs. So give a node spare memory
 for its filters; the cure beyond that is to make those reads side by side, and to merge the largest runs more eagerly.
+[76](76-a-long-history.md) measured that, and did both.
