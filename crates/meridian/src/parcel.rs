@@ -63,10 +63,6 @@ impl Opened {
         Ok(Self { cluster, node, folder })
     }
 
-    pub fn is_in(&self, folder: &Path) -> bool {
-        self.folder.path() == folder
-    }
-
     pub fn data(&self) -> Option<PathBuf> {
         Some(self.folder.path().join(DATA)).filter(|data| data.exists())
     }

@@ -175,6 +175,7 @@ fn a_parcel_fits_only_its_own_machine_and_never_replaces_data() {
         fs::write(desk.path("copy.tar"), &parcel[..len]).unwrap();
         desk.refuses("install copy.tar --root a1", "not a whole parcel");
     }
+    fs::create_dir_all(desk.path("a1/var/lib/meridian/unpacking/by/an/interrupted/install")).unwrap();
     desk.install("a1");
     fs::write(desk.path("copy.tar"), &parcel).unwrap();
     desk.refuses("install copy.tar --root a1", "never replaces data");

@@ -20,7 +20,7 @@ use crate::report::Report;
 const UNIT: &str = include_str!("../../../../deploy/meridian.service");
 const USER: &str = "meridian";
 /// In the data folder, so that what is unpacked is on the right disk already.
-const UNPACKING: &str = "unpacking-";
+const UNPACKING: &str = "unpacking";
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
@@ -90,7 +90,10 @@ fn open(parcel: &Path, data: &Path) -> Result<Opened> {
     let file = File::open(parcel).with_context(|| format!("cannot read {}", parcel.display()))?;
     let private = || -> io::Result<TempDir> {
         create_folders(data)?;
-        tempfile::Builder::new().prefix(UNPACKING).permissions(Permissions::from_mode(0o700)).tempdir_in(data)
+        // An install that was interrupted leaves it behind.
+        let _ = fs::remove_dir_all(data.join(UNPACKING));
+        let mode = Permissions::from_mode(0o700);
+        tempfile::Builder::new().prefix(UNPACKING).rand_bytes(0).permissions(mode).tempdir_in(data)
     };
     let folder = private().with_context(|| format!("cannot write to {}", data.display()))?;
     Opened::new(file, folder)
@@ -114,10 +117,10 @@ fn check_vacancy(opened @ Opened { cluster, node, .. }: &Opened, files: &Path, d
         );
     }
     let names = fs::read_dir(data)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
-    let is_empty = names.iter().all(|name| name == "lost+found" || opened.is_in(&data.join(name)));
+    let is_empty = names.iter().all(|name| name == "lost+found" || name == UNPACKING);
     ensure!(
         is_empty || opened.data().is_none(),
-        "{} is not empty, and a parcel never replaces data. If this one was installed before, delete it",
+        "{} is not empty, and a parcel never replaces data. If this parcel was installed before, delete the parcel",
         data.display()
     );
     Ok(())
