@@ -3,6 +3,7 @@
 //! Invariant: a transfer starts only once every earlier one that shares its ID or an account has a final
 //! answer. Even two credits to one account wait, since their order decides which of them overflows. So
 //! what follows a `retry` is not started, and gets `retry` too: sent again, they keep their order.
+//! That makes a payroll slow, so a sender may waive the order. Then only transfers with the same ID wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use service::{Call, Reply, RetryReason};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
-use super::request::Order;
+use super::request::{Batch, Order};
 use super::response::TransferResult;
 use crate::backend::{REPLY_TIMEOUT, Session};
 use crate::problem::Class;
@@ -24,10 +25,11 @@ const STARTING_TIME: Duration = Duration::from_secs(15);
 /// Fails as a whole only if the caller's rate limit let none of it start.
 pub(super) async fn run(
     session: &Session,
-    orders: Vec<Order>,
+    Batch { orders, any_order }: Batch,
 ) -> Result<Vec<TransferResult>, TransferResult> {
     let last_start = Instant::now() + STARTING_TIME;
-    let mut schedule = Schedule::new(orders.iter().map(|order| order.transfer.as_ref().ok().copied()));
+    let mut schedule =
+        Schedule::new(orders.iter().map(|order| order.transfer.as_ref().ok().copied()), any_order);
     let (sender, mut answers) = mpsc::unbounded_channel();
     let mut collected = Vec::new();
     loop {
@@ -83,13 +85,14 @@ enum Shared {
 }
 
 impl Schedule {
-    fn new(transfers: impl Iterator<Item = Option<Transfer>>) -> Self {
+    fn new(transfers: impl Iterator<Item = Option<Transfer>>, any_order: bool) -> Self {
         let mut schedule = Self::default();
         let mut last_user = BTreeMap::new();
         for (place, transfer) in transfers.enumerate() {
             schedule.items.push(Item { transfer, awaited: 0, followers: Vec::new(), reply: None });
             let Some(Transfer { id, debit, credit, .. }) = transfer else { continue };
-            for shared in [Shared::Id(id), Shared::Account(debit), Shared::Account(credit)] {
+            let accounts = [debit, credit].into_iter().filter(|_| !any_order).map(Shared::Account);
+            for shared in accounts.chain([Shared::Id(id)]) {
                 if let Some(earlier) = last_user.insert(shared, place) {
                     schedule.items[earlier].followers.push(place);
                     schedule.items[place].awaited += 1;

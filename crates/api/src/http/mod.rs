@@ -90,9 +90,9 @@ async fn transfer(session: Caller, request: Request) -> TransferResult {
 }
 
 async fn transfers(session: Caller, request: Request) -> Result<Json<BatchResults>, TransferResult> {
-    let orders = request::body(request, BATCH_BYTES_MAX).await.and_then(|body| request::orders(&body));
-    let orders = orders.map_err(|problem| TransferResult::refused(None, problem))?;
-    batch::run(&session, orders).await.map(|results| Json(BatchResults { results }))
+    let batch = request::body(request, BATCH_BYTES_MAX).await.and_then(|body| request::batch(&body));
+    let batch = batch.map_err(|problem| TransferResult::refused(None, problem))?;
+    batch::run(&session, batch).await.map(|results| Json(BatchResults { results }))
 }
 
 async fn account(

@@ -25,6 +25,12 @@ pub(super) struct Order {
     pub transfer: Result<Transfer, Problem>,
 }
 
+pub(super) struct Batch {
+    pub orders: Vec<Order>,
+    /// The sender does not mind in which order transfers that share an account take effect.
+    pub any_order: bool,
+}
+
 impl Order {
     pub fn unreadable(problem: Problem) -> Self {
         Self { id: None, transfer: Err(problem) }
@@ -97,18 +103,20 @@ pub(super) fn order(json: &[u8]) -> Order {
     object(json).map_or_else(Order::unreadable, read)
 }
 
-pub(super) fn orders(json: &[u8]) -> Result<Vec<Order>, Problem> {
+pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Fields<'a> {
         #[serde(borrow)]
         transfers: Vec<&'a RawValue>,
+        #[serde(default)]
+        any_order: bool,
     }
-    let Fields { transfers } = object(json)?;
+    let Fields { transfers, any_order } = object(json)?;
     if transfers.len() > BATCH_MAX {
         return Err(Problem::too_many("transfers", BATCH_MAX));
     }
-    Ok(transfers.iter().map(|item| order(item.get().as_bytes())).collect())
+    Ok(Batch { orders: transfers.iter().map(|item| order(item.get().as_bytes())).collect(), any_order })
 }
 
 pub(super) fn openings(json: &[u8]) -> Result<Call, Problem> {

@@ -44,6 +44,21 @@ async fn transfers_that_share_nothing_run_side_by_side() {
 }
 
 #[tokio::test]
+async fn a_payroll_in_any_order_runs_all_at_once_but_for_a_repeated_id() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Hold);
+    let transfers: Vec<_> = (1..1_000).map(|id| order(id, 1, 2, 1)).chain([order(1, 1, 2, 7)]).collect();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let batch = operator.post("/v1/transfers/batch", json!({ "transfers": transfers, "any_order": true }));
+    let ((_, body), ()) = tokio::join!(batch, async {
+        until(async || world.nodes[0].received() > 0).await;
+        assert_eq!(world.nodes[0].received(), 999);
+        world.nodes[0].behave(Behaviour::Serve);
+    });
+    assert_eq!((&body["results"][999]["outcome"], world.balance(2)), (&json!("conflict"), 999));
+}
+
+#[tokio::test]
 async fn what_depends_on_a_retry_is_not_started() {
     let world = World::start();
     world.nodes[0].behave(Behaviour::Refuse(RetryReason::NoQuorum));
