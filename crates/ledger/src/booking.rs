@@ -40,7 +40,7 @@ pub(crate) fn book(
     account: &mut Row,
     cause: Cause,
     balance: Balance,
-    State { positions, feeds, .. }: &mut State,
+    State { positions, feeds, shortcuts, .. }: &mut State,
     records: &mut ArchiveBatch,
 ) {
     let Row { id, member, last_record: previous, .. } = *account;
@@ -66,6 +66,7 @@ pub(crate) fn book(
         late,
         counterparty,
         previous,
+        shortcut: shortcuts.post(id, epoch, previous, records.end()),
         mark: FeedMark::default(),
     };
     account.last_record = feeds.write(posting, records);

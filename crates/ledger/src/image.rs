@@ -17,7 +17,7 @@ use crate::account_table::{AccountTable, Page, Row, Rows};
 use crate::partition::State;
 use crate::{ArchiveBatch, ArchiveDigest, ArchivePosition, Partition, PartitionId};
 
-pub(crate) const VERSION: u8 = 8;
+pub(crate) const VERSION: u8 = 9;
 
 #[derive(Clone, Debug)]
 pub struct Image {

@@ -45,6 +45,7 @@ mod recent;
 mod record;
 mod register;
 mod revival;
+mod shortcuts;
 mod sketch;
 mod snapshot;
 mod statement;

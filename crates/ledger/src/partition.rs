@@ -20,6 +20,7 @@ use crate::home::Home;
 use crate::inspection::Inspection;
 use crate::join::{DebitVote, HomeVote, Join, Meeting};
 use crate::post::Post;
+use crate::shortcuts::Shortcuts;
 use crate::snapshot::Cut;
 use crate::{
     AccountId, ArchiveBatch, ArchiveDigest, Command, Decision, DeclineReason, Event, Expected, IdState, Life,
@@ -45,6 +46,7 @@ pub(crate) struct State {
     pub home: Home,
     pub debits: Debits,
     pub feeds: Feeds,
+    pub shortcuts: Shortcuts,
     pub join: Join,
     pub fence: Fence,
     pub expected: Expected,
@@ -72,6 +74,7 @@ impl Partition {
             home: Home::new(recall),
             debits: Debits::default(),
             feeds: Feeds::default(),
+            shortcuts: Shortcuts::default(),
             join: Join::default(),
             fence: Fence::default(),
             expected: Expected::default(),

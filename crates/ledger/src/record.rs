@@ -50,6 +50,8 @@ pub struct Posting {
     pub counterparty: Option<AccountId>,
     /// The account's previous posting, or its opening.
     pub previous: ArchivePosition,
+    /// So many bytes before `previous` is another of its records, after which all are of this `epoch`.
+    pub shortcut: u64,
     /// Of the member's feed in this partition, up to and including this posting.
     pub mark: FeedMark,
 }

@@ -2,7 +2,7 @@
 //!
 //! A debit is posted a little after its transfer commits, so it may be *late*: written after postings of
 //! the next cut-off. A statement leaves those out, and their balances with them. So it first works out the
-//! closing balance, and runs its own balance back from there.
+//! closing balance, and runs its own balance back from there. It passes over later cut-offs by `shortcuts`.
 //! Invariant: the opening balance plus the postings shown is the closing balance.
 
 use serde::{Deserialize, Serialize};
@@ -125,7 +125,10 @@ impl StatementPlace {
         let movement = Movement::from(posting);
         let on = |stage, shown| Step::On(Self { at: posting.previous, stage, ..self }, shown);
         match self.stage {
-            stage if period.through.is_some_and(|through| movement.cutoff > through) => on(stage, None),
+            _ if period.through.is_some_and(|through| movement.cutoff > through) => Step::On(
+                Self { at: ArchivePosition(posting.previous.0.saturating_sub(posting.shortcut)), ..self },
+                None,
+            ),
             Stage::Seeking { late, newest } if posting.late => {
                 let (late, newest) = (late.wrapping_add(posting.change), newest.or(Some(self.at)));
                 on(Stage::Seeking { late, newest }, None)

@@ -1,9 +1,9 @@
 //! Reading one partition's archive back, and what that costs.
 
 use meridian_ledger::{
-    ArchivePosition, Balance, Command, CutTag, Excerpt, FeedPlace, FeedRequest, Life, Movement, Opening,
-    Origin, Partition, PartitionId, Period, Placement, Prior, Reading, Record, Request, Rest, Revival,
-    StatementExcerpt, StatementRequest,
+    Action, ArchivePosition, Balance, Command, CutTag, Epoch, Excerpt, FeedPlace, FeedRequest, Life,
+    Movement, Opening, Order, Origin, Partition, PartitionId, Period, Placement, Prior, Reading, Record,
+    Request, Rest, Revival, StatementExcerpt, StatementRequest, TransferId,
 };
 
 use crate::bank::transfer;
@@ -35,6 +35,11 @@ impl Shelf {
             self.partition.apply(Command::Reserve(request), &mut Vec::new());
         }
         self.archive.extend(self.partition.take_records().unwrap().bytes);
+    }
+
+    fn cut_off(&mut self, id: u128) {
+        let order = Order::new(TransferId(id), Action::CutOff);
+        self.partition.apply(Command::Order(Origin(0), order.into()), &mut Vec::new());
     }
 
     /// What a restore of a backup taken now would hold.
@@ -175,6 +180,30 @@ fn any_place_at_all_gives_only_the_members_own_postings() {
             }
         }
     }
+}
+
+#[test]
+fn a_statement_of_an_old_cutoff_passes_over_a_busy_accounts_later_postings() {
+    let mut shelf = Shelf::new();
+    shelf.pay(0..20, 1, 2);
+    shelf.cut_off(1);
+    shelf.pay(20..23, 1, 2);
+    shelf.cut_off(2);
+    shelf.pay(1_000..100_000, 1, 2);
+    // Long enough for the account to be forgotten.
+    shelf.pay(100_000..150_000, 1, 3);
+    shelf.pay(150_000..200_000, 2, 1);
+    shelf.cut_off(3);
+    shelf.pay(200_000..250_000, 3, 2);
+    let period = Period { after: Epoch(1), through: Some(Epoch(2)) };
+    let request = StatementRequest { account: 2.try_into().unwrap(), period, from: None, limit: 10 };
+    let reading = Reading::Statement(shelf.partition.plan_statement(request).unwrap());
+    let (Excerpt::Statement(page), visits) = shelf.run(reading) else { panic!("it is no statement") };
+    assert_eq!(
+        (ids(&page.movements), page.rest),
+        (vec![22, 21, 20], Rest::OpeningBalance(Balance((1 << 40) + 20)))
+    );
+    assert!(visits < 64, "it read {visits} records");
 }
 
 #[test]

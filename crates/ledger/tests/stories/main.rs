@@ -256,6 +256,7 @@ fn the_longest_record_is_read_back_and_any_damage_to_it_is_found() {
         late: true,
         counterparty: u64::MAX.try_into().ok(),
         previous: ArchivePosition(u64::MAX),
+        shortcut: u64::MAX,
         mark: Default::default(),
     });
     let mut batch = ArchiveBatch::at(at);
