@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use ledger::{InspectionId, PartitionId, Proof, Sample};
@@ -18,6 +19,8 @@ use store::Store;
 /// After this long without being asked about, an order gives way to another, and later it is dropped.
 const YIELD_AFTER: Duration = Duration::from_secs(5);
 const ABANDON_AFTER: Duration = Duration::from_secs(60);
+/// After each thousand accounts. Without it, six nodes on one machine tripled the slowest transfers.
+const REST: Duration = Duration::from_micros(400);
 const NICENESS: i32 = 10;
 
 #[derive(Clone)]
@@ -86,7 +89,7 @@ impl Inspector {
             }
             is_new
         });
-        is_new?.then(|| (id, Proof::of_sample(sample)))
+        is_new?.then(|| (id, Proof::of_sample(sample, || thread::sleep(REST))))
     }
 
     fn read(&self, id: InspectionId, proof: Proof) {

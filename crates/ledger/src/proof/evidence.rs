@@ -1,12 +1,16 @@
 //! What a proof leaves of one replica: small enough to send, whatever the size of the partition.
 
+use std::hash::Hasher;
+use std::io::{self, Write};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use crate::{AccountId, ArchivePosition, Image, MemberId, PartitionId, Placement, Sketch, Suspects};
 
 const MILESTONES_MAX: usize = 512;
+const DIGEST_STEP_LEN: usize = 16 << 10;
 
 /// All sound replicas give the same for the same point in their log.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -21,18 +25,53 @@ pub struct Evidence {
     pub flaws: Vec<Flaw>,
     pub rows: Sketch,
     /// A digest of all that is in memory beside the accounts: recent IDs, work in flight, the register.
-    pub rest: u64,
+    pub state: u64,
     pub archive: Milestones,
     pub legs: Legs,
 }
 
 impl Evidence {
-    pub(super) fn of(image: &Image) -> Self {
+    pub(super) fn of(image: &Image, rest: impl FnMut()) -> Self {
         let (state, partition, archive_end) = (image.state(), image.partition(), image.archive_end());
-        let rest = state.post.placement.hash(&postcard::to_stdvec(state).expect("a vector takes any state"));
+        let digest = Digest { hasher: SipHasher13::new_with_key(&state.post.placement.key), len: 0, rest };
+        let digest = postcard::to_io(state, digest).expect("a digest takes any state").hasher.finish();
         let round = state.inspection.round_number();
         let (flaws, rows, archive, legs) = Default::default();
-        Self { partition, round, accounts: 0, postings: 0, archive_end, flaws, rows, rest, archive, legs }
+        Self {
+            partition,
+            round,
+            accounts: 0,
+            postings: 0,
+            archive_end,
+            flaws,
+            rows,
+            state: digest,
+            archive,
+            legs,
+        }
+    }
+}
+
+/// Hashes what is written to it, with a rest after each step.
+struct Digest<Rest> {
+    hasher: SipHasher13,
+    len: usize,
+    rest: Rest,
+}
+
+impl<Rest: FnMut()> Write for Digest<Rest> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.hasher.write(bytes);
+        self.len += bytes.len();
+        if self.len >= DIGEST_STEP_LEN {
+            self.len = 0;
+            (self.rest)();
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{
 };
 pub use evidence::{Evidence, Flaw, Legs, Milestones};
 
-const STEP_LEN: u64 = 256 << 10;
+const STEP_LEN: u64 = 64 << 10;
 
 /// Give [`Self::read`] what it has [`Self::wanted`] until it wants no more, and then [`Self::finish`].
 #[derive(Debug)]
@@ -40,15 +40,17 @@ impl Proof {
     /// Visits every account, and lets go of the image. All of the archive counts towards the [`Legs`].
     pub fn of_image(image: Image) -> Self {
         let (end, placement) = (image.archive_end(), image.state().post.placement);
-        Self::begin(image, Cut { credits_below: end, endings_below: placement.all().map(|_| end).collect() })
+        let cut = Cut { credits_below: end, endings_below: placement.all().map(|_| end).collect() };
+        Self::begin(image, cut, || {})
     }
 
     /// Likewise, but the legs are those of the inspection's instant, which match over all partitions.
-    pub fn of_sample(sample: Sample) -> Self {
-        Self::begin(sample.image, sample.cut)
+    /// It calls `rest` after each fraction of a millisecond's work.
+    pub fn of_sample(sample: Sample, rest: impl FnMut()) -> Self {
+        Self::begin(sample.image, sample.cut, rest)
     }
 
-    fn begin(image: Image, cut: Cut) -> Self {
+    fn begin(image: Image, cut: Cut, mut rest: impl FnMut()) -> Self {
         let State { post, positions, .. } = image.state();
         let mut proof = Self {
             key: post.placement,
@@ -57,10 +59,13 @@ impl Proof {
             links: Sketch::default(),
             positions: positions.members().collect(),
             issuer: positions.issuer(),
-            evidence: Evidence::of(&image),
+            evidence: Evidence::of(&image, &mut rest),
         };
         proof.evidence.legs.net = proof.issuer;
-        image.into_pages().for_each(|page| page.iter().for_each(|row| proof.take_row(row)));
+        for page in image.into_pages() {
+            page.iter().for_each(|row| proof.take_row(row));
+            rest();
+        }
         proof
     }
 

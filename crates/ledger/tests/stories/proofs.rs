@@ -7,7 +7,7 @@ use meridian_ledger::{
 use crate::bank::{Bank, account, transfer};
 
 fn prove(sample: Sample, archive: &[u8]) -> Result<Evidence, DamagedRecord> {
-    let mut proof = Proof::of_sample(sample);
+    let mut proof = Proof::of_sample(sample, || {});
     while let Some(range) = proof.wanted() {
         proof.read(&archive[range.start as usize..archive.len().min(range.end as usize)])?;
     }

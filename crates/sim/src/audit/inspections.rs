@@ -24,7 +24,7 @@ impl World<'_> {
         if self.audit.gave_up_commits {
             return;
         }
-        let mut proof = Proof::of_sample(sample);
+        let mut proof = Proof::of_sample(sample, || {});
         let archive = &self.audit.truth(proof.partition()).archive;
         while let Some(wanted) = proof.wanted() {
             proof.read(&archive[wanted.start as usize..wanted.end as usize]).expect("the records are sound");

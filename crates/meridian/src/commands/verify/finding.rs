@@ -95,7 +95,7 @@ impl Finding {
             Self { file: Some(file), offset: Some(offset), ..Self::new(Kind::ArchivesDiffer, message, advice) }
         });
         let mut findings: Vec<_> = accounts.into_iter().chain(archive).collect();
-        if ours.rest != theirs.rest || findings.is_empty() {
+        if ours.state != theirs.state || findings.is_empty() {
             let message =
                 format!("it differs from {others} in its sums, recent IDs, work in flight or register");
             findings.push(Self::new(Kind::StatesDiffer, message, advice));

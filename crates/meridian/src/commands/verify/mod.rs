@@ -62,8 +62,9 @@ pub fn run(args: Args) -> Result<Report> {
 
 fn verify_cluster(cluster: &cluster::Cluster, options: VerifyOptions) -> Result<Verdict> {
     let progress = Progress::start();
-    let show = |read: u64, all: u64| match all {
-        0 => progress.show("waiting for the replicas to reach the same point in their logs"),
+    let show = |read: u64, all: u64| match (read, all) {
+        (_, 0) => progress.show("waiting for the replicas to reach the same point in their logs"),
+        (0, _) => progress.show("the nodes are visiting their accounts"),
         _ => progress.show(&format!("the nodes have read {} of {} MB of archives", read / MB, all / MB)),
     };
     let answers = block_on(client::verify(cluster, options, show))??;
