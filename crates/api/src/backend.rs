@@ -155,12 +155,20 @@ impl Session {
         let weight = match call {
             Call::Transfer(_) | Call::Balance(_) | Call::Lookup(_) => 1,
             Call::Feed(_) | Call::Statement(_) | Call::Status | Call::Cutoff(_) => 16,
-            Call::OpenAccounts(..) | Call::DeclareLost(_) | Call::Order(_) | Call::Audit { .. }
+            Call::OpenAccounts(..)
+            | Call::DeclareLost(_)
+            | Call::ChangeMachines(_)
+            | Call::Order(_)
+            | Call::Audit { .. }
                 if self.operator().is_some() =>
             {
                 256
             }
-            Call::OpenAccounts(..) | Call::DeclareLost(_) | Call::Order(_) | Call::Audit { .. } => {
+            Call::OpenAccounts(..)
+            | Call::DeclareLost(_)
+            | Call::ChangeMachines(_)
+            | Call::Order(_)
+            | Call::Audit { .. } => {
                 return Err(Reply::Forbidden);
             }
         };

@@ -80,6 +80,10 @@ impl Ledger for Session {
         unary(self, call::Kind::Loss(request.into_inner())).await
     }
 
+    async fn change_machines(&self, request: Request<proto::MachineChange>) -> Unary {
+        unary(self, call::Kind::MachineChange(request.into_inner())).await
+    }
+
     async fn take_cutoff(&self, request: Request<proto::CutoffOrder>) -> Unary {
         unary(self, call::Kind::TakeCutoff(request.into_inner())).await
     }

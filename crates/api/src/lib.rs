@@ -11,6 +11,7 @@ mod connection;
 mod follow;
 mod grpc;
 mod http;
+mod machines;
 pub mod office_json;
 mod port;
 mod problem;

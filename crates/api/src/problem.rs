@@ -66,6 +66,10 @@ impl Problem {
         Self::new(Class::Conflict, "loss_refused", why)
     }
 
+    pub fn machines_refused(why: Box<str>) -> Self {
+        Self::new(Class::Conflict, "machines_refused", why)
+    }
+
     /// Says which part of the request is meant.
     pub fn within(self, part: impl std::fmt::Display) -> Self {
         Self { message: format!("{part}: {}", self.message), ..self }

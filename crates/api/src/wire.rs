@@ -12,6 +12,7 @@ use service::{Call, Loss, LossAnswer, OPENINGS_MAX, RETRY_AFTER, Reply, RetryRea
 
 pub use self::pages::statement_query;
 use crate::Problem;
+use crate::machines::machine_change;
 use crate::proto::{self, account, call, changed, declined, opened, reply, retry};
 
 pub fn encode_call(call: &Call) -> call::Kind {
@@ -28,6 +29,9 @@ pub fn encode_call(call: &Call) -> call::Kind {
         Call::DeclareLost(loss) => {
             call::Kind::Loss(proto::Loss { nodes: loss.nodes.clone(), confirmed_epoch: loss.confirmed_epoch })
         }
+        Call::ChangeMachines(change) => call::Kind::MachineChange(proto::MachineChange {
+            json: serde_json::to_string(change).expect("a change is plain data"),
+        }),
         Call::Order(order) => office::encode_order(order),
         Call::Cutoff(number) => {
             call::Kind::Cutoff(proto::CutoffQuery { cutoff: number.unwrap_or_default().0 })
@@ -49,6 +53,7 @@ pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             call::Kind::Loss(proto::Loss { nodes, confirmed_epoch }) => {
                 Call::DeclareLost(Loss { nodes, confirmed_epoch })
             }
+            call::Kind::MachineChange(change) => machine_change(change.json.as_bytes())?,
             call::Kind::TakeCutoff(order) => {
                 Call::Order(Order::new(decode_id(&order.id)?, Action::CutOff).into())
             }
@@ -146,6 +151,10 @@ pub(crate) fn encode_reply(reply: Reply) -> reply::Kind {
             LossAnswer::Declared => reply::Kind::LossDeclared(proto::LossDeclared {}),
             LossAnswer::Refused(why) => reply::Kind::LossRefused(Problem::loss_refused(why).into()),
         },
+        Reply::MachinesChanged(status) => {
+            reply::Kind::MachinesChanged(serde_json::to_string(&status).expect("a status is plain data"))
+        }
+        Reply::MachinesRefused(why) => reply::Kind::MachinesRefused(Problem::machines_refused(why).into()),
         Reply::Changed { refusal, replayed } => {
             reply::Kind::Changed(proto::Changed { replayed, refusal: refusal.map(Numbered::number) })
         }
@@ -193,6 +202,8 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         }
         reply::Kind::LossDeclared(_) => Reply::Loss(LossAnswer::Declared.into()),
         reply::Kind::LossRefused(why) => Reply::Loss(LossAnswer::Refused(why.message).into()),
+        reply::Kind::MachinesChanged(json) => Reply::MachinesChanged(serde_json::from_str(&json).ok()?),
+        reply::Kind::MachinesRefused(why) => Reply::MachinesRefused(why.message.into()),
         reply::Kind::Changed(proto::Changed { replayed, refusal }) => {
             Reply::Changed { refusal: office::decode_refusal(refusal)?, replayed }
         }

@@ -3,17 +3,17 @@
 //! Every call is safe to repeat, so a wrong guess about a node can cost time and nothing else. A node
 //! that fails a call is shunned for a while and not for good, which is how a client finds its way home.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
 use cluster::{Cluster, Site};
 use ledger::{AccountId, Transfer};
-use rand::seq::SliceRandom;
 use service::{Call, Caller, RETRY_AFTER, Reply, RetryReason};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Instant, timeout_at};
 
-use crate::link::{Link, News, Waiter, silent};
+use crate::link::{News, Waiter, silent};
+use crate::routes::{Route, Routes};
 use crate::{BalanceAnswer, Broken, Endpoint, NoAnswer, TransferAnswer};
 
 const SHUNNING: Duration = Duration::from_secs(1);
@@ -37,31 +37,17 @@ impl Default for Options {
 /// Clones share their connections, and any number of calls may be under way at once.
 #[derive(Clone)]
 pub struct Client {
-    /// The preferred site first, and otherwise shuffled, so that clients spread over the nodes.
-    routes: Vec<Arc<Route>>,
+    routes: Arc<Routes>,
+    /// How many of the routes it passes over before its first choice.
+    rotation: usize,
     pub(crate) deadline: Duration,
-}
-
-pub(crate) struct Route {
-    link: Link,
-    shunned_until: Mutex<Instant>,
-}
-
-impl Route {
-    pub fn endpoint(&self) -> &Endpoint {
-        &self.link.endpoint
-    }
 }
 
 impl Client {
     /// Connects to each node when it is first needed. Calls must run on one Tokio runtime.
     pub fn new(cluster: &Cluster, caller: Caller, options: Options) -> Result<Self, cluster::Error> {
-        let mut endpoints = Endpoint::all(cluster, caller)?;
-        endpoints.shuffle(&mut rand::rng());
-        endpoints.sort_by_key(|endpoint| Some(endpoint.site) != options.site);
-        let route =
-            |endpoint| Arc::new(Route { link: Link::new(endpoint), shunned_until: Instant::now().into() });
-        Ok(Self { routes: endpoints.into_iter().map(route).collect(), deadline: options.deadline })
+        let routes = Routes::new(cluster, caller, options.site)?.into();
+        Ok(Self { routes, rotation: 0, deadline: options.deadline })
     }
 
     pub async fn transfer(&self, transfer: Transfer) -> Result<TransferAnswer, NoAnswer> {
@@ -79,9 +65,7 @@ impl Client {
 
     /// The same client, with a liking for another node. For spreading bulk work.
     pub(crate) fn rotated(&self, steps: usize) -> Self {
-        let mut client = self.clone();
-        client.routes.rotate_left(steps % self.routes.len());
-        client
+        Self { rotation: self.rotation + steps, ..self.clone() }
     }
 
     /// Tries until some reply is one that `accept` can read.
@@ -102,7 +86,7 @@ impl Client {
                 Ok(answer) => return Ok(answer),
                 Err(failure) => failure,
             };
-            failed_at = self.shun(route, &failure);
+            failed_at = self.shun(&route, &failure);
             let next = deadline.min(Instant::now() + failure.pause(attempt));
             match listen(&mut news, None, next, &accept).await {
                 Ok(answer) => return Ok(answer),
@@ -113,13 +97,14 @@ impl Client {
     }
 
     /// After a failure the other site comes first, since the trouble may be a whole site's.
-    pub(crate) fn choose(&self, failed_at: Option<Site>) -> &Arc<Route> {
-        let now = Instant::now();
+    pub(crate) fn choose(&self, failed_at: Option<Site>) -> Arc<Route> {
+        let (now, routes) = (Instant::now(), self.routes.all());
         let rank = |route: &&Arc<Route>| {
             let shunned_until = *route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner);
             (route.link.is_down(), shunned_until.max(now), Some(route.link.endpoint.site) == failed_at)
         };
-        self.routes.iter().min_by_key(rank).expect("a cluster has nodes")
+        let (later, first) = routes.split_at(self.rotation % routes.len());
+        first.iter().chain(later).min_by_key(rank).expect("a cluster has nodes").clone()
     }
 
     /// Returns the site to blame, if any.
@@ -130,12 +115,14 @@ impl Client {
         }
         let until = Instant::now() + SHUNNING;
         let whole_site = matches!(failure, Failure::Retry(RetryReason::OtherSiteServes));
-        let site = self
-            .routes
-            .iter()
-            .filter(|route| whole_site && route.link.endpoint.site == failed.link.endpoint.site);
+        let routes = self.routes.all();
+        let site =
+            routes.iter().filter(|route| whole_site && route.link.endpoint.site == failed.link.endpoint.site);
         for route in site.map(Arc::as_ref).chain([failed]) {
             *route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner) = until;
+        }
+        if matches!(failure, Failure::Broken(_)) {
+            self.routes.survey(self.choose(Some(failed.link.endpoint.site)).endpoint());
         }
         Some(failed.link.endpoint.site)
     }

@@ -10,9 +10,10 @@ use service::{FeedPage, FeedQuery, Reply};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 
-use crate::client::{Failure, Route};
+use crate::client::Failure;
 use crate::link::silent;
 use crate::past::refusal;
+use crate::routes::Route;
 use crate::{Broken, Client, ReadError};
 
 /// So many signs of life may be missed before a node is given up.
@@ -38,8 +39,7 @@ impl Follower {
         let deadline = Instant::now() + self.client.deadline;
         let mut failed_at = None;
         for attempt in 0.. {
-            let route =
-                self.stream.as_ref().map_or_else(|| self.client.choose(failed_at), |it| &it.0).clone();
+            let route = self.stream.as_ref().map_or_else(|| self.client.choose(failed_at), |it| it.0.clone());
             let heard = timeout(SILENCES_MAX * SIGN_OF_LIFE, self.hear(&route)).await;
             let heard = heard.unwrap_or_else(|_| Err(silent()));
             if let Ok(Reply::Feed(page)) = heard {

@@ -50,7 +50,7 @@ async fn ask(endpoint: &Endpoint) -> Result<Status, Broken> {
 fn knowledge(view: &Status) -> impl Ord + use<> {
     let terms: u128 = view.partitions.iter().map(|partition| u128::from(partition.term)).sum();
     let in_touch = view.nodes.iter().filter(|node| node.up).count();
-    (view.grant_epoch, view.mode != Mode::Unavailable, !view.draining, in_touch, terms)
+    (view.grant_epoch, view.mode != Mode::Unavailable, view.topology_version, !view.draining, in_touch, terms)
 }
 
 fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
@@ -60,7 +60,8 @@ fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
         site: node.site.to_string(),
         ..NodeStatus::default()
     };
-    let partition = |id| PartitionStatus { id, leader: None, term: 0, voters: Vec::new() };
+    let partition =
+        |id| PartitionStatus { id, leader: None, term: 0, voters: Vec::new(), replicas: Vec::new() };
     Status {
         seen_by: String::new(),
         mode: Mode::Unavailable,
@@ -68,6 +69,8 @@ fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
         grant_epoch: 0,
         evicted: None,
         draining: false,
+        topology_version: 0,
+        moving: false,
         declared_lost: Vec::new(),
         waiting_for: cluster.data_nodes().zip(troubles).map(awaited).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),

@@ -30,6 +30,16 @@ pub struct NodePlan {
     pub peer: String,
 }
 
+impl NodePlan {
+    /// With its files beside the cluster file.
+    pub(crate) fn lay_out(self, file: &Path) -> Node {
+        let Self { name, site, api, peer } = self;
+        let folder = file.with_file_name("nodes").join(&name);
+        let Credentials { cert, key } = Credentials::named(&folder, "node");
+        Node { name, site, since: 0, api, peer, cert, key, data: folder.join("data"), pid: None }
+    }
+}
+
 impl Cluster {
     /// Writes the cluster file `file`, and beside it the certificates and keys. It overwrites nothing.
     /// The nodes' data folders are named, and left for the caller to found.
@@ -68,11 +78,6 @@ impl Cluster {
 
     fn lay_out(file: &Path, partitions: NonZeroU16, nodes: Vec<NodePlan>) -> Self {
         let beside = |name: &str| file.with_file_name(name);
-        let node = |NodePlan { name, site, api, peer }| {
-            let folder = beside("nodes").join(&name);
-            let Credentials { cert, key } = Credentials::named(&folder, "node");
-            Node { name, site, api, peer, cert, key, data: folder.join("data"), pid: None }
-        };
         Self {
             file: file.to_owned(),
             id: Uuid::new_v4(),
@@ -82,7 +87,8 @@ impl Cluster {
             placement_key: beside("sites").join("placement.key"),
             operator: Credentials::named(&beside("operator"), "operator"),
             acting_operator: None,
-            nodes: nodes.into_iter().map(node).collect(),
+            topology_version: 0,
+            nodes: nodes.into_iter().map(|plan| plan.lay_out(file)).collect(),
             members: Default::default(),
         }
     }

@@ -37,7 +37,9 @@ pub struct Cluster {
     /// See [`Self::acting_as`].
     #[serde(skip)]
     pub acting_operator: Option<Credentials>,
-    /// Their order is part of the cluster's identity: a node is known to the others by its place.
+    /// The version of the topology that `nodes` shows. At 0 their order gives each its number and its replicas.
+    #[serde(default)]
+    pub topology_version: u64,
     pub nodes: Vec<Node>,
     /// Needed only to act as a member. Nodes trust the certificate, and never read this list.
     #[serde(default)]

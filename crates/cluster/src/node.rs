@@ -20,6 +20,9 @@ const NAME_LENGTH_MAX: usize = 32;
 pub struct Node {
     pub name: String,
     pub site: Site,
+    /// The version of the topology that brought this machine in, which tells it from one that it replaced.
+    #[serde(default)]
+    pub since: u64,
     /// Where members and operators reach it, as `HOST:PORT`.
     pub api: String,
     /// Where the other nodes reach it, as `HOST:PORT`.
@@ -39,7 +42,7 @@ impl Node {
     /// # Panics
     /// If `name` was changed to one that a cluster file may not hold.
     pub fn server_name(&self) -> ServerName<'static> {
-        self.dns_name().try_into().expect("a node's name is a DNS label")
+        server_name(&self.name).expect("a node's name is a DNS label")
     }
 
     pub(crate) fn credentials(&self) -> Credentials {
@@ -49,13 +52,18 @@ impl Node {
     /// Every name that its certificate vouches for.
     pub(crate) fn certified_names(&self) -> Vec<String> {
         let hosts = [&self.api, &self.peer].into_iter().filter_map(|address| host(address));
-        hosts.map(str::to_owned).chain([self.dns_name()]).collect::<BTreeSet<_>>().into_iter().collect()
+        hosts.map(str::to_owned).chain([dns_name(&self.name)]).collect::<BTreeSet<_>>().into_iter().collect()
     }
+}
 
-    /// No real host can have a name under `.invalid`.
-    fn dns_name(&self) -> String {
-        format!("{}.node.meridian.invalid", self.name)
-    }
+/// As [`Node::server_name`], for a node that is in no cluster file.
+pub fn server_name(name: &str) -> Option<ServerName<'static>> {
+    dns_name(name).try_into().ok()
+}
+
+/// No real host can have a name under `.invalid`.
+fn dns_name(name: &str) -> String {
+    format!("{name}.node.meridian.invalid")
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
@@ -114,15 +122,20 @@ fn check_sites(nodes: &[Node]) -> Result<(), String> {
 fn check_names(nodes: &[Node]) -> Result<(), String> {
     let mut seen = BTreeSet::new();
     for Node { name, .. } in nodes {
-        let plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
-        if !plain || !(1..=NAME_LENGTH_MAX).contains(&name.len()) || name.trim_matches('-') != name {
-            return Err(format!(
-                "{name:?} cannot name a node; use up to {NAME_LENGTH_MAX} small letters, digits and inner hyphens"
-            ));
-        }
+        check_name(name)?;
         if !seen.insert(name) {
             return Err(format!("two nodes are named {name}"));
         }
+    }
+    Ok(())
+}
+
+pub fn check_name(name: &str) -> Result<(), String> {
+    let plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
+    if !plain || !(1..=NAME_LENGTH_MAX).contains(&name.len()) || name.trim_matches('-') != name {
+        return Err(format!(
+            "{name:?} cannot name a node; use up to {NAME_LENGTH_MAX} small letters, digits and inner hyphens"
+        ));
     }
     Ok(())
 }
@@ -131,17 +144,19 @@ fn check_addresses(nodes: &[Node]) -> Result<(), String> {
     let mut seen = BTreeSet::new();
     for Node { name, api, peer, .. } in nodes {
         for address in [api, peer] {
-            if host(address).is_none() {
-                return Err(format!(
-                    "{name} has the address {address:?}; write HOST:PORT, as in 10.0.0.1:7400 or [fd00::1]:7400"
-                ));
-            }
+            check_address(name, address)?;
             if !seen.insert(address) {
                 return Err(format!("the address {address} is used twice, the second time by {name}"));
             }
         }
     }
     Ok(())
+}
+
+pub fn check_address(name: &str, address: &str) -> Result<(), String> {
+    host(address).map(drop).ok_or_else(|| {
+        format!("{name} has the address {address:?}; write HOST:PORT, as in 10.0.0.1:7400 or [fd00::1]:7400")
+    })
 }
 
 /// The host of a well-formed `HOST:PORT`.

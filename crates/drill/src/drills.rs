@@ -12,7 +12,7 @@ use crate::figures::{ms, seconds};
 use crate::overload::{self, Surge};
 use crate::stage::GLANCE;
 use crate::trial::Trial;
-use crate::{Figures, LATENCY_LIMIT, Stage, chaos, restore, rolling};
+use crate::{Figures, LATENCY_LIMIT, Stage, chaos, machines, restore, rolling};
 
 const STORM: Duration = Duration::from_secs(5);
 /// By then a failover is over, and what is left of the cluster must carry the whole load.
@@ -50,6 +50,10 @@ pub enum Drill {
     RollingRestart,
     /// Back up twice, lose every disk, and restore. No outcome from before the last backup is lost
     Restore,
+    /// Kill a leader and then the witness, and replace each at a new address. At most 350 ms without service
+    ReplaceMachine,
+    /// Add a machine to --site, and remove another once partitions have moved. At most 100 ms without service
+    AddAndRemove,
     /// Kills, pauses, cuts, flapping and bad disks, drawn from the seed, amid cut-offs and account changes
     Chaos,
 }
@@ -121,6 +125,8 @@ impl Drill {
             Self::PowerLoss => lose_power(trial),
             Self::RollingRestart => rolling::run(trial),
             Self::Restore => unreachable!("it runs a trial of its own"),
+            Self::ReplaceMachine => leader(trial).and_then(|leader| machines::replace(trial, leader)),
+            Self::AddAndRemove => machines::add_and_remove(trial, options.site),
             Self::Chaos => chaos::run(trial),
         }
     }
@@ -128,9 +134,10 @@ impl Drill {
     fn judge(self, figures: &mut Figures) {
         let (Some(fault), missed) = (&mut figures.fault, &mut figures.missed) else { return };
         let (outage_max, recovered_max) = match self {
+            Self::ReplaceMachine => (Some(350), None),
             Self::LeaderKill | Self::LeaderPause => (Some(350), Some(3_000)),
             Self::SiteLoss | Self::LinkCut => (Some(500), Some(3_000)),
-            Self::WitnessLoss => (Some(100), None),
+            Self::WitnessLoss | Self::AddAndRemove => (Some(100), None),
             Self::RollingRestart => (Some(50), None),
             _ => (None, None),
         };

@@ -8,6 +8,7 @@ mod cutoffs;
 mod drills;
 mod faults;
 mod figures;
+mod machines;
 mod overload;
 mod plot;
 mod restore;

@@ -92,14 +92,16 @@ impl Lab {
 
     /// Does not wait for the processes to catch up.
     pub fn start(&self, target: Target) -> Result<()> {
-        let (roster, ports) = self.change(|state| {
+        let state = self.change(|state| {
             self.tell_relay(state)?;
             let before = self.cluster()?;
             let mut cluster = before.clone();
-            for (machine, node) in state.roster.all().zip(&mut cluster.nodes) {
+            for node in &mut cluster.nodes {
+                let machine = node.name.parse()?;
                 if target.includes(machine) && !state.processes.get(&machine).is_some_and(Process::is_running)
                 {
-                    let process = self.spawn(self.node_command(machine, state), &machine.name())?;
+                    let process =
+                        self.spawn(self.node_command(machine, state, &self.cluster_file()), &machine.name())?;
                     node.pid = Some(process.pid);
                     state.processes.insert(machine, process);
                 }
@@ -107,10 +109,10 @@ impl Lab {
             if cluster != before {
                 cluster.save()?;
             }
-            Ok((state.roster, state.ports))
+            Ok(state.clone())
         })?;
-        let listens = |machine| TcpStream::connect_timeout(&ports.api(machine), START_WATCH).is_ok();
-        wait_until(START_WATCH, || roster.of(target).all(listens));
+        let listens = |machine| TcpStream::connect_timeout(&state.api(machine), START_WATCH).is_ok();
+        wait_until(START_WATCH, || state.roster.of(target).all(listens));
         self.ensure_running(target)
     }
 
@@ -207,11 +209,12 @@ impl Lab {
         locked.with_context(|| format!("cannot lock {}", self.folder.display()))
     }
 
-    fn node_command(&self, machine: Machine, state: &State) -> Command {
+    /// It is told the way to every machine that may ever be added.
+    pub(crate) fn node_command(&self, machine: Machine, state: &State, cluster_file: &Path) -> Command {
         let mut command = Command::new(&self.program);
         command.arg(if machine == Machine::WITNESS { "witness" } else { "node" });
-        command.arg("--cluster").arg(self.cluster_file()).args(["--name", &machine.name()]);
-        for (_, peer) in state.roster.pairs(Link(Target::One(machine), Target::All)) {
+        command.arg("--cluster").arg(cluster_file).args(["--name", &machine.name()]);
+        for (_, peer) in Roster::LARGEST.pairs(Link(Target::One(machine), Target::All)) {
             command.arg("--via").arg(format!("{peer}={}", state.ports.relayed(machine, peer)));
         }
         command
@@ -250,7 +253,7 @@ pub(crate) fn end(processes: &[Process]) -> Result<()> {
 }
 
 /// Whether `condition` came true within `limit`.
-fn wait_until(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+pub(crate) fn wait_until(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
     let start = Instant::now();
     while !condition() {
         if start.elapsed() > limit {

@@ -42,7 +42,7 @@ fn copy_of(data: &Path) -> PathBuf {
     data.with_extension("copy")
 }
 
-fn remove(folder: &Path) -> io::Result<()> {
+pub(crate) fn remove(folder: &Path) -> io::Result<()> {
     if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
 }
 

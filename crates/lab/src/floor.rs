@@ -43,7 +43,8 @@ fn far_side(lab: &Lab) -> Result<TcpStream> {
     let near = TcpStream::connect(entrance.local_addr()?)?;
     let link = Arc::new(Wire::default());
     link.set(lab.delays()?.link, false);
-    wire::carry(entrance, exit.local_addr()?, link.clone(), link);
+    let destination = exit.local_addr()?;
+    wire::carry(entrance, move || destination, link.clone(), link);
     let (mut far, _) = exit.accept()?;
     near.set_nodelay(true)?;
     far.set_nodelay(true)?;

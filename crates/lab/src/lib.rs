@@ -7,10 +7,12 @@
 //! ```text
 //! lab.json          the cluster file, with its certificates and keys beside it
 //! nodes/NAME/data   all that a machine keeps
+//! replaced/NAME/    the files and the disk of the last machine that had that name
 //! logs/NAME.log     what it printed
 //! state.json        the ports, the delays, the cuts and the processes
 //! ```
 
+mod changes;
 mod control;
 mod disks;
 mod floor;

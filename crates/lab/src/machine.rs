@@ -6,16 +6,37 @@ use std::str::FromStr;
 use cluster::Site;
 use serde::{Deserialize, Serialize};
 
-/// How many machines each site of a lab has. The witness comes on top.
+/// The fewest and the most machines in a site.
+const SIZES: (u8, u8) = (3, 31);
+
+/// The machines of each site of a lab: bit n stands for the one numbered n + 1. The witness comes on top.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Roster(u8);
+pub struct Roster([u32; 2]);
 
 impl Roster {
-    pub const USUAL: Self = Self(3);
-    const LARGEST: Self = Self(31);
+    pub const USUAL: Self = Self::of_size(SIZES.0);
+    pub(crate) const LARGEST: Self = Self::of_size(SIZES.1);
+
+    const fn of_size(machines: u8) -> Self {
+        Self([(1 << machines) - 1; 2])
+    }
+
+    pub(crate) fn with(mut self, machine: Machine) -> Self {
+        self.0.get_mut(machine.site as usize).into_iter().for_each(|site| *site |= 1 << (machine.number - 1));
+        self
+    }
+
+    pub(crate) fn without(mut self, machine: Machine) -> Self {
+        self.0
+            .get_mut(machine.site as usize)
+            .into_iter()
+            .for_each(|site| *site &= !(1 << (machine.number - 1)));
+        self
+    }
 
     pub fn all(self) -> impl Iterator<Item = Machine> + Clone {
-        let of_site = move |site| (1..=self.0).map(move |number| Machine { site, number });
+        let has = move |machine: &Machine| self.0[machine.site as usize] >> (machine.number - 1) & 1 == 1;
+        let of_site = move |site| (1..=SIZES.1).map(move |number| Machine { site, number }).filter(has);
         of_site(Site::A).chain(of_site(Site::B)).chain([Machine::WITNESS])
     }
 
@@ -38,15 +59,18 @@ impl FromStr for Roster {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (Self(fewest), Self(most)) = (Self::USUAL, Self::LARGEST);
+        let (fewest, most) = SIZES;
         let count = text.parse().ok().filter(|count| (fewest..=most).contains(count));
-        count.map(Self).ok_or(format!("a site has from {fewest} to {most} machines"))
+        count.map(Self::of_size).ok_or(format!("a site has from {fewest} to {most} machines"))
     }
 }
 
 impl fmt::Display for Roster {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} machines in each site", self.0)
+        match self.0.map(u32::count_ones) {
+            [in_a, in_b] if in_a == in_b => write!(formatter, "{in_a} machines in each site"),
+            [in_a, in_b] => write!(formatter, "{in_a} machines in site a and {in_b} in site b"),
+        }
     }
 }
 
@@ -64,6 +88,11 @@ impl Machine {
 
     pub fn name(self) -> String {
         if self == Self::WITNESS { self.site.to_string() } else { format!("{}{}", self.site, self.number) }
+    }
+
+    /// The one with the next number in its site.
+    pub fn next(self) -> Result<Self, BadTarget> {
+        format!("{}{}", self.site, self.number + 1).parse()
     }
 
     pub fn site(self) -> Site {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -27,16 +27,12 @@ pub fn run_relay(folder: &Path) -> Result<()> {
     // Each pair of machines has several sockets, which in a large lab is more than the usual soft limit.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let State { roster, ports, .. } = State::load(folder)?;
-    let bell = listen(ports.relay_bell())?;
-    let wires: Wires = roster.pairs(Link::EVERY).map(|pair| (pair, Arc::default())).collect();
-    follow_state(folder, &wires)?;
-    for (&(from, to), out) in &wires {
-        let back = &wires[&(to, from)];
-        wire::carry(listen(ports.relayed(from, to))?, ports.peer(to), out.clone(), back.clone());
-    }
+    let state = Arc::new(RwLock::new(State::load(folder)?));
+    let (bell, mut wires) = (listen(State::load(folder)?.ports.relay_bell())?, Wires::new());
+    follow_state(&state, &mut wires)?;
     for mut ringer in bell.incoming().flatten() {
-        follow_state(folder, &wires)?;
+        *state.write().unwrap_or_else(PoisonError::into_inner) = State::load(folder)?;
+        follow_state(&state, &mut wires)?;
         let _ = ringer.write_all(&std::process::id().to_le_bytes());
     }
     Ok(())
@@ -52,10 +48,19 @@ pub(crate) fn ring(ports: Ports, pid: u32) -> Result<()> {
     Ok(())
 }
 
-fn follow_state(folder: &Path, wires: &Wires) -> Result<()> {
-    let state = State::load(folder)?;
-    for (&(from, to), wire) in wires {
+/// Lays the wires that a new machine needs, and sets them all.
+fn follow_state(shared: &Arc<RwLock<State>>, wires: &mut Wires) -> Result<()> {
+    let state = shared.read().unwrap_or_else(PoisonError::into_inner).clone();
+    let new: Vec<_> = state.roster.pairs(Link::EVERY).filter(|pair| !wires.contains_key(pair)).collect();
+    wires.extend(new.iter().map(|&pair| (pair, Arc::default())));
+    for (&(from, to), wire) in wires.iter() {
         wire.set(state.delays.between(from, to), state.cuts.contains(&(from, to)));
+    }
+    for (from, to) in new {
+        let shared = shared.clone();
+        let destination = move || shared.read().unwrap_or_else(PoisonError::into_inner).peer(to);
+        let [out, back] = [(from, to), (to, from)].map(|pair| wires[&pair].clone());
+        wire::carry(listen(state.ports.relayed(from, to))?, destination, out, back);
     }
     Ok(())
 }

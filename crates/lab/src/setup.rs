@@ -35,7 +35,7 @@ impl Lab {
             );
             ensure!(
                 plan.roster.is_none_or(|wanted| wanted == state.roster),
-                "this lab was founded with {}, and that cannot change; choose another folder",
+                "this lab has {}; `meridian lab add` and `meridian lab remove` change that",
                 state.roster
             );
             state.delays.link = plan.link_delay.unwrap_or(state.delays.link);

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
@@ -46,6 +47,8 @@ impl Delays {
 pub(crate) struct State {
     pub roster: Roster,
     pub ports: Ports,
+    /// How often each machine has been replaced.
+    pub replacements: BTreeMap<Machine, u8>,
     pub delays: Delays,
     /// Senders and receivers between which nothing passes.
     pub cuts: BTreeSet<(Machine, Machine)>,
@@ -57,7 +60,30 @@ pub(crate) struct State {
 
 impl State {
     pub fn new(roster: Roster, ports: Ports) -> Self {
-        Self { roster, ports, delays: Delays::default(), cuts: [].into(), relay: None, processes: [].into() }
+        Self {
+            roster,
+            ports,
+            replacements: [].into(),
+            delays: Delays::default(),
+            cuts: [].into(),
+            relay: None,
+            processes: [].into(),
+        }
+    }
+
+    pub fn api(&self, machine: Machine) -> SocketAddr {
+        self.moved(machine, self.ports.api(machine))
+    }
+
+    pub fn peer(&self, machine: Machine) -> SocketAddr {
+        self.moved(machine, self.ports.peer(machine))
+    }
+
+    /// Each replacement has the same ports, in a loopback network of its own.
+    fn moved(&self, machine: Machine, first: SocketAddr) -> SocketAddr {
+        let IpAddr::V4(host) = first.ip() else { return first };
+        let [net, _, lap, host] = host.octets();
+        ([net, self.replacements.get(&machine).copied().unwrap_or(0), lap, host], first.port()).into()
     }
 
     pub fn exists(folder: &Path) -> bool {

@@ -84,7 +84,7 @@ impl Watch {
 
 fn trouble(view: &Status) -> Option<String> {
     let unready: Vec<_> = view.nodes.iter().filter(|node| !node.ready).map(|node| &*node.name).collect();
-    if view.mode == Mode::Normal && unready.is_empty() {
+    if view.mode == Mode::Normal && unready.is_empty() && !view.moving {
         None
     } else if !view.waiting_for.is_empty() {
         Some(view.waiting_for.join("; "))
@@ -96,9 +96,9 @@ fn trouble(view: &Status) -> Option<String> {
 }
 
 /// Takes few enough values that a cluster going in circles soon repeats itself.
-fn progress(status: &Status) -> (Mode, Vec<(bool, Option<u8>)>) {
+fn progress(status: &Status) -> (Mode, u64, Vec<(bool, Option<u8>)>) {
     let nodes = status.nodes.iter().map(|node| (node.ready, node.catch_up.map(|catch_up| catch_up.percent)));
-    (status.mode, nodes.collect())
+    (status.mode, status.topology_version, nodes.collect())
 }
 
 async fn follow(endpoint: Endpoint, view: View) {

@@ -41,10 +41,15 @@ impl Wire {
 }
 
 /// Carries each connection that reaches `listener` to `destination`, on threads of its own.
-pub(crate) fn carry(listener: TcpListener, destination: SocketAddr, out: Arc<Wire>, back: Arc<Wire>) {
+pub(crate) fn carry(
+    listener: TcpListener,
+    destination: impl Fn() -> SocketAddr + Send + 'static,
+    out: Arc<Wire>,
+    back: Arc<Wire>,
+) {
     thread::spawn(move || {
         for near in listener.incoming() {
-            let (out, back) = (out.clone(), back.clone());
+            let (destination, out, back) = (destination(), out.clone(), back.clone());
             match near {
                 Ok(near) => drop(thread::spawn(move || join(near, destination, out, back))),
                 Err(_) => thread::sleep(HEAL_CHECK),
@@ -98,7 +103,8 @@ mod tests {
         fn new() -> Self {
             let [relay, server] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
             let (entrance, out, back) = (relay.local_addr().unwrap(), Arc::default(), Arc::default());
-            carry(relay, server.local_addr().unwrap(), Arc::clone(&out), Arc::clone(&back));
+            let destination = server.local_addr().unwrap();
+            carry(relay, move || destination, Arc::clone(&out), Arc::clone(&back));
             Self { entrance, server, out, back }
         }
 

@@ -132,6 +132,10 @@ impl Desk {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.readings.values().all(|readings| readings.live == 0 && readings.others == 0)
+    }
+
     pub fn was_read(&mut self, read: ArchiveRead, excerpt: Option<Excerpt>, mail: &mut Mail) {
         let Readings { live, others } = &mut self.readings[&read.member];
         *(if read.live { live } else { others }) -= 1;

@@ -36,6 +36,11 @@ pub enum Job {
         partition: PartitionId,
         from: NodeId,
     },
+    /// Makes an empty place for a partition that has come to this node.
+    Hold(PartitionId),
+    /// Deletes a partition's checkpoint and archive, if there are any, after the batches that came before.
+    /// Its log has been cleared, and no other job for it is in flight.
+    Release(PartitionId),
 }
 
 #[derive(Debug)]
@@ -62,6 +67,8 @@ pub enum Done {
     },
     Fetched(Box<Checkpoint>),
     FetchFailed(PartitionId),
+    Held(PartitionId),
+    Released(PartitionId),
 }
 
 /// Asks the archive of an ID's home for its decision.

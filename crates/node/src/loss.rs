@@ -11,7 +11,7 @@ pub(crate) fn answer(loss: &Loss, replicator: &mut Replicator, topology: &Topolo
 
 fn consider(loss: &Loss, replicator: &mut Replicator, topology: &Topology) -> Result<LossAnswer, String> {
     let find = |name: &String| {
-        let node = topology.nodes().find(|&node| topology.name(node) == name);
+        let node = topology.find(name);
         node.ok_or_else(|| format!("the cluster has no node named {name:?}"))
     };
     let nodes = loss.nodes.iter().map(find).collect::<Result<Vec<_>, _>>()?;

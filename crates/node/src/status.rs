@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::PartitionId;
-use replication::{Location, NodeId, Overview, Site, Topology};
-use service::{CatchUp, Duty, Mode, NodeStatus, PartitionStatus, Status};
+use replication::{Location, Machine, NodeId, Overview, Site, Topology};
+use service::{CatchUp, Duty, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
 
 use crate::mail::Mail;
 use crate::{Message, Time};
@@ -50,6 +50,10 @@ impl Copies {
         }
     }
 
+    pub fn is_copying(&self, partition: PartitionId) -> bool {
+        self.own.get(&partition).is_some_and(|copy| !copy.ended)
+    }
+
     pub fn heard(&mut self, from: NodeId, progress: CatchUp, now: Time) {
         self.news.insert(from, (now, progress));
     }
@@ -88,6 +92,7 @@ pub(crate) fn status(
             Location::Site(site) => site_name(site),
             Location::Witness => "witness".to_owned(),
         },
+        machine: topology.machine(node.node).map(machine_status).unwrap_or_default(),
         up: node.up,
         ready: node.ready,
         duty: match node.duty {
@@ -108,6 +113,7 @@ pub(crate) fn status(
         leader: group.leader.map(name),
         term: group.term,
         voters: group.voters.iter().copied().map(name).collect(),
+        replicas: topology.replicas(group.group).into_iter().map(name).collect(),
     });
     Status {
         seen_by: name(me),
@@ -121,11 +127,18 @@ pub(crate) fn status(
         grant_epoch: overview.grant_epoch,
         evicted: overview.evicted.map(site_name),
         draining: overview.draining,
+        topology_version: topology.version(),
+        moving: overview.moving,
         nodes: nodes.collect(),
         partitions: partitions.collect(),
         declared_lost: overview.declared_lost.iter().copied().map(name).collect(),
         waiting_for: overview.waiting_for,
     }
+}
+
+fn machine_status(Machine { since, address, leaving, .. }: &Machine) -> MachineStatus {
+    let (api, peer) = address.clone().map(|address| (address.api, address.peer)).unzip();
+    MachineStatus { since: *since, api, peer, leaving: *leaving }
 }
 
 fn site_name(site: Site) -> String {

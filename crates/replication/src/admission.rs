@@ -48,10 +48,11 @@ impl Admission {
 }
 
 fn marker(cluster: &Cluster, group: GroupId) -> Option<Position> {
-    let replicas = cluster.topology.members(group).data().iter();
-    let mut markers =
-        replicas.filter_map(|node| cluster.peer(node).ping.as_ref()).flat_map(|ping| &ping.markers);
-    markers.find(|(marked, _)| *marked == group).map(|&(_, position)| position)
+    let members = cluster.topology.members(group);
+    let pings = members.data().iter().filter_map(|node| cluster.peer(node).ping.as_ref());
+    let markers = pings.flat_map(|ping| &ping.markers).filter(|(marked, _)| *marked == group);
+    // An older one may be from before this same boot left the group, and deleted what it had.
+    markers.map(|&(_, position)| position).find(|&position| position > members.changed_at)
 }
 
 /// The newest position among all who may be voters, once every one of them has reported.

@@ -13,7 +13,7 @@ use crate::packet::{Body, Message, Packet, Ping, Stamp};
 use crate::peers::Peer;
 use crate::report::Report;
 use crate::rules::Rule;
-use crate::topology::{GroupId, Location, NodeId, Site, Topology};
+use crate::topology::{GroupId, Location, NODES_MAX, NodeId, Site, Topology};
 use crate::voters::NodeSet;
 use crate::writer::{DiskHealth, NodeState};
 use crate::{Effect, Tuning};
@@ -21,7 +21,9 @@ use crate::{Effect, Tuning};
 pub struct Cluster {
     pub me: NodeId,
     pub boot: u64,
-    pub topology: Topology,
+    /// The version of the topology that brought this machine in.
+    pub since: u64,
+    pub topology: Arc<Topology>,
     pub tuning: Tuning,
     /// On the clock that stops while this process does.
     pub now: Time,
@@ -52,12 +54,16 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(me: NodeId, boot: u64, topology: Topology, tuning: Tuning, state: NodeState) -> Self {
-        let NodeState { grant, declaration, fenced } = state;
-        let mut peers: Vec<_> = topology.nodes().map(|_| Peer::default()).collect();
+        let NodeState { grant, declaration, fenced, topology: stored } = state;
+        let since = topology.machine(me).expect("a node starts as part of a topology").since;
+        let topology =
+            stored.filter(|it| it.version() >= topology.version()).unwrap_or_else(|| topology.into());
+        let mut peers: Vec<_> = (0..NODES_MAX).map(|_| Peer::default()).collect();
         peers[usize::from(me.0) - 1].boot = boot;
         Self {
             me,
             boot,
+            since,
             tuning,
             now: Time::ZERO,
             grant,
@@ -80,7 +86,13 @@ impl Cluster {
     }
 
     pub fn state(&self) -> NodeState {
-        NodeState { grant: self.grant, declaration: self.declaration, fenced: self.fenced }
+        let Self { grant, declaration, fenced, .. } = *self;
+        NodeState { grant, declaration, fenced, topology: Some(self.topology.clone()) }
+    }
+
+    /// Whether this machine has been replaced or removed.
+    pub fn is_retired(&self) -> bool {
+        !self.topology.has(self.me, self.since) && self.tuning.keeps(Rule::Retire)
     }
 
     pub fn forget_reports(&mut self) {
@@ -197,7 +209,9 @@ impl Cluster {
         self.stamp = self.now.max(self.stamp + Duration::from_nanos(1));
         let (me, reports) = (self.me, Arc::from(&self.reports[..]));
         for to in self.topology.nodes().filter(|&node| node != me) {
+            let knows = if self.alive.has(to) { self.peer(to).version } else { 0 };
             let ping = Ping {
+                topology: (knows < self.topology.version()).then(|| self.topology.clone()),
                 stamp: self.stamp,
                 echo: self.peer(to).echo(self.now),
                 urgent,
@@ -215,6 +229,8 @@ impl Cluster {
         let packet = Packet {
             from_boot: self.boot,
             to_boot: self.peer(to).boot,
+            version: self.topology.version(),
+            since: self.since,
             declaration: self.declaration,
             grant: self.grant_told,
             body,

@@ -2,7 +2,8 @@
 
 pub use raft::eraftpb::Entry;
 
-use crate::GroupId;
+use crate::writer::{NodeState, decode};
+use crate::{GroupId, Topology};
 
 /// Written atomically and synced. One is in flight at a time.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +46,12 @@ pub struct StoredLog {
     pub node_state: Option<Vec<u8>>,
     /// Only the groups for which something was written.
     pub groups: Vec<StoredGroup>,
+}
+
+impl StoredLog {
+    pub fn topology(&self) -> Option<Topology> {
+        decode::<NodeState>(self.node_state.as_deref()).topology.as_deref().cloned()
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -53,7 +53,10 @@ impl Cluster {
     pub fn duty(&self, node: NodeId) -> Duty {
         let reported = || self.peer(node).ping.as_ref().map(|ping| ping.duty).unwrap_or_default();
         let own_word = if node == self.me { self.own_duty } else { reported() };
-        let is_drained = self.orders.drained.contains(self.topology.name(node));
+        let is_drained = self
+            .topology
+            .machine(node)
+            .is_some_and(|it| it.leaving || self.orders.drained.contains(&it.name));
         own_word.max(if is_drained { Duty::Drained } else { Duty::Serving })
     }
 

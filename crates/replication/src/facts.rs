@@ -2,12 +2,15 @@
 //!
 //! Facts are a fold over the control entries, so a checkpoint can carry them in place of the log.
 
+use std::sync::Arc;
+
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::causes::Causes;
 use crate::grant::Grant;
-use crate::topology::{GroupId, Members, NodeId, Site, Topology};
+use crate::members::Members;
+use crate::topology::{GroupId, NodeId, Site, Topology};
 use crate::voters::{NodeSet, Voters};
 
 /// The place of an entry, ordered as Raft orders logs.
@@ -27,7 +30,7 @@ impl Position {
 }
 
 /// An entry that is replication's own. It is stored in `Entry::context`, and has no payload.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Control {
     /// From here on, this site may commit alone.
     Open { epoch: u64, site: Site },
@@ -41,6 +44,10 @@ pub enum Control {
     Settled,
     /// An operator's declaration of loss has replaced the voters.
     Declared { number: u64, voters: NodeSet },
+    /// The replica that leaves in the move which began at this version has been counted for the last time.
+    Vacated { begun: u64 },
+    /// In the first group only: the next version.
+    Topology(Arc<Topology>),
 }
 
 impl Control {
@@ -51,7 +58,7 @@ impl Control {
 
     pub fn into_entry(self) -> Entry {
         // The type makes raft-rs hold back a campaign until the change has taken effect.
-        let entry_type = match self {
+        let entry_type = match &self {
             Self::Voters(_) => EntryType::EntryConfChangeV2,
             _ => EntryType::EntryNormal,
         };
@@ -70,11 +77,14 @@ pub struct Facts {
     pub closed: u64,
     /// The number of the newest `Declared`.
     pub declaration: u64,
+    /// The versions in the newest `Vacated` and the newest `Topology`.
+    pub vacated: u64,
+    pub topology: u64,
 }
 
 impl Facts {
-    pub fn note(&mut self, index: u64, control: Control) {
-        match control {
+    pub fn note(&mut self, index: u64, control: &Control) {
+        match *control {
             Control::Open { epoch, site } => self.opened = Some((epoch, site, index)),
             Control::Close { epoch } => self.closed = epoch,
             Control::Marker { .. } => {}
@@ -86,8 +96,10 @@ impl Facts {
             // It starts afresh, since survivors differ in which of the entries before it they have noted.
             Control::Declared { number: declaration, voters: possible_voters } => {
                 let voters = Voters::simple(possible_voters);
-                *self = Self { voters, possible_voters, opened: None, closed: 0, declaration };
+                *self = Self { voters, possible_voters, declaration, ..Self::default() };
             }
+            Control::Vacated { begun } => self.vacated = begun,
+            Control::Topology(ref topology) => self.topology = topology.version(),
         }
     }
 
@@ -109,10 +121,7 @@ pub struct Applied {
 
 impl Applied {
     pub(crate) fn origin(members: &Members) -> Self {
-        let (Position { term, index }, voters) = (
-            Position::ORIGIN,
-            Voters::simple(members.choose_voters(members.all(), None, members.all(), |_| ())),
-        );
+        let (Position { term, index }, voters) = (Position::ORIGIN, Voters::simple(members.first_voters));
         Self {
             index,
             term,

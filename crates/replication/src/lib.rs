@@ -8,13 +8,14 @@
 //!
 //! | Module | Idea |
 //! |---|---|
-//! | `topology`, `voters` | who holds a group, and what makes a quorum |
+//! | `topology`, `members`, `voters` | who holds a group, and what makes a quorum |
 //! | `peers`, `report`, `cluster` | who is alive, in which boot, and what each says of itself |
 //! | `admission` | why every start is suspect, and how the suspicion ends |
 //! | `grant`, `witness` | the one decision that lets a site go on alone |
 //! | `facts`, `log` | what a log says of its own group, and how much of it is kept |
 //! | `replica` | raft-rs, and around it elections, feeding, the gate, reads and changes of voters |
 //! | `duty` | planned work: who is drained or stopping, and which site is evicted |
+//! | `machines`, `moves` | replacing, adding and removing a machine, and moving replicas to suit |
 //! | `loss`, `causes` | the operator's override, for when the cluster must otherwise wait |
 //! | `routes`, `overview` | where work should go, and what an operator is told |
 
@@ -28,6 +29,9 @@ mod facts;
 mod grant;
 mod log;
 mod loss;
+mod machines;
+mod members;
+mod moves;
 mod overview;
 mod packet;
 mod peers;
@@ -50,9 +54,11 @@ pub use clock::Time;
 pub use duty::{Duty, Orders};
 pub use facts::{Applied, Position};
 pub use loss::LossRefused;
+pub use machines::{Change, ChangeRefused};
+pub use members::Move;
 pub use overview::{GroupOverview, Mode, NodeOverview, Overview};
 pub use packet::Packet;
 pub use replicator::{Effect, Replicator};
 pub use routes::Route;
-pub use topology::{GroupId, Location, NodeId, Site, Topology, TopologyError};
+pub use topology::{Address, GroupId, Location, Machine, NodeId, Site, Topology, TopologyError};
 pub use tuning::Tuning;

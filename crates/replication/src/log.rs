@@ -100,13 +100,13 @@ impl Log {
     }
 
     pub fn controls_after(&self, index: u64) -> impl Iterator<Item = (Position, Control)> {
-        self.controls.iter().copied().filter(move |(position, _)| position.index > index)
+        self.controls.iter().filter(move |(position, _)| position.index > index).cloned()
     }
 
     /// The facts as of `index`, which must not be below the applied one.
     pub fn facts_at(&self, index: u64) -> Facts {
         let mut facts = self.applied.facts;
-        for &(position, control) in self.controls.iter().take_while(|(position, _)| position.index <= index) {
+        for (position, control) in self.controls.iter().take_while(|(position, _)| position.index <= index) {
             facts.note(position.index, control);
         }
         facts
@@ -139,7 +139,7 @@ impl Log {
         self.unapplied_bytes -= weight(entry);
         self.applied_bytes += weight(entry);
         if let Some((position, control)) = self.controls.pop_front_if(|(at, _)| at.index == entry.index) {
-            self.applied.facts.note(position.index, control);
+            self.applied.facts.note(position.index, &control);
         }
         while let Some(oldest) = self.window.pop_front_if(|_| self.applied_bytes > window_bytes) {
             self.applied_bytes -= weight(&oldest);

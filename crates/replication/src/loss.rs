@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::Cluster;
 use crate::facts::Position;
 use crate::grant::Grant;
+use crate::members::Members;
 use crate::routes::serving_leader;
-use crate::topology::{GroupId, Members, NodeId, Site};
+use crate::topology::{GroupId, NodeId, Site};
 use crate::voters::NodeSet;
 
 /// Puts a declaration's grants above any that came before it.

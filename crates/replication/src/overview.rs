@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::cluster::Cluster;
 use crate::duty::Duty;
+use crate::moves;
 use crate::report::{Backlog, Report};
 use crate::routes::{is_shut_out, newest_leader, serving_leader};
 use crate::topology::{GroupId, Location, NodeId, Site};
@@ -31,6 +32,8 @@ pub struct Overview {
     pub evicted: Option<Site>,
     /// Whether this node sends callers elsewhere.
     pub draining: bool,
+    /// Whether some replica has yet to move.
+    pub moving: bool,
     /// Each completes the sentence "The cluster is waiting for ...".
     pub waiting_for: Vec<String>,
     /// Those named in the newest declaration of loss, once that is on this node's disk.
@@ -84,6 +87,9 @@ pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
     let mut waiting_for = obstacles(cluster);
     waiting_for.extend(absentees(cluster, &nodes, mode));
     waiting_for.extend(cluster.orders.evicted.map(|site| eviction(cluster, site)));
+    let moves = moves::errands(cluster);
+    let moving = !moves.is_empty();
+    waiting_for.extend(moves);
     if cluster.fenced {
         let me = cluster.topology.name(cluster.me);
         waiting_for = vec![format!("an operator to empty the data folder of {me}, which was declared lost")];
@@ -94,8 +100,9 @@ pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
         grant_epoch: cluster.grant.epoch,
         evicted: cluster.orders.evicted,
         draining: cluster.is_draining(),
+        moving,
         waiting_for,
-        declared_lost: declared_lost.iter().collect(),
+        declared_lost: declared_lost.those(|node| cluster.topology.machine(node).is_some()).iter().collect(),
         nodes,
         groups,
     }

@@ -13,7 +13,7 @@ use crate::facts::{Control, Position};
 use crate::grant::Grant;
 use crate::loss::Declaration;
 use crate::report::Report;
-use crate::topology::GroupId;
+use crate::topology::{GroupId, Topology};
 use crate::writer::DiskHealth;
 
 /// What one replicator tells another. It may be lost, delayed, repeated or reordered.
@@ -22,6 +22,9 @@ pub struct Packet {
     pub(crate) from_boot: u64,
     /// The receiver's boot, as the sender knows it.
     pub(crate) to_boot: u64,
+    /// The version of the sender's topology, and the one that brought the sender in.
+    pub(crate) version: u64,
+    pub(crate) since: u64,
     pub(crate) declaration: Declaration,
     pub(crate) grant: Grant,
     pub(crate) body: Body,
@@ -49,6 +52,8 @@ pub struct Ping {
     /// The committed markers that admit the receiver's boot.
     pub markers: Vec<(GroupId, Position)>,
     pub causes: Causes,
+    /// If the receiver may not have it yet.
+    pub topology: Option<Arc<Topology>>,
 }
 
 /// The last ping that came the other way, and how long ago.

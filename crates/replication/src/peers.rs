@@ -20,6 +20,8 @@ pub struct Peer {
     pub echoed: Stamp,
     echoed_at: Option<Time>,
     pub round_trip: Duration,
+    /// Of its topology, in the last packet.
+    pub version: u64,
     /// Its newest ping that was addressed to our present boot.
     pub ping: Option<Box<Ping>>,
 }
@@ -45,7 +47,13 @@ impl Peer {
     }
 
     pub fn accept_boot(&mut self, boot: u64, last_stamp: Stamp) {
-        *self = Self { boot, accepted_after: last_stamp, heard: self.heard, ..Self::default() };
+        *self = Self {
+            boot,
+            accepted_after: last_stamp,
+            heard: self.heard,
+            version: self.version,
+            ..Self::default()
+        };
     }
 
     /// Takes in a ping between the two accepted boots.

@@ -35,6 +35,8 @@ pub struct Report {
     /// The epoch of the newest `Close` in its log, and of the newest that is committed.
     pub closing: u64,
     pub closed: u64,
+    /// The version in the newest committed `Vacated`.
+    pub vacated: u64,
 
     /// The members that complete round trips with it, and could acknowledge an entry.
     pub up: NodeSet,

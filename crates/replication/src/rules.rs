@@ -28,10 +28,12 @@ pub enum Rule {
     Outbid,
     /// A read waits for a quorum to confirm the leader.
     ReadQuorum,
+    /// A machine that has been replaced is not heard again, and stops when it hears of that.
+    Retire,
 }
 
 impl Rule {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Gate,
         Self::Grant,
         Self::WitnessFilter,
@@ -43,6 +45,7 @@ impl Rule {
         Self::BootOrder,
         Self::Outbid,
         Self::ReadQuorum,
+        Self::Retire,
     ];
 }
 

@@ -1,21 +1,30 @@
 //! Which machines there are, and which of them hold each group.
+//!
+//! Version 0 follows from the list of the founders. Each later one is an entry in the first group's log, so
+//! there is only one of each number. `machines` and `moves` say what the next one is.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::members::{Members, Move, REPLICAS_PER_SITE};
 use crate::voters::NodeSet;
 
-const NODES_MAX: usize = 63;
-const REPLICAS_PER_SITE: usize = 3;
+pub(crate) const NODES_MAX: usize = 63;
 
-/// A node's place in the cluster's list, counted from 1. It is also its Raft ID.
+/// A node's place in the cluster's list, counted from 1. It is also its Raft ID. A replacement inherits it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct NodeId(pub u8);
 
 /// One replicated log, counted from 0.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct GroupId(pub u16);
+
+impl GroupId {
+    /// Its log also orders the versions of the topology.
+    pub(crate) const FIRST: Self = Self(0);
+}
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub enum Site {
@@ -60,11 +69,31 @@ pub enum TopologyError {
     NoGroups,
 }
 
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Machine {
+    pub name: String,
+    pub location: Location,
+    /// The version that brought it in, which tells it from any other that has had its name or its ID.
+    pub since: u64,
+    /// Only passed on. The founders' are in everyone's cluster file.
+    pub address: Option<Address>,
+    /// Whether it is to be removed, once it holds nothing.
+    pub leaving: bool,
+}
+
+/// Where members call a machine, and where its peers do.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Address {
+    pub api: String,
+    pub peer: String,
+}
+
 /// At least three machines in each site, one witness, and no more than 63 nodes in all.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Topology {
-    nodes: Vec<(String, Location)>,
-    groups: Vec<Members>,
+    pub(crate) version: u64,
+    pub(crate) machines: BTreeMap<NodeId, Machine>,
+    pub(crate) groups: Vec<Members>,
 }
 
 impl Topology {
@@ -77,7 +106,9 @@ impl Topology {
                 return Err(TopologyError::SameName(name.clone()));
             }
         }
-        let mut topology = Self { nodes, groups: Vec::new() };
+        let founder = |(name, location)| Machine { name, location, since: 0, address: None, leaving: false };
+        let machines = (1..).map(NodeId).zip(nodes.into_iter().map(founder)).collect();
+        let mut topology = Self { version: 0, machines, groups: Vec::new() };
         let witnesses: Vec<_> = topology.at(Location::Witness).iter().collect();
         let [witness] = witnesses[..] else { return Err(TopologyError::Witnesses(witnesses.len())) };
         let machines = Site::BOTH.map(|site| topology.at(Location::Site(site)).iter().collect::<Vec<_>>());
@@ -93,25 +124,86 @@ impl Topology {
         Ok(topology)
     }
 
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Whether the rest of this crate can take it on trust, wherever it came from.
+    pub fn is_sound(&self) -> bool {
+        let is_id = |node: &NodeId| (1..=NODES_MAX).contains(&node.0.into());
+        let is_sound = |members: &Members| {
+            let is_in_place = |site| {
+                let (ranked, nodes) = (members.ranked(site), members.site(site));
+                ranked.iter().all(|&node| nodes.has(node))
+                    && nodes.len() as usize == REPLICAS_PER_SITE
+                    && self.at(Location::Site(site)).covers(nodes)
+            };
+            Site::BOTH.into_iter().all(is_in_place)
+                && self.at(Location::Witness).iter().eq([members.witness])
+                && members.moving.is_none_or(|it| members.data().has(it.from) && is_id(&it.to))
+        };
+        self.machines.keys().all(is_id) && !self.groups.is_empty() && self.groups.iter().all(is_sound)
+    }
+
+    /// Whether `next` is a later version. The witness keeps its name, so no word of its own can get it a replica.
+    pub fn may_become(&self, next: &Self) -> bool {
+        let witness = self.members(GroupId::FIRST).witness;
+        next.version > self.version
+            && next.is_sound()
+            && next.groups.len() == self.groups.len()
+            && next.members(GroupId::FIRST).witness == witness
+            && next.find(self.name(witness)) == Some(witness)
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (1..=self.nodes.len() as u8).map(NodeId)
+        self.machines.keys().copied().collect::<NodeSet>().iter()
+    }
+
+    pub fn machine(&self, node: NodeId) -> Option<&Machine> {
+        self.machines.get(&node)
+    }
+
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        self.machines.iter().find(|(_, machine)| machine.name == name).map(|(&node, _)| node)
+    }
+
+    /// Whether the machine that came in at version `since` is still this node.
+    pub fn has(&self, node: NodeId, since: u64) -> bool {
+        self.machine(node).is_some_and(|machine| machine.since == since)
     }
 
     pub fn groups(&self) -> impl Iterator<Item = GroupId> + use<> {
         (0..self.groups.len() as u16).map(GroupId)
     }
 
+    /// An old log may speak of any node.
     pub fn name(&self, node: NodeId) -> &str {
-        &self.nodes[usize::from(node.0) - 1].0
+        self.machine(node).map_or("a removed machine", |machine| &machine.name)
     }
 
+    /// One that has been removed is in neither site, and is trusted no more than the witness.
     pub fn location(&self, node: NodeId) -> Location {
-        self.nodes[usize::from(node.0) - 1].1
+        self.machine(node).map_or(Location::Witness, |machine| machine.location)
     }
 
     /// The six nodes that hold a group's data, three in each site.
     pub fn replicas(&self, group: GroupId) -> Vec<NodeId> {
-        self.members(group).ranked.concat()
+        Site::BOTH.map(|site| self.members(group).ranked(site)).concat()
+    }
+
+    /// The group's replicas: `me`, then those of its site, then the rest. One that is about to go comes last.
+    pub fn replicas_by_distance(&self, me: NodeId, group: GroupId) -> Vec<NodeId> {
+        let mut replicas = self.replicas(group);
+        replicas.sort_by_key(|&node| self.location(node) != self.location(me));
+        // Spreads a site's gateways over its replicas, which matters where a hot account lives.
+        replicas[..REPLICAS_PER_SITE].rotate_left(usize::from(me.0) % REPLICAS_PER_SITE);
+        let leaver = self.moving(group).map(|moving| moving.from);
+        replicas.sort_by_key(|&node| (Some(node) == leaver, node != me));
+        replicas
+    }
+
+    pub fn moving(&self, group: GroupId) -> Option<Move> {
+        self.members(group).moving
     }
 
     pub(crate) fn members(&self, group: GroupId) -> &Members {
@@ -125,87 +217,6 @@ impl Topology {
     /// For people: "a1, a2".
     pub(crate) fn names(&self, nodes: NodeSet) -> String {
         nodes.iter().map(|node| self.name(node)).collect::<Vec<_>>().join(", ")
-    }
-}
-
-/// The seven nodes of one group.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) struct Members {
-    /// In each site: the one that should lead, the other voter, and the spare.
-    ranked: [[NodeId; REPLICAS_PER_SITE]; 2],
-    sites: [NodeSet; 2],
-    /// Where the leader belongs while no site holds the grant.
-    pub leading_site: Site,
-    pub witness: NodeId,
-}
-
-impl Members {
-    /// Roles rotate from machine to machine. The leading site alternates along each lap of the
-    /// machines and flips between laps, so that two laps give every machine one leader.
-    fn place(group: usize, machines: &[Vec<NodeId>; 2], witness: NodeId) -> Self {
-        let ranked =
-            machines.each_ref().map(|site| std::array::from_fn(|rank| site[(group + rank) % site.len()]));
-        let lap = machines[0].len();
-        Self {
-            ranked,
-            sites: ranked.map(NodeSet::from_iter),
-            leading_site: Site::BOTH[(group % lap + group / lap) % 2],
-            witness,
-        }
-    }
-
-    pub fn ranked(&self, site: Site) -> [NodeId; REPLICAS_PER_SITE] {
-        self.ranked[site as usize]
-    }
-
-    /// The data replicas, the best leader first.
-    pub fn succession(&self) -> impl Iterator<Item = NodeId> + use<> {
-        self.ranked(self.leading_site).into_iter().chain(self.ranked(self.leading_site.other()))
-    }
-
-    pub fn site(&self, site: Site) -> NodeSet {
-        self.sites[site as usize]
-    }
-
-    pub fn site_of(&self, node: NodeId) -> Option<Site> {
-        Site::BOTH.into_iter().find(|&site| self.site(site).has(node))
-    }
-
-    pub fn data(&self) -> NodeSet {
-        self.sites[0] | self.sites[1]
-    }
-
-    pub fn all(&self) -> NodeSet {
-        self.data().with(self.witness)
-    }
-
-    /// Two voters in each site and the witness, or only those of a site that is `alone`. Nodes with
-    /// a lesser `drawback` come first, and then those of higher rank.
-    ///
-    /// Invariant: unless a site is alone, every majority without the witness spans both sites.
-    pub fn choose_voters<Key: Ord>(
-        &self,
-        among: NodeSet,
-        alone: Option<Site>,
-        fit: NodeSet,
-        drawback: impl Fn(NodeId) -> Key,
-    ) -> NodeSet {
-        let best = |site, count: u32| {
-            let mut ranked = self.ranked(site);
-            ranked.sort_by_key(|&node| drawback(node));
-            ranked.into_iter().filter(|&node| among.has(node)).take(count as usize).collect::<NodeSet>()
-        };
-        let witness = among - self.data();
-        match alone {
-            // Three local voters, if all are fit, keep the distant witness out of elections.
-            Some(site) if fit.covers(self.site(site)) => self.site(site),
-            Some(site) => best(site, 2) | witness,
-            None => {
-                let fewest = (among & self.sites[0]).len().min((among & self.sites[1]).len());
-                let each = if witness.is_empty() { fewest.min(2) } else { 2 };
-                best(Site::A, each) | best(Site::B, each) | witness
-            }
-        }
     }
 }
 

@@ -5,7 +5,8 @@ use std::ops::{BitAnd, BitOr, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::topology::{Members, NodeId, Site};
+use crate::members::Members;
+use crate::topology::{NodeId, Site};
 
 #[derive(Clone, Copy, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct NodeSet(u64);

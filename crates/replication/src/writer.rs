@@ -1,6 +1,7 @@
 //! One write at a time to the node's log, and the promises that must wait for it.
 
 use std::mem::discriminant;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -11,7 +12,7 @@ use crate::cluster::Cluster;
 use crate::grant::Grant;
 use crate::loss::Declaration;
 use crate::packet::Message;
-use crate::topology::{GroupId, NodeId};
+use crate::topology::{GroupId, NodeId, Topology};
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes")
@@ -25,11 +26,13 @@ pub fn decode<State: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> State 
 }
 
 /// What a node stores that belongs to no group.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct NodeState {
     pub grant: Grant,
     pub declaration: Declaration,
     pub fenced: bool,
+    /// `None` until the first write.
+    pub topology: Option<Arc<Topology>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -51,6 +54,11 @@ impl Writer {
         Self { durable, in_flight: None, sync_time: Duration::ZERO }
     }
 
+    /// Whether a topology of this version, or a later one, is on the disk. The founders' needs none.
+    pub fn has_stored(&self, version: u64) -> bool {
+        version <= self.durable.topology.as_ref().map_or(0, |topology| topology.version())
+    }
+
     pub fn is_busy(&self) -> bool {
         self.in_flight.is_some()
     }
@@ -65,7 +73,7 @@ impl Writer {
     }
 
     pub fn health(&self, now: Time, hung_after: Duration) -> DiskHealth {
-        let waited = self.in_flight.map_or(Duration::ZERO, |(began, _)| now - began);
+        let waited = self.in_flight.as_ref().map_or(Duration::ZERO, |(began, _)| now - *began);
         DiskHealth { sync_time: self.sync_time.max(self.averaged_with(waited)), hung: waited >= hung_after }
     }
 

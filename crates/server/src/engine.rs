@@ -3,6 +3,7 @@
 //! There is at most one turn a `beat`, and all that a turn has for a peer leaves in one write. The busier
 //! the node, the longer its turns, and the more has come by the time one ends.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
@@ -11,18 +12,19 @@ use anyhow::{Context, Result};
 use api::Responder;
 use node::disk::{Done, Finding, Job, Lookup};
 use node::{CallId, Effect, Input, Node, Time};
-use replication::NodeId;
+use replication::{NodeId, Topology};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use service::Reply;
 use slab::Slab;
 use store::Store;
 
 use crate::beat::Beat;
+use crate::directory::Stranger;
 use crate::front::Replies;
 use crate::inbox::{Arrival, Inbox};
 use crate::inspector::Inspector;
 use crate::link::{self, Link};
-use crate::releases::Releases;
+use crate::peers::Peers;
 use crate::replayers::Replayers;
 
 /// A transfer meets about six turns, and waits half of this for each.
@@ -38,26 +40,25 @@ pub(crate) struct Engine {
     responders: Slab<Responder>,
     replies: Replies,
     replayers: Replayers,
-    releases: Arc<Releases>,
     inspector: Inspector,
+    me: NodeId,
+    peers: Peers,
 }
 
-/// Each peer's name, and its link while there is one, in the order of their IDs.
-struct Links(Vec<(NodeId, String, Option<Box<Link>>)>);
+struct Links {
+    /// The last that the peers were told of.
+    topology: Arc<Topology>,
+    open: BTreeMap<NodeId, Box<Link>>,
+}
 
 impl Links {
-    fn slot(&mut self, peer: NodeId) -> Option<&mut Option<Box<Link>>> {
-        self.0.iter_mut().find(|(id, ..)| *id == peer).map(|(.., link)| link)
-    }
-
     /// Drops each link for which `work` fails.
     fn each(&mut self, mut work: impl FnMut(NodeId, &mut Link) -> io::Result<()>) {
-        for (peer, name, slot) in &mut self.0 {
-            if let Some(Err(error)) = slot.as_mut().map(|link| work(*peer, link)) {
-                tracing::warn!("lost the connection to {name}: {error}");
-                *slot = None;
-            }
-        }
+        self.open.retain(|&peer, link| {
+            let complain =
+                |error: &_| tracing::warn!("lost the connection to {}: {error}", self.topology.name(peer));
+            work(peer, link).inspect_err(complain).is_ok()
+        });
     }
 }
 
@@ -68,12 +69,11 @@ impl Engine {
         inbox: Arc<Inbox>,
         store: Arc<Store>,
         replies: Replies,
-        releases: Arc<Releases>,
         inspector: Inspector,
+        peers: Peers,
     ) -> Self {
-        let links = config.topology.nodes().map(|peer| (peer, config.topology.name(peer).to_owned(), None));
-        let links = Links(links.collect());
-        let replayers = Replayers::start(config.partitions_held(), &inbox);
+        let (me, links) = (config.me, Links { topology: config.topology.clone().into(), open: [].into() });
+        let replayers = Replayers::new(inbox.clone());
         assert!(config.tuning.replication.keeps_every_rule(), "only a simulated node may lack a safety rule");
         let node = Node::start(config, rand::random(), stored, Time::ZERO);
         Self {
@@ -85,8 +85,9 @@ impl Engine {
             responders: Slab::new(),
             replies,
             replayers,
-            releases,
             inspector,
+            me,
+            peers,
         }
     }
 
@@ -95,7 +96,7 @@ impl Engine {
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
         let mut beat = Beat::new(BEAT);
-        let write_gap = link::write_gap(self.links.0.len());
+        let mut write_gap = link::write_gap(self.links.topology.nodes().count());
         while !self.node.has_stopped() {
             beat.rest();
             let mut readable = self.wait()?.into_iter();
@@ -112,18 +113,27 @@ impl Engine {
             arrivals.drain(..).try_for_each(|arrival| self.take(arrival, now))?;
             self.turn(now, &mut effects);
             self.links.each(|_, link| link.flush(instant, write_gap));
+            if self.node.replicator().topology().version() != self.links.topology.version() {
+                self.follow_topology()?;
+                write_gap = link::write_gap(self.links.topology.nodes().count());
+            }
         }
+        Ok(())
+    }
+
+    fn follow_topology(&mut self) -> Result<()> {
+        self.links.topology = self.node.replicator().topology().clone();
+        self.peers.0.directory.place_in(&self.links.topology)?;
+        self.peers.follow(self.me, self.links.topology.clone());
         Ok(())
     }
 
     /// Returns whether each link has something to read.
     fn wait(&self) -> Result<Vec<bool>> {
-        let held_back =
-            self.links.0.iter().filter_map(|(.., link)| Some(link.as_ref()?.due()? - self.started));
+        let held_back = self.links.open.values().filter_map(|link| Some(link.due()? - self.started));
         let rest = held_back.fold(self.node.wake_at(), Time::min).saturating_sub(self.started.elapsed());
         let rest = if !rest.is_zero() && self.inbox.prepare_to_sleep() { rest } else { Time::ZERO };
-        let mut watched: Vec<_> =
-            self.links.0.iter().filter_map(|(.., link)| Some(link.as_ref()?.interest())).collect();
+        let mut watched: Vec<_> = self.links.open.values().map(|link| link.interest()).collect();
         watched.push(PollFd::from_borrowed_fd(self.inbox.bell(), PollFlags::IN));
         match poll(&mut watched, Some(&Timespec::try_from(rest)?)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
@@ -153,7 +163,8 @@ impl Engine {
                 let snapshot = self.node.ledger(partition).and_then(|ledger| ledger.snapshot().cloned());
                 snapshot.into_iter().for_each(|snapshot| drop(reply.send(snapshot)));
             }
-            Arrival::Link(peer, link) => *self.links.slot(peer).expect("only peers get links") = Some(link),
+            Arrival::Retired => return Err(Stranger::ThisNode(self.peers.0.directory.me.name.clone()).into()),
+            Arrival::Link(peer, link) => drop(self.links.open.insert(peer, link)),
         }
         Ok(())
     }
@@ -185,12 +196,12 @@ impl Engine {
             match effect {
                 Effect::Reply(id, mut reply) => {
                     if let Reply::Status(status) = &mut reply {
-                        self.releases.add_to(status);
+                        self.peers.0.releases.add_to(status);
                     }
                     replies.push((self.responders.remove(id.0 as usize), reply));
                 }
                 Effect::Send(peer, message) => {
-                    if let Some(Some(link)) = self.links.slot(peer) {
+                    if let Some(link) = self.links.open.get_mut(&peer) {
                         link.queue(&message);
                     }
                 }

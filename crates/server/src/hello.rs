@@ -1,16 +1,14 @@
 //! What two nodes say first on a new connection.
 //!
 //! The certificates show that both belong to the cluster. This shows that they speak the same protocol and
-//! mean the same by a node's number and by a partition, which a hand-edited file could otherwise undo.
+//! mean the same by a partition, which a hand-edited file could otherwise undo.
 
 use std::io::{self, Read, Write};
 
-use node::Config;
-use replication::Location;
 use service::{RELEASE, Versions};
 
 /// Of all that passes between nodes, the entries of the logs included.
-const PROTOCOL: Versions = Versions::only(4);
+const PROTOCOL: Versions = Versions::only(5);
 
 /// The first thing that a node says. Its form never changes, so that any two releases can tell why they
 /// do not fit: three bytes of versions, and a name after its length.
@@ -70,20 +68,6 @@ pub(crate) struct Hello {
 }
 
 impl Hello {
-    pub fn new(cluster: [u8; 16], Config { me, topology, placement, .. }: &Config) -> Self {
-        let mut layout = crc32fast::Hasher::new();
-        layout.update(&placement.partitions.get().to_le_bytes());
-        for node in topology.nodes() {
-            layout.update(
-                &postcard::to_stdvec(&(topology.name(node), topology.location(node)))
-                    .expect("it is plain data"),
-            );
-        }
-        let placement_key =
-            if topology.location(*me) == Location::Witness { 0 } else { placement.fingerprint() };
-        Self { cluster, layout: layout.finalize().to_le_bytes(), placement_key: placement_key.to_le_bytes() }
-    }
-
     /// Both ends call this. Returns the purpose that the other end gave, which only a dialler does.
     /// `note` hears its release, even if that is refused.
     pub fn exchange<Stream: Read + Write>(
@@ -106,7 +90,7 @@ impl Hello {
             return refuse("it belongs to another cluster, which this one was restored from or into");
         }
         if read(stream)? != self.layout {
-            return refuse("its cluster file lists other nodes or partitions than this node's");
+            return refuse("its cluster file has other partitions than this node's");
         }
         let key = read(stream)?;
         if key != self.placement_key && ![key, self.placement_key].contains(&[0; 4]) {

@@ -23,6 +23,8 @@ pub(crate) enum Arrival {
     DiskFailed(store::Error),
     /// The sender is dropped if there is none.
     SnapshotWanted(PartitionId, mpsc::Sender<Arc<Snapshot>>),
+    /// A peer knows that this machine has been replaced or removed.
+    Retired,
     Link(NodeId, Box<Link>),
 }
 

@@ -11,6 +11,8 @@
 
 mod backend;
 mod beat;
+mod dialling;
+mod directory;
 mod engine;
 mod front;
 #[cfg(test)]
@@ -36,15 +38,18 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use cluster::{Cluster, PolicyFile};
+use node::{Config, Tuning};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::Store;
 
 use crate::backend::Backend;
+use crate::directory::Directory;
 use crate::engine::Engine;
 use crate::inbox::{Arrival, Inbox};
 use crate::inspector::Inspector;
 use crate::peers::Peers;
 pub use crate::seedbed::Seedbed;
+use crate::setup::Charter;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -59,7 +64,9 @@ pub struct Options {
 
 /// Makes the data folder of each of a new cluster's nodes. An empty folder never founds a cluster.
 pub fn found(cluster: &Cluster) -> Result<()> {
-    cluster.nodes.iter().try_for_each(|node| Ok(store::format(&node.data, &setup::identity(cluster, node)?)?))
+    let format =
+        |node: &cluster::Node| Ok(store::format(&node.data, &Charter::new(cluster, node)?.identity(node))?);
+    cluster.nodes.iter().try_for_each(format)
 }
 
 /// Runs one node, or the witness, on the calling thread. It returns once a signal has stopped it, or if it
@@ -67,24 +74,29 @@ pub fn found(cluster: &Cluster) -> Result<()> {
 pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     allow_all_open_files();
     let me = cluster.node(&options.name)?;
-    let config = setup::config(cluster, me)?;
+    let charter = Charter::new(cluster, me)?;
     let policy = PolicyFile::open(options.data.as_ref().unwrap_or(&me.data));
     let policy = Arc::new(policy.context("cannot use the data folder; check its path and its owner")?);
-    let peers = Peers::new(cluster, &config, &options.via, policy.clone())?;
     let api_tls = cluster.api_server_tls(me)?;
     let inbox = Arc::new(Inbox::new()?);
+    let directory = Directory::new(cluster, me, &options.via);
+    let peers = Peers::new(cluster, directory, charter.hello(), policy.clone(), inbox.clone())?;
     let has_started = signals::watch(inbox.clone())?;
 
     let (done, fatal) = (inbox.clone(), inbox.clone());
     let data = options.data.as_ref().unwrap_or(&me.data).clone();
     let (store, stored) = Store::open(
         &data,
-        &setup::identity(cluster, me)?,
-        &config.partitions_held().collect::<Vec<_>>(),
+        &charter.identity(me),
+        &setup::likely_partitions(cluster, me)?,
         peers.clone(),
         move |job| done.push(Arrival::Input(node::Input::Disk(job))),
         move |error| fatal.push(Arrival::DiskFailed(error)),
     )?;
+    let topology = setup::topology(cluster, stored.log.topology(), &peers.0)?;
+    let (placement, tuning) = (charter.placement, Tuning::default());
+    let config = Config { me: peers.0.directory.place_in(&topology)?, topology, placement, tuning };
+    config.partitions_held().try_for_each(|partition| store.hold(partition))?;
     let store = Arc::new(store);
     stop_on_panic();
     has_started.store(true, Ordering::SeqCst);
@@ -92,11 +104,11 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     // Only now, so that while the disk is being read, callers are refused at once and go elsewhere.
     let api_port = listen(&me.api, options.listen, "members")?;
     let peer_port = listen(&me.peer, options.listen, "peers")?;
-    let releases = peers.releases();
     let inspector = Inspector::start(store.clone());
     let backend = Backend { inbox: inbox.clone(), store: store.clone(), inspector: inspector.clone() };
     let (_workers, replies) = front::start(api_port, api_tls, policy, backend)?;
-    peers.start(peer_port, inbox.clone(), store.clone());
+    peers.follow(config.me, config.topology.clone().into());
+    peers.start(peer_port, store.clone());
     let certificate = me.cert.clone();
     let expiry = move || Some(cluster::Certificate::load(&certificate).ok()?.expires.unix_timestamp());
     spawn("monitor", move || monitor::keep_watch(&data, expiry));
@@ -105,7 +117,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
 
     // Freeing the ledgers would take seconds, and closing the store could wait for a hung disk.
-    ManuallyDrop::new(Engine::new(config, stored, inbox, store, replies, releases, inspector)).run()?;
+    ManuallyDrop::new(Engine::new(config, stored, inbox, store, replies, inspector, peers)).run()?;
     tracing::info!("stopped");
     Ok(())
 }

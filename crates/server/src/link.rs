@@ -36,8 +36,8 @@ pub(crate) struct Link {
     heard: Instant,
     next_write: Instant,
     _pass: Pass,
-    /// The thread that dialled waits for this to be dropped, and then dials again.
-    _dialler: Option<mpsc::Sender<()>>,
+    /// The thread that made the link waits for this to be dropped.
+    _maker: mpsc::Sender<()>,
 }
 
 impl Link {
@@ -45,7 +45,7 @@ impl Link {
         socket: TcpStream,
         mut tls: rustls::Connection,
         pass: Pass,
-        dialler: Option<mpsc::Sender<()>>,
+        maker: mpsc::Sender<()>,
     ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         tls.set_buffer_limit(None);
@@ -57,7 +57,7 @@ impl Link {
             heard: Instant::now(),
             next_write: Instant::now(),
             _pass: pass,
-            _dialler: dialler,
+            _maker: maker,
         })
     }
 

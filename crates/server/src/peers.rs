@@ -1,11 +1,12 @@
-//! Makes connections to peers and takes theirs, on threads that are free to block.
+//! Takes connections from peers, and starts the `dialling` of them, on threads that are free to block.
 //!
 //! Each pair of nodes has one link for messages, dialled by the one with the lower ID and then handed to
 //! the engine. A copy of a checkpoint gets a connection of its own, so that it holds up no message.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::net::{Shutdown, TcpListener, TcpStream, ToSocketAddrs};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -13,21 +14,19 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use cluster::{Certificate, Cluster, Identity, PolicyFile};
 use ledger::PartitionId;
-use node::Config;
-use replication::{Location, NodeId};
-use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, CommonState, ServerConfig, ServerConnection, StreamOwned};
+use replication::{GroupId, Location, NodeId, Topology};
+use rustls::{ClientConfig, CommonState, ServerConfig, ServerConnection, StreamOwned};
 use store::Store;
 
-use crate::gossip::{Gossip, Pass};
+use crate::directory::{Directory, Introduction, Stranger};
+use crate::gossip::Gossip;
 use crate::hello::{Hello, Purpose, Release};
 use crate::inbox::{Arrival, Inbox};
 use crate::link::Link;
 use crate::releases::Releases;
-use crate::{setup, spawn};
+use crate::spawn;
 
-const DIAL_EVERY: Duration = Duration::from_millis(50);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A handshake is cut off once this many others have begun, so that strangers who stall keep no peer out.
@@ -36,57 +35,62 @@ const HANDSHAKES_MAX: usize = 256;
 const ACCEPT_GAP: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
-pub(crate) struct Peers(Arc<Directory>);
+pub(crate) struct Peers(pub Arc<Host>);
 
-struct Directory {
-    config: Config,
-    hello: Hello,
-    complained: Mutex<Option<Instant>>,
-    gossip: Gossip,
-    releases: Arc<Releases>,
-    addresses: BTreeMap<NodeId, (String, ServerName<'static>)>,
-    client_tls: Arc<ClientConfig>,
+pub(crate) struct Host {
+    pub directory: Directory,
+    pub hello: Hello,
+    pub gossip: Gossip,
+    pub releases: Releases,
+    pub inbox: Arc<Inbox>,
+    /// How many the engine has.
+    pub links: AtomicUsize,
+    pub client_tls: Arc<ClientConfig>,
     server_tls: Arc<ServerConfig>,
+    /// The IDs for which dialling has been started.
+    tended: Mutex<BTreeSet<NodeId>>,
+    complained: Mutex<Option<Instant>>,
 }
 
 impl Peers {
     pub fn new(
         cluster: &Cluster,
-        config: &Config,
-        via: &BTreeMap<String, String>,
+        directory: Directory,
+        hello: Hello,
         policy: Arc<PolicyFile>,
+        inbox: Arc<Inbox>,
     ) -> Result<Self> {
-        via.keys().try_for_each(|name| cluster.node(name).map(drop))?;
-        let me = cluster.node(config.topology.name(config.me))?;
-        let address =
-            |node: &cluster::Node| (via.get(&node.name).unwrap_or(&node.peer).clone(), node.server_name());
-        Ok(Self(Arc::new(Directory {
-            config: config.clone(),
-            hello: Hello::new(cluster.id.into_bytes(), config),
+        Ok(Self(Arc::new(Host {
+            hello,
             gossip: Gossip::start(policy)?,
-            releases: Arc::default(),
+            releases: Releases::default(),
+            inbox,
+            links: 0.into(),
+            server_tls: cluster.peer_server_tls(&directory.me)?,
+            client_tls: cluster.peer_client_tls(&directory.me)?,
+            tended: Mutex::default(),
             complained: Mutex::default(),
-            addresses: config.topology.nodes().zip(cluster.nodes.iter().map(address)).collect(),
-            server_tls: cluster.peer_server_tls(me)?,
-            client_tls: cluster.peer_client_tls(me)?,
+            directory,
         })))
     }
 
-    pub fn releases(&self) -> Arc<Releases> {
-        self.0.releases.clone()
+    /// Call it with each version of the topology, from the first on.
+    pub fn follow(&self, me: NodeId, topology: Arc<Topology>) {
+        let mut tended = self.0.tended.lock().expect("nothing panics while holding it");
+        self.0.directory.follow(topology.clone());
+        for peer in topology.nodes().filter(|&peer| peer != me && tended.insert(peer)) {
+            let (teller, dialler) = (self.0.clone(), self.0.clone());
+            self.0.gossip.on_each_change(move || teller.tell_policy(peer));
+            if peer > me {
+                spawn("dial", move || dialler.keep_linked(peer));
+            }
+        }
     }
 
-    pub fn start(self, port: TcpListener, inbox: Arc<Inbox>, store: Arc<Store>) {
-        self.0.gossip.instruct(inbox.clone());
-        for peer in self.0.config.topology.nodes().filter(|&peer| peer != self.0.config.me) {
-            let directory = self.0.clone();
-            self.0.gossip.on_each_change(move || directory.dial(peer, Purpose::Gossip).map(drop));
-        }
-        for peer in self.0.config.topology.nodes().filter(|&peer| peer > self.0.config.me) {
-            let (directory, inbox) = (self.0.clone(), inbox.clone());
-            spawn("dial", move || directory.keep_linked(peer, &inbox));
-        }
-        let host = Arc::new((self.0, inbox, store));
+    pub fn start(&self, port: TcpListener, store: Arc<Store>) {
+        self.0.gossip.instruct(self.0.inbox.clone());
+        let (host, asker) = (self.0.clone(), self.0.clone());
+        spawn("ask", move || asker.ask_when_lonely());
         spawn("accept", move || {
             let mut handshakes = VecDeque::<Weak<TcpStream>>::new();
             loop {
@@ -99,97 +103,65 @@ impl Peers {
                 {
                     let _ = stalled.shutdown(Shutdown::Both);
                 }
-                let host = host.clone();
-                spawn("guest", move || host.0.welcome(socket, handshake, &host.1, &host.2));
+                let (host, store) = (host.clone(), store.clone());
+                spawn("guest", move || host.welcome(socket, handshake, &store));
             }
         });
     }
 }
 
-impl Directory {
-    fn keep_linked(&self, peer: NodeId, inbox: &Inbox) {
-        let mut last_complaint = None;
-        loop {
-            let (alive, dropped) = mpsc::channel();
-            let link = self
-                .dial(peer, Purpose::Messages)
-                .and_then(|(it, pass)| Link::new(it.sock, it.conn.into(), pass, Some(alive)));
-            match link {
-                Ok(link) => {
-                    inbox.push(Arrival::Link(peer, Box::new(link)));
-                    let _ = dropped.recv();
-                    last_complaint = None;
-                }
-                Err(error) if last_complaint.replace(error.kind()) != Some(error.kind()) => {
-                    let (name, address) = (self.config.topology.name(peer), &self.addresses[&peer].0);
-                    let why = cluster::explain(&error);
-                    tracing::warn!("cannot reach {name} at {address}, and will keep trying: {why}");
-                }
-                Err(_) => {}
-            }
-            sleep(DIAL_EVERY);
-        }
-    }
-
-    fn dial(
-        &self,
-        peer: NodeId,
-        purpose: Purpose,
-    ) -> io::Result<(StreamOwned<ClientConnection, TcpStream>, Pass)> {
-        let (address, name) = &self.addresses[&peer];
-        let mut socket = Err(io::Error::other("the name has no address"));
-        for address in address.to_socket_addrs()? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, HANDSHAKE_TIMEOUT));
-        }
-        let tls = ClientConnection::new(self.client_tls.clone(), name.clone()).map_err(io::Error::other)?;
-        let mut stream = StreamOwned::new(tls, socket?);
-        set_timeout(&stream.sock, HANDSHAKE_TIMEOUT)?;
-        self.hello.exchange(&mut stream, Some(purpose), |it, release| self.note(&it.conn, release))?;
-        let pass = self.gossip.admit(&stream.conn, &stream.sock)?;
-        if purpose != Purpose::Copy {
-            self.gossip.tell(&mut stream).and_then(|()| self.gossip.hear(&mut stream))?;
-        }
-        Ok((stream, pass))
-    }
-
-    /// For as long as `handshake` is held, the socket can be closed through it.
-    fn welcome(&self, socket: TcpStream, handshake: Arc<TcpStream>, inbox: &Inbox, store: &Store) {
+impl Host {
+    fn welcome(&self, socket: TcpStream, handshake: Arc<TcpStream>, store: &Store) {
         let from = socket.peer_addr();
-        let serve = || {
-            set_timeout(&socket, HANDSHAKE_TIMEOUT)?;
-            let mut stream = StreamOwned::new(
-                ServerConnection::new(self.server_tls.clone()).map_err(io::Error::other)?,
-                socket,
-            );
-            let purpose =
-                self.hello.exchange(&mut stream, None, |it, release| self.note(&it.conn, release))?;
-            let pass = self.gossip.admit(&stream.conn, &stream.sock)?;
-            drop(handshake);
-            match (self.identify(&stream.conn), purpose) {
-                (Some(_), Some(Purpose::Gossip)) => self.gossip.answer(&mut stream),
-                (Some(peer), Some(Purpose::Messages)) => {
-                    self.gossip.answer(&mut stream)?;
-                    inbox.push(Arrival::Link(
-                        peer,
-                        Box::new(Link::new(stream.sock, stream.conn.into(), pass, None)?),
-                    ));
-                    Ok(())
-                }
-                (Some(peer), Some(Purpose::Copy))
-                    if self.config.topology.location(peer) != Location::Witness =>
-                {
-                    set_timeout(&stream.sock, COPY_TIMEOUT).and_then(|()| store.serve(stream))
-                }
-                _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not one of this node's peers")),
-            }
-        };
         // Connections that merely break are the dialler's to report.
-        if let (Err(error), Ok(from)) = (serve(), from)
+        if let (Err(error), Ok(from)) = (self.serve(socket, handshake, store), from)
             && error.kind() == io::ErrorKind::InvalidData
             && self.may_complain()
         {
             tracing::warn!("turned away {from} at the peers' port: {}", cluster::explain(&error));
         }
+    }
+
+    /// For as long as `handshake` is held, the socket can be closed through it.
+    fn serve(&self, socket: TcpStream, handshake: Arc<TcpStream>, store: &Store) -> io::Result<()> {
+        set_timeout(&socket, HANDSHAKE_TIMEOUT)?;
+        let tls = ServerConnection::new(self.server_tls.clone()).map_err(io::Error::other)?;
+        let mut stream = StreamOwned::new(tls, socket);
+        let purpose = self.hello.exchange(&mut stream, None, |it, release| self.note(&it.conn, release))?;
+        let no_peer = || io::Error::new(io::ErrorKind::InvalidData, "it is not one of this node's peers");
+        let (name, purpose) = node_name(&stream.conn).zip(purpose).ok_or_else(no_peer)?;
+        // A replaced machine's certificate is revoked, and it should still learn what has become of it.
+        let introduction =
+            (purpose != Purpose::Copy).then(|| self.directory.introduce(&mut stream)).transpose()?;
+        let pass = self.gossip.admit(&stream.conn, &stream.sock)?;
+        drop(handshake);
+        let Some(introduction) = introduction else {
+            self.holds_data(&name).then_some(()).ok_or_else(no_peer)?;
+            return set_timeout(&stream.sock, COPY_TIMEOUT).and_then(|()| store.serve(stream));
+        };
+        let peer = self.identify(&name, &introduction)?;
+        self.gossip.answer(&mut stream)?;
+        if purpose == Purpose::Messages {
+            let (alive, dropped) = mpsc::channel();
+            self.hand_over(peer, Link::new(stream.sock, stream.conn.into(), pass, alive)?, &dropped);
+        }
+        Ok(())
+    }
+
+    fn holds_data(&self, name: &str) -> bool {
+        let is_in_a_site =
+            |it: Arc<Topology>| it.find(name).is_some_and(|node| it.location(node) != Location::Witness);
+        name != self.directory.me.name && self.directory.topology().is_some_and(is_in_a_site)
+    }
+
+    /// Stops this node, if the other end knows that it has been replaced or removed.
+    pub(crate) fn identify(&self, name: &str, introduction: &Introduction) -> io::Result<NodeId> {
+        self.directory.identify(name, introduction).map_err(|stranger| {
+            if matches!(stranger, Stranger::ThisNode(_)) {
+                self.inbox.push(Arrival::Retired);
+            }
+            io::Error::new(io::ErrorKind::InvalidData, stranger.to_string())
+        })
     }
 
     /// A stranger, or a node that is revoked, may knock many times a second for ever.
@@ -202,21 +174,16 @@ impl Directory {
         is_due
     }
 
-    fn note(&self, connection: &CommonState, release: &Release) {
-        if let Some(Identity::Node(name)) = Certificate::of_peer(connection).map(|it| it.identity) {
-            self.releases.note(&name, release);
-        }
-    }
-
-    fn identify(&self, connection: &ServerConnection) -> Option<NodeId> {
-        let Identity::Node(name) = Certificate::of_peer(connection)?.identity else {
-            return None;
-        };
-        setup::id_of(&self.config.topology, &name).filter(|&peer| peer != self.config.me)
+    pub(crate) fn note(&self, connection: &CommonState, release: &Release) {
+        node_name(connection).iter().for_each(|name| self.releases.note(name, release));
     }
 }
 
-fn set_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
+fn node_name(connection: &CommonState) -> Option<String> {
+    if let Identity::Node(name) = Certificate::of_peer(connection)?.identity { Some(name) } else { None }
+}
+
+pub(crate) fn set_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
     socket.set_nodelay(true)?;
     socket.set_read_timeout(Some(timeout))?;
     socket.set_write_timeout(Some(timeout))
@@ -224,13 +191,16 @@ fn set_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
 
 impl store::Peers for Peers {
     fn connect(&self, node: NodeId) -> io::Result<Box<dyn store::Stream>> {
-        let (stream, pass) = self.0.dial(node, Purpose::Copy)?;
+        let route = self.0.directory.locate(node).ok_or_else(|| io::Error::other("it has been removed"))?;
+        let (stream, pass) = self.0.dial(&route, Purpose::Copy)?;
         set_timeout(&stream.sock, COPY_TIMEOUT)?;
         Ok(Box::new(StreamOwned::new(stream.conn, pass)))
     }
 
     fn sources(&self, partition: PartitionId) -> Vec<NodeId> {
-        let config = &self.0.config;
-        config.replicas_by_distance(partition).into_iter().filter(|&node| node != config.me).collect()
+        let Some(topology) = self.0.directory.topology() else { return Vec::new() };
+        let Ok(me) = self.0.directory.place_in(&topology) else { return Vec::new() };
+        let replicas = topology.replicas_by_distance(me, GroupId(partition.0));
+        replicas.into_iter().filter(|&node| node != me).collect()
     }
 }

@@ -3,24 +3,24 @@
 use anyhow::Result;
 use cluster::Cluster;
 use ledger::{ArchiveBatch, Partition, PartitionId};
-use node::Config;
-use replication::{Applied, GroupId};
+use replication::{Applied, GroupId, Topology};
 
-use crate::setup;
+use crate::setup::{self, Charter};
 
 pub struct Seedbed {
-    config: Config,
+    topology: Topology,
+    name: String,
     folder: store::Seedbed,
 }
 
 impl Seedbed {
     pub fn new(cluster: &Cluster, node: &cluster::Node) -> Result<Self> {
-        let folder = store::Seedbed::new(&node.data, &setup::identity(cluster, node)?)?;
-        Ok(Self { config: setup::config(cluster, node)?, folder })
+        let folder = store::Seedbed::new(&node.data, &Charter::new(cluster, node)?.identity(node))?;
+        Ok(Self { topology: setup::founders(cluster)?, name: node.name.clone(), folder })
     }
 
     pub fn holds(&self, partition: PartitionId) -> bool {
-        self.config.partitions_held().any(|held| held == partition)
+        self.topology.replicas(GroupId(partition.0)).iter().any(|&node| self.topology.name(node) == self.name)
     }
 
     /// `batches` are the whole of the ledger's archive.
@@ -29,7 +29,7 @@ impl Seedbed {
         ledger: &Partition,
         batches: impl Iterator<Item = Result<ArchiveBatch>>,
     ) -> Result<()> {
-        let applied = Applied::restored(&self.config.topology, GroupId(ledger.id().0));
+        let applied = Applied::restored(&self.topology, GroupId(ledger.id().0));
         self.folder.plant(applied, ledger.image(), batches)
     }
 }

@@ -1,25 +1,76 @@
 //! What the cluster file and the policy mean to a node and to its store.
 
-use anyhow::Result;
-use cluster::{Cluster, Eviction, Policy, Site};
-use ledger::Placement;
-use node::{Config, Tuning};
-use replication::{Location, NodeId, Orders, Topology};
+use std::sync::Arc;
 
-pub(crate) fn config(cluster: &Cluster, me: &cluster::Node) -> Result<Config> {
+use anyhow::{Result, ensure};
+use cluster::{Cluster, Eviction, Policy, Site};
+use ledger::{PartitionId, Placement};
+use replication::{GroupId, Location, Orders, Topology};
+use uuid::Uuid;
+
+use crate::hello::Hello;
+use crate::peers::Host;
+
+/// What never changes in a cluster's life. A data folder records it and peers compare it, since under another
+/// an ID would have a second home.
+pub(crate) struct Charter {
+    cluster: Uuid,
+    /// The witness does not have the key, and gets zeros.
+    pub placement: Placement,
+    key: u32,
+}
+
+impl Charter {
+    pub fn new(cluster: &Cluster, me: &cluster::Node) -> Result<Self> {
+        let known = (me.site != Site::Witness).then(|| cluster.placement()).transpose()?;
+        let placement = known.unwrap_or(Placement { key: [0; 16], partitions: cluster.partitions });
+        Ok(Self { cluster: cluster.id, placement, key: known.map_or(0, |it| it.fingerprint()) })
+    }
+
+    /// A replacement has the name of the machine before it, and must not have its disk.
+    pub fn identity(&self, cluster::Node { name, since, .. }: &cluster::Node) -> store::Identity {
+        let node = if *since == 0 { name.clone() } else { format!("{name} (new at version {since})") };
+        let layout = format!("{} partitions, key {:08x}", self.placement.partitions, self.key);
+        store::Identity { cluster: self.cluster.to_string(), node, layout }
+    }
+
+    pub fn hello(&self) -> Hello {
+        let layout = u32::from(self.placement.partitions.get()).to_le_bytes();
+        Hello { cluster: self.cluster.into_bytes(), layout, placement_key: self.key.to_le_bytes() }
+    }
+}
+
+/// The topology with which the file's nodes would found a cluster.
+pub(crate) fn founders(cluster: &Cluster) -> Result<Topology> {
     let location = |site| match site {
         Site::A => Location::Site(replication::Site::A),
         Site::B => Location::Site(replication::Site::B),
         Site::Witness => Location::Witness,
     };
     let nodes = cluster.nodes.iter().map(|node| (node.name.clone(), location(node.site))).collect();
-    let topology = Topology::new(nodes, cluster.partitions.get())?;
-    let placement = match me.site {
-        Site::Witness => Placement { key: [0; 16], partitions: cluster.partitions },
-        _ => cluster.placement()?,
-    };
-    let me = id_of(&topology, &me.name).expect("it came from the same list");
-    Ok(Config { me, topology, placement, tuning: Tuning::default() })
+    Ok(Topology::new(nodes, cluster.partitions.get())?)
+}
+
+/// The store is sized for these before the topology is known. Only the witness has none.
+pub(crate) fn likely_partitions(cluster: &Cluster, me: &cluster::Node) -> Result<Vec<PartitionId>> {
+    let topology = founders(cluster)?;
+    let holds =
+        |&group: &GroupId| topology.replicas(group).iter().any(|&node| topology.name(node) == me.name);
+    let likely: Vec<_> = topology.groups().filter(holds).map(|group| PartitionId(group.0)).collect();
+    Ok(if likely.is_empty() && me.site != Site::Witness { vec![PartitionId(0)] } else { likely })
+}
+
+/// The disk's, or else the founders', or else a peer's.
+pub(crate) fn topology(cluster: &Cluster, stored: Option<Topology>, host: &Host) -> Result<Topology> {
+    let listed = (cluster.topology_version == 0).then(|| founders(cluster)).transpose()?;
+    ensure!(
+        listed.iter().zip(&stored).all(|(listed, stored)| stored.version() > 0 || listed == stored),
+        "the cluster file lists other nodes than this one's disk does, or in another order, and that cannot \
+         change by hand; restore the file, and use `meridian machines`"
+    );
+    Ok(stored
+        .or(listed)
+        .unwrap_or_else(|| Arc::unwrap_or_clone(host.ask_for_topology(cluster.topology_version))))
 }
 
 pub(crate) fn orders(policy: &Policy) -> Orders {
@@ -30,22 +81,4 @@ pub(crate) fn orders(policy: &Policy) -> Orders {
         Eviction::None => None,
     });
     Orders { drained: drained.collect(), evicted }
-}
-
-pub(crate) fn id_of(topology: &Topology, name: &str) -> Option<NodeId> {
-    topology.nodes().find(|&node| topology.name(node) == name)
-}
-
-/// Peers compare their layouts, but a change made on all of them would pass that, and give an ID a second home.
-pub(crate) fn identity(cluster: &Cluster, me: &cluster::Node) -> Result<store::Identity> {
-    let placement = config(cluster, me)?.placement;
-    let nodes: Vec<_> =
-        cluster.nodes.iter().map(|node| format!("{}@{}", node.name, node.site.name())).collect();
-    let layout = format!(
-        "{} partitions, key {:08x}, nodes {}",
-        placement.partitions,
-        placement.fingerprint(),
-        nodes.join(" ")
-    );
-    Ok(store::Identity { cluster: cluster.id.to_string(), node: me.name.clone(), layout })
 }

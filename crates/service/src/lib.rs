@@ -4,6 +4,7 @@
 //! in `api`, so that either can change without the other.
 
 mod loss;
+mod machines;
 mod pages;
 mod status;
 mod verification;
@@ -18,8 +19,9 @@ use ledger::{
 use serde::{Deserialize, Serialize};
 
 pub use loss::{Loss, LossAnswer};
+pub use machines::MachineChange;
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
-pub use status::{CatchUp, Duty, Mode, NodeStatus, PartitionStatus, Status};
+pub use status::{CatchUp, Duty, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
 pub use verification::{
     Damage, OtherVerification, ReplicaCheck, StoredPart, Verification, VerificationOrder,
 };
@@ -60,6 +62,8 @@ pub enum Call {
     Status,
     /// For operators.
     DeclareLost(Loss),
+    /// For operators. Safe to repeat.
+    ChangeMachines(Box<MachineChange>),
     /// For operators: a cut-off or a change. Safe to repeat.
     Order(Box<Order>),
     /// A cut-off that was taken earlier; with no number, the latest.
@@ -111,6 +115,10 @@ pub enum Reply {
     Opened(Vec<OpeningResult>),
     Status(Box<Status>),
     Loss(Box<LossAnswer>),
+    /// The change is made, and this status shows it.
+    MachinesChanged(Box<Status>),
+    /// Why not, and what to do.
+    MachinesRefused(Box<str>),
     /// A change's final outcome: it was made, unless there is a refusal.
     Changed {
         refusal: Option<Refusal>,

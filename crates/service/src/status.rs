@@ -17,6 +17,10 @@ pub struct Status {
     pub evicted: Option<String>,
     /// Whether the node whose view this is sends callers elsewhere: it is starting, stopping, drained or evicted.
     pub draining: bool,
+    /// Grows with each change of the machines, and with each step of a move.
+    pub topology_version: u64,
+    /// Whether replicas have yet to move to a new machine, or off one that is leaving.
+    pub moving: bool,
     /// What stands between the cluster and normal service, in plain words.
     pub waiting_for: Vec<String>,
     /// The nodes named in the newest declaration of loss. They may since have rejoined, with empty disks.
@@ -52,6 +56,8 @@ pub struct NodeStatus {
     pub name: String,
     /// "a", "b" or "witness".
     pub site: String,
+    #[serde(flatten)]
+    pub machine: MachineStatus,
     pub up: bool,
     /// Whether it is up, may vote again since its last start, and is level in all its partitions.
     pub ready: bool,
@@ -81,6 +87,18 @@ pub enum Duty {
     Stopped,
 }
 
+/// Which machine has a node's name.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct MachineStatus {
+    /// The version of the topology that brought it in: 0 for a founder.
+    pub since: u64,
+    /// Where members call it, and where its peers do. A founder's are only in the cluster file.
+    pub api: Option<String>,
+    pub peer: Option<String>,
+    /// Whether its replicas are moving away, after which it is removed.
+    pub leaving: bool,
+}
+
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct CatchUp {
     pub percent: u8,
@@ -94,4 +112,6 @@ pub struct PartitionStatus {
     /// Grows with each election.
     pub term: u64,
     pub voters: Vec<String>,
+    /// The six nodes that hold it.
+    pub replicas: Vec<String>,
 }

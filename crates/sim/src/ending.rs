@@ -47,6 +47,7 @@ impl World<'_> {
         self.finish_feeds();
         self.await_quiet();
         self.await_that("the logs are short", Self::logs_are_short);
+        self.await_that("no disk keeps what has moved away", Self::disks_are_tidy);
         self.await_that("no ledger is lent out", |world| {
             world
                 .machines
@@ -81,16 +82,22 @@ impl World<'_> {
     pub fn is_normal(&self) -> bool {
         let says_so = |node: &node::Node| {
             let status = node.status();
-            status.mode == Mode::Normal && status.nodes.iter().all(|node| node.ready)
+            let is_still = !status.moving && status.topology_version == self.topology.version();
+            is_still && status.mode == Mode::Normal && status.nodes.iter().all(|node| node.ready)
         };
         self.bad_disks().is_empty()
             && !self.any_grant_is_held()
             && self.partitions().all(|partition| self.voters(partition).is_some_and(|it| it.count() == 5))
             && self.setup.nodes.iter().all(|node| self.view(node).has_caught_up())
-            && self.machines.iter().all(|machine| machine.node().is_some_and(says_so))
+            && self.setup.nodes.iter().all(|node| self.node(node).is_some_and(says_so))
     }
 
     fn leaders_are_spread(&self) -> bool {
+        if self.topology.version() > 0 {
+            let is_first =
+                |it| self.topology.replicas(group(it)).chunks(3).any(|site| Some(site[0]) == self.leader(it));
+            return self.partitions().all(is_first);
+        }
         let leaders: Option<Vec<_>> = self.partitions().map(|partition| self.leader(partition)).collect();
         leaders.is_some_and(|leaders| {
             let led_in = |site: Nodes| leaders.iter().filter(|&&leader| site.has(leader)).count();
@@ -133,6 +140,14 @@ impl World<'_> {
             let bound = 2 * (tuning.checkpoint_after_bytes + image) + tuning.replication.retain_bytes_max;
             let bytes = |node| self.machine(node).disk.contents.log_bytes(group(partition));
             self.holders(partition).iter().all(|node| bytes(node) <= bound)
+        })
+    }
+
+    fn disks_are_tidy(&self) -> bool {
+        self.partitions().all(|partition| {
+            let mut disks =
+                (self.setup.nodes - self.holders(partition)).iter().map(|it| &self.machine(it).disk.contents);
+            disks.all(|disk| !disk.shelves.contains_key(&partition) && disk.last_index(group(partition)) == 0)
         })
     }
 

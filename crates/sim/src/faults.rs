@@ -55,7 +55,7 @@ impl World<'_> {
                 .note_if(machine.disk.any(|task| matches!(task, Task::Fetch { .. })), Seen::CrashDuringFetch);
             machine.process = None;
             machine.disk.crash(&mut self.dice);
-            self.forget_view(node);
+            self.take_view(node);
         }
     }
 
@@ -65,14 +65,16 @@ impl World<'_> {
         if !nodes.is_empty() {
             say!(self, Story, "START {nodes}");
         }
-        for id in nodes.iter() {
-            let (now, boot, reading) = (self.now, self.dice.nonce(), self.dice.up_to(ms(5000)));
-            let stored = self.machine(id).disk.contents.load();
-            let node = Node::start(self.setup.config(id), boot, stored, reading);
-            let machine = self.machine_mut(id);
-            (machine.process, machine.clock) = (Some(Process::new(node, now)), Clock::new(now, reading));
-            machine.give(Input::Orders(machine.orders.clone()), now);
-        }
+        nodes.iter().for_each(|node| self.boot(node));
+    }
+
+    pub fn boot(&mut self, id: NodeId) {
+        let (now, boot, reading) = (self.now, self.dice.nonce(), self.dice.up_to(ms(5000)));
+        let (stored, topology) = (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
+        let node = Node::start(self.setup.config(id, topology), boot, stored, reading);
+        let machine = self.machine_mut(id);
+        (machine.process, machine.clock) = (Some(Process::new(node, now)), Clock::new(now, reading));
+        machine.give(Input::Orders(machine.orders.clone()), now);
     }
 
     pub fn restart(&mut self, nodes: Nodes) {
@@ -136,6 +138,7 @@ impl World<'_> {
 
     pub fn heal_but_for(&mut self, dead: Nodes) {
         self.mend();
+        self.lay_ghost();
         self.undo_orders();
         self.kill(self.stopping());
         self.start(ALL - dead);
@@ -193,6 +196,12 @@ impl World<'_> {
             self.spoil_disk(node, bad);
         }
         self.start(nodes);
+    }
+
+    /// A commit is on three disks, or under a grant on two, and no system survives the loss of them all.
+    pub fn may_lose_disk(&self, node: Nodes) -> bool {
+        let others = (self.bad_disks() | self.doomed) - node;
+        others.is_empty() || others.count() == 1 && !self.any_grant_is_held()
     }
 
     /// The nodes that have yet to make up for a bad disk.

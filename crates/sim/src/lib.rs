@@ -14,6 +14,7 @@
 //! | `run`, `soak`, `tally`, `trace` | running one seed or many, and telling of it |
 
 mod audit;
+mod changes;
 mod clients;
 mod clock;
 mod dice;
@@ -21,6 +22,7 @@ mod disk;
 mod ending;
 mod failure;
 mod faults;
+mod ghost;
 mod machine;
 mod network;
 mod nodes;

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 
 use node::disk::Done;
 use node::{CallId, Input, Node, Time};
-use replication::{NodeId, Orders};
+use replication::{NodeId, Orders, Topology};
 
 use crate::clock::Clock;
 use crate::disk::{Contents, Disk, Task};
+use crate::setup::Setup;
 
 pub struct Machine {
     pub id: NodeId,
+    /// As it was when this machine came in.
+    pub topology: Topology,
     pub process: Option<Process>,
     pub clock: Clock,
     pub disk: Disk,
@@ -37,6 +40,21 @@ pub struct Process {
 }
 
 impl Machine {
+    pub fn new(id: NodeId, setup: &Setup, topology: Topology, founding: bool) -> Self {
+        let disk = Disk::new(Contents { founding, ..Contents::default() }, setup.sync);
+        let clock = Clock::new(Time::ZERO, Time::ZERO);
+        Self {
+            id,
+            topology,
+            process: None,
+            clock,
+            disk,
+            backup: Contents::default(),
+            lost: Vec::new(),
+            orders: Orders::default(),
+        }
+    }
+
     pub fn node(&self) -> Option<&Node> {
         self.process.as_ref().map(|process| &process.node)
     }

@@ -87,9 +87,9 @@ pub struct Network {
 
 impl Network {
     pub fn new(setup: &Setup) -> Self {
-        let machines = setup.nodes.count();
+        let machines = setup.room.count();
         Self {
-            nodes: setup.nodes,
+            nodes: setup.room,
             to_witness: setup.to_witness,
             links: vec![vec![Default::default(); machines]; machines],
             arrivals: BinaryHeap::new(),

@@ -17,8 +17,8 @@ use crate::world::World;
 /// All that decides a run, but for its seed.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
-    /// Without one, the cluster and its faults are random. Odd seeds have an operator at work, and
-    /// every other pair has backups.
+    /// Without one, the cluster and its faults are random. Odd seeds have an operator at work,
+    /// every other pair has backups, and every third has changes of machines.
     pub script: Option<&'static Script>,
     /// A safety rule to go without, in order to see the simulator catch that.
     pub removed: Option<Rule>,
@@ -54,7 +54,7 @@ impl Plan {
                         world.clients.workload.add_operator(&mut world.dice);
                     }
                     world.begin();
-                    random_faults(&mut world, seed % 4 >= 2);
+                    random_faults(&mut world, seed % 4 >= 2, seed % 3 == 2);
                 }
             }
             world.end();

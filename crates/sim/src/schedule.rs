@@ -70,8 +70,8 @@ struct Aim {
     span: Duration,
 }
 
-/// With `cuts`, backups are begun among them.
-pub fn random_faults(world: &mut World, cuts: bool) {
+/// With `cuts`, backups are begun among them, and with `changes`, machines are replaced, added and removed.
+pub fn random_faults(world: &mut World, cuts: bool, changes: bool) {
     let variety = world.dice.pick(&[15, 30, 60]);
     let weigh = |kind| match kind {
         Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(1..=3), kind),
@@ -87,7 +87,15 @@ pub fn random_faults(world: &mut World, cuts: bool) {
         if cuts && world.dice.percent(30) {
             world.ask_for_cut();
         }
+        let node = aim.other;
         make(world, kind, aim);
+        if changes && world.dice.percent(20) {
+            world.change_at_random(node);
+        }
+        if changes && world.dice.percent(10) {
+            let friends = Nodes(world.dice.nonce());
+            world.haunt(friends);
+        }
         if !matches!(kind, Move::AwaitDelicateMoment) {
             let longest = world.dice.pick(gaps);
             world.wait(0..=longest);
@@ -128,12 +136,14 @@ fn give_up_on_some(world: &mut World) {
         world.view(W.id()).grant.holder().filter(|_| world.dice.percent(80)).map_or(site, Nodes::of_site);
     let lost = world.dice.pick(&[node.into(), site, site | node.into(), site | W]) & world.setup.nodes;
     world.kill(lost);
-    if !world.bad_disks().is_empty() {
+    if !(world.bad_disks() | world.doomed).is_empty() {
         return;
     }
     world.heal_but_for(lost);
     world.wait(300..=400);
-    if world.declare_lost(lost).is_ok() {
+    // The machines here follow the newest topology, which must not be among what is given up.
+    let has_heard = |node| world.replicator(node).topology().version() == world.topology.version();
+    if world.running().iter().any(has_heard) && world.declare_lost(lost).is_ok() {
         let knows = |world: &World, node| !world.replicator(node).overview().declared_lost.is_empty();
         world.await_that("the survivors serve", |world| {
             world.running().iter().all(|node| knows(world, node) && world.serves(node))
@@ -143,9 +153,9 @@ fn give_up_on_some(world: &mut World) {
 }
 
 fn aim(world: &mut World) -> Aim {
-    let nodes = world.setup.nodes.count() as u8;
+    let nodes: Vec<_> = world.setup.nodes.iter().collect();
     let partition = PartitionId(world.dice.within(0..world.setup.placement.partitions.get()));
-    let [node, other] = [(); 2].map(|()| NodeId(world.dice.within(1..=nodes)));
+    let [node, other] = [(); 2].map(|()| nodes[usize::from(world.dice.within(1..=nodes.len() as u8)) - 1]);
     let node = world.leader(partition).filter(|_| world.dice.percent(25)).unwrap_or(node);
     Aim { node, other, site: world.dice.pick(&[A, B]), partition, span: world.dice.up_to(ms(300)) }
 }
@@ -209,10 +219,8 @@ fn order(world: &mut World, drained: Nodes, evicted: Option<Site>) {
     world.order(hearers, drained, evicted);
 }
 
-/// A commit is on three disks, or under a grant on two, and no system survives the loss of them all.
 fn spoil_if_survivable(world: &mut World, node: Nodes) {
-    let others = world.bad_disks() - node;
-    if others.is_empty() || others.count() == 1 && !world.any_grant_is_held() {
+    if world.may_lose_disk(node) {
         world.restart_on_bad_disk(node);
     }
 }

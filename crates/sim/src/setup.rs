@@ -11,11 +11,14 @@ use node::{Config, Tuning};
 use replication::{NodeId, Topology};
 
 use crate::dice::{Dice, ms, us};
-use crate::nodes::{self, Nodes};
+use crate::nodes::{self, ALL, Nodes};
 
 #[derive(Clone, Debug)]
 pub struct Setup {
+    /// Those that are in the cluster now.
     pub nodes: Nodes,
+    /// Those, and the ones that may be added.
+    pub room: Nodes,
     pub placement: Placement,
     pub tuning: Tuning,
     pub to_witness: Duration,
@@ -34,6 +37,7 @@ impl Setup {
         let replication = replication::Tuning { window_bytes, retain_absent_bytes, ..Default::default() };
         Self {
             nodes: Nodes::of_cluster(3),
+            room: Nodes::of_cluster(4),
             placement: placement(3, dice),
             tuning: Tuning { replication, checkpoint_after_bytes: 5000, recall: 16, ..Tuning::default() },
             to_witness: ms(5),
@@ -44,8 +48,10 @@ impl Setup {
     }
 
     pub fn random(dice: &mut Dice) -> Self {
+        let machines = dice.weighted(&[(17, 3), (2, 4), (1, 5)]);
         Self {
-            nodes: Nodes::of_cluster(dice.weighted(&[(17, 3), (2, 4), (1, 5)])),
+            nodes: Nodes::of_cluster(machines),
+            room: Nodes::of_cluster(machines + 1),
             placement: placement(dice.weighted(&[(3, 1), (4, 2), (3, 3), (1, 4)]), dice),
             tuning: tuning(dice),
             to_witness: dice.pick(&[ms(5), ms(5), ms(25)]),
@@ -58,11 +64,12 @@ impl Setup {
     /// The same with this many machines in each site, and enough partitions that each holds some.
     pub fn enlarged(self, machines: u32, dice: &mut Dice) -> Self {
         let partitions = dice.within(machines as u16 - 2..=2 * machines as u16);
-        Self { nodes: Nodes::of_cluster(machines), placement: placement(partitions, dice), ..self }
+        let [nodes, room] = [machines, machines + 1].map(|machines| Nodes::of_cluster(machines) & ALL);
+        Self { nodes, room, placement: placement(partitions, dice), ..self }
     }
 
-    pub fn config(&self, me: NodeId) -> Config {
-        Config { me, topology: self.topology(), placement: self.placement, tuning: self.tuning.clone() }
+    pub fn config(&self, me: NodeId, topology: Topology) -> Config {
+        Config { me, topology, placement: self.placement, tuning: self.tuning.clone() }
     }
 
     pub fn empty_ledger(&self, partition: PartitionId) -> Partition {

@@ -69,6 +69,11 @@ pub enum Seen {
     TwoBadDisks,
     Override,
     OverrideGaveUpCommits,
+    MachineReplaced,
+    MachineAdded,
+    MachineRemoved,
+    ReplicaMoved,
+    GhostSpoke,
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]

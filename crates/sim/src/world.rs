@@ -7,17 +7,17 @@ use std::time::Duration;
 use ledger::{Image, PartitionId};
 use node::disk::{Done, Finding, Job};
 use node::{Effect, Input, Message, Node, Time, Work};
-use replication::{Applied, NodeId, Orders, Topology};
+use replication::{Applied, NodeId, Topology};
 
 use crate::audit::Audit;
 use crate::clients::Clients;
-use crate::clock::Clock;
 use crate::dice::{Dice, us};
-use crate::disk::{CheckpointFile, Contents, Disk};
+use crate::disk::CheckpointFile;
 use crate::failure::fail;
+use crate::ghost::Ghost;
 use crate::machine::Machine;
 use crate::network::{Envelope, Network};
-use crate::nodes::{self, name};
+use crate::nodes::{self, Nodes, name};
 use crate::readers::Readers;
 use crate::setup::Setup;
 use crate::tally::Seen;
@@ -30,10 +30,14 @@ const IDLE_TURNS_MAX: u32 = 1000;
 
 pub struct World<'run> {
     pub setup: Setup,
+    /// The newest that any node has had.
     pub topology: Topology,
     pub now: Time,
     pub dice: Dice,
     pub machines: Vec<Machine>,
+    pub ghost: Option<Ghost>,
+    /// Those whose replacement has been asked for, and may yet come about.
+    pub doomed: Nodes,
     pub network: Network,
     pub clients: Clients,
     pub readers: Readers,
@@ -48,26 +52,16 @@ enum Next {
     Client,
     Disk(NodeId),
     Turn(NodeId),
+    Ghost,
 }
 
 impl<'run> World<'run> {
     /// A cluster with newly formatted disks, and no process running.
     pub fn new(setup: Setup, mut dice: Dice, trace: &'run mut Trace) -> Self {
-        let machine = |id| {
-            let contents = Contents { founding: true, ..Contents::default() };
-            let (clock, disk) = (Clock::new(Time::ZERO, Time::ZERO), Disk::new(contents, setup.sync));
-            Machine {
-                id,
-                process: None,
-                clock,
-                disk,
-                backup: Contents::default(),
-                orders: Orders::default(),
-                lost: Vec::new(),
-            }
-        };
         Self {
-            machines: setup.nodes.iter().map(machine).collect(),
+            machines: setup.room.iter().map(|id| Machine::new(id, &setup, setup.topology(), true)).collect(),
+            ghost: None,
+            doomed: Nodes::default(),
             network: Network::new(&setup),
             clients: Clients::new(&setup, &mut dice),
             readers: Readers::default(),
@@ -91,7 +85,11 @@ impl<'run> World<'run> {
                 Next::Packet => self.deliver(),
                 Next::Client => self.clients_act(),
                 Next::Disk(node) => self.finish_disk_task(node),
-                Next::Turn(node) => self.turn(node),
+                Next::Turn(node) => {
+                    self.turn(node);
+                    self.follow_topology(node);
+                }
+                Next::Ghost => self.ghost_acts(),
             }
         }
         self.now = end;
@@ -134,6 +132,7 @@ impl<'run> World<'run> {
             }
         };
         consider(self.clients.due(), Next::Client);
+        consider(self.ghost.as_ref().map_or(Time::MAX, Ghost::due), Next::Ghost);
         for machine in &self.machines {
             consider(machine.disk.due(), Next::Disk(machine.id));
             consider(machine.turn_due(), Next::Turn(machine.id));
@@ -148,7 +147,7 @@ impl<'run> World<'run> {
         }
     }
 
-    fn turn(&mut self, node: NodeId) {
+    pub fn turn(&mut self, node: NodeId) {
         let mut effects = mem::take(&mut self.effects);
         let Machine { process, clock, .. } = &mut self.machines[nodes::index(node)];
         let process = process.as_mut().expect("only a process takes turns");
@@ -203,7 +202,9 @@ impl<'run> World<'run> {
             _ => {}
         }
         self.audit_message(&envelope);
-        self.network.send(self.now, envelope, &mut self.dice);
+        if !self.divert(&envelope) {
+            self.network.send(self.now, envelope, &mut self.dice);
+        }
     }
 
     fn begin_disk_job(&mut self, node: NodeId, job: Job) {
@@ -230,11 +231,13 @@ impl<'run> World<'run> {
             Job::Checkpoint { partition, applied, image } => {
                 disk.checkpoint(*now, partition, checkpoint_file(audit, partition, applied, image), dice)
             }
+            Job::Hold(partition) => disk.hold(*now, partition, dice),
+            Job::Release(partition) => disk.release(*now, partition, dice),
             Job::Fetch { partition, from } => disk.fetch(*now, (partition, from), offered, dice),
         }
     }
 
-    fn finish_disk_task(&mut self, node: NodeId) {
+    pub fn finish_disk_task(&mut self, node: NodeId) {
         let source = self.machine(node).disk.copying_from();
         let source_serves = source.is_some_and(|source| self.serves_copies(source, node));
         let Some(done) = self.machines[nodes::index(node)].disk.finish(&mut self.dice, source_serves) else {

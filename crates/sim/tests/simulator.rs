@@ -66,6 +66,7 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
         }
         Rule::BootOrder => &["acknowledgement_of_an_old_boot_arrives_late"],
         Rule::Outbid => &["forgotten_grant_returns"],
+        Rule::Retire => &["replaced_witness_runs_on_beside_the_other_site"],
         Rule::ReadQuorum => &["read_at_a_leader_that_slept"],
     }
 }

@@ -15,7 +15,9 @@ pub enum Error {
     Foreign(PathBuf),
     #[error("{0} already holds a node's data; a new cluster needs an empty folder")]
     Occupied(PathBuf),
-    #[error("the data folder {dir} belongs to {found}, but this is {expected}; use this node's own folder")]
+    #[error(
+        "the data folder {dir} belongs to {found}, but this is {expected}; use this node's own folder, or an empty one"
+    )]
     WrongOwner { dir: PathBuf, found: String, expected: String },
     #[error(
         "the data in {dir} was laid out as [{found}], and that cannot change; \

@@ -57,7 +57,7 @@ impl Reaper {
         drop(self.0.try_send(file));
     }
 
-    fn shrink(file: &File) -> io::Result<()> {
+    pub fn shrink(file: &File) -> io::Result<()> {
         let metadata = file.metadata()?;
         if metadata.nlink() == 0 {
             for step in (0..metadata.len() / Self::STEP_LEN).rev() {

@@ -6,6 +6,7 @@
 //! checkpoints/PARTITION    the newest whole checkpoint, and in PARTITION.N the changes since
 //! archive/PARTITION/       the segments
 //! index/PARTITION/         the ID index, which may be deleted
+//! discarded/N/             what has moved to another machine, until it has been freed
 //! damaged/N/               what a start could not trust, kept for the operator
 //! ```
 
@@ -100,6 +101,21 @@ impl Folder {
 
     pub fn index(&self, partition: PartitionId) -> PathBuf {
         self.dir.join(format!("index/{}", partition.0))
+    }
+
+    pub fn discarded(&self) -> PathBuf {
+        self.dir.join("discarded")
+    }
+
+    /// Moves each of these folders, in one step, to where it will be deleted.
+    pub fn discard(&self, dirs: &[PathBuf]) -> io::Result<()> {
+        create_dir(&self.discarded())?;
+        for from in dirs.iter().filter(|dir| dir.exists()) {
+            let mut places = (1..).map(|number: u64| self.discarded().join(number.to_string()));
+            fs_err::rename(from, places.find(|place| !place.exists()).expect("the numbers never end"))?;
+            sync_dir(from.parent().expect("it is inside the folder"))?;
+        }
+        sync_dir(&self.discarded())
     }
 
     /// Moves files out of use, in the order given, and returns where they are now. They are not

@@ -12,6 +12,7 @@
 //! | `shipping` | copying from a peer, to catch up or to repair |
 //! | `inspect` | reading it all back, for `meridian verify` |
 //! | `seedbed` | filling a new folder from a backup |
+//! | `moving` | partitions that come or go while the node runs |
 //! | `workers`, `upkeep` | the threads |
 
 mod archive;
@@ -23,6 +24,7 @@ mod folder;
 mod frame;
 mod inspect;
 mod log;
+mod moving;
 mod seedbed;
 mod shelves;
 mod shipping;
@@ -76,6 +78,7 @@ pub struct Store {
 
 impl Store {
     /// A folder that is missing or empty becomes that of a node which is not a founder.
+    /// `partitions` are opened, and so are any others of which there are files. Only the witness has none.
     ///
     /// Both callbacks run on the store's threads and must not block. `on_fatal` is called at most once,
     /// and no job is finished after it.
@@ -96,6 +99,11 @@ impl Store {
         Ok((store, stored))
     }
 
+    /// Like `Job::Hold`, for a node that has yet to start.
+    pub fn hold(&self, partition: PartitionId) -> Result<(), Error> {
+        self.shelves.hold(partition).map_err(|cause| Error::disk(&self.shelves.folder.dir, cause))
+    }
+
     /// Never blocks, and never touches the disk.
     pub fn submit(&self, job: Job) {
         self.queues.as_ref().expect("they are there until the drop").submit(job);
@@ -104,11 +112,11 @@ impl Store {
     /// Answers a lookup on the caller's thread if memory alone shows that the ID is new, as it nearly
     /// always does. It never blocks. Submit the others.
     pub fn look_up_at_once(&self, lookup: &Lookup) -> Option<Finding> {
-        self.shelves[lookup.partition].archive.rule_out(lookup.id).map(Finding::AbsentBelow)
+        self.shelves.of(lookup.partition).archive.rule_out(lookup.id).map(Finding::AbsentBelow)
     }
 
     pub fn partitions(&self) -> Vec<PartitionId> {
-        self.shelves.archives().map(|archive| archive.partition).collect()
+        self.shelves.all().iter().map(|shelf| shelf.archive.partition).collect()
     }
 
     /// Checks a partition's checkpoint and finishes its proof, on the caller's thread. It can take hours.

@@ -3,13 +3,14 @@
 //! The log, the checkpoints and the archives must agree. If one is damaged or missing, the node cannot
 //! know what it has promised, so it starts as from an empty disk, which replication makes safe.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, ScopedJoinHandle};
 
 use ledger::{ArchivePosition, PartitionId};
 use node::disk::{Checkpoint, Stored};
+use parking_lot::RwLock;
 use replication::GroupId;
 use replication::disk::StoredLog;
 
@@ -38,19 +39,33 @@ pub struct Shelves {
     pub control: Arc<Control>,
     pub peers: Box<dyn Peers>,
     pub log: Log,
-    by_partition: BTreeMap<PartitionId, Shelf>,
+    by_partition: RwLock<BTreeMap<PartitionId, Arc<Shelf>>>,
+    /// For each shelf.
+    filter_bytes_max: u64,
+    reaper: Reaper,
     /// Last, so that the folder is freed only after its files are closed.
     pub folder: Folder,
 }
 
 impl Shelves {
+    /// Opens `expected`, and any other partition of which the folder has files.
     pub fn open(
         folder: Folder,
-        partitions: &[PartitionId],
+        expected: &[PartitionId],
         peers: Box<dyn Peers>,
         control: Arc<Control>,
     ) -> io::Result<(Self, Stored)> {
-        let start = Start { folder: &folder, partitions, control: &control, reaper: Reaper::start()? };
+        let mut partitions = folder.partitions()?;
+        partitions.extend(expected);
+        let (filter_bytes_max, reaper) =
+            (FILTER_BYTES_MAX / partitions.len().max(1) as u64, Reaper::start()?);
+        let start = Start {
+            folder: &folder,
+            partitions,
+            filter_bytes_max,
+            control: &control,
+            reaper: reaper.clone(),
+        };
         let (log, by_partition, stored) = match start.load() {
             Err(error) if is_damage(&error) => {
                 // The log goes first: checkpoints without a log are what a fetch leaves on an empty disk.
@@ -66,36 +81,53 @@ impl Shelves {
         };
         control.check()?;
         log.remove_forgotten_files()?;
-        Ok((Self { control, peers, log, by_partition, folder }, stored))
+        Ok((
+            Self { control, peers, log, by_partition: by_partition.into(), filter_bytes_max, reaper, folder },
+            stored,
+        ))
     }
 
-    pub fn get(&self, partition: PartitionId) -> Option<&Shelf> {
-        self.by_partition.get(&partition)
+    pub fn get(&self, partition: PartitionId) -> Option<Arc<Shelf>> {
+        self.by_partition.read().get(&partition).cloned()
     }
 
-    pub fn archives(&self) -> impl Iterator<Item = &Archive> {
-        self.by_partition.values().map(|shelf| &shelf.archive)
-    }
-}
-
-impl std::ops::Index<PartitionId> for Shelves {
-    type Output = Shelf;
-
-    fn index(&self, partition: PartitionId) -> &Shelf {
+    pub fn of(&self, partition: PartitionId) -> Arc<Shelf> {
         self.get(partition).expect("a job names only partitions that the node holds")
+    }
+
+    pub fn all(&self) -> Vec<Arc<Shelf>> {
+        self.by_partition.read().values().cloned().collect()
+    }
+
+    /// Makes an empty shelf, unless the partition has one.
+    pub fn hold(&self, partition: PartitionId) -> io::Result<()> {
+        if self.get(partition).is_none() {
+            let Self { folder, filter_bytes_max, control, reaper, .. } = self;
+            let checkpoints = Checkpoints::open(&folder.checkpoints(), partition, reaper.clone())?;
+            let (partitions, filter_bytes_max, reaper) = (BTreeSet::new(), *filter_bytes_max, reaper.clone());
+            let start = Start { folder, partitions, filter_bytes_max, control, reaper };
+            let (shelf, _) = start.load_shelf(partition, checkpoints)?;
+            self.by_partition.write().insert(partition, shelf.into());
+        }
+        Ok(())
+    }
+
+    pub fn take(&self, partition: PartitionId) -> Option<Arc<Shelf>> {
+        self.by_partition.write().remove(&partition)
     }
 }
 
 struct Start<'a> {
     folder: &'a Folder,
-    partitions: &'a [PartitionId],
+    partitions: BTreeSet<PartitionId>,
+    filter_bytes_max: u64,
     control: &'a Arc<Control>,
     reaper: Reaper,
 }
 
 impl Start<'_> {
     /// Reads the log and every partition side by side.
-    fn load(&self) -> io::Result<(Log, BTreeMap<PartitionId, Shelf>, Stored)> {
+    fn load(&self) -> io::Result<(Log, BTreeMap<PartitionId, Arc<Shelf>>, Stored)> {
         let open = |&partition| {
             Ok((partition, Checkpoints::open(&self.folder.checkpoints(), partition, self.reaper.clone())?))
         };
@@ -114,7 +146,7 @@ impl Start<'_> {
             let (mut by_partition, mut checkpoints) = (BTreeMap::new(), Vec::new());
             for loaded in shelves {
                 let (shelf, checkpoint) = loaded?;
-                by_partition.insert(shelf.archive.partition, shelf);
+                by_partition.insert(shelf.archive.partition, Arc::new(shelf));
                 checkpoints.extend(checkpoint);
             }
             Ok((log, by_partition, Stored { log: stored_log, checkpoints }))
@@ -124,15 +156,15 @@ impl Start<'_> {
     fn load_log(&self, checkpoint_indexes: &BTreeMap<GroupId, Option<u64>>) -> io::Result<(Log, StoredLog)> {
         let file_len = if self.partitions.is_empty() { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
         let log = Log::open(&self.folder.log(), file_len, self.control.clone(), self.reaper.clone())?;
-        if let Some((group, _)) =
-            checkpoint_indexes.iter().find(|&(&group, &index)| !log.follows_on(group, index))
-        {
+        let checkpoint_index = |group| checkpoint_indexes.get(&group).copied().flatten();
+        let stored = log.load(checkpoint_index)?;
+        let mut groups = stored.groups.iter().map(|stored| stored.group);
+        if let Some(group) = groups.find(|&group| !log.follows_on(group, checkpoint_index(group))) {
             return Err(damage(format!(
                 "partition {} has a gap between its checkpoint and its log",
                 group.0
             )));
         }
-        let stored = log.load(|group| checkpoint_indexes.get(&group).copied().flatten())?;
         Ok((log, stored))
     }
 
@@ -143,8 +175,7 @@ impl Start<'_> {
     ) -> io::Result<(Shelf, Option<Checkpoint>)> {
         let newest = checkpoints.newest();
         let checkpointed = newest.as_ref().map_or(ArchivePosition(0), |newest| newest.header().archive_end);
-        let filter_bytes_max = FILTER_BYTES_MAX / self.partitions.len() as u64;
-        let runs = Runs::open(self.folder.index(partition), filter_bytes_max, self.reaper.clone())?;
+        let runs = Runs::open(self.folder.index(partition), self.filter_bytes_max, self.reaper.clone())?;
         let archive = Archive::open(self.folder, partition, checkpointed, runs)?;
         let checkpoint = newest.map(|newest| newest.load(partition)).transpose()?;
         Ok((Shelf { archive, checkpoints }, checkpoint))

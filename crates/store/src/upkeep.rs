@@ -1,5 +1,6 @@
 //! The work that no job asks for: keeping the indexes in shape, and finding damage before a client does.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -17,8 +18,8 @@ const REPAIR_RETRY_GAP: Duration = Duration::from_secs(1);
 pub fn tend_indexes(shelves: &Shelves) -> io::Result<()> {
     loop {
         let mut busy = false;
-        for archive in shelves.archives() {
-            busy |= archive.tend_index()?;
+        for shelf in shelves.all() {
+            busy |= shelf.archive.tend_index()?;
         }
         shelves.control.pause(if busy { Duration::ZERO } else { INDEX_GAP })?;
     }
@@ -26,13 +27,18 @@ pub fn tend_indexes(shelves: &Shelves) -> io::Result<()> {
 
 /// Reads every archive from end to end, over and over, and repairs what it or anyone else has found.
 pub fn scrub_and_repair(shelves: &Shelves) -> io::Result<()> {
-    let mut cursors: Vec<_> = shelves.archives().map(|archive| (archive, ArchivePosition(0))).collect();
-    for turn in (0..cursors.len()).cycle() {
-        let (archive, cursor) = &mut cursors[turn];
-        let is_done = *cursor >= archive.confirmed();
-        *cursor = if is_done { ArchivePosition(0) } else { archive.read_confirmed(*cursor)?.end() };
+    let mut cursors = BTreeMap::new();
+    for turn in 0_usize.. {
+        let held = shelves.all();
+        // A partition that has left and come back has its records where they were.
+        if let Some(archive) = turn.checked_rem(held.len()).map(|place| &held[place].archive) {
+            let cursor = cursors.entry(archive.partition).or_insert(ArchivePosition(0));
+            let is_done = *cursor >= archive.confirmed();
+            *cursor = if is_done { ArchivePosition(0) } else { archive.read_confirmed(*cursor)?.end() };
+        }
         let mut gap = SCRUB_GAP;
-        for archive in shelves.archives() {
+        for shelf in held {
+            let archive = &shelf.archive;
             while shipping::repair(archive, &*shelves.peers)? {
                 shelves.control.check()?;
             }

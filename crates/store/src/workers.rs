@@ -19,6 +19,7 @@ use replication::{Applied, NodeId};
 use crate::archive::lookups::{look_up, recall};
 use crate::archive::reader::{self, Readings};
 use crate::control::Pacer;
+use crate::moving::{self, Move};
 use crate::shelves::Shelves;
 use crate::{shipping, upkeep};
 
@@ -39,6 +40,7 @@ enum AppenderJob {
     Checkpoint(CheckpointJob),
     /// Likewise.
     Read(Readings),
+    Move(Move),
 }
 
 type CheckpointJob = (PartitionId, Applied, Box<Image>);
@@ -62,8 +64,11 @@ impl Queues {
         let checkpoints = crew.queue("store-checkpoint", write_checkpoints)?;
         let recalls = crew.queue("store-recall", recall)?;
         let readers = [crew.queue("store-history", reader::serve)?, crew.queue("store-feed", reader::serve)?];
-        let appends =
-            crew.queue("store-append", move |shelves, jobs| append(shelves, jobs, &checkpoints, &readers))?;
+        let sweeper = crew.queue("store-sweep", moving::sweep)?;
+        let moves = crew.queue("store-move", move |shelves, jobs| moving::serve(shelves, jobs, &sweeper))?;
+        let appends = crew.queue("store-append", move |shelves, jobs| {
+            append(shelves, jobs, &checkpoints, &readers, &moves)
+        })?;
         Ok(Self {
             appender: crew.threads.last().expect("it was just started").thread().clone(),
             log_writes: crew.queue("store-log", move |shelves, jobs| write_log(shelves, jobs, &purges))?,
@@ -87,6 +92,8 @@ impl Queues {
             Job::Checkpoint { partition, applied, image } => {
                 pass(&self.appends, AppenderJob::Checkpoint((partition, applied, image.into())));
             }
+            Job::Hold(partition) => pass(&self.appends, AppenderJob::Move(Move::Hold(partition))),
+            Job::Release(partition) => pass(&self.appends, AppenderJob::Move(Move::Release(partition))),
             Job::Fetch { partition, from } => pass(&self.fetches, (partition, from)),
         }
     }
@@ -154,18 +161,20 @@ fn append(
     jobs: Receiver<AppenderJob>,
     checkpoints: &Sender<CheckpointJob>,
     [history, feed]: &[Sender<Readings>; 2],
+    moves: &Sender<Move>,
 ) -> io::Result<()> {
     while let Ok(first) = jobs.recv() {
         let mut readings = Readings::new();
         for job in std::iter::once(first).chain(jobs.try_iter()) {
             match job {
                 AppenderJob::Append(partition, batch) => {
-                    shelves[partition].archive.append(&batch)?;
+                    shelves.of(partition).archive.append(&batch)?;
                     if batch.start.0 / ARCHIVED_REPORT_LEN < batch.end().0 / ARCHIVED_REPORT_LEN {
                         shelves.control.done(Done::Archived(partition, batch.end()));
                     }
                 }
                 AppenderJob::Checkpoint(job) => pass(checkpoints, job),
+                AppenderJob::Move(job) => pass(moves, job),
                 AppenderJob::Read(more) => readings.extend(more),
             }
         }
@@ -182,7 +191,7 @@ fn append(
 
 fn write_checkpoints(shelves: &Shelves, jobs: Receiver<CheckpointJob>) -> io::Result<()> {
     for (partition, applied, image) in jobs {
-        let (shelf, index) = (&shelves[partition], applied.index);
+        let (shelf, index) = (&shelves.of(partition), applied.index);
         let pacer = Pacer::ahead_of_log(&shelves.control, CHECKPOINT_BYTES_PER_SECOND);
         shelf.checkpoints.write(applied, *image, &shelf.archive, pacer)?;
         shelves.control.done(Done::Checkpointed { partition, index });

@@ -34,6 +34,7 @@ pub use self::response::{AccountJson, TransferResult};
 use self::response::{BatchResults, refusal};
 pub(crate) use self::unparsed::{Explaining, last_words};
 use crate::backend::Session;
+use crate::machines::machine_change;
 use crate::problem::Class;
 use crate::{Problem, text};
 
@@ -58,6 +59,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .route("/v1/accounts/{account}", get(account))
         .route("/v1/status", get(|session| async { status(session).await.map(Json) }))
         .route("/v1/losses", post(declare_lost))
+        .route("/v1/machines", post(change_machines))
         .merge(office::routes())
         .merge(backup::routes())
         .route("/v1/policy", policy::route(policy))
@@ -126,6 +128,13 @@ async fn declare_lost(session: Caller, request: Request) -> Result<Json<Value>, 
         }
         LossAnswer::Declared => Ok(Json(json!({ "declared": true }))),
         LossAnswer::Refused(why) => Err(Problem::loss_refused(why)),
+    }
+}
+
+async fn change_machines(session: Caller, request: Request) -> Result<Json<Box<Status>>, Problem> {
+    match session.call(machine_change(&request::body(request, SMALL_BYTES_MAX).await?)?).await {
+        Reply::MachinesChanged(status) => Ok(Json(status)),
+        other => Err(refusal(other)),
     }
 }
 

@@ -110,6 +110,7 @@ pub(super) fn refusal(reply: Reply) -> Problem {
         Reply::UnknownTransfer => Problem::unknown_transfer(),
         Reply::BadCursor(why) => why.into(),
         Reply::UnknownCutoff => Problem::unknown_cutoff(),
+        Reply::MachinesRefused(why) => Problem::machines_refused(why),
         // Some other call's reply.
         _ => RetryReason::OutcomeUnknown.into(),
     }

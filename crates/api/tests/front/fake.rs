@@ -188,6 +188,8 @@ impl State {
             evicted: None,
             draining: false,
             declared_lost: Vec::new(),
+            topology_version: 0,
+            moving: false,
             nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],
             partitions: Vec::new(),
         }))

@@ -54,13 +54,13 @@ pub struct Machines {
 }
 
 #[derive(Clone)]
-struct Machine {
-    api: String,
-    peer: String,
+pub struct Machine {
+    pub api: String,
+    pub peer: String,
 }
 
 /// The cluster file checks the addresses that come of it.
-fn machine(text: &str) -> Result<Machine, &'static str> {
+pub fn machine(text: &str) -> Result<Machine, &'static str> {
     if let Some((api, peer)) = text.split_once('/') {
         return Ok(Machine { api: api.to_owned(), peer: peer.to_owned() });
     }

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::AccountsFile;
-use lab::{Farewell, Keeper, Lab, Link, Plan, Roster, Target};
+use lab::{Farewell, Keeper, Lab, Link, Machine, Plan, Roster, Target};
 use load::Population;
 use serde_json::json;
+use service::Status;
 
 use super::backup::Which;
 use crate::progress::Progress;
@@ -24,6 +25,7 @@ Example:
   meridian lab start b --dir lab         ... and bring it back
   meridian lab cut a:b --dir lab         cut the link ...
   meridian lab heal --dir lab            ... and mend it
+  meridian lab add a4 --dir lab          spread site a over four machines
   meridian lab down --dir lab";
 
 const DELAY_MAX_MS: f64 = 10_000.0;
@@ -59,6 +61,15 @@ enum Action {
     /// Empty data folders, first killing their processes if they run
     #[command(after_help = AFTER_HELP)]
     Wipe(Aim),
+    /// Kill a machine, and start its replacement at a new address with an empty disk
+    #[command(after_help = AFTER_HELP)]
+    Replace(OneMachine),
+    /// Start a new machine, such as a4, to which partitions then move
+    #[command(after_help = AFTER_HELP)]
+    Add(OneMachine),
+    /// Move a machine's partitions away, and return once it has left
+    #[command(after_help = AFTER_HELP)]
+    Remove(OneMachine),
     /// Silence the network between two targets; clients still reach both
     #[command(after_help = AFTER_HELP)]
     Cut {
@@ -121,6 +132,13 @@ struct Aim {
 }
 
 #[derive(clap::Args)]
+struct OneMachine {
+    machine: Machine,
+    #[command(flatten)]
+    folder: Folder,
+}
+
+#[derive(clap::Args)]
 struct Up {
     #[command(flatten)]
     folder: Folder,
@@ -177,6 +195,23 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Pause(aim) => strike(aim, Lab::pause, "paused"),
         Action::Resume(aim) => strike(aim, Lab::resume, "resumed"),
         Action::Wipe(aim) => strike(aim, Lab::wipe, "wiped"),
+        Action::Replace(OneMachine { machine, folder }) => {
+            folder.apply(&[Target::One(machine)], |lab| lab.replace(machine), format!("replaced {machine}"))
+        }
+        Action::Add(OneMachine { machine, folder }) => {
+            folder.apply(&[], |lab| lab.add(machine), format!("added {machine}"))
+        }
+        Action::Remove(OneMachine { machine, folder }) => {
+            let progress = Progress::start();
+            let show = move |status: &Status| {
+                progress.show(&format!("waiting for {}", status.waiting_for.join("; ")))
+            };
+            folder.apply(
+                &[Target::One(machine)],
+                |lab| lab.remove(machine, show),
+                format!("removed {machine}"),
+            )
+        }
         Action::Cut { link, one_way: false, folder } => {
             folder.apply(&[link.0, link.1], |lab| lab.cut(link), format!("cut {link}"))
         }

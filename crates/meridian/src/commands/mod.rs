@@ -20,6 +20,7 @@ mod install;
 mod lab;
 mod limits;
 mod lookup;
+mod machines;
 mod members;
 mod node;
 mod pack;
@@ -54,6 +55,7 @@ pub enum Command {
     Limits(limits::Args),
     Drain(drain::DrainArgs),
     Evict(drain::EvictArgs),
+    Machines(machines::Args),
     DeclareLost(declare_lost::Args),
     Backup(backup::Args),
     Restore(restore::Args),
@@ -90,6 +92,7 @@ impl Command {
             Self::Limits(args) => limits::run(args),
             Self::Drain(args) => drain::drain(args),
             Self::Evict(args) => drain::evict(args),
+            Self::Machines(args) => machines::run(args),
             Self::DeclareLost(args) => declare_lost::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Restore(args) => restore::run(args),

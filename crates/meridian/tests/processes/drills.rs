@@ -79,6 +79,18 @@ fn every_process_can_be_restarted_in_turn() {
 }
 
 #[test]
+fn a_dead_node_and_the_witness_are_replaced_and_refused_when_they_return() {
+    let events = drill("replace-machine --seconds 1")["events"].to_string();
+    assert_eq!(events.matches("came back, and was refused").count(), 2, "{events}");
+}
+
+#[test]
+fn a_machine_is_added_and_another_removed_under_load() {
+    let events = drill("add-and-remove --site a --seconds 1")["events"].to_string();
+    assert!(events.contains("added a4") && events.contains("removed a1"), "{events}");
+}
+
+#[test]
 fn a_restored_cluster_keeps_every_outcome_from_before_its_backup() {
     let report = drill("restore --seconds 4");
     assert!(report["looked_up"] != 0 && report["sent_again"] != 0, "{report:#}");

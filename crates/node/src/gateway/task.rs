@@ -94,7 +94,9 @@ impl Task {
             Call::Order(order) => Ok(Self::Office(Errand::order(order, placement))),
             Call::Cutoff(number) => Ok(Self::Office(Errand::cutoff(number, caller))),
             Call::Audit { after, limit } => Ok(Self::Office(Errand::audit(after, limit))),
-            Call::Status | Call::DeclareLost(_) => unreachable!("the node answers these itself"),
+            Call::Status | Call::DeclareLost(_) | Call::ChangeMachines(_) => {
+                unreachable!("the node answers these itself")
+            }
         }
     }
 

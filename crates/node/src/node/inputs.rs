@@ -11,11 +11,12 @@ impl Node {
     pub(super) fn call(&mut self, id: CallId, caller: Caller, call: Call) {
         let reply = match call {
             Call::Status => Reply::Status(Box::new(self.status())),
-            Call::DeclareLost(_) if caller != Caller::Operator => Reply::Forbidden,
+            Call::DeclareLost(_) | Call::ChangeMachines(_) if caller != Caller::Operator => Reply::Forbidden,
             Call::DeclareLost(loss) => {
                 Reply::Loss(Box::new(loss::answer(&loss, &mut self.replicator, &self.config.topology)))
             }
             _ if self.replicator.is_fenced() => Reply::Retry(RetryReason::DeclaredLost),
+            Call::ChangeMachines(change) => self.change_machines(*change),
             _ if self.config.topology.location(self.config.me) == Location::Witness => {
                 Reply::Retry(RetryReason::Witness)
             }
@@ -54,7 +55,11 @@ impl Node {
         match done {
             Done::LogWritten(took) => replicator.log_written(mail.now, took),
             Done::LogRead(read, entries) => replicator.log_read(read, entries),
-            Done::Archived(partition, end) => held(replicas, partition).archived(end),
+            Done::Archived(partition, end) => {
+                replicas.get_mut(&partition).into_iter().for_each(|replica| replica.archived(end));
+            }
+            Done::Held(partition) => self.take_on(partition),
+            Done::Released(partition) => replicator.released(group(partition)),
             Done::LookedUp(findings) => {
                 for (lookup, finding) in findings {
                     held(replicas, lookup.partition).looked_up(lookup.token, finding, mail);
@@ -66,7 +71,7 @@ impl Node {
                 }
             }
             Done::Checkpointed { partition, index } => {
-                self.checkpointing = false;
+                self.checkpointing = None;
                 replicator.checkpointed(group(partition), index);
             }
             Done::Fetching { partition, bytes_done, bytes_total } => {

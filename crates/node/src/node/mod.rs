@@ -3,6 +3,7 @@
 //! The witness is a node too, with no replicas and no use for its gateway.
 
 mod departure;
+mod holdings;
 mod inputs;
 
 use std::collections::BTreeMap;
@@ -58,6 +59,8 @@ pub struct Node {
     config: Config,
     replicator: Replicator,
     replicas: BTreeMap<PartitionId, Replica>,
+    /// The partitions that are no longer this node's, until the disk is told.
+    leaving: Vec<PartitionId>,
     gateway: Gateway,
     copies: Copies,
     departure: Departure,
@@ -66,26 +69,30 @@ pub struct Node {
     next_sweep: Time,
     /// Whether the last turn left work that needs no further input.
     unfinished: bool,
-    checkpointing: bool,
+    checkpointing: Option<PartitionId>,
     /// The urgency at which this node takes a checkpoint. Nodes differ, so that they do not write in step.
     checkpoint_at: u64,
 }
 
 impl Node {
     /// `boot` is a random number that this node has never used.
-    pub fn start(config: Config, boot: u64, stored: Stored, now: Time) -> Self {
+    /// The stored topology takes the place of the one given, unless that is later.
+    pub fn start(mut config: Config, boot: u64, stored: Stored, now: Time) -> Self {
+        let applied =
+            stored.checkpoints.iter().map(|it| (group(it.ledger.id()), it.applied.clone())).collect();
+        let (topology, tuning) = (config.topology, config.tuning.replication.clone());
+        let replicator = Replicator::start(config.me, topology, tuning, boot, stored.log, applied, now);
+        config.topology = replicator.topology().as_ref().clone();
         let empty =
             |id| (id, Replica::new(Partition::with_recall(id, config.placement, config.tuning.recall)));
         let mut replicas: BTreeMap<_, _> = config.partitions_held().map(empty).collect();
-        let mut checkpoints = Vec::new();
-        for Checkpoint { applied, ledger } in stored.checkpoints {
-            checkpoints.push((group(ledger.id()), applied));
-            replicas.insert(ledger.id(), Replica::new(ledger));
+        for Checkpoint { ledger, .. } in stored.checkpoints {
+            replicas.entry(ledger.id()).and_modify(|replica| *replica = Replica::new(ledger));
         }
-        let (topology, tuning) = (config.topology.clone(), config.tuning.replication.clone());
         Self {
-            replicator: Replicator::start(config.me, topology, tuning, boot, stored.log, checkpoints, now),
+            replicator,
             replicas,
+            leaving: Vec::new(),
             gateway: Gateway::new(config.me, boot),
             copies: Copies::default(),
             departure: Departure::NotPlanned,
@@ -93,7 +100,7 @@ impl Node {
             replication_effects: Vec::new(),
             next_sweep: now,
             unfinished: true,
-            checkpointing: false,
+            checkpointing: None,
             checkpoint_at: 70 + boot % 31,
             config,
         }
@@ -124,6 +131,7 @@ impl Node {
         self.unfinished = false;
         self.follow_era();
         self.replicate();
+        self.follow_topology();
         self.apply();
         self.follow_routes();
         if now >= self.next_sweep {
@@ -199,6 +207,8 @@ impl Node {
                     self.copies.begin(PartitionId(group.0), mail.now);
                     mail.disk(Job::Fetch { partition: PartitionId(group.0), from });
                 }
+                replication::Effect::Hold(group) => mail.disk(Job::Hold(PartitionId(group.0))),
+                replication::Effect::Release(group) => self.leaving.push(PartitionId(group.0)),
                 replication::Effect::ReadsConfirmed { group, through } => {
                     let replica = held(replicas, PartitionId(group.0));
                     replica.follow_role(replicator, config, mail);
@@ -252,7 +262,8 @@ impl Node {
 
     fn find_nearest(&mut self) {
         for partition in self.config.placement.all() {
-            let replicas = self.config.replicas_by_distance(partition).into_iter();
+            let replicas =
+                self.config.topology.replicas_by_distance(self.config.me, group(partition)).into_iter();
             let level = replicas.filter(|&node| self.replicator.is_level(node, group(partition)));
             self.mail.nearest[partition.index()] = level.min_by_key(|&node| self.replicator.duty(node));
         }
@@ -272,9 +283,9 @@ impl Node {
         let most_urgent = self.replicas.values_mut().max_by_key(|replica| urgency(replica));
         if let Some(replica) = most_urgent
             && urgency(replica) >= self.checkpoint_at
-            && !self.checkpointing
+            && self.checkpointing.is_none()
         {
-            self.checkpointing = true;
+            self.checkpointing = Some(replica.id);
             replica.checkpoint(&self.replicator, &mut self.mail);
         }
     }

@@ -66,6 +66,15 @@ impl Replica {
         self.ledger.as_deref()
     }
 
+    /// Whether neither the disk nor a replayer has anything of it in hand, but batches for the archive.
+    pub fn is_idle(&self) -> bool {
+        self.ledger.is_some() && self.lookups.is_empty() && self.desk.is_idle()
+    }
+
+    pub fn into_ledger(self) -> Option<Box<Partition>> {
+        self.ledger
+    }
+
     /// The leader's role, if this replica has it, with the ledger.
     pub fn leading(&mut self) -> Option<(&mut Leader, &Partition)> {
         self.leader.as_mut().zip(self.ledger.as_deref())

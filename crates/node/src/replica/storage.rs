@@ -55,7 +55,7 @@ impl Replica {
 
     /// How much there would be to replay, in hundredths of what calls for a checkpoint.
     pub fn checkpoint_urgency(&self, replicator: &Replicator, config: &Config) -> u64 {
-        let Some(ledger) = &self.ledger else { return 0 };
+        let Some(ledger) = self.ledger().filter(|_| replicator.holds_group(group(self.id))) else { return 0 };
         if replicator.wants_checkpoint(group(self.id)) {
             return u64::MAX;
         }

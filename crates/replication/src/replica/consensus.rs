@@ -8,7 +8,7 @@ use std::mem::take;
 use raft::eraftpb::{
     self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, MessageType,
 };
-use raft::{Config, Raft, StateRole};
+use raft::{Changer, Config, Progress, Raft, StateRole};
 
 use super::Replica;
 use super::leader::Leader;
@@ -16,8 +16,9 @@ use super::storage::GroupState;
 use crate::cluster::Cluster;
 use crate::facts::{Control, Position};
 use crate::log::Log;
+use crate::members::Members;
 use crate::packet::Message;
-use crate::topology::{Members, NodeId};
+use crate::topology::NodeId;
 use crate::voters::{NodeSet, Voters};
 
 pub fn start(me: NodeId, members: &Members, voters: Voters, mut log: Log, state: GroupState) -> Raft<Log> {
@@ -48,6 +49,24 @@ fn change_voters(raft: &mut Raft<Log>, Voters { incoming, outgoing }: Voters) {
         if incoming == outgoing { ConfChangeTransition::Auto } else { ConfChangeTransition::Explicit };
     let change = ConfChangeV2 { transition, changes, ..Default::default() };
     raft.apply_conf_change(&change).expect("changes of voters alternate between entering and leaving");
+}
+
+/// Makes learners of those that raft-rs does not know, unless it is in the middle of a change. One that has
+/// left stays behind as a learner that never answers.
+pub fn introduce(raft: &mut Raft<Log>, nodes: NodeSet) {
+    for node in nodes.those(|node| raft.prs().get(node.0.into()).is_none()).iter() {
+        let (change_type, node_id) = (ConfChangeType::AddLearnerNode, node.0.into());
+        let change = ConfChangeSingle { change_type, node_id, ..Default::default() };
+        if let Ok((configuration, changes)) = Changer::new(raft.prs()).simple(&[change]) {
+            raft.mut_prs().apply_conf(configuration, changes, 1);
+            raft.mut_prs().get_mut(node_id).into_iter().for_each(park);
+        }
+    }
+}
+
+/// Waiting for a snapshot that never ends, raft-rs sends a peer nothing but counts its answers.
+fn park(progress: &mut Progress) {
+    progress.become_snapshot(u64::MAX / 2);
 }
 
 /// Replaces the voters without the log's say.
@@ -92,14 +111,9 @@ impl Replica {
         self.has_news = true;
         self.leader = leads.then(|| Leader::new(cluster, self));
         if leads {
-            // Waiting for a snapshot that never ends, raft-rs sends a peer nothing but counts its answers.
-            let peers = self.members.all().without(self.me);
-            peers.iter().for_each(|peer| self.progress(peer).become_snapshot(u64::MAX / 2));
+            let followers = self.raft.mut_prs().iter_mut().filter(|(id, _)| **id != u64::from(self.me.0));
+            followers.for_each(|(_, progress)| park(progress));
         }
-    }
-
-    pub(super) fn progress(&mut self, node: NodeId) -> &mut raft::Progress {
-        self.raft.mut_prs().get_mut(node.0.into()).expect("every member is a voter or a learner")
     }
 
     fn take_entries(&mut self) {
@@ -129,13 +143,18 @@ impl Replica {
         if self.is_refounding(cluster) && !ends_refounding {
             return;
         }
-        self.facts.note(position.index, control);
+        self.facts.note(position.index, &control);
         // Or an idle group would wake from a power loss still waiting for its former voters.
         self.storage.commit_matters |= matches!(control, Control::Settled | Control::Declared { .. });
         self.has_news = true;
         match control {
             Control::Marker { node, boot } => drop(self.markers.insert(node, (boot, position))),
-            Control::Voters(_) => change_voters(&mut self.raft, self.facts.voters),
+            Control::Topology(topology) => self.decided = Some(topology),
+            Control::Voters(voters) => {
+                introduce(&mut self.raft, voters);
+                change_voters(&mut self.raft, self.facts.voters);
+                introduce(&mut self.raft, self.members.all());
+            }
             Control::Settled if self.leader.is_some() => {
                 tracing::info!(
                     group = self.group.0,

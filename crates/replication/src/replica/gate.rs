@@ -78,8 +78,9 @@ impl Replica {
         let (voters, home) = (self.facts.voters, self.members.site(self.site));
         // A learner stands in only for a voter that is down, or the witness could get ahead of the survivor.
         let needed = home & voters.all() & cluster.up(self.group);
+        let counted = self.members.data() - self.vacated();
         let passes = |&index: &u64| {
-            let holders = self.members.data().those(|node| matched(node) >= index);
+            let holders = counted.those(|node| matched(node) >= index);
             let at_home = (holders & home).len() >= 2 && holders.covers(needed);
             voters.spans_both_sites(holders, &self.members)
                 || at_home && opening.is_some_and(|at| at <= index)

@@ -55,7 +55,7 @@ impl Replica {
             })
         };
         let heirs = (proper & leader.level() & cluster.fresh).without(self.me).those(is_able);
-        let duty = |node| cluster.duty(node);
+        let duty = |node| self.duty(cluster, node);
         let first = |among: NodeSet| {
             self.members.succession().filter(|&node| among.has(node)).min_by_key(|&node| duty(node))
         };
@@ -65,7 +65,7 @@ impl Replica {
             return Some((first(heirs)?, "this replica does not vote, or its site lacks the grant"));
         }
         if let Some(heir) = first(heirs).filter(|&heir| duty(heir) < duty(self.me)) {
-            return Some((heir, "this node is drained, or stopping"));
+            return Some((heir, "this replica is drained, stopping or about to move"));
         }
         let heirs = heirs.those(|node| duty(node) == duty(self.me));
         if sync_time(self.me) > tuning.slow_disk {

@@ -23,7 +23,7 @@ pub type Unconfirmed = VecDeque<(Stamp, NodeId, u64, Message)>;
 
 impl Replica {
     pub fn receive(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
-        if !self.admission.is_admitted() {
+        if !self.admission.is_admitted() || !self.members.all().has(from) {
             return;
         }
         let counts =
@@ -57,7 +57,7 @@ impl Replica {
         }
         self.unconfirmed.retain(|(_, from, ..)| *from != node);
         self.promises.forget(node);
-        self.progress(node).matched = 0;
+        self.raft.mut_prs().get_mut(node.0.into()).into_iter().for_each(|progress| progress.matched = 0);
         if let Some(leader) = &mut self.leader {
             leader.forget(node, self.raft.store());
         }

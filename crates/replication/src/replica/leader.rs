@@ -13,6 +13,7 @@ use crate::clock::Time;
 use crate::cluster::Cluster;
 use crate::facts::Control;
 use crate::log::Log;
+use crate::members::Members;
 use crate::report::Backlog;
 use crate::topology::NodeId;
 use crate::voters::NodeSet;
@@ -74,6 +75,18 @@ impl Leader {
             back_since: None,
             last_handover: None,
         }
+    }
+
+    /// One member has taken the place of another. Everyone who is mute needs a new marker.
+    pub fn reseat(&mut self, members: &Members, log: &Log) {
+        let known: NodeSet = self.standings.iter().map(|standing| standing.node).collect();
+        self.feeds.retain(|feed| members.data().has(feed.node));
+        self.standings.retain(|standing| members.all().has(standing.node));
+        for node in (members.data() - known).iter() {
+            self.feeds.push(Feed::new(node, log));
+            self.standings.push(Standing { node, level_since: None, last_level: Time::ZERO, marked: None });
+        }
+        self.standings.iter_mut().for_each(|standing| standing.marked = None);
     }
 
     pub fn feed(&mut self, node: NodeId) -> Option<&mut Feed> {
@@ -155,6 +168,7 @@ impl Replica {
         self.mark_newcomers(cluster);
         if !self.open_epoch(cluster) && !self.hand_over(cluster) {
             self.reshape(cluster);
+            self.advance_moves(cluster);
         }
     }
 

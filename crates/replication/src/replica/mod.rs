@@ -15,10 +15,12 @@ mod inbox;
 mod leader;
 mod reads;
 mod refound;
+mod reseat;
 mod reshape;
 mod storage;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use raft::{Raft, StateRole};
@@ -28,13 +30,15 @@ use self::election::Election;
 use self::inbox::Unconfirmed;
 use self::leader::Leader;
 use self::storage::Storage;
+pub use self::storage::clearing;
 use crate::admission::Admission;
 use crate::cluster::Cluster;
 use crate::disk::StoredGroup;
 use crate::facts::{Applied, Control, Facts, Position};
 use crate::log::Log;
+use crate::members::Members;
 use crate::report::{Backlog, Report};
-use crate::topology::{GroupId, Members, NodeId, Site};
+use crate::topology::{GroupId, NodeId, Site, Topology};
 use crate::writer::Promises;
 
 const LARGE_BACKLOG_BYTES: u64 = 2 << 20;
@@ -64,6 +68,8 @@ pub struct Replica {
     stirred: bool,
     /// Whether something has happened that should be acted on before the next tick.
     pub has_news: bool,
+    /// The newest topology that this log has committed, until the node takes it up.
+    pub decided: Option<Arc<Topology>>,
 }
 
 impl Replica {
@@ -84,7 +90,7 @@ impl Replica {
             me: cluster.me,
             site: members.site_of(cluster.me).expect("a replica is in a site"),
             members,
-            founding,
+            founding: founding && members.changed_at == Position::default(),
             raft: consensus::start(cluster.me, &members, facts.voters, log, state),
             facts,
             markers: BTreeMap::new(),
@@ -98,6 +104,7 @@ impl Replica {
             read_round: 0,
             stirred: false,
             has_news: false,
+            decided: None,
         };
         replica.absorb(cluster);
         replica
@@ -170,6 +177,7 @@ impl Replica {
             possible_voters,
             closing: self.logged_facts().closed,
             closed: self.facts.closed,
+            vacated: self.facts.vacated,
             up: cluster.up(self.group),
             fresh: cluster.fresh & self.members.all(),
             level: self.leader.as_ref().map(Leader::level).unwrap_or_default(),

@@ -15,6 +15,7 @@ pub fn overrule(facts: Facts, cluster: &Cluster, group: GroupId) -> Facts {
     if facts.declaration < cluster.declaration.number {
         overruled.voters = Voters::simple(cluster.declaration.voters(cluster.topology.members(group)));
         overruled.possible_voters = cluster.topology.members(group).all() - cluster.declaration.lost;
+        overruled.vacated = 0;
     }
     overruled
 }

@@ -10,8 +10,9 @@ use super::Replica;
 use super::leader::Leader;
 use crate::cluster::Cluster;
 use crate::facts::Control;
+use crate::members::Members;
 use crate::rules::Rule;
-use crate::topology::{Members, Site};
+use crate::topology::Site;
 use crate::voters::{NodeSet, Voters};
 
 /// Whether `nodes` has what it takes for `site` to vote again.
@@ -71,6 +72,7 @@ impl Replica {
         }
         (returned && !shrunk && self.is_covered(cluster) && cluster.tuning.keeps(Rule::Grant))
             .then_some(Control::Close { epoch: cluster.grant.epoch })
+            .or_else(|| self.vacate(cluster))
     }
 
     /// The witness may have forgotten this grant. Its acknowledgement of `Open` shows that it has not.
@@ -87,8 +89,8 @@ impl Replica {
     fn wanted_voters(&self, cluster: &Cluster, leader: &Leader, alone: bool) -> NodeSet {
         let (fit, voters) = (self.fit(cluster, leader), self.facts.voters.all());
         let trusted = voters | leader.level_for(cluster.tuning.settle, cluster.now);
-        let drawback = |node| (node != self.me, !fit.has(node), cluster.duty(node), !trusted.has(node));
-        let among = self.members.all() - (cluster.declaration.lost - voters - fit);
+        let drawback = |node| (node != self.me, !fit.has(node), self.duty(cluster, node), !trusted.has(node));
+        let among = self.members.all() - (cluster.declaration.lost - voters - fit) - self.vacated();
         self.members.choose_voters(among, alone.then_some(self.site), fit, drawback)
     }
 

@@ -13,6 +13,7 @@ use crate::cluster::Cluster;
 use crate::disk::{GroupWrite, StoredGroup};
 use crate::facts::{Applied, Position};
 use crate::log::Log;
+use crate::topology::GroupId;
 use crate::writer::{decode, encode};
 
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]
@@ -85,6 +86,12 @@ pub fn recover(
         compact_below: (log.base() > Position::ORIGIN).then_some(log.base().index + 1),
     };
     (log, state, storage)
+}
+
+/// Leaves the group's log as if it had never been written.
+pub fn clearing(group: GroupId) -> GroupWrite {
+    let state = encode(&(GroupState::default(), Causes::default()));
+    GroupWrite { group, clear: true, entries: Vec::new(), compact_below: None, state }
 }
 
 impl Replica {

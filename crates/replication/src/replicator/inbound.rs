@@ -1,4 +1,5 @@
 //! Which packets count: those between the newest boots of two nodes that hold the same declaration.
+//! `seating` says what they must know of the topology.
 
 use super::{Replicator, seats};
 use crate::clock::Time;
@@ -11,7 +12,13 @@ use crate::topology::NodeId;
 impl Replicator {
     pub fn receive(&mut self, now: Time, from: NodeId, packet: Packet) {
         self.cluster.now = self.clock.advance(now);
-        if from == self.cluster.me || !self.cluster.topology.nodes().any(|node| node == from) {
+        let is_news = |it: &Self| packet.version > it.cluster.topology.version();
+        let is_known = |it: &Self| {
+            let is_unchecked =
+                !it.cluster.tuning.keeps(Rule::Retire) && it.cluster.topology.machine(from).is_some();
+            it.cluster.topology.has(from, packet.since) || is_unchecked
+        };
+        if from == self.cluster.me || !is_news(self) && !is_known(self) {
             return;
         }
         if packet.declaration > self.cluster.declaration {
@@ -20,6 +27,15 @@ impl Replicator {
         if packet.declaration != self.cluster.declaration || self.cluster.fenced {
             return;
         }
+        if let Body::Ping(ping) = &packet.body
+            && let Some(topology) = &ping.topology
+        {
+            self.learn_topology(topology.clone());
+        }
+        if is_news(self) || !is_known(self) || !self.writer.has_stored(packet.since) || self.cluster.fenced {
+            return;
+        }
+        self.cluster.peer_mut(from).version = packet.version;
         let Some(echoed) = self.check_boot(from, &packet) else { return };
         self.learn_grant(packet.grant);
         let cluster = &mut self.cluster;

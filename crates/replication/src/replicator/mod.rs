@@ -4,10 +4,14 @@
 
 mod inbound;
 mod overrule;
+mod seating;
 mod turn;
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use self::seating::Remains;
 use crate::clock::{Clock, Time};
 use crate::cluster::Cluster;
 use crate::disk::{Entry, LogRead, LogWrite, StoredLog};
@@ -42,6 +46,10 @@ pub enum Effect {
         group: GroupId,
         through: u64,
     },
+    /// This node has become a member, and needs a place for the group on its disk. Answer with `held`.
+    Hold(GroupId),
+    /// It is no member, and whatever it has of the group is to be deleted. Answer with `released`.
+    Release(GroupId),
 }
 
 pub struct Replicator {
@@ -49,6 +57,7 @@ pub struct Replicator {
     /// A data node has replicas, and the witness has none.
     pub(crate) replicas: Replicas,
     pub(crate) witness: Option<Witness>,
+    remains: BTreeMap<GroupId, Remains>,
     clock: Clock,
     writer: Writer,
     routes: Routes,
@@ -98,7 +107,8 @@ impl Replicator {
         now: Time,
     ) -> Self {
         let state: NodeState = decode(log.node_state.as_deref());
-        let mut cluster = Cluster::new(me, boot, topology, tuning, state);
+        let mut cluster = Cluster::new(me, boot, topology, tuning, state.clone());
+        let mut remains = BTreeMap::new();
         let witness =
             (cluster.topology.location(me) == Location::Witness).then(|| Witness::start(&cluster, &log));
         let replicas = cluster.topology.groups().map(|group| {
@@ -106,11 +116,15 @@ impl Replicator {
             let checkpoint =
                 checkpoints.iter().find(|(of, _)| *of == group).map(|(_, applied)| applied.clone());
             let held = cluster.topology.members(group).data().has(me);
+            if !held && witness.is_none() {
+                remains.insert(group, if stored.is_some() { Remains::Log } else { Remains::Files });
+            }
             held.then(|| Replica::start(&mut cluster, group, log.founding, stored, checkpoint))
         });
         Self {
             replicas: Replicas(replicas.collect()),
             witness,
+            remains,
             clock: Clock::start(now),
             writer: Writer::new(state),
             routes: Routes::new(&cluster),

@@ -52,6 +52,7 @@ impl Replicator {
 
     /// Looks at the cluster afresh, lets every group act on that, and tells the others.
     fn steer(&mut self) {
+        self.follow_topology();
         let cluster = &mut self.cluster;
         cluster.disk = self.writer.health(cluster.now, cluster.tuning.hung_disk);
         cluster.detect_failures();
@@ -116,10 +117,14 @@ impl Replicator {
 
     fn begin_write(&mut self) {
         let state = self.cluster.state();
+        let cleared = self.clear_logs();
         let groups = self.replicas.iter_mut().filter_map(|replica| replica.cut_write(&self.cluster.causes));
         let write = LogWrite {
             node_state: (state != self.writer.durable).then(|| encode(&state)),
-            groups: groups.chain(seats(&mut self.witness).filter_map(Seat::cut_write)).collect(),
+            groups: groups
+                .chain(seats(&mut self.witness).filter_map(Seat::cut_write))
+                .chain(cleared)
+                .collect(),
         };
         if write.node_state.is_none() && write.groups.is_empty() {
             // All that was promised is on disk already.
@@ -130,6 +135,7 @@ impl Replicator {
     }
 
     fn finish_write(&mut self) {
+        self.logs_cleared();
         self.announce_grant();
         self.replicas.iter_mut().for_each(|replica| replica.finish_write(&mut self.cluster));
         seats(&mut self.witness).for_each(|seat| seat.finish_write(&mut self.cluster));

@@ -261,7 +261,7 @@ impl World {
             Effect::WriteLog(write) => (me, STEP, Event::Write(self.now, write)),
             Effect::ReadLog(read) => (me, MS, Event::Read(read)),
             Effect::FetchCheckpoint { group, from } => (me, self.fetch_time, Event::Fetch(group, from)),
-            Effect::ReadsConfirmed { .. } => return,
+            Effect::ReadsConfirmed { .. } | Effect::Hold(_) | Effect::Release(_) => return,
         };
         self.schedule(at, delay, event);
     }

@@ -42,8 +42,8 @@ impl World<'_> {
     /// Returns whether it is the former.
     pub(super) fn audit_durable(&self, partition: PartitionId, index: u64) -> bool {
         let term = self.audit.truth(partition).entry(index).expect("it is committed").term;
-        let holds = |node| self.machine(node).disks().any(|disk| disk.holds(group(partition), index, term));
-        let holders = (self.setup.nodes & DATA).those(holds);
+        let holds = |node| self.disks_of(node).any(|disk| disk.holds(group(partition), index, term));
+        let holders = (self.setup.room & DATA).those(holds);
         let within = |site| (holders & Nodes::of_site(site)).count();
         let sites = [Site::A, Site::B];
         let in_both_sites = holders.count() >= 3 && sites.iter().all(|&site| within(site) > 0);
@@ -59,7 +59,7 @@ impl World<'_> {
     /// An operator who declares the witness lost decides in its place, and the survivors keep the record.
     fn is_granted(&self, site: Site, holders: Nodes) -> bool {
         let recorders = if self.audit.declared_lost.has(W.id()) { holders | W } else { W };
-        let mut records = recorders.iter().flat_map(|node| self.machine(node).disks());
+        let mut records = recorders.iter().flat_map(|node| self.disks_of(node));
         records.any(|disk| disk.grant().holder() == Some(site))
     }
 }

@@ -51,17 +51,21 @@ impl World<'_> {
         &self.audit.views[nodes::index(node)]
     }
 
-    pub fn forget_view(&mut self, node: NodeId) {
-        self.audit.views[nodes::index(node)] = View::default();
+    pub fn view_mut(&mut self, node: NodeId) -> &mut View {
+        &mut self.audit.views[nodes::index(node)]
+    }
+
+    pub fn take_view(&mut self, node: NodeId) -> View {
+        mem::take(self.view_mut(node))
     }
 
     pub fn audit_turn(&mut self, node: NodeId) {
-        let mut view = mem::take(&mut self.audit.views[nodes::index(node)]);
+        let mut view = self.take_view(node);
         view.replicas.resize(self.partitions().count(), None);
         for partition in self.partitions() {
             let after = self.replicator(node).inspect(group(partition));
-            let Some(after) = after else { continue };
             let before = view.replicas[partition.index()].take().unwrap_or_default();
+            let Some(after) = after else { continue };
             self.audit_commits(node, partition, &before, &after);
             if after.leads && (before.leads, before.term) != (true, after.term) {
                 self.audit_election(node, partition, &after);

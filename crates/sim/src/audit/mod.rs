@@ -15,11 +15,12 @@ mod office;
 mod truth;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use ledger::{Image, PartitionId};
 use node::Message;
 use node::disk::Job;
-use replication::NodeId;
+use replication::{NodeId, Topology};
 
 pub use self::logs::{View, group, voters};
 pub use self::truth::Truth;
@@ -37,6 +38,8 @@ pub struct Audit {
     /// If so, clients were told things that are no longer true, and their history cannot be judged.
     pub gave_up_commits: bool,
     inspections: inspections::Inspections,
+    /// By version, as the first node that had it.
+    pub topologies: BTreeMap<u64, Arc<Topology>>,
     truths: Vec<Truth>,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// What each node looked like after its last turn.
@@ -52,8 +55,9 @@ impl Audit {
             declared_lost: Nodes::default(),
             gave_up_commits: false,
             inspections: Default::default(),
+            topologies: BTreeMap::new(),
             leaders: BTreeMap::new(),
-            views: setup.nodes.iter().map(|_| View::default()).collect(),
+            views: setup.room.iter().map(|_| View::default()).collect(),
             images: BTreeMap::new(),
         }
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use ledger::{ArchivePosition, PartitionId, Reading, Record};
 use node::Time;
 use node::disk::{ArchiveRead, Done, Finding, Lookup};
-use replication::NodeId;
 use replication::disk::{LogRead, LogWrite};
+use replication::{GroupId, NodeId};
 
 pub use self::contents::{CheckpointFile, Contents, bytes_of};
 use crate::dice::{Dice, ms};
@@ -30,6 +30,7 @@ pub enum Task {
         from: NodeId,
         file: Rc<CheckpointFile>,
     },
+    Release(PartitionId),
     /// News that changes nothing on the disk.
     Report(Done),
 }
@@ -142,6 +143,23 @@ impl Disk {
         self.begin(now + takes, Task::Fetch { partition, from, file });
     }
 
+    pub fn hold(&mut self, now: Time, partition: PartitionId, dice: &mut Dice) {
+        self.begin(now + dice.up_to(4 * self.sync), Task::Report(Done::Held(partition)));
+    }
+
+    pub fn release(&mut self, now: Time, partition: PartitionId, dice: &mut Dice) {
+        let log = self.contents.logs.get(&GroupId(partition.0));
+        check!(log.is_none_or(|log| log.entries.is_empty()), "p{} is released before its log", partition.0);
+        let is_in_use = |task: &Task| match task {
+            Task::Checkpoint(of, _) | Task::Fetch { partition: of, .. } => *of == partition,
+            _ => false,
+        };
+        check!(!self.any(is_in_use), "p{} is released while the disk is at work on it", partition.0);
+        self.tasks.retain(|(_, task)| !matches!(task, Task::Archive(of, _) if *of == partition));
+        self.accepted.remove(&partition);
+        self.begin(now + self.sync + dice.up_to(ms(40)), Task::Release(partition));
+    }
+
     pub fn due(&self) -> Time {
         self.tasks.first().map_or(Time::MAX, |&(at, _)| at.max(self.hung_until))
     }
@@ -226,6 +244,10 @@ impl Disk {
                 true => Done::Fetched(Box::new(file.load())),
                 false => Done::FetchFailed(partition),
             },
+            Task::Release(partition) => {
+                self.contents.shelves.remove(&partition);
+                Done::Released(partition)
+            }
             Task::Report(done) => done,
         }
     }

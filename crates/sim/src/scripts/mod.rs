@@ -11,6 +11,7 @@ mod disks;
 mod foresight;
 mod gateways;
 mod grants;
+mod machines;
 mod office;
 mod outages;
 mod overrides;
@@ -39,6 +40,7 @@ impl Script {
             gateways::SCRIPTS,
             grants::SCRIPTS,
             overrides::SCRIPTS,
+            machines::SCRIPTS,
             upkeep::SCRIPTS,
         ]
         .into_iter()

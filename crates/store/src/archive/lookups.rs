@@ -36,10 +36,10 @@ pub fn look_up(shelves: &Shelves, jobs: Receiver<Vec<Lookup>>, recalls: &Sender<
 
 /// Answers those that the filters rule out, and returns the rest.
 fn sift(shelves: &Shelves, round: &[Lookup]) -> Vec<Lookup> {
-    round.iter().for_each(|lookup| shelves[lookup.partition].archive.prefetch(lookup.id));
+    round.iter().for_each(|lookup| shelves.of(lookup.partition).archive.prefetch(lookup.id));
     let (mut answered, mut doubtful) = (Vec::with_capacity(round.len()), Vec::new());
     for &lookup in round {
-        match shelves[lookup.partition].archive.sift_out(lookup.id) {
+        match shelves.of(lookup.partition).archive.sift_out(lookup.id) {
             Some(position) => answered.push((lookup, Finding::AbsentBelow(position))),
             None => doubtful.push(lookup),
         }
@@ -52,7 +52,7 @@ fn sift(shelves: &Shelves, round: &[Lookup]) -> Vec<Lookup> {
 fn find(shelves: &Shelves, lookups: Vec<Lookup>) -> Recalls {
     let (mut answered, mut found) = (Vec::new(), Vec::new());
     for lookup in lookups {
-        match shelves[lookup.partition].archive.find(lookup.id) {
+        match shelves.of(lookup.partition).archive.find(lookup.id) {
             Place::At(leads) => found.push((lookup, leads)),
             Place::NotBelow(position) => answered.push((lookup, Finding::AbsentBelow(position))),
             Place::Unknown => answered.push((lookup, Finding::Unreadable)),
@@ -65,7 +65,7 @@ fn find(shelves: &Shelves, lookups: Vec<Lookup>) -> Recalls {
 pub fn recall(shelves: &Shelves, jobs: Receiver<Recalls>) -> io::Result<()> {
     for found in jobs {
         let recall = |(lookup, leads): (Lookup, _)| {
-            (lookup, shelves[lookup.partition].archive.recall(lookup.id, leads))
+            (lookup, shelves.of(lookup.partition).archive.recall(lookup.id, leads))
         };
         tell(shelves, found.into_iter().map(recall).collect());
     }

@@ -25,7 +25,7 @@ pub fn serve(shelves: &Shelves, jobs: Receiver<Readings>) -> io::Result<()> {
         let (mut blocks, mut done) = (Blocks::default(), Vec::new());
         for (read, reading) in readings {
             shelves.control.check()?;
-            let archive = &shelves[read.partition].archive;
+            let archive = &shelves.of(read.partition).archive;
             done.push((read, reading.run(&mut |at| blocks.record(archive, at))));
             // One that may be long does not wait for the rest of its round.
             if !read.live {

@@ -164,7 +164,7 @@ impl Checkpoints {
         Ok(())
     }
 
-    fn remove_files_from(&self, first: usize) -> io::Result<()> {
+    pub fn remove_files_from(&self, first: usize) -> io::Result<()> {
         let paths = (first..=LAYERS_MAX as usize).map(|place| self.path(place));
         let dead: Vec<_> = paths.filter(|path| path.exists()).collect();
         dead.iter().try_for_each(fs_err::remove_file)?;

@@ -27,7 +27,7 @@ const ROUNDS_MAX: usize = 4;
 
 /// An error here is this node's own disk. Any trouble with the peer is `Done::FetchFailed`.
 pub fn fetch(shelves: &Shelves, partition: PartitionId, from: NodeId) -> io::Result<()> {
-    let (control, shelf) = (&*shelves.control, &shelves[partition]);
+    let (control, shelf) = (&*shelves.control, &*shelves.of(partition));
     let progress = Progress { control, partition, bytes_done: 0, bytes_total: 0, report_at: Instant::now() };
     let connected = shelves.peers.connect(from).map_err(Peer);
     let (edition, agreed) = (shelf.archive.edition(), shelf.archive.confirmed());

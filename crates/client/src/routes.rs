@@ -1,0 +1,90 @@
+//! The nodes that a client may call: first those of its cluster file, and later those that the cluster names.
+//!
+//! A client that is served has no need of news. One whose node has gone asks another for the status, and so
+//! finds the machines that have been added or replaced since its file was written.
+
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::time::Duration;
+
+use cluster::{Cluster, Site};
+use rand::seq::SliceRandom;
+use service::{Call, Caller, Reply, Status};
+use tokio::time::Instant;
+
+use crate::Endpoint;
+use crate::link::Link;
+
+const SURVEY_GAP: Duration = Duration::from_secs(5);
+
+pub(crate) struct Route {
+    pub link: Link,
+    pub shunned_until: Mutex<Instant>,
+}
+
+impl Route {
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.link.endpoint
+    }
+}
+
+pub(crate) struct Routes {
+    caller: Caller,
+    site: Option<Site>,
+    /// The preferred site first, and otherwise shuffled, so that clients spread over the nodes.
+    list: RwLock<Arc<[Arc<Route>]>>,
+    cluster: Mutex<Cluster>,
+    next_survey: Mutex<Instant>,
+}
+
+impl Routes {
+    pub fn new(cluster: &Cluster, caller: Caller, site: Option<Site>) -> Result<Self, cluster::Error> {
+        let list = arrange(Endpoint::all(cluster, caller)?, site, &[]).into();
+        Ok(Self { caller, site, list, cluster: cluster.clone().into(), next_survey: Instant::now().into() })
+    }
+
+    pub fn all(&self) -> Arc<[Arc<Route>]> {
+        self.list.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Asks `informant` in the background, unless somebody was asked lately.
+    pub fn survey(self: &Arc<Self>, informant: &Endpoint) {
+        let mut next = self.next_survey.lock().unwrap_or_else(PoisonError::into_inner);
+        if *next <= Instant::now() {
+            *next = Instant::now() + SURVEY_GAP;
+            let (routes, informant) = (self.clone(), informant.clone());
+            tokio::spawn(async move {
+                if let Ok(Reply::Status(status)) = informant.ask(Call::Status, SURVEY_GAP).await {
+                    // The old routes are no worse than they were.
+                    let _ = routes.follow(&status);
+                }
+            });
+        }
+    }
+
+    fn follow(&self, status: &Status) -> Result<(), cluster::Error> {
+        let mut cluster = self.cluster.lock().unwrap_or_else(PoisonError::into_inner);
+        let before = cluster.nodes.clone();
+        cluster.follow(status)?;
+        if cluster.nodes != before {
+            let list = arrange(Endpoint::all(&cluster, self.caller)?, self.site, &self.all());
+            *self.list.write().unwrap_or_else(PoisonError::into_inner) = list;
+        }
+        Ok(())
+    }
+}
+
+/// Those of `earlier` that still stand keep their connections.
+fn arrange(mut endpoints: Vec<Endpoint>, site: Option<Site>, earlier: &[Arc<Route>]) -> Arc<[Arc<Route>]> {
+    endpoints.shuffle(&mut rand::rng());
+    endpoints.sort_by_key(|endpoint| Some(endpoint.site) != site);
+    let route = |endpoint: Endpoint| {
+        let is_same = |it: &&Arc<Route>| {
+            it.endpoint().name == endpoint.name && it.endpoint().address == endpoint.address
+        };
+        let kept = earlier.iter().find(is_same).cloned();
+        kept.unwrap_or_else(|| {
+            Route { link: Link::new(endpoint), shunned_until: Instant::now().into() }.into()
+        })
+    };
+    endpoints.into_iter().map(route).collect()
+}

@@ -1,0 +1,113 @@
+//! What an operator can do to the list of machines: replace one, add one, or remove one.
+//!
+//! A replacement inherits the ID and the replicas of a dead machine, so to its groups it is that node back
+//! with an empty disk, and `admission` does the rest. Adding and removing only change the list, and `moves`
+//! then follows it.
+//! Invariant: a change names what it expects to find, so it is safe to repeat, and of two that race one is refused.
+
+use crate::cluster::Cluster;
+use crate::members::REPLICAS_PER_SITE;
+use crate::routes::serving_leader;
+use crate::topology::{Address, Location, Machine, NODES_MAX, NodeId, Site, Topology};
+
+/// `since` says which machine of that name is meant.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Change {
+    Replace { name: String, since: u64, address: Address },
+    Add { name: String, site: Site, address: Address },
+    Remove { name: String, since: u64 },
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum ChangeRefused {
+    #[error("the cluster has no machine named {0}")]
+    NoSuchMachine(String),
+    #[error("{0} has been replaced since this cluster file was written: see `meridian machines list`")]
+    AlreadyReplaced(String),
+    #[error("{0} still answers: stop it first, or add a machine and then remove this one")]
+    StillAnswering(String),
+    #[error(
+        "partition {group} has no leader, and {name} may hold what it waits for: see `meridian status`, \
+         and bring the partition back first"
+    )]
+    StillNeeded { name: String, group: u16 },
+    #[error("there is already a machine named {0}")]
+    NameTaken(String),
+    #[error("the cluster is full: it may have up to {NODES_MAX} nodes")]
+    Full,
+    #[error("a cluster always has one witness: it can be replaced, and not removed")]
+    Witness,
+    #[error(
+        "site {0} would have fewer than {REPLICAS_PER_SITE} machines: add one first, or replace this one"
+    )]
+    TooFewLeft(Site),
+}
+
+impl Change {
+    pub fn is_made(&self, topology: &Topology) -> bool {
+        let named = |name| topology.find(name).and_then(|node| topology.machine(node));
+        let is_at = |machine: &Machine, address| machine.address.as_ref() == Some(address);
+        match self {
+            Self::Replace { name, since, address } => {
+                named(name).is_some_and(|it| it.since > *since && is_at(it, address))
+            }
+            Self::Add { name, site, address } => named(name)
+                .is_some_and(|it| it.location == Location::Site(*site) && is_at(it, address) && !it.leaving),
+            Self::Remove { name, since } => {
+                topology.version >= *since && named(name).is_none_or(|it| it.since == *since && it.leaving)
+            }
+        }
+    }
+
+    /// The next version.
+    pub(crate) fn apply(&self, cluster: &Cluster) -> Result<Topology, ChangeRefused> {
+        let mut next = cluster.topology.successor();
+        let (node, machine) = match self.clone() {
+            Self::Replace { name, since, address } => {
+                let (node, dead) = identify(&next, name, since)?;
+                check_dispensable(cluster, node)?;
+                (node, Machine { since: next.version, address: Some(address), ..dead })
+            }
+            Self::Add { name, .. } if next.find(&name).is_some() => {
+                return Err(ChangeRefused::NameTaken(name));
+            }
+            Self::Add { name, site, address } => {
+                let free = (1..=NODES_MAX as u8).map(NodeId).find(|&node| next.machine(node).is_none());
+                let (location, since, address) = (Location::Site(site), next.version, Some(address));
+                (free.ok_or(ChangeRefused::Full)?, Machine { name, location, since, address, leaving: false })
+            }
+            Self::Remove { name, since } => {
+                let (node, machine) = identify(&next, name, since)?;
+                let Location::Site(site) = machine.location else { return Err(ChangeRefused::Witness) };
+                if (next.staying(site).without(node).len() as usize) < REPLICAS_PER_SITE {
+                    return Err(ChangeRefused::TooFewLeft(site));
+                }
+                (node, Machine { leaving: true, ..machine })
+            }
+        };
+        next.machines.insert(node, machine);
+        Ok(next)
+    }
+}
+
+fn identify(topology: &Topology, name: String, since: u64) -> Result<(NodeId, Machine), ChangeRefused> {
+    match topology.machines.iter().find(|(_, machine)| machine.name == name) {
+        Some((&node, machine)) if machine.since == since => Ok((node, machine.clone())),
+        Some(_) => Err(ChangeRefused::AlreadyReplaced(name)),
+        None => Err(ChangeRefused::NoSuchMachine(name)),
+    }
+}
+
+/// Its disk is about to be given up. A leader that serves shows that it holds no last copy.
+fn check_dispensable(cluster: &Cluster, node: NodeId) -> Result<(), ChangeRefused> {
+    let (topology, name) = (&cluster.topology, cluster.topology.name(node).to_owned());
+    if cluster.alive.has(node) {
+        return Err(ChangeRefused::StillAnswering(name));
+    }
+    let waits =
+        |&group: &_| topology.members(group).all().has(node) && serving_leader(cluster, group).is_none();
+    topology
+        .groups()
+        .find(waits)
+        .map_or(Ok(()), |group| Err(ChangeRefused::StillNeeded { name, group: group.0 }))
+}

@@ -1,0 +1,138 @@
+//! Moving replicas, off machines that are leaving and onto those with too few.
+//!
+//! ```text
+//!   the first group's log:   X is to give way to Y ........................ Y is a member, and X is not
+//!   the group's own log:                 X stops leading and voting, Vacated
+//! ```
+//! So only a spare ever moves. X then deletes its files, and Y starts as a member with an empty disk does.
+//! Each step follows from the topology and the reports, so any leader can take up where another left off.
+//! Invariant: a group has one move at a time, and it ends only after `Vacated` has committed without X.
+
+use crate::cluster::Cluster;
+use crate::members::{Members, Move};
+use crate::overview::is_level;
+use crate::routes::serving_leader;
+use crate::topology::{GroupId, Location, NodeId, Site, Topology};
+use crate::voters::NodeSet;
+
+/// The next version, if there is a step to take.
+pub fn next(cluster: &Cluster) -> Option<Topology> {
+    // The founders' placement is as even as it need be.
+    if cluster.topology.version == 0 {
+        return None;
+    }
+    finish(cluster).or_else(|| dismiss(&cluster.topology)).or_else(|| begin(cluster))
+}
+
+fn finish(cluster: &Cluster) -> Option<Topology> {
+    cluster.topology.groups().find_map(|group| {
+        let (members, moving) = (cluster.topology.members(group), cluster.topology.moving(group)?);
+        let mut reports = cluster.data_reports(group).map(|(_, report)| report);
+        let report = reports.find(|it| it.vacated == moving.begun)?;
+        let mut next = cluster.topology.successor();
+        next.groups[usize::from(group.0)] = members.after(moving, report.committed);
+        Some(next)
+    })
+}
+
+fn dismiss(topology: &Topology) -> Option<Topology> {
+    let is_needed = |node| topology.groups.iter().any(|it| (it.data() | planned(it)).has(node));
+    let (node, _) = topology.machines.iter().find(|&(&node, machine)| machine.leaving && !is_needed(node))?;
+    let mut next = topology.successor();
+    next.machines.remove(node);
+    Some(next)
+}
+
+/// A site that serves alone needs its spares, and a machine copies one partition at a time.
+fn begin(cluster: &Cluster) -> Option<Topology> {
+    let topology = &cluster.topology;
+    let mut wanted = wanted(topology, cluster.alive).into_iter().filter(|_| cluster.grant.holder().is_none());
+    let (group, from, to) = wanted.find(|&(group, from, to)| {
+        let is_busy = |other| {
+            let members = topology.members(other);
+            planned(members).has(to) && !is_level(cluster, to, other)
+        };
+        can_spare(cluster, group, from) && !topology.groups().any(is_busy)
+    })?;
+    let mut next = topology.successor();
+    next.groups[usize::from(group.0)].moving = Some(Move { from, to, begun: next.version });
+    Some(next)
+}
+
+/// Nobody is catching up, and the site keeps two sound replicas, or as many as it had.
+fn can_spare(cluster: &Cluster, group: GroupId, node: NodeId) -> bool {
+    let members = cluster.topology.members(group);
+    let beside = members.site_of(node).map(|site| members.site(site)).unwrap_or_default();
+    serving_leader(cluster, group).is_some_and(|(_, report)| {
+        let needed =
+            (members.data() & cluster.alive) | if cluster.alive.has(node) { beside } else { NodeSet::EMPTY };
+        members.moving.is_none() && report.level.covers(needed.without(node))
+    })
+}
+
+/// The group's replicas once its move is over.
+fn planned(members: &Members) -> NodeSet {
+    members.moving.map_or(members.data(), |Move { from, to, .. }| members.data().without(from).with(to))
+}
+
+/// Every move to one of `receivers` that would help, the best first.
+fn wanted(topology: &Topology, receivers: NodeSet) -> Vec<(GroupId, NodeId, NodeId)> {
+    let mut moves = Vec::new();
+    for site in Site::BOTH {
+        let staying = topology.staying(site);
+        let mut loads = [0; u64::BITS as usize];
+        topology
+            .groups
+            .iter()
+            .flat_map(|it| planned(it).iter())
+            .for_each(|node| loads[usize::from(node.0)] += 1);
+        let load = |node: NodeId| -> i32 { loads[usize::from(node.0)] };
+        let Some(least) = (staying & receivers).iter().map(load).min() else { continue };
+        let givers =
+            topology.at(Location::Site(site)).those(|node| !staying.has(node) || load(node) > least + 1);
+        for (group, members) in topology.groups().zip(&topology.groups) {
+            for from in (givers & members.data() & planned(members)).iter() {
+                let takers = ((staying & receivers) - members.data() - planned(members)).iter();
+                for to in takers.filter(|&to| !staying.has(from) || load(from) > load(to) + 1) {
+                    // Among moves that are otherwise as good, the one that best spreads leaders and voters.
+                    let role = members.role(from);
+                    let in_role =
+                        |node| topology.groups.iter().filter(|it| it.role(node) == role).count() as i32;
+                    let merit = (staying.has(from), load(to), -load(from), in_role(to) - in_role(from), role);
+                    moves.push((merit, (group, from, to)));
+                }
+            }
+        }
+    }
+    moves.sort_unstable();
+    moves.into_iter().map(|(_, it)| it).collect()
+}
+
+/// For the status. Each completes the sentence "The cluster is waiting for ...".
+pub fn errands(cluster: &Cluster) -> Vec<String> {
+    let topology = &cluster.topology;
+    let name = |node| topology.name(node);
+    let moving = topology.groups().filter_map(|group| Some((group.0, topology.moving(group)?)));
+    let mut lines: Vec<_> = moving
+        .map(|(group, it)| format!("partition {group} to move from {} to {}", name(it.from), name(it.to)))
+        .collect();
+    if topology.version > 0 && !wanted(topology, topology.nodes().collect()).is_empty() {
+        let pause = if cluster.grant.holder().is_some() { ", once both sites serve" } else { "" };
+        lines.push(format!("more replicas to move{pause}"));
+    }
+    let leaving = topology.nodes().filter(|&node| topology.machines[&node].leaving).collect::<NodeSet>();
+    lines.extend(
+        (!leaving.is_empty()).then(|| format!("{} to be emptied and removed", topology.names(leaving))),
+    );
+    lines
+}
+
+impl Topology {
+    pub(crate) fn successor(&self) -> Self {
+        Self { version: self.version + 1, ..self.clone() }
+    }
+
+    pub(crate) fn staying(&self, site: Site) -> NodeSet {
+        self.at(Location::Site(site)).those(|node| !self.machines[&node].leaving)
+    }
+}

@@ -1,0 +1,69 @@
+//! A replica's part in changes of the topology: making room in its own group, and in the first group,
+//! logging the next version.
+
+use super::{Replica, consensus};
+use crate::cluster::Cluster;
+use crate::duty::Duty;
+use crate::facts::Control;
+use crate::moves;
+use crate::routes::serving_leader;
+use crate::topology::{GroupId, NodeId, Topology};
+use crate::voters::NodeSet;
+
+impl Replica {
+    /// A replica that is to move is relieved of its roles in this group, as a node that stops is in all.
+    pub(super) fn duty(&self, cluster: &Cluster, node: NodeId) -> Duty {
+        let is_to_move = self.members.moving.is_some_and(|moving| moving.from == node);
+        cluster.duty(node).max(if is_to_move { Duty::Stopping } else { Duty::Serving })
+    }
+
+    /// The member that this log no longer counts on, though the topology still has it.
+    pub(super) fn vacated(&self) -> NodeSet {
+        let moving = self.members.moving.filter(|moving| moving.begun == self.logged_facts().vacated);
+        moving.iter().map(|moving| moving.from).collect()
+    }
+
+    /// Due once the member that leaves can be a voter in nobody's eyes.
+    pub(super) fn vacate(&self, cluster: &Cluster) -> Option<Control> {
+        let moving = self.members.moving.filter(|moving| moving.begun > self.facts.vacated)?;
+        let is_spare = !self.facts.possible_voters.has(moving.from) && moving.from != self.me;
+        (is_spare && cluster.grant.holder().is_none()).then_some(Control::Vacated { begun: moving.begun })
+    }
+
+    /// Whether this replica may log the next version: it knows of the last one that its log can hold.
+    pub fn may_decide(&self, cluster: &Cluster) -> bool {
+        self.group == GroupId::FIRST
+            && self.takes_proposals(cluster)
+            && serving_leader(cluster, self.group).is_some_and(|(leader, _)| leader == self.me)
+            && !self.awaits_control()
+            && self.facts.topology <= cluster.topology.version()
+    }
+
+    pub fn decide(&mut self, cluster: &mut Cluster, next: Topology) {
+        self.append(cluster, Control::Topology(next.into()).into_entry());
+    }
+
+    pub(super) fn advance_moves(&mut self, cluster: &mut Cluster) {
+        if let Some(next) = self.may_decide(cluster).then(|| moves::next(cluster)).flatten() {
+            self.decide(cluster, next);
+        }
+    }
+
+    /// Takes up the group's members from a new topology, in which this node is still one of them.
+    pub fn reseat(&mut self, cluster: &mut Cluster) {
+        let members = *cluster.topology.members(self.group);
+        (self.members.all() - members.all()).iter().for_each(|node| self.forget(node));
+        let before = std::mem::replace(&mut self.members, members);
+        if before.changed_at == members.changed_at && before.all() == members.all() {
+            return;
+        }
+        consensus::introduce(&mut self.raft, members.all());
+        if let Some(leader) = &mut self.leader {
+            leader.reseat(&members, self.raft.store());
+        }
+        // The survivors of a loss work out their voters from the members, and must all get the same.
+        if self.is_refounding(cluster) {
+            self.refound(cluster);
+        }
+    }
+}

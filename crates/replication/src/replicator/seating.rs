@@ -1,0 +1,161 @@
+//! Taking up a new topology, and starting or giving up replicas to suit it.
+//!
+//! Every packet names its sender's version, and counts only at a node that has that one or a later. So whoever
+//! counts the word of a node that knows of a replacement knows of it too. The replacement is admitted on the
+//! word of a quorum without the old machine, after which that can be in no quorum, wherever it may still run.
+//! Invariant: a newcomer is heard, and a replica is begun or deleted, only once the topology is on this disk.
+
+use std::sync::Arc;
+
+use super::{Effect, Replicator, seats};
+use crate::disk::GroupWrite;
+use crate::machines::{Change, ChangeRefused};
+use crate::peers::Peer;
+use crate::replica::{self, Replica};
+use crate::rules::Rule;
+use crate::topology::{GroupId, NodeId, Topology};
+
+/// Where the disk stands with a group of which this node has no replica running.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Remains {
+    Log,
+    LogBeingCleared,
+    Files,
+    FilesBeingDeleted,
+    FilesBeingMade,
+}
+
+impl Replicator {
+    /// The newest that this node has heard of.
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.cluster.topology
+    }
+
+    /// Whether this machine has heard that it was replaced or removed. It then takes no part.
+    pub fn is_retired(&self) -> bool {
+        self.cluster.is_retired()
+    }
+
+    /// Logs the change if this node leads the first group and is free to. Ask again, of any node, until
+    /// `Change::is_made`. Only that leader refuses, since another's view may be old.
+    pub fn change_machines(&mut self, change: &Change) -> Result<(), ChangeRefused> {
+        let cluster = &mut self.cluster;
+        if let Some(replica) = self.replicas.get_mut(GroupId::FIRST).filter(|it| it.may_decide(cluster)) {
+            let next = change.apply(cluster)?;
+            replica.decide(cluster, next);
+        }
+        Ok(())
+    }
+
+    pub fn holds_group(&self, group: GroupId) -> bool {
+        self.replicas.get(group).is_some()
+    }
+
+    /// Answers `Effect::Hold`. Returns whether a replica has started, as it does if this node is still a member.
+    pub fn held(&mut self, group: GroupId) -> bool {
+        let cluster = &mut self.cluster;
+        self.remains.insert(group, Remains::Files);
+        let is_member = cluster.topology.members(group).data().has(cluster.me);
+        if is_member && self.writer.has_stored(cluster.topology.version()) {
+            self.remains.remove(&group);
+            self.replicas.0[usize::from(group.0)] = Some(Replica::start(cluster, group, false, None, None));
+        }
+        self.should_steer = true;
+        self.holds_group(group)
+    }
+
+    /// Answers `Effect::Release`.
+    pub fn released(&mut self, group: GroupId) {
+        self.remains.remove(&group);
+        self.should_steer = true;
+    }
+
+    pub(super) fn learn_topology(&mut self, next: Arc<Topology>) {
+        if !self.cluster.topology.may_become(&next) {
+            return;
+        }
+        let before = std::mem::replace(&mut self.cluster.topology, next.clone());
+        tell(&before, &next);
+        (self.should_steer, self.should_ping) = (true, true);
+        if self.cluster.is_retired() {
+            self.cluster.fenced = true;
+            return self.cluster.forget_reports();
+        }
+        for (&node, _) in before.machines.iter().filter(|&(&node, machine)| !next.has(node, machine.since)) {
+            self.part_with(node);
+        }
+        for (group, place) in next.groups().zip(&mut self.replicas.0) {
+            if place.take_if(|_| !next.members(group).data().has(self.cluster.me)).is_some() {
+                self.remains.insert(group, Remains::Log);
+            }
+            place.iter_mut().for_each(|replica| replica.reseat(&mut self.cluster));
+        }
+    }
+
+    fn part_with(&mut self, node: NodeId) {
+        if self.cluster.tuning.keeps(Rule::Retire) {
+            *self.cluster.peer_mut(node) = Peer::default();
+            self.cluster.alive = self.cluster.alive.without(node);
+            self.replicas.iter_mut().for_each(|replica| replica.forget(node));
+            seats(&mut self.witness).for_each(|seat| seat.promises.forget(node));
+        }
+    }
+
+    pub(super) fn follow_topology(&mut self) {
+        if let Some(decided) = self.replicas.get_mut(GroupId::FIRST).and_then(|it| it.decided.take()) {
+            self.learn_topology(decided);
+        }
+        let cluster = &mut self.cluster;
+        if cluster.fenced || !self.writer.has_stored(cluster.topology.version()) {
+            return;
+        }
+        for (group, place) in cluster.topology.groups().zip(&self.replicas.0) {
+            if let Some(remains @ Remains::Files) = self.remains.get_mut(&group) {
+                *remains = Remains::FilesBeingDeleted;
+                cluster.effects.push(Effect::Release(group));
+            }
+            let is_member = cluster.topology.members(group).data().has(cluster.me);
+            if is_member && place.is_none() && !self.remains.contains_key(&group) {
+                cluster.effects.push(Effect::Hold(group));
+                self.remains.insert(group, Remains::FilesBeingMade);
+            }
+        }
+    }
+
+    pub(super) fn clear_logs(&mut self) -> Vec<GroupWrite> {
+        let logs = self.remains.iter_mut().filter(|(_, remains)| **remains == Remains::Log);
+        let clear = |(&group, remains): (&GroupId, &mut Remains)| {
+            *remains = Remains::LogBeingCleared;
+            replica::clearing(group)
+        };
+        logs.map(clear).collect()
+    }
+
+    pub(super) fn logs_cleared(&mut self) {
+        let cleared = self.remains.values_mut().filter(|remains| **remains == Remains::LogBeingCleared);
+        cleared.for_each(|remains| *remains = Remains::Files);
+    }
+}
+
+fn tell(before: &Topology, after: &Topology) {
+    let version = after.version();
+    for machine in after.machines.values().filter(|machine| machine.since > before.version()) {
+        let (name, address) = (&machine.name, machine.address.as_ref().map_or("", |it| &it.api));
+        tracing::info!(event = "machine_joined", version, "{name} is a new machine, at {address}");
+    }
+    for machine in before.machines.values().filter(|machine| after.find(&machine.name).is_none()) {
+        tracing::info!(event = "machine_removed", version, "{} is removed", machine.name);
+    }
+    for group in after.groups() {
+        let (was, is) = (before.members(group).data(), after.members(group).data());
+        if was != is {
+            let (from, to) = (before.names(was - is), after.names(is - was));
+            tracing::info!(
+                event = "moved",
+                version,
+                group = group.0,
+                "a replica has moved from {from} to {to}"
+            );
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Who this node's peers are at present, and where.
+//!
+//! The cluster file gives the founders' addresses, and the topology those of every machine since. After the
+//! hello, each end says which machine of its name it is, and what it knows. Both then go by the later
+//! topology, so a node that has been away can meet a newcomer, and a replaced machine finds out.
+//! Safety does not rest on this: the node checks every packet for itself.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::sync::{Arc, PoisonError, RwLock};
+
+use cluster::Cluster;
+use replication::{NodeId, Topology};
+use serde::{Deserialize, Serialize};
+
+const INTRODUCTION_BYTES_MAX: u32 = 1 << 20;
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Introduction {
+    since: u64,
+    /// A new machine has none, and asks for one.
+    pub topology: Option<Arc<Topology>>,
+}
+
+/// Why a connection is of no use, although its certificate is good.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Stranger {
+    #[error(
+        "this machine, {0}, has been replaced or removed, and takes no part any more. Disable its service, \
+         and erase its data folder"
+    )]
+    ThisNode(String),
+    #[error("it is not the machine that the cluster now knows as {0}, if there is one")]
+    OtherEnd(String),
+    #[error("its cluster file lists other nodes than this node's")]
+    OtherTopology,
+}
+
+pub(crate) struct Directory {
+    cluster: Cluster,
+    pub me: cluster::Node,
+    via: BTreeMap<String, String>,
+    topology: RwLock<Option<Arc<Topology>>>,
+}
+
+impl Directory {
+    pub fn new(cluster: &Cluster, me: &cluster::Node, via: &BTreeMap<String, String>) -> Self {
+        Self { cluster: cluster.clone(), me: me.clone(), via: via.clone(), topology: None.into() }
+    }
+
+    /// `None` only until the node starts.
+    pub fn topology(&self) -> Option<Arc<Topology>> {
+        self.topology.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn follow(&self, topology: Arc<Topology>) {
+        *self.topology.write().unwrap_or_else(PoisonError::into_inner) = Some(topology);
+    }
+
+    /// The name of the machine that is this node now, and the address at which to dial it.
+    pub fn locate(&self, node: NodeId) -> Option<(String, String)> {
+        let machine = self.topology()?.machine(node)?.clone();
+        let listed = self.cluster.node(&machine.name).ok().filter(|listed| listed.since == machine.since);
+        let address = listed.map(|it| it.peer.clone()).or(machine.address.map(|it| it.peer))?;
+        Some(self.route(&machine.name, &address))
+    }
+
+    /// Likewise for the others that hold data, by the cluster file alone.
+    pub fn listed(&self) -> impl Iterator<Item = (String, String)> {
+        let others = self.cluster.data_nodes().filter(|node| node.name != self.me.name);
+        others.map(|node| self.route(&node.name, &node.peer))
+    }
+
+    fn route(&self, name: &str, address: &str) -> (String, String) {
+        (name.to_owned(), self.via.get(name).map_or(address, String::as_str).to_owned())
+    }
+
+    /// Both ends call this. They are short enough for both to write first.
+    pub fn introduce(&self, stream: &mut (impl Read + Write)) -> io::Result<Introduction> {
+        let ours = Introduction { since: self.me.since, topology: self.topology() };
+        let ours = postcard::to_stdvec(&ours).expect("it is plain data");
+        stream.write_all(&[&(ours.len() as u32).to_le_bytes(), &ours[..]].concat())?;
+        stream.flush()?;
+        let (mut len, mut theirs) = ([0; 4], Vec::new());
+        stream.read_exact(&mut len)?;
+        stream.take(u32::from_le_bytes(len).min(INTRODUCTION_BYTES_MAX).into()).read_to_end(&mut theirs)?;
+        postcard::from_bytes(&theirs).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+
+    /// Which node the holder of a certificate for `name` is.
+    pub fn identify(
+        &self,
+        name: &str,
+        Introduction { since, topology }: &Introduction,
+    ) -> Result<NodeId, Stranger> {
+        let ours = self.topology().ok_or(Stranger::OtherTopology)?;
+        let later = match topology {
+            Some(theirs) if ours.may_become(theirs) => theirs,
+            Some(theirs) if theirs.version() >= ours.version() && *theirs != ours => {
+                return Err(Stranger::OtherTopology);
+            }
+            _ => &ours,
+        };
+        let me = self.place_in(later)?;
+        let peer = later.find(name).filter(|&peer| peer != me && later.has(peer, *since));
+        peer.ok_or_else(|| Stranger::OtherEnd(name.to_owned()))
+    }
+
+    pub fn place_in(&self, topology: &Topology) -> Result<NodeId, Stranger> {
+        let me = topology.find(&self.me.name).filter(|&me| topology.has(me, self.me.since));
+        me.ok_or_else(|| Stranger::ThisNode(self.me.name.clone()))
+    }
+}

@@ -1,0 +1,72 @@
+//! Partitions that come to this node or leave it while it runs.
+//!
+//! A partition that leaves has its log cleared first, then loses its checkpoint, and then its archive is moved
+//! out of use in one step. So a crash at any point leaves what a fetch that was cut short would.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Duration;
+
+use fs_err::File;
+use ledger::PartitionId;
+use node::disk::Done;
+
+use crate::files::Reaper;
+use crate::shelves::Shelves;
+
+const USERS_GAP: Duration = Duration::from_millis(20);
+
+pub enum Move {
+    Hold(PartitionId),
+    Release(PartitionId),
+}
+
+pub fn serve(shelves: &Shelves, moves: Receiver<Move>, sweeper: &Sender<()>) -> io::Result<()> {
+    for job in moves {
+        shelves.control.check()?;
+        shelves.control.done(match job {
+            Move::Hold(partition) => shelves.hold(partition).map(|()| Done::Held(partition))?,
+            Move::Release(partition) => release(shelves, partition).map(|()| Done::Released(partition))?,
+        });
+        let _ = sweeper.send(());
+    }
+    Ok(())
+}
+
+fn release(shelves: &Shelves, partition: PartitionId) -> io::Result<()> {
+    let Some(shelf) = shelves.take(partition) else { return Ok(()) };
+    // The upkeep, or a peer that copies from it, may still be at work there.
+    while Arc::strong_count(&shelf) > 1 {
+        shelves.control.pause(USERS_GAP)?;
+    }
+    shelf.checkpoints.remove_files_from(0)?;
+    drop(shelf);
+    shelves.folder.discard(&[shelves.folder.index(partition), shelves.folder.archive(partition)])
+}
+
+/// Frees what has been discarded, gradually, since an archive may be terabytes.
+pub fn sweep(shelves: &Shelves, calls: Receiver<()>) -> io::Result<()> {
+    for () in calls {
+        let discarded = shelves.folder.discarded();
+        if discarded.exists() {
+            empty(shelves, &discarded)?;
+        }
+    }
+    Ok(())
+}
+
+fn empty(shelves: &Shelves, dir: &Path) -> io::Result<()> {
+    for entry in fs_err::read_dir(dir)? {
+        shelves.control.check()?;
+        let path = entry?.path();
+        if path.is_dir() {
+            empty(shelves, &path).and_then(|()| fs_err::remove_dir(&path))?;
+        } else {
+            let file = File::options().write(true).open(&path)?;
+            fs_err::remove_file(&path).and_then(|()| Reaper::shrink(&file))?;
+        }
+    }
+    Ok(())
+}
