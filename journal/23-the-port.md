@@ -20,7 +20,7 @@ transfer is about to bring.
 
 The price is the payroll: 1,000 debits of one account took 2.5 s with no delay between the sites, and 8.7 s with 1 ms each
 way (one run each, on a busy machine). A limit of 2 s would have answered every such batch in part, so the limit is 15 s.
-A bank that needs no order among its debits should use the stream.
+A bank that needs no order among its debits can say so: see [54](54-fairness.md).
 
 ## A client that stops reading
 The usual shape for a stream is a task that reads and a task that writes, with a queue between them that someone must bound.

@@ -59,8 +59,18 @@ of cut-off 3 may be posted after a credit of cut-off 4, and its stored balance t
 works out the closing balance, and runs its own balance back from there. Its rows always add up, and around a cut-off they may
 differ from the balances in the feed.
 
-**What it costs:** to reach an old cut-off, a statement passes over all the account's later postings, 4,096 for each page. For an
-account with thousands of postings a second, that is too slow a day later, and the feed is the tool. A pointer from cut-off to
-cut-off would cure it, for 8 more bytes in each of 30 million rows. We have not built that.
+**Reaching an old cut-off.** At first a statement passed over all the account's later postings, 4,096 for each page. For an
+account with thousands of postings a second, that is over 100,000 empty pages a day later.
+
+| Cure | Against |
+|---|---|
+| Each row remembers where its account's epoch began | 240 MB on every node, for the sake of a few accounts |
+| Bisect the member's feed, and look for the account there | misses an account that is busy, but a small part of its bank's traffic |
+| **Remember it only while the account keeps posting** | a pause of 2 to 4 MB of archive costs up to 16 more steps |
+
+We built the last (`shortcuts.rs`). One in 16 of a busy account's postings carries the pointer, and the others grow by a byte. In
+its test a page behind 199,000 later postings reads fewer than 64 records. The worst account is now one that posts every few
+seconds, and needs some tens of pages for each day. The simulator's archives are too short for this, so we once ran it with a
+stretch of 600 bytes: 800 runs passed, and with the change of epoch ignored, seed 3 failed.
 
 Opening balances are not postings: a bank with a million accounts would have to read a million of them first, and they have no ID.

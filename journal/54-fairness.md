@@ -59,7 +59,8 @@ A JSON batch of 1,000 debits of one account takes 6.1 to 6.2 s (three runs), dow
 - **Reserve the whole run or none of it, and fall back if it does not fit.** This looks right for the outcomes. But it is a new command in the
   ledger for one shape of request, and the statement would show the run in the order in which it ended.
 
-A bank that needs no order among its debits should use the stream.
+So the order stays, unless the sender waives it with `any_order`. The same payroll then took 23 to 31 ms, against 6.8 and 7.4 s
+in order on the same busy machine.
 
 ## On a quiet machine
 One run of `meridian bench --flood 200000 --seconds 20` at `6e26038`: the others' p99 was 14.9 ms, and 22.3 in the worst 10 s. The flooding member

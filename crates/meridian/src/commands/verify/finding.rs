@@ -32,7 +32,7 @@ pub enum Kind {
 }
 
 const AWAIT_REPAIR: &str = "A running node copies such records from a peer by itself. Check its disk, and verify \
-    again. If every replica has the same damage, take that file from a backup.";
+    again. If every replica has the same damage, follow \"When verify finds something\" in the runbook.";
 const RESTART: &str = "Check the node's disk. While the mode is `normal`, restart the node: it sets the damaged \
     files aside and catches up from its peers. Do one node at a time, and verify again.";
 pub const REBUILD: &str = "Most replicas agree and are sound, so this one is wrong. Stop its node now, since it may \

@@ -75,6 +75,7 @@ fn verify_cluster(cluster: &cluster::Cluster, options: VerifyOptions) -> Result<
 const MB: u64 = 1_000_000;
 
 fn verify_folder(dir: &Path) -> Result<Verdict> {
+    ensure!(dir.is_dir(), "there is no folder {}", dir.display());
     let (progress, mut read) = (Progress::start(), 0);
     let checked = store::check_folder(dir, &mut |_, len| {
         read += len as u64;

@@ -16,6 +16,7 @@ impl Display for Verdict {
                 "Sound, as far as its checkpoints. Every checksum holds, and every balance follows from its postings.\n"
             }
             (Conclusion::Unsound, _) => "NOT SOUND.\n",
+            (Conclusion::Incomplete, _) if self.partitions.is_empty() => "nothing could be checked.\n",
             (Conclusion::Incomplete, _) => "not everything could be checked. Nothing is wrong with what was.\n",
         })?;
         for alike in self.findings.chunk_by(|one, next| one.advice == next.advice) {

@@ -1,0 +1,54 @@
+# 74 Verify
+
+**Problem.** Checksums find a damaged byte. They say nothing of a replica that is wrong with good checksums, from a bug or bad
+memory, and it may one day lead. Nor had anything outside the tests ever checked a balance against its postings. The check must
+run on 30 million accounts under load, and on an archive that grows for ever.
+
+## One instant
+Replicas can be compared only at one point in their log. And the partitions add up to zero only at one instant, since a debit is
+posted a little after its credit.
+
+| Option | Against |
+|---|---|
+| Compare the checkpoints on disk | nodes take them at different points, on purpose; and it is the memory that answers |
+| A running digest of the state | every transfer pays; it digests what the code meant to write, and names no account |
+| Take a cut-off | members see it, and reconcile by its number |
+| **A mark down every channel; each replica yields an image at the last** | it needs every partition to have a leader |
+
+Only the last was built. It adds nothing to a transfer. A backup's cut is another mechanism, because it must hold the messages
+in flight and this need not: it only notes where in its archive each mark went and came.
+
+Reading the code for this, we found that an image taken while another was held copied a page for every account changed since, on
+the deciding thread. Checkpoints never overlapped, so it had never happened. The reader of the image now does that copying.
+
+## Balances from postings, with no table
+The plain way folds the archive into a second table of accounts: 40 bytes each, 1.2 GB on a node, and a cache miss for each
+posting. We did not build it. Each posting already names its account's previous record, so the chain can be checked as two
+multisets: the links that are left, and the links that are taken up. Their keyed hashes are summed in 256 cells, and must cancel.
+
+A sum alone would say only that something is wrong. So each cell also sums hash × account number, and a division gives back the
+account. The same 8 KB compare two replicas' accounts, and credits with debits and decisions, in one pass and one reply.
+**What it costs:** a cell with two wrong accounts names neither. With hundreds wrong it names some and counts the rest.
+
+## Under the contract load
+30 million accounts and 40,000/s, all seven processes on 16 cores, with builds running on the other 16. The figures are the p99 of
+each second.
+
+@@TABLE@@
+
+We had guessed that a low priority would be enough for the pass over the accounts. It was not: for its three seconds the p99 was
+20 to 27 ms in one run of `verify`, and 40 to 64 in the next. Reading the disk at 64 MB/s was hardly to be seen. So the pass now rests
+after every thousand accounts. A node spends 3.4 s of CPU on its 30 million accounts, and 5.7 s on a gigabyte of archive and its checkpoints.
+
+## Can it be wrong?
+- **A false alarm** would have someone empty a good node. The simulator inspects amid its faults, and demands the same evidence of
+  every replica, and legs that match: 16,371 times in 800 runs. With the marks' arrival ignored, seed 10 fails.
+- Two operators at once could make one ID stand for two instants. So evidence carries its round, and different rounds are not compared.
+- **A missed fault.** The process tests flip bytes, forge a record, and change a balance in a stopped node's checkpoint and make its
+  checksums fit. That node starts and serves without complaint, and `verify` names it and the account. The program has no hook for this.
+- A node's scrub mends a small archive within a second, so a test that flips one replica's byte would race it. Ours flips it in all six.
+
+## Not checked
+The log and the ID index, which have their own checksums. That no ID is decided twice, which needs a table of all IDs. A limit
+or a status is compared between replicas, and not derived. Files are read through the system's cache. A run always starts from the
+first byte, so a terabyte takes over four hours at the usual pace.
