@@ -42,7 +42,7 @@ after every thousand accounts. A node spends 3.4 s of CPU on its 30 million acco
 
 ## Can it be wrong?
 - **A false alarm** would have someone empty a good node. The simulator inspects amid its faults, and demands the same evidence of
-  every replica, and legs that match: 16,371 times in 800 runs. With the marks' arrival ignored, seed 10 fails.
+  every replica, and legs that match. 800 runs passed. With the marks' arrival ignored, seed 10 fails.
 - Two operators at once could make one ID stand for two instants. So evidence carries its round, and different rounds are not compared.
 - **A missed fault.** The process tests flip bytes, forge a record, and change a balance in a stopped node's checkpoint and make its
   checksums fit. That node starts and serves without complaint, and `verify` names it and the account. The program has no hook for this.

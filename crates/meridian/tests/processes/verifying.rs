@@ -156,7 +156,7 @@ fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
     flip(&checkpoint("b1"), 1_000_000);
 
     room.succeed("lab kill a3 --dir .");
-    assert_eq!(findings(&room, &offline, 0), [json!(0); 0]);
+    assert_eq!(findings(&room, &offline, 0), Vec::<Value>::new());
     flip(&data(&room, "a3").join(SEGMENT), 5000);
     assert_eq!(findings(&room, &offline, 1), [json!(["damaged_archive", ["a3"], 0, SEGMENT, []])]);
     flip(&data(&room, "a3").join(SEGMENT), 5000);
