@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use clap::value_parser;
 use client::VerifyOptions;
+use service::Caller;
 
 use self::verdict::{Conclusion, Verdict};
 use super::block_on;
@@ -67,9 +68,11 @@ fn verify_cluster(cluster: &cluster::Cluster, options: VerifyOptions) -> Result<
         (0, _) => progress.show("the nodes are visiting their accounts"),
         _ => progress.show(&format!("the nodes have read {} of {} MB of archives", read / MB, all / MB)),
     };
+    let status = block_on(client::status(cluster, Caller::Operator))??;
+    ensure!(!status.seen_by.is_empty(), "no node answers:\n  {}", status.waiting_for.join("\n  "));
     let answers = block_on(client::verify(cluster, options, show))??;
     let answers = answers.into_iter().map(|(name, answer)| (name, answer.map_err(|why| why.to_string())));
-    Ok(Verdict::of_cluster(cluster.partitions.get(), answers.collect()))
+    Ok(Verdict::of_cluster(&status.partitions, answers.collect()))
 }
 
 const MB: u64 = 1_000_000;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use ledger::{Evidence, Legs, PartitionId};
 use serde::Serialize;
-use service::{ReplicaCheck, Verification};
+use service::{PartitionStatus, ReplicaCheck, Verification};
 
 use super::finding::{DO_NOT_START, ESCALATE, Finding, REBUILD};
 
@@ -58,13 +58,15 @@ struct Camp {
     nodes: Vec<String>,
 }
 
+pub type Answer = (String, Result<Verification, String>);
 type Camps = BTreeMap<PartitionId, Vec<Camp>>;
 
 impl Verdict {
-    pub fn of_cluster(partitions: u16, answers: Vec<(String, Result<Verification, String>)>) -> Self {
+    pub fn of_cluster(partitions: &[PartitionStatus], answers: Vec<Answer>) -> Self {
         let checks = answers.iter().flat_map(|(_, answer)| answer).flat_map(|answer| &answer.replicas);
         let round = checks.filter_map(|check| Some(check.evidence.as_ref()?.round)).max();
         let (mut verdict, mut camps) = (Self { round, ..Self::default() }, Camps::new());
+        verdict.note_unasked_replicas(partitions, &answers);
         for (node, answer) in answers {
             match answer {
                 Ok(answer) => verdict.take_answer(&node, answer, &mut camps),
@@ -72,7 +74,7 @@ impl Verdict {
             }
         }
         let mut whole = Some(Legs::default());
-        for id in (0..partitions).map(PartitionId) {
+        for id in partitions.iter().map(|it| PartitionId(it.id)) {
             if let Some(camps) = camps.remove(&id) {
                 let legs = verdict.compare(id, camps, ESCALATE);
                 whole.iter_mut().for_each(|whole| whole.merge(&legs));
@@ -95,6 +97,23 @@ impl Verdict {
         checks.into_iter().for_each(|check| verdict.take_check(node, check, &mut camps));
         camps.into_iter().for_each(|(id, camps)| drop(verdict.compare(id, camps, DO_NOT_START)));
         verdict.conclude()
+    }
+
+    /// The cluster knows best where its replicas are. The operator's file, or a node, may be out of date.
+    fn note_unasked_replicas(&mut self, partitions: &[PartitionStatus], answers: &[Answer]) {
+        for (id, node) in
+            partitions.iter().flat_map(|it| it.replicas.iter().map(|node| (PartitionId(it.id), node)))
+        {
+            let covers = |it: &Verification| {
+                it.awaited.contains(&id) || it.replicas.iter().any(|it| it.partition == id)
+            };
+            let why = match answers.iter().find(|(name, _)| name == node) {
+                None => "the node is not in your cluster file; run `meridian machines refresh`",
+                Some((_, Ok(answer))) if !covers(answer) => "it is being moved to this node",
+                Some(_) => continue,
+            };
+            self.gap(Some(node), Some(id), why);
+        }
     }
 
     fn take_answer(&mut self, node: &str, answer: Verification, camps: &mut Camps) {
@@ -170,75 +189,4 @@ impl Verdict {
 }
 
 #[cfg(test)]
-mod tests {
-    use ledger::{Balance, Command, Opening, Origin, Partition, Placement, Proof};
-
-    use super::super::finding::Kind;
-    use super::*;
-
-    /// A sound replica of the only partition, whose one account has this limit.
-    fn replica(limit: u64) -> Evidence {
-        let mut ledger =
-            Partition::new(PartitionId(0), Placement { key: [1; 16], partitions: 1.try_into().unwrap() });
-        let terms = Opening::new(
-            12.try_into().unwrap(),
-            7.try_into().unwrap(),
-            Balance(5),
-            limit.try_into().unwrap(),
-        );
-        ledger.apply(Command::Open(Origin(0), vec![terms.unwrap()], Default::default()), &mut Vec::new());
-        let archive = ledger.take_records().unwrap().bytes;
-        let mut proof = Proof::of_image(ledger.image());
-        proof.read(&archive).unwrap();
-        proof.finish()
-    }
-
-    fn judge(partitions: u16, replicas: Vec<Evidence>) -> Verdict {
-        let answer = |(number, evidence)| {
-            let check = ReplicaCheck {
-                partition: PartitionId(0),
-                damage: vec![],
-                evidence: Some(evidence),
-                trouble: None,
-            };
-            (format!("n{number}"), Ok(Verification { replicas: vec![check], ..Verification::default() }))
-        };
-        Verdict::of_cluster(partitions, (1..).zip(replicas).map(answer).collect())
-    }
-
-    fn advice(verdict: &Verdict) -> Vec<&str> {
-        let mut advice: Vec<_> = verdict.findings.iter().map(|it| it.advice).collect();
-        advice.dedup();
-        advice
-    }
-
-    #[test]
-    fn only_a_sound_majority_condemns_a_replica() {
-        let outvoted = judge(1, vec![replica(1), replica(0), replica(0)]);
-        assert_eq!((advice(&outvoted), &outvoted.findings[0].nodes[..]), (vec![REBUILD], &["n1".into()][..]));
-        assert_eq!(advice(&judge(1, vec![replica(1), replica(0)])), [ESCALATE]);
-        let flawed = Evidence { flaws: vec![ledger::Flaw::Issuer], ..replica(0) };
-        assert_eq!(advice(&judge(1, vec![replica(0), flawed.clone(), flawed])), [ESCALATE]);
-    }
-
-    #[test]
-    fn replicas_that_agree_on_money_from_nowhere_are_not_sound() {
-        let mut rich = replica(0);
-        assert_eq!(judge(1, vec![rich.clone(); 2]).verdict, Conclusion::Sound);
-        rich.legs.net += 9;
-        let verdict = judge(1, vec![rich; 2]);
-        assert_eq!((verdict.findings[0].kind, verdict.total.as_deref()), (Kind::Unbalanced, Some("9")));
-    }
-
-    #[test]
-    fn replicas_of_different_instants_are_not_compared() {
-        let verdict = judge(1, vec![Evidence { round: 2, ..replica(1) }, replica(0)]);
-        assert_eq!((verdict.verdict, verdict.not_checked.len()), (Conclusion::Incomplete, 1));
-    }
-
-    #[test]
-    fn a_partition_that_nobody_speaks_for_leaves_the_ledger_unproved() {
-        let verdict = judge(2, vec![replica(0); 2]);
-        assert_eq!((verdict.verdict, verdict.total), (Conclusion::Incomplete, None));
-    }
-}
+mod tests;

@@ -1,0 +1,86 @@
+
+use ledger::{Balance, Command, Opening, Origin, Partition, Placement, Proof};
+
+use super::super::finding::Kind;
+use super::*;
+
+/// A sound replica of the only partition, whose one account has this limit.
+fn replica(limit: u64) -> Evidence {
+    let mut ledger =
+        Partition::new(PartitionId(0), Placement { key: [1; 16], partitions: 1.try_into().unwrap() });
+    let terms =
+        Opening::new(12.try_into().unwrap(), 7.try_into().unwrap(), Balance(5), limit.try_into().unwrap());
+    ledger.apply(Command::Open(Origin(0), vec![terms.unwrap()], Default::default()), &mut Vec::new());
+    let archive = ledger.take_records().unwrap().bytes;
+    let mut proof = Proof::of_image(ledger.image());
+    proof.read(&archive).unwrap();
+    proof.finish()
+}
+
+fn judge(partitions: u16, replicas: Vec<Evidence>) -> Verdict {
+    let answer = |(number, evidence)| {
+        let check = ReplicaCheck {
+            partition: PartitionId(0),
+            damage: vec![],
+            evidence: Some(evidence),
+            trouble: None,
+        };
+        (format!("n{number}"), Ok(Verification { replicas: vec![check], ..Verification::default() }))
+    };
+    let replicas_of = |id| PartitionStatus {
+        id,
+        leader: None,
+        term: 0,
+        voters: vec![],
+        replicas: vec!["n1".into(), "n2".into()],
+    };
+    Verdict::of_cluster(
+        &(0..partitions).map(replicas_of).collect::<Vec<_>>(),
+        (1..).zip(replicas).map(answer).collect(),
+    )
+}
+
+fn advice(verdict: &Verdict) -> Vec<&str> {
+    let mut advice: Vec<_> = verdict.findings.iter().map(|it| it.advice).collect();
+    advice.dedup();
+    advice
+}
+
+#[test]
+fn only_a_sound_majority_condemns_a_replica() {
+    let outvoted = judge(1, vec![replica(1), replica(0), replica(0)]);
+    assert_eq!((advice(&outvoted), &outvoted.findings[0].nodes[..]), (vec![REBUILD], &["n1".into()][..]));
+    assert_eq!(advice(&judge(1, vec![replica(1), replica(0)])), [ESCALATE]);
+    let flawed = Evidence { flaws: vec![ledger::Flaw::Issuer], ..replica(0) };
+    assert_eq!(advice(&judge(1, vec![replica(0), flawed.clone(), flawed])), [ESCALATE]);
+}
+
+#[test]
+fn replicas_that_agree_on_money_from_nowhere_are_not_sound() {
+    let mut rich = replica(0);
+    assert_eq!(judge(1, vec![rich.clone(); 2]).verdict, Conclusion::Sound);
+    rich.legs.net += 9;
+    let verdict = judge(1, vec![rich; 2]);
+    assert_eq!((verdict.findings[0].kind, verdict.total.as_deref()), (Kind::Unbalanced, Some("9")));
+}
+
+#[test]
+fn replicas_of_different_instants_are_not_compared() {
+    let verdict = judge(1, vec![Evidence { round: 2, ..replica(1) }, replica(0)]);
+    assert_eq!((verdict.verdict, verdict.not_checked.len()), (Conclusion::Incomplete, 1));
+}
+
+#[test]
+fn a_replica_on_a_machine_that_the_cluster_file_lacks_is_not_checked() {
+    let verdict = judge(1, vec![replica(0)]);
+    assert_eq!(
+        (verdict.verdict, verdict.not_checked[0].node.as_deref()),
+        (Conclusion::Incomplete, Some("n2"))
+    );
+}
+
+#[test]
+fn a_partition_that_nobody_speaks_for_leaves_the_ledger_unproved() {
+    let verdict = judge(2, vec![replica(0); 2]);
+    assert_eq!((verdict.verdict, verdict.total), (Conclusion::Incomplete, None));
+}
