@@ -34,7 +34,10 @@ account. The same 8 KB compare two replicas' accounts, and credits with debits a
 30 million accounts and 40,000/s, all seven processes on 16 cores, with builds running on the other 16. The figures are the p99 of
 each second.
 
-@@TABLE@@
+| Two runs of `verify` in each | While it ran: median, worst | The other seconds | Whole run, p99 | Bare round trip, p99.9 |
+|---|---|---|---|---|
+| The accounts at full speed, `61a27c2` | 13.4, 64.0 ms | 13.0, 15.2 ms | 19.4 ms | 7.3 ms |
+| With rests, `7958fbd`, on a machine with a load of 65 | 16.6, 69.1 | 16.2, 40.0 | 21.3 | 14.4 |
 
 We had guessed that a low priority would be enough for the pass over the accounts. It was not: for its three seconds the p99 was
 20 to 27 ms in one run of `verify`, and 40 to 64 in the next. Reading the disk at 64 MB/s was hardly to be seen. So the pass now rests
