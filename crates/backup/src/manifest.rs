@@ -1,6 +1,6 @@
 //! What one backup consists of. It names every file that a restore needs, so no earlier manifest is.
 
-use cluster::Policy;
+use cluster::{Policy, Serial};
 use ledger::ArchiveDigest;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -19,6 +19,8 @@ pub struct Manifest {
     pub(crate) ledger: u32,
     /// The checksum of the authority's certificate.
     pub(crate) authority: String,
+    /// The certificates that the nodes presented, for a restore to revoke.
+    pub(crate) nodes: Vec<Serial>,
     pub(crate) partitions: Vec<Part>,
     /// From a full backup to this one.
     pub(crate) pieces: Vec<Piece>,

@@ -2,7 +2,7 @@
 //!
 //! It keeps the placement key, so IDs and cursors mean what they did. With the authority it keeps members' and
 //! operators' certificates too. Old nodes are kept out twice over: the cluster has a new ID, which peers and data
-//! folders are held to, and every node's certificate that was ever issued is revoked in it.
+//! folders are held to, and their certificates are revoked in it.
 
 use std::num::NonZeroU32;
 use std::path::Path;
@@ -13,6 +13,7 @@ use cluster::{Amendment, Cluster, Identity, NodePlan, PolicyFile, Site, Stamp};
 use ledger::{Life, Partition};
 use server::Seedbed;
 
+use crate::archive::Archive;
 use crate::crew::Crew;
 use crate::manifest::checksum;
 use crate::{Checked, Manifest, Progress};
@@ -38,27 +39,31 @@ impl Manifest {
         );
         Ok(())
     }
+
+    /// The register knows of more than answered the backup, but it may have been lost with the operator's desk.
+    fn revoke_former_nodes(&mut self, predecessor: Option<&Cluster>) {
+        let issued = predecessor.and_then(|it| it.issued().ok()).unwrap_or_default();
+        let registered =
+            issued.iter().filter(|it| matches!(it.identity, Identity::Node(_))).map(|it| it.serial);
+        let revoke = registered.chain(self.nodes.iter().copied()).collect();
+        let at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.policy
+            .amend(Amendment { revoke, ..Amendment::default() }, Stamp { at_ms, by: Default::default() });
+    }
 }
 
 impl Checked {
     pub fn restore(mut self, destination: Destination, progress: Progress) -> Result<Cluster> {
         let Destination { file, nodes, predecessor, fill } = destination;
-        let mut former_nodes = Vec::new();
-        if let Some(predecessor) = predecessor {
-            self.manifest.ensure_is_of(predecessor)?;
-            former_nodes = predecessor.issued()?;
-            former_nodes.retain(|certificate| matches!(certificate.identity, Identity::Node(_)));
+        for name in &fill {
+            ensure!(nodes.iter().any(|node| node.name == *name), "there is no node {name} to fill");
         }
-        let at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let revoke = former_nodes.iter().map(|certificate| certificate.serial).collect();
-        self.manifest
-            .policy
-            .amend(Amendment { revoke, ..Amendment::default() }, Stamp { at_ms, by: Default::default() });
+        predecessor.map_or(Ok(()), |it| self.manifest.ensure_is_of(it))?;
         let life = Life(rand::random::<NonZeroU32>());
         self.ledgers.iter_mut().for_each(|ledger| ledger.begin_life(life));
 
         let cluster = Cluster::create_successor(file, self.ledgers[0].placement(), nodes, predecessor)?;
-        fill.iter().try_for_each(|name| cluster.node(name).map(drop))?;
+        self.manifest.revoke_former_nodes(predecessor);
         let is_filled = |node: &&cluster::Node| {
             fill.is_empty() || node.site == Site::Witness || fill.contains(&node.name)
         };
@@ -84,8 +89,7 @@ impl Checked {
             jobs.extend(holders.into_iter().map(|bed| (bed, ledger, archive)));
         }
         let total = jobs.iter().map(|(_, ledger, _)| ledger.archive_end().0).sum();
-        let plant = |(bed, ledger, archive): (&Seedbed, &Partition, &crate::archive::Archive),
-                     crew: &Crew| {
+        let plant = |(bed, ledger, archive): (&Seedbed, &Partition, &Archive), crew: &Crew| {
             let batches = archive.batches().map(|batch| {
                 let batch = batch?;
                 crew.advance(batch.bytes.len()).map(|()| batch)

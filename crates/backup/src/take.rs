@@ -8,9 +8,9 @@ use std::num::NonZeroU64;
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use client::Endpoint;
-use cluster::{Cluster, Policy, Site};
+use cluster::{Cluster, Policy, Serial, Site};
 use ledger::{ArchiveDigest, ArchivePosition, Snapshot};
 use service::Caller;
 use tokio::runtime::{Builder, Runtime};
@@ -92,6 +92,7 @@ pub fn take(cluster: &Cluster, folder: &Folder, options: Options, progress: Prog
         session.copy(None, &snapshots, progress)?;
     }
 
+    let (policy, nodes) = session.policy(cluster)?;
     let number = newest.map_or(1, |newest| newest + 1);
     let ends = snapshots.iter().map(|snapshot| snapshot.archive_end().0).collect();
     let part = |it: &Snapshot| Part {
@@ -110,7 +111,8 @@ pub fn take(cluster: &Cluster, folder: &Folder, options: Options, progress: Prog
             .flat_map(|base| base.pieces)
             .chain([Piece { backup: number, ends }])
             .collect(),
-        policy: session.policy(cluster)?,
+        nodes,
+        policy,
     };
     folder.finish(partial, &manifest, &snapshots)?;
     Ok(Taken { manifest, began_afresh })
@@ -181,12 +183,17 @@ impl Session<'_> {
         std::thread::sleep(rest);
     }
 
-    /// The revocations and limits that any node knows of. Nothing else in it outlives the machines.
-    fn policy(&self, cluster: &Cluster) -> Result<Policy> {
-        let answers = self.runtime.block_on(client::policies(cluster, None))?;
-        let mut policies = answers.into_iter().filter_map(|(_, answer)| Some(answer.ok()?.policy));
-        let mut merged = policies.next().context("no node gives its list of revocations; run this again")?;
-        policies.for_each(|policy| merged.merge(policy));
-        Ok(Policy { revoked: merged.revoked, limits: merged.limits, ..Policy::default() })
+    /// The revocations and limits that any node knows of, and the nodes' own certificates.
+    fn policy(&self, cluster: &Cluster) -> Result<(Policy, Vec<Serial>)> {
+        let (mut merged, mut nodes) = (Policy::default(), Vec::new());
+        for answer in
+            self.runtime.block_on(client::policies(cluster, None))?.into_iter().filter_map(|it| it.1.ok())
+        {
+            merged.merge(answer.policy);
+            nodes.push(answer.serial);
+        }
+        ensure!(!nodes.is_empty(), "no node gives its list of revocations; run this again");
+        // The rest of a policy is about these machines.
+        Ok((Policy { revoked: merged.revoked, limits: merged.limits, ..Policy::default() }, nodes))
     }
 }

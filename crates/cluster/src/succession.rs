@@ -1,6 +1,7 @@
 //! Creates the files of a cluster that takes over another's ledger, from a backup.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use ledger::Placement;
@@ -25,8 +26,12 @@ impl Cluster {
         match inherited {
             Some((predecessor, authority)) => {
                 cluster.inherit(predecessor)?;
-                for node in &cluster.nodes {
-                    cluster.issue_by(&authority, &Identity::Node(node.name.clone()), CERTIFICATE_DAYS)?;
+                let operator =
+                    (!cluster.operator.key.exists()).then(|| Identity::Operator(Default::default()));
+                for holder in
+                    cluster.nodes.iter().map(|node| Identity::Node(node.name.clone())).chain(operator)
+                {
+                    cluster.issue_by(&authority, &holder, CERTIFICATE_DAYS)?;
                 }
             }
             None => cluster.found_authority()?,
@@ -34,11 +39,18 @@ impl Cluster {
         cluster.complete(placement.key)
     }
 
-    /// Keys that have been handed to their holders are not there to copy.
+    /// Keys that have been handed to their holders are not there to copy, and after a disaster more may not be.
     fn inherit(&mut self, predecessor: &Self) -> Result<(), Error> {
         copy(&predecessor.ca, &self.ca, PUBLIC)?;
-        copy(&predecessor.ca_key, &self.ca_key, SECRET)?;
-        for certificate in predecessor.issued()? {
+        // A key that is kept in a vault stays there.
+        match predecessor.ca_key.parent().filter(|it| it.is_symlink()).zip(self.ca_key.parent()) {
+            Some((theirs, ours)) => {
+                theirs.canonicalize().and_then(|it| symlink(it, ours)).of_file("link", ours)?
+            }
+            None => copy(&predecessor.ca_key, &self.ca_key, SECRET)?,
+        }
+        let issued = if predecessor.register().exists() { predecessor.issued()? } else { Vec::new() };
+        for certificate in issued {
             let name = format!("{}.pem", certificate.serial);
             copy(&predecessor.register().join(&name), &self.register().join(name), PUBLIC)?;
             if matches!(certificate.identity, Identity::Node(_)) {

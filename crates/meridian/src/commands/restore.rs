@@ -30,7 +30,7 @@ pub struct Args {
     from: PathBuf,
     #[command(flatten)]
     which: Which,
-    /// The old cluster's file, with its `authority` and `issued` beside it. Members keep their certificates
+    /// The old cluster's file, with its `ca.pem` and `authority` beside it. Members keep their certificates
     #[arg(long, value_name = "FILE", required_unless_present = "new_authority")]
     succeeds: Option<PathBuf>,
     /// The old authority is lost or stolen. Every member and operator needs a new certificate

@@ -9,6 +9,7 @@ use service::Caller;
 use crate::harness::{LIGHT_LOAD, Room, https, member, until};
 
 const TAKE: &str = "backup take --to backups --cluster lab.json";
+const ELSEWHERE: &str = "--dir new --site-a h1,h2,h3 --site-b h4,h5,h6 --witness h7";
 const ID: &str = "--id 0c0ffee0-0000-4000-8000-00000000000";
 
 /// Member 7 has account 1, with 100. Member 8 has account 2, and member 9 account 3.
@@ -135,13 +136,33 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
         }
     }
 
-    let restore = "restore --from backups --succeeds lab.json --dir new --site-a h1,h2,h3 --site-b h4,h5,h6 --witness h7";
+    let restore = &format!("restore --from backups --succeeds lab.json {ELSEWHERE}");
     flip(&room.folder().join("backups/000002/0.snapshot"));
     assert_eq!(room.spawn(restore).finish().0, Some(1));
     assert!(!room.folder().join("new").exists());
     room.succeed(&format!("{restore} --backup 1 --fill a1"));
     let has_data = |node| room.folder().join(format!("new/nodes/{node}/data/checkpoints/0")).exists();
     assert_eq!(["a1", "a2"].map(has_data), [true, false]);
+}
+
+#[test]
+fn the_vault_and_a_backup_are_enough_to_restore_and_its_key_stays_there() {
+    let room = three_banks();
+    room.succeed(TAKE);
+    let (old, vault) = (room.folder(), room.folder().join("vault"));
+    fs::create_dir(&vault).unwrap();
+    for name in ["lab.json", "ca.pem"] {
+        fs::copy(old.join(name), vault.join(name)).unwrap();
+    }
+    std::os::unix::fs::symlink(old.join("authority"), vault.join("authority")).unwrap();
+    room.succeed(&format!("restore --from backups --succeeds vault/lab.json {ELSEWHERE}"));
+
+    let new = cluster::Cluster::load(&old.join("new/cluster.json")).unwrap();
+    assert!(new.folder().join("authority").is_symlink() && new.api_client_tls(Caller::Operator).is_ok());
+    let policy = cluster::PolicyFile::open(&new.node("witness").unwrap().data).unwrap().current();
+    for node in room.cluster().nodes {
+        assert!(policy.is_revoked(cluster::Certificate::load(&node.cert).unwrap().serial), "{}", node.name);
+    }
 }
 
 #[test]
