@@ -6,7 +6,6 @@
 
 use std::num::NonZeroU32;
 use std::path::Path;
-use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use cluster::{Amendment, Cluster, Identity, NodePlan, PolicyFile, Site, Stamp};
@@ -46,7 +45,7 @@ impl Manifest {
         let registered =
             issued.iter().filter(|it| matches!(it.identity, Identity::Node(_))).map(|it| it.serial);
         let revoke = registered.chain(self.nodes.iter().copied()).collect();
-        let at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let at_ms = monitor::unix_time().as_millis() as u64;
         self.policy
             .amend(Amendment { revoke, ..Amendment::default() }, Stamp { at_ms, by: Default::default() });
     }

@@ -31,7 +31,7 @@ impl Lab {
             Some(_) => State::load(&self.folder)?,
             None => State::new(Roster::USUAL, Ports::find_free()?),
         };
-        let (file, nodes) = (self.cluster_file(), node_plans(state.roster, state.ports));
+        let (file, nodes) = (self.cluster_file(), node_plans(&state));
         backup.restore(
             Destination { file: &file, nodes, predecessor: predecessor.as_ref(), fill: Vec::new() },
             progress,

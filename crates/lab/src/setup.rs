@@ -72,18 +72,19 @@ impl Lab {
         let (roster, ports) = (plan.roster.unwrap_or(Roster::USUAL), Ports::find_free()?);
         let one_each = || u16::try_from(roster.all().count() - 1)?.try_into();
         let partitions = plan.partitions.map_or_else(one_each, Ok)?;
-        let cluster = Cluster::create(&self.cluster_file(), partitions, node_plans(roster, ports))?;
+        let state = State::new(roster, ports);
+        let cluster = Cluster::create(&self.cluster_file(), partitions, node_plans(&state))?;
         server::found(&cluster)?;
-        State::new(roster, ports).save(&self.folder)
+        state.save(&self.folder)
     }
 }
 
-pub(crate) fn node_plans(roster: Roster, ports: Ports) -> Vec<NodePlan> {
+pub(crate) fn node_plans(state: &State) -> Vec<NodePlan> {
     let node = |machine: Machine| NodePlan {
         name: machine.name(),
         site: machine.site(),
-        api: ports.api(machine).to_string(),
-        peer: ports.peer(machine).to_string(),
+        api: state.api(machine).to_string(),
+        peer: state.peer(machine).to_string(),
     };
-    roster.all().map(node).collect()
+    state.roster.all().map(node).collect()
 }

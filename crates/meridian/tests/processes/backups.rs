@@ -81,6 +81,17 @@ fn after_a_restore_of_an_earlier_backup_the_next_builds_on_no_other_history() {
 }
 
 #[test]
+fn a_ledger_that_is_spread_over_changed_machines_is_backed_up_and_restored() {
+    let room = Room::new();
+    room.succeed("lab up --dir . --machines 4 --sample 100");
+    room.succeed("lab replace a1 --dir .");
+    room.succeed(TAKE);
+    room.succeed("lab restore --from backups --dir .");
+    assert_eq!(ask(&room, "transfer --debit 1 --credit 2 --amount 1")["outcome"], "settled");
+    room.succeed("verify --cluster lab.json");
+}
+
+#[test]
 fn an_old_node_cannot_join_the_restored_cluster_and_an_empty_one_gets_the_restored_ledger() {
     let room = three_banks();
     room.succeed(TAKE);
