@@ -13,7 +13,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Instant, timeout_at};
 
 use crate::link::{News, Waiter, silent};
-use crate::routes::{Route, Routes};
+use crate::routes::{AFTER_A_FAILURE, Route, Routes, WHEN_SERVED};
 use crate::{BalanceAnswer, Broken, Endpoint, NoAnswer, TransferAnswer};
 
 const SHUNNING: Duration = Duration::from_secs(1);
@@ -63,6 +63,11 @@ impl Client {
         self.persist(call, Some).await
     }
 
+    /// Of the nodes that it knows now. It learns of new ones as it goes.
+    pub fn addresses(&self) -> Vec<String> {
+        self.routes.all().iter().map(|route| route.endpoint().address.clone()).collect()
+    }
+
     /// The same client, with a liking for another node. For spreading bulk work.
     pub(crate) fn rotated(&self, steps: usize) -> Self {
         Self { rotation: self.rotation + steps, ..self.clone() }
@@ -104,7 +109,10 @@ impl Client {
             (route.link.is_down(), shunned_until.max(now), Some(route.link.endpoint.site) == failed_at)
         };
         let (later, first) = routes.split_at(self.rotation % routes.len());
-        first.iter().chain(later).min_by_key(rank).expect("a cluster has nodes").clone()
+        let best = first.iter().chain(later).min_by_key(rank).expect("a cluster has nodes");
+        let has_lost_some = routes.iter().any(|route| route.link.is_down());
+        self.routes.survey(best.endpoint(), if has_lost_some { AFTER_A_FAILURE } else { WHEN_SERVED });
+        best.clone()
     }
 
     /// Returns the site to blame, if any.
@@ -120,9 +128,6 @@ impl Client {
             routes.iter().filter(|route| whole_site && route.link.endpoint.site == failed.link.endpoint.site);
         for route in site.map(Arc::as_ref).chain([failed]) {
             *route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner) = until;
-        }
-        if matches!(failure, Failure::Broken(_)) {
-            self.routes.survey(self.choose(Some(failed.link.endpoint.site)).endpoint());
         }
         Some(failed.link.endpoint.site)
     }

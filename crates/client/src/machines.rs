@@ -4,14 +4,15 @@
 //! run again.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cluster::{Amendment, CERTIFICATE_DAYS, Certificate, Cluster, Identity, NodePlan, Site};
-use service::{Call, Caller, MachineChange, NodeStatus, Reply, Status};
+use service::{Call, Caller, MachineChange, Mode, NodeStatus, Reply, Status};
 
 use crate::{Client, NoAnswer, Options, policies, status};
 
 const GLANCE: Duration = Duration::from_millis(250);
+const FAILOVER: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum MachinesError {
@@ -39,6 +40,7 @@ pub async fn replace(
         api: api.clone(),
         peer: peer.clone(),
     })?;
+    await_silence(cluster, name).await?;
     let status = change(cluster, MachineChange::Replace { name: name.to_owned(), since, api, peer }).await?;
     certify(cluster, name, &status).await
 }
@@ -82,6 +84,19 @@ pub async fn survey(cluster: &mut Cluster, caller: Caller) -> Result<Status, Mac
         return Err(MachinesError::NobodyAnswers(view.waiting_for.join("; ")));
     }
     Ok(cluster.follow(&view).map(|()| view)?)
+}
+
+/// A machine that was stopped a moment ago has yet to be missed, and its partitions may have no leader.
+async fn await_silence(cluster: &Cluster, name: &str) -> Result<(), MachinesError> {
+    let until = Instant::now() + FAILOVER;
+    loop {
+        tokio::time::sleep(GLANCE).await;
+        let view = status(cluster, Caller::Operator).await?;
+        let answers = view.nodes.iter().any(|node| node.name == name && node.up);
+        if !answers && view.mode != Mode::Unavailable || Instant::now() > until {
+            return Ok(());
+        }
+    }
 }
 
 async fn change(cluster: &mut Cluster, change: MachineChange) -> Result<Status, MachinesError> {

@@ -1,7 +1,7 @@
 //! The nodes that a client may call: first those of its cluster file, and later those that the cluster names.
 //!
-//! A client that is served has no need of news. One whose node has gone asks another for the status, and so
-//! finds the machines that have been added or replaced since its file was written.
+//! A client asks for the status now and then, and sooner if a node has failed it. So it finds the machines
+//! that have been added or replaced since its file was written.
 
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
@@ -14,7 +14,9 @@ use tokio::time::Instant;
 use crate::Endpoint;
 use crate::link::Link;
 
-const SURVEY_GAP: Duration = Duration::from_secs(5);
+/// The least time between two surveys.
+pub(crate) const WHEN_SERVED: Duration = Duration::from_secs(60);
+pub(crate) const AFTER_A_FAILURE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Route {
     pub link: Link,
@@ -33,27 +35,27 @@ pub(crate) struct Routes {
     /// The preferred site first, and otherwise shuffled, so that clients spread over the nodes.
     list: RwLock<Arc<[Arc<Route>]>>,
     cluster: Mutex<Cluster>,
-    next_survey: Mutex<Instant>,
+    surveyed: Mutex<Instant>,
 }
 
 impl Routes {
     pub fn new(cluster: &Cluster, caller: Caller, site: Option<Site>) -> Result<Self, cluster::Error> {
         let list = arrange(Endpoint::all(cluster, caller)?, site, &[]).into();
-        Ok(Self { caller, site, list, cluster: cluster.clone().into(), next_survey: Instant::now().into() })
+        Ok(Self { caller, site, list, cluster: cluster.clone().into(), surveyed: Instant::now().into() })
     }
 
     pub fn all(&self) -> Arc<[Arc<Route>]> {
         self.list.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Asks `informant` in the background, unless somebody was asked lately.
-    pub fn survey(self: &Arc<Self>, informant: &Endpoint) {
-        let mut next = self.next_survey.lock().unwrap_or_else(PoisonError::into_inner);
-        if *next <= Instant::now() {
-            *next = Instant::now() + SURVEY_GAP;
+    /// Asks `informant` in the background, unless somebody was asked within `gap`.
+    pub fn survey(self: &Arc<Self>, informant: &Endpoint, gap: Duration) {
+        let mut surveyed = self.surveyed.lock().unwrap_or_else(PoisonError::into_inner);
+        if surveyed.elapsed() >= gap {
+            *surveyed = Instant::now();
             let (routes, informant) = (self.clone(), informant.clone());
             tokio::spawn(async move {
-                if let Ok(Reply::Status(status)) = informant.ask(Call::Status, SURVEY_GAP).await {
+                if let Ok(Reply::Status(status)) = informant.ask(Call::Status, AFTER_A_FAILURE).await {
                     // The old routes are no worse than they were.
                     let _ = routes.follow(&status);
                 }

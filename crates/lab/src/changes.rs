@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 use crate::control::{CLUSTER_FILE, end, wait_until};
 use crate::process::Process;
 use crate::state::State;
-use crate::{Lab, Machine, Target, Watch};
+use crate::{Lab, Machine, Target};
 
 const FAREWELL: Duration = Duration::from_secs(5);
 
@@ -27,17 +27,7 @@ impl Lab {
         *next.replacements.entry(machine).or_default() += 1;
         let (name, api, peer) =
             (machine.name(), next.api(machine).to_string(), next.peer(machine).to_string());
-        let runtime = Runtime::new()?;
-        // The cluster refuses to replace a machine whose death it has yet to notice.
-        let is_missed = |status: &Status| {
-            let is_led = status.partitions.iter().all(|it| it.leader.as_ref().is_some_and(|it| *it != name));
-            is_led && status.nodes.iter().any(|node| node.name == name && !node.up)
-        };
-        let watch = Watch::start(&cluster)?;
-        wait_until(FAREWELL, || {
-            Some(watch.views()).is_some_and(|all| all.len() > 1 && all.iter().all(is_missed))
-        });
-        runtime.block_on(machines::replace(&mut cluster, &name, api, peer))?;
+        Runtime::new()?.block_on(machines::replace(&mut cluster, &name, api, peer))?;
         let data = &cluster.node(&name)?.data;
         fs::rename(data, self.remains(machine).join("data")).context("cannot set the old disk aside")?;
         self.rewire(|state| state.replacements = next.replacements)?;

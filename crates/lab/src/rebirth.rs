@@ -28,7 +28,7 @@ impl Lab {
         }
         let _turn = self.lock()?;
         let state = match predecessor {
-            Some(_) => State::load(&self.folder)?,
+            Some(_) => State { replacements: [].into(), ..State::load(&self.folder)? },
             None => State::new(Roster::USUAL, Ports::find_free()?),
         };
         let (file, nodes) = (self.cluster_file(), node_plans(&state));

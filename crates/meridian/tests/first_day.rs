@@ -266,3 +266,40 @@ fn a_mistake_gets_a_clear_error() {
     desk.refuses("node --name a1 --data prod/ca.pem/data", "cannot use the data folder");
     desk.refuses("certs issue --member 7 --request prod/ca.pem", "cannot read the certificate request");
 }
+
+/// No relay stands between these machines, so they find each other only by what the cluster tells them.
+#[test]
+fn machines_are_replaced_added_and_removed_as_the_guide_says() {
+    let mut desk = Desk::init();
+    desk.start_all();
+    let network = desk.init.rsplit_once(' ').unwrap().1.trim_end_matches(".7").to_owned();
+    let await_status = |desk: &Desk, is_so: &dyn Fn(&Value) -> bool| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !is_so(&desk.run("status").1) {
+            assert!(Instant::now() < deadline, "{}", desk.run("status").1);
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    };
+    let is_whole = |status: &Value| status["mode"] == "normal" && status["waiting_for"] == json!([]);
+    let bring_in = |desk: &mut Desk, name: &str, words: &str| {
+        let (status, report) = desk.run(&format!("machines {words}"));
+        assert_eq!(status, 0, "{report}");
+        let _ = fs::remove_file(desk.path(&format!("prod/parcels/{name}.tar")));
+        let _ = fs::remove_dir_all(desk.path(name));
+        assert_eq!(desk.run(&format!("pack {name}")).0, 0);
+        desk.install(name);
+        desk.start(name);
+        await_status(desk, &is_whole);
+    };
+
+    await_status(&desk, &is_whole);
+    for (place, host) in [(4, 15), (6, 17)] {
+        desk.processes[place].kill().and_then(|()| desk.processes[place].wait()).unwrap();
+        let name = MACHINES[place];
+        bring_in(&mut desk, name, &format!("replace {name} --at {network}.{host}"));
+    }
+    bring_in(&mut desk, "b4", &format!("add b4 --site b --at {network}.8"));
+    assert_eq!(desk.run("machines remove b3").0, 0);
+    assert_eq!(desk.processes[5].wait().unwrap().code(), Some(2), "it ends by itself");
+    await_status(&desk, &is_whole);
+}

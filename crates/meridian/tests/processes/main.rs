@@ -10,6 +10,7 @@ mod fuzzing;
 mod harness;
 mod kills;
 mod line;
+mod machines;
 mod mistakes;
 mod monitoring;
 mod office;
