@@ -33,6 +33,8 @@ pub enum ChangeRefused {
     StillNeeded { name: String, group: u16 },
     #[error("there is already a machine named {0}")]
     NameTaken(String),
+    #[error("{0} has that address already")]
+    AddressTaken(String),
     #[error("the cluster is full: it may have up to {NODES_MAX} nodes")]
     Full,
     #[error("a cluster always has one witness: it can be replaced, and not removed")]
@@ -85,6 +87,14 @@ impl Change {
                 (node, Machine { leaving: true, ..machine })
             }
         };
+        let hosts =
+            |it: &Machine| it.address.clone().into_iter().flat_map(|address| [address.api, address.peer]);
+        let clashes = |other: &&Machine| {
+            other.name != machine.name && hosts(other).any(|it| hosts(&machine).any(|own| own == it))
+        };
+        if let Some(other) = next.machines.values().find(clashes) {
+            return Err(ChangeRefused::AddressTaken(other.name.clone()));
+        }
         next.machines.insert(node, machine);
         Ok(next)
     }

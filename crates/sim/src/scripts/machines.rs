@@ -21,6 +21,8 @@ scripts![
     replaced_node_returns_to_peers_with_old_disks,
     machine_that_a_partition_waits_for_is_not_replaced,
     two_operators_replace_one_machine_at_two_leaders,
+    whole_site_is_replaced_while_the_other_serves_alone,
+    site_is_declared_lost_in_the_middle_of_a_move,
     site_fails_in_the_middle_of_a_move,
     link_is_cut_in_the_middle_of_a_move,
     power_fails_at_every_step_of_a_move,
@@ -105,6 +107,33 @@ fn two_operators_replace_one_machine_at_two_leaders(world: &mut World) {
     let made = [&first, &second].map(|change| change.is_made(&world.topology));
     check!(made == [answer.is_err(), answer.is_ok()], "{made:?} are made, and the second heard {answer:?}");
     check!(insist(world, &first).is_ok() == made[0], "the first is not told the truth");
+    let winner = world.topology.machine(B3.id()).and_then(|it| it.address.clone());
+    let address = winner.expect("a replacement has an address");
+    let twin = Change::Add { name: "a4".into(), site: Site::A, address };
+    check!(
+        insist(world, &twin) == Err(ChangeRefused::AddressTaken("b3".into())),
+        "two machines share an address"
+    );
+}
+
+fn whole_site_is_replaced_while_the_other_serves_alone(world: &mut World) {
+    world.kill(B);
+    world.expect_voters(A);
+    [B1, B2, B3].into_iter().for_each(|node| replace(world, node));
+    world.await_that("the new site votes", World::is_normal);
+    world.kill(A);
+    world.expect_service();
+}
+
+fn site_is_declared_lost_in_the_middle_of_a_move(world: &mut World) {
+    begin_moves(world);
+    world.kill(B | W);
+    world.settle();
+    let declared = world.declare_lost(B | W);
+    world.require(&format!("the loss is declared: {declared:?}"), declared.is_ok());
+    world.expect_service();
+    [W, B1, B2, B3].into_iter().for_each(|node| replace(world, node));
+    expect_removal(world);
 }
 
 fn site_fails_in_the_middle_of_a_move(world: &mut World) {
