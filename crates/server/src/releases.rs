@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use service::Status;
+use service::{Duty, Status};
 
 use crate::hello::Release;
 
@@ -33,6 +33,8 @@ impl Releases {
             let Some(release) = own.or_else(|| releases.get(&node.name).cloned()) else { continue };
             if let Some(why) = release.mismatch().filter(|_| !node.up) {
                 status.waiting_for.insert(0, format!("{} to run a release that fits: {why}", node.name));
+                // Its goodbye is the last that the node has heard, but it has started since.
+                node.duty = if node.duty == Duty::Stopped { Duty::Serving } else { node.duty };
             }
             (node.release, node.protocol) = (Some(release.name), Some(release.protocol));
         }
