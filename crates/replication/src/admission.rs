@@ -62,6 +62,12 @@ fn marker(cluster: &Cluster, group: GroupId) -> Option<Position> {
 fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
     let founded = cluster.data_reports(group).map(|(_, report)| report).filter(|report| report.founded);
     let newest = founded.max_by_key(|report| (report.durable, report.committed))?;
+    // After a loss the voters follow from the members, and any survivor may know of a move that has changed them.
+    let is_unheard =
+        |node| node != cluster.me && !cluster.declaration.lost.has(node) && cluster.peer(node).ping.is_none();
+    if newest.refounding && cluster.topology.nodes().any(is_unheard) {
+        return None;
+    }
     let answers = || cluster.live_reports(newest.possible_voters, group);
     let floor = answers().map(|(_, report)| report.durable).max()?;
     // A witness that is ahead of every replica in sight knows of a log that is out of sight.

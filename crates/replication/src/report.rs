@@ -30,6 +30,8 @@ pub struct Report {
     /// Whether it can acknowledge nothing until it has fetched one.
     pub stranded: bool,
 
+    /// Whether its voters are those of a declaration of loss that its log has yet to commit.
+    pub refounding: bool,
     pub voters: Voters,
     pub possible_voters: NodeSet,
     /// The epoch of the newest `Close` in its log, and of the newest that is committed.

@@ -93,16 +93,15 @@ impl World<'_> {
     }
 
     fn leaders_are_spread(&self) -> bool {
-        if self.topology.version() > 0 {
-            let is_first =
-                |it| self.topology.replicas(group(it)).chunks(3).any(|site| Some(site[0]) == self.leader(it));
-            return self.partitions().all(is_first);
-        }
         let leaders: Option<Vec<_>> = self.partitions().map(|partition| self.leader(partition)).collect();
         leaders.is_some_and(|leaders| {
             let led_in = |site: Nodes| leaders.iter().filter(|&&leader| site.has(leader)).count();
+            let are_distinct = Nodes::from_iter(leaders.iter().copied()).count() == leaders.len();
+            // Moves even out the replicas, and may leave a machine with two leaders.
+            let is_first =
+                |it| self.topology.replicas(group(it)).chunks(3).any(|site| Some(site[0]) == self.leader(it));
             led_in(A).abs_diff(led_in(B)) <= 1
-                && Nodes::from_iter(leaders.iter().copied()).count() == leaders.len()
+                && if self.topology.version() == 0 { are_distinct } else { self.partitions().all(is_first) }
         })
     }
 

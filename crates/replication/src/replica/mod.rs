@@ -173,6 +173,7 @@ impl Replica {
             backlog: self.backlog(),
             fetching: self.catch_up.fetching.unwrap_or(0),
             stranded: self.catch_up.needs.is_some(),
+            refounding: self.is_refounding(cluster),
             voters: self.facts.voters,
             possible_voters,
             closing: self.logged_facts().closed,

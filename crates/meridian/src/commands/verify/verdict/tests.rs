@@ -1,4 +1,3 @@
-
 use ledger::{Balance, Command, Opening, Origin, Partition, Placement, Proof};
 
 use super::super::finding::Kind;
