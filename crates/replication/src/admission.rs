@@ -70,6 +70,8 @@ fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
     }
     let answers = || cluster.live_reports(newest.possible_voters, group);
     let floor = answers().map(|(_, report)| report.durable).max()?;
+    // After a restore, a spare may be the only one with the ledger. Empty voters must not found another.
+    let floor = floor.max(newest.committed.min(Position::RESTORED));
     // A witness that is ahead of every replica in sight knows of a log that is out of sight.
     (answers().count() == newest.possible_voters.len() as usize && floor <= newest.durable).then_some(floor)
 }

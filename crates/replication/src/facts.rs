@@ -23,6 +23,8 @@ pub struct Position {
 impl Position {
     /// Where every log starts.
     pub const ORIGIN: Self = Self { term: 1, index: 1 };
+    /// Where a restored one does. Every log that holds anything is at least here.
+    pub(crate) const RESTORED: Self = Self { term: 1, index: 2 };
 
     pub(crate) fn of(entry: &Entry) -> Self {
         Self { term: entry.term, index: entry.index }
@@ -132,7 +134,7 @@ impl Applied {
 
     /// Where the log of a restored group starts. It is past the origin, so an empty disk must fetch a checkpoint.
     pub fn restored(topology: &Topology, group: GroupId) -> Self {
-        Self { index: Position::ORIGIN.index + 1, ..Self::origin(topology.members(group)) }
+        Self { index: Position::RESTORED.index, ..Self::origin(topology.members(group)) }
     }
 
     /// One that knows nothing but an index, for testing code that only stores it.

@@ -116,6 +116,32 @@ fn an_old_node_cannot_join_the_restored_cluster_and_an_empty_one_gets_the_restor
     room.succeed("verify --cluster lab.json");
 }
 
+/// The one node is only a spare in two of the partitions, whose voters are all empty.
+#[test]
+fn empty_nodes_copy_the_restored_ledger_from_the_one_that_has_it_and_never_found_another() {
+    let room = Room::new();
+    room.succeed("lab up --dir . --sample 100");
+    room.succeed(TAKE);
+    let checked = backup::Folder::new(&room.folder().join("backups")).check(1, &|_| ()).unwrap();
+    room.lab().restore_backup(checked, &|_| ()).unwrap();
+    for node in ["a", "b1", "b3"] {
+        room.succeed(&format!("lab wipe {node} --dir ."));
+    }
+    room.succeed("lab start all --dir .");
+    for account in 1..=100 {
+        let answer = https(
+            &room.cluster(),
+            Caller::Operator,
+            "a1",
+            &format!("GET /v1/accounts/{account}"),
+            &Value::Null,
+        );
+        assert_eq!(answer.unwrap().0, 200, "account {account}");
+    }
+    room.succeed("lab up --dir .");
+    room.succeed("verify --cluster lab.json");
+}
+
 #[test]
 fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
     let room = three_banks();
