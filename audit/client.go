@@ -27,10 +27,11 @@ var began = time.Now()
 
 func now() int64 { return began.UnixNano() + int64(time.Since(began)) }
 
-type Node struct{ Name, Site, API, Data string }
+type Node struct{ Name, Site, API, Peer, Data, Cert, Key string }
 
 type Client struct {
-	nodes   []Node // without the witness
+	*Directory
+	backup  int // the one that this cluster was restored from, if any
 	callers map[int]*http.Client
 	serials map[int]string
 	giveUp  time.Time
@@ -41,9 +42,32 @@ type Client struct {
 
 type clusterFile struct {
 	CA       string
-	Operator struct{ Cert, Key string }
-	Members  map[int]struct{ Cert, Key string }
+	Operator Credentials
+	Members  map[int]Credentials
 	Nodes    []Node
+}
+
+type Credentials struct{ Cert, Key string }
+
+func (f clusterFile) node(name string) Node {
+	return f.Nodes[slices.IndexFunc(f.Nodes, func(it Node) bool { return it.Name == name })]
+}
+
+func (f clusterFile) credentials(who int) Credentials {
+	if who == operator {
+		return f.Operator
+	}
+	return f.Members[who]
+}
+
+// tlsConfig trusts the cluster's authority, and shows the certificate if there is one.
+func tlsConfig(path string, files Credentials) *tls.Config {
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(must(os.ReadFile(beside(path, readClusterFile(path).CA))))
+	if files.Cert != "" {
+		config.Certificates = []tls.Certificate{must(tls.LoadX509KeyPair(beside(path, files.Cert), beside(path, files.Key)))}
+	}
+	return config
 }
 
 func readClusterFile(path string) (cluster clusterFile) {
@@ -61,19 +85,15 @@ func beside(file, path string) string {
 func connect(path string, record io.Writer) *Client {
 	cluster := readClusterFile(path)
 	c := &Client{callers: map[int]*http.Client{}, serials: map[int]string{}, record: bufio.NewWriter(record)}
-	c.nodes = slices.DeleteFunc(cluster.Nodes, func(node Node) bool { return node.Site == "witness" })
-	authority := x509.NewCertPool()
-	authority.AppendCertsFromPEM(must(os.ReadFile(beside(path, cluster.CA))))
-	cluster.Members[operator] = cluster.Operator
+	c.Directory = readDirectory(path)
 	for _, who := range append([]int{operator}, everyMember...) {
-		files, found := cluster.Members[who]
-		if !found {
+		if cluster.credentials(who).Cert == "" {
 			check(fmt.Errorf("%s has no certificate for member %d: see `meridian certs issue`", path, who))
 		}
-		pair := must(tls.LoadX509KeyPair(beside(path, files.Cert), beside(path, files.Key)))
-		c.serials[who] = fmt.Sprintf("%032X", pair.Leaf.SerialNumber)
+		config := tlsConfig(path, cluster.credentials(who))
+		c.serials[who] = fmt.Sprintf("%032X", config.Certificates[0].Leaf.SerialNumber)
 		c.callers[who] = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{
-			TLSClientConfig:     &tls.Config{RootCAs: authority, Certificates: []tls.Certificate{pair}},
+			TLSClientConfig:     config,
 			ForceAttemptHTTP2:   who%2 == 1,
 			HTTP2:               &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: time.Second},
 			DialContext:         (&net.Dialer{Timeout: time.Second}).DialContext,
@@ -84,7 +104,7 @@ func connect(path string, record io.Writer) *Client {
 	return c
 }
 
-func (c *Client) anyNode() string { return pick(c.nodes).Name }
+func (c *Client) anyNode() string { return pick(c.nodes()) }
 
 // across returns a node of the other site.
 func (c *Client) across(node string) string {
@@ -151,16 +171,42 @@ func (c *Client) note(call *Call) {
 	must(c.record.WriteString(line))
 }
 
+// sendBatch makes one attempt at several of one member's transfers, and records each by itself.
+func (c *Client) sendBatch(transfers []Call, anyOrder bool, node string) (allFinal bool) {
+	batch := Call{Kind: "batch", Who: transfers[0].Who}
+	var bodies []string
+	for _, transfer := range transfers {
+		_, body := transfer.request()
+		bodies = append(bodies, body)
+	}
+	batch.Ask.Body = fmt.Sprintf(`{"transfers":[%s],"any_order":%v}`, strings.Join(bodies, ","), anyOrder)
+	answer, allFinal := c.exchange(batch, node), true
+	for i, transfer := range transfers {
+		transfer.Label, transfer.Node, transfer.Sent, transfer.Answered = "batch", node, answer.Sent, answer.Answered
+		if answer.HTTP == 200 {
+			transfer.HTTP, transfer.Unreadable = 200, "the batch has too few results"
+		}
+		if i < len(answer.Got.Results) {
+			if json.Unmarshal(answer.Got.Results[i], &transfer.Got) == nil {
+				transfer.Unreadable = ""
+			}
+			transfer.HTTP = append(statuses[transfer.Got.Outcome], 500)[0]
+		}
+		c.note(&transfer)
+		allFinal = allFinal && transfer.final()
+	}
+	return allFinal
+}
+
 func (c *Client) exchange(call Call, node string) *Call {
 	path, body := call.request()
 	method := http.MethodPost
 	if body == "" {
 		method = http.MethodGet
 	}
-	address := c.nodes[slices.IndexFunc(c.nodes, func(it Node) bool { return it.Name == node })].API
-	request := must(http.NewRequest(method, "https://"+address+path, strings.NewReader(body)))
+	request := must(http.NewRequest(method, "https://"+c.address(node)+path, strings.NewReader(body)))
 	request.Header.Set("Content-Type", "application/json")
-	call.Node, call.Sent = node, now()
+	call.Backup, call.Node, call.Sent = c.backup, node, now()
 	if response, err := c.callers[call.Who].Do(request); err == nil {
 		defer response.Body.Close()
 		if text, err := io.ReadAll(response.Body); err == nil {
@@ -216,7 +262,9 @@ func (c *Call) request() (path, body string) {
 	case "log":
 		return f("/v1/audit?after=%d", ask.After), ""
 	case "policy":
-		return "/v1/policy", ask.Policy
+		return "/v1/policy", ask.Body
+	case "batch":
+		return "/v1/transfers/batch", ask.Body
 	}
 	panic("no such call: " + c.Kind)
 }

@@ -49,11 +49,13 @@ type Driver struct {
 	repeating  sync.WaitGroup
 }
 
-func drive(clusterFile, dir string, length time.Duration) {
+// drive asks for everything again once the traffic has ended and `calm` has returned.
+func drive(clusterFile, dir string, length time.Duration, calm func()) {
 	record := must(os.OpenFile(filepath.Join(dir, callsFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
 	d := &Driver{Client: connect(clusterFile, record), tag: rand.Uint32(), repeats: make(chan Call, 1<<16)}
 	d.until = time.Now().Add(length)
 	d.giveUp = d.until.Add(grace)
+	defer d.keepCurrent()()
 	for range 96 {
 		go func() {
 			for call := range d.repeats {
@@ -64,11 +66,14 @@ func drive(clusterFile, dir string, length time.Duration) {
 	}
 	var readers sync.WaitGroup
 	for _, member := range everyMember[:len(banks)+1] {
-		readers.Go(func() { d.follow(member, "live", 1+rand.IntN(1000)) })
+		readers.Go(func() { d.follow(member, "live", "", 1+rand.IntN(1000)) })
 	}
 	d.cast()
+	d.repeat(8*time.Second, func() { d.backUp(dir) })
+	d.repeat(15*time.Second, func() { d.verify("") })
 	d.actors.Wait()
 	d.repeating.Wait()
+	calm()
 
 	fmt.Fprintf(os.Stderr, "asking again for all %d IDs, and for every balance and feed\n", len(d.remembered))
 	d.repeating.Add(len(d.remembered))
@@ -78,13 +83,14 @@ func drive(clusterFile, dir string, length time.Duration) {
 	d.repeating.Wait()
 	d.lastCutoff.Store(int64(d.insist(d.newCutoff(), d.anyNode()).Got.Cutoff))
 	for _, member := range everyMember[:len(banks)+1] {
-		readers.Go(func() { d.follow(member, "afterwards", 1000) })
+		readers.Go(func() { d.follow(member, "afterwards", "", 1000) })
 	}
-	for _, node := range d.nodes {
-		readers.Go(func() { d.readEverything(node.Name) })
+	for _, node := range d.nodes() {
+		readers.Go(func() { d.readEverything(node) })
 	}
 	d.readAuditLog()
 	readers.Wait()
+	d.verify("last")
 	d.pending.Wait()
 	check(d.record.Flush())
 	check(record.Close())
@@ -103,7 +109,9 @@ func (d *Driver) cast() {
 		}
 		return group
 	}
-	nearLimits(6, 8, banks...)
+	crowd := nearLimits(6, 8, banks...)
+	d.repeat(200*time.Millisecond, func() { d.payInBatch(crowd) })
+	d.repeat(50*time.Millisecond, func() { d.callTheDead(rich, sink) })
 	for range 8 {
 		nearLimits(2, 1, pick(banks), pick(banks))
 	}
@@ -112,6 +120,7 @@ func (d *Driver) cast() {
 	}
 	for range 2 {
 		d.repeat(5*time.Millisecond, func() { d.fill(rich, sink) })
+		d.repeat(40*time.Millisecond, d.relayInBatch())
 		d.repeat(400*time.Millisecond, d.brim())
 		d.repeat(300*time.Millisecond, func() { d.closeUnderFire(rich) })
 		d.repeat(time.Second, func() { d.takeCutoff(rich, sink) })

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// What a relay passes on. No other payment has this amount.
-const baton = 12345
+// What the relays pass on. No other payment has these amounts.
+const baton, batchedBaton = 12345, 54321
 
 func (d *Driver) payment(from, to Account, amount int64) Call {
 	ask := Ask{ID: d.newID(), Debit: from.number, Credit: to.number, Amount: amount}
@@ -91,6 +91,22 @@ func (d *Driver) trade(group []Account) {
 	}
 }
 
+// payInBatch sends one batch, with a repeat and a conflict in it, and then asks for each transfer by itself.
+func (d *Driver) payInBatch(group []Account) {
+	from, node := group[0], d.anyNode()
+	var batch []Call
+	for range 1 + rand.IntN(12) {
+		batch = append(batch, d.payment(from, pick(group[1:]), 1+rand.Int64N(200)))
+	}
+	batch = append(batch, pick(batch), pick(batch))
+	batch[len(batch)-1].Ask.Amount++
+	d.sendBatch(batch, rand.IntN(2) == 0, node)
+	d.glance(read(from), d.across(node))
+	for _, payment := range batch {
+		d.order(payment, d.anyNode())
+	}
+}
+
 // relay passes all the money of a ring from each account to the next. Every payment spends a credit that was
 // acknowledged an instant before, and every question beside it has few right answers.
 func (d *Driver) relay() func() {
@@ -112,6 +128,22 @@ func (d *Driver) relay() func() {
 			question, at := pick([]Call{question, lookup(to.member, answer.Ask.ID)}), d.across(answer.Node)
 			d.pending.Go(func() { d.send(question, at) })
 		}
+	}
+}
+
+// relayInBatch sends a whole lap as one batch, so each payment spends what the one before it brings.
+func (d *Driver) relayInBatch() func() {
+	member := pick(banks)
+	ring := []Account{d.open(member, batchedBaton, 0), d.open(member, 0, 0), d.open(member, 0, 0), d.open(member, 0, 0)}
+	return func() {
+		var lap []Call
+		for i, from := range ring {
+			lap = append(lap, d.payment(from, ring[(i+1)%len(ring)], batchedBaton))
+		}
+		for !d.sendBatch(lap, false, d.anyNode()) && time.Now().Before(d.giveUp) {
+			time.Sleep(20 * time.Millisecond)
+		}
+		d.order(pick(lap), d.anyNode())
 	}
 }
 
@@ -148,9 +180,9 @@ func (d *Driver) brim() func() {
 	}
 }
 
-// follow reads a feed from its beginning, each page at the other site, until it is complete through the last cut-off.
-func (d *Driver) follow(member int, name string, pageSize int) {
-	call := Call{Kind: "feed", Label: name, Who: member, Ask: Ask{Member: member}}
+// follow reads a feed from a cursor, each page at the other site, until it is complete through the last cut-off.
+func (d *Driver) follow(member int, name, cursor string, pageSize int) {
+	call := Call{Kind: "feed", Label: name, Who: member, Ask: Ask{Member: member, Cursor: cursor}}
 	for node := d.anyNode(); time.Now().Before(d.giveUp); {
 		call.Ask.PageSize = pick([]int{1 + rand.IntN(8), pageSize, 1000})
 		page := d.turnPage(call, node)

@@ -102,14 +102,14 @@ func (d *Driver) restrict() {
 	limited, revoked := read(d.open(limitedMember, 0, 0)), read(d.open(revokedMember, 0, 0))
 	policy := fmt.Sprintf(`{"revoke":[%q],"limits":{"%d":{"reads_per_s":%d}}}`,
 		d.serials[revokedMember], limitedMember, readsAllowedASecond)
-	for _, node := range d.nodes {
-		d.send(revoked, node.Name)
+	for _, node := range d.nodes() {
+		d.send(revoked, node)
 	}
-	for _, node := range d.nodes {
-		d.send(Call{Kind: "policy", Ask: Ask{Policy: policy}}, node.Name)
+	for _, node := range d.nodes() {
+		d.send(Call{Kind: "policy", Ask: Ask{Body: policy}}, node)
 	}
-	for _, node := range d.nodes {
-		d.repeat(time.Second/readsAllowedASecond/4, func() { d.send(limited, node.Name) })
-		d.repeat(40*time.Millisecond, func() { d.send(revoked, node.Name) })
+	for _, node := range d.nodes() {
+		d.repeat(time.Second/readsAllowedASecond/4, func() { d.send(limited, node) })
+		d.repeat(40*time.Millisecond, func() { d.send(revoked, d.anyNode()) })
 	}
 }

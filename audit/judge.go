@@ -37,15 +37,27 @@ type Fate struct {
 	sent, acked int64
 }
 
-func judge(calls []*Call, cuts []Cut) *Verdict {
-	v := &Verdict{
+func newVerdict() *Verdict {
+	return &Verdict{
 		broken: map[string][]string{}, counts: map[string]int{}, judged: map[string]int{}, misses: map[string]int{},
 		byKind: map[string][]*Call{}, books: map[uint64]*Book{}, fates: map[key]*Fate{},
 		members: map[int]*Timeline[bool]{},
 	}
+}
+
+func judge(calls []*Call, cuts []Cut) *Verdict {
+	return judgeQuickly(calls, cuts).judgeLinearizability()
+}
+
+// judgeQuickly applies every rule that needs no search.
+func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
+	v := newVerdict()
 	for _, call := range calls {
-		v.byKind[call.Kind] = append(v.byKind[call.Kind], call)
-		v.counts["calls: "+call.Kind]++
+		v.byKind[call.kind()] = append(v.byKind[call.kind()], call)
+		v.counts["calls: "+call.kind()]++
+		if call.Label == "batch" && call.HTTP == 200 {
+			v.counts["transfers answered in batches"]++
+		}
 		v.judgeShape(call)
 	}
 	v.openBooks()
@@ -60,6 +72,8 @@ func judge(calls []*Call, cuts []Cut) *Verdict {
 	v.judgeChanges()
 	v.judgeAuditLog()
 	v.judgePolicy()
+	v.judgeUpkeep(cuts)
+	v.judgeRestores()
 	return v
 }
 
@@ -71,6 +85,14 @@ func (v *Verdict) require(holds bool, rule string, evidence ...any) bool {
 		}
 	}
 	return holds
+}
+
+// with adds a verdict on other rules.
+func (v *Verdict) with(other *Verdict) *Verdict {
+	maps.Copy(v.judged, other.judged)
+	maps.Copy(v.misses, other.misses)
+	maps.Copy(v.broken, other.broken)
+	return v
 }
 
 func (v *Verdict) print() bool {
@@ -96,9 +118,6 @@ func (v *Verdict) judgeShape(c *Call) {
 	}
 	sound := c.Unreadable == "" && (c.HTTP == 200 || c.Got.Reason != "" && c.Got.Message != "")
 	if c.Kind == "transfer" {
-		statuses := map[string][]int{
-			"settled": {200}, "declined": {200}, "conflict": {409}, "invalid": {400}, "forbidden": {403}, "retry": {429, 503},
-		}
 		sound = sound && c.Got.ID == c.Ask.ID && slices.Contains(statuses[c.Got.Outcome], c.HTTP)
 	}
 	v.require(sound && (c.HTTP != 429 || c.RetryAfter != ""), "API: an answer has its status and its fields", c)
@@ -138,6 +157,9 @@ func (v *Verdict) judgeIDs(cuts []Cut) {
 		v.fates[id] = v.judgeID(calls)
 	}
 	for i, cut := range cuts {
+		if cut.Out != "" {
+			continue
+		}
 		served := map[string]int{}
 		for _, c := range v.byKind["transfer"] {
 			if c.HTTP == 200 && c.Sent > cut.From && c.Answered < cut.To {

@@ -100,6 +100,9 @@ func (v *Verdict) judgeTransfers() {
 		if !id.isTransfer || f.acked == never {
 			continue
 		}
+		if f.Ask.Amount == batchedBaton {
+			v.require(f.Got.Outcome == "settled", "batch: each transfer sees those before it", f)
+		}
 		debit, credit := v.books[f.Ask.Debit], v.books[f.Ask.Credit]
 		either := func(status string) bool { return v.mayBe(status, debit, f) || v.mayBe(status, credit, f) }
 		reasonIsTrue := false

@@ -144,16 +144,15 @@ func (v *Verdict) judgeAuditLog() {
 }
 
 func (v *Verdict) judgePolicy() {
-	inForce := map[string]int64{}
+	inForce, everywhere := map[string]int64{}, int64(0)
 	for _, c := range v.byKind["policy"] {
 		if v.require(c.HTTP == 200, "policy: every node takes it", c) {
-			inForce[c.Node] = c.Answered
+			inForce[c.Node], everywhere = c.Answered, max(everywhere, c.Answered)
 		}
 	}
 	served, last := map[string]int{}, map[string]int64{}
 	for _, c := range v.byKind["read"] {
-		since, found := inForce[c.Node]
-		if !found || c.Sent < since {
+		if c.Sent < cmp.Or(inForce[c.Node], everywhere) {
 			continue
 		}
 		if c.Who == revokedMember {

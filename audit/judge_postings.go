@@ -10,6 +10,12 @@ import (
 	"sort"
 )
 
+// A leg is one side of a transfer, or a funding.
+type leg struct {
+	id      string
+	account uint64
+}
+
 func (v *Verdict) fateOf(p Posting) *Fate { return v.fates[key{!p.Funding, p.Transfer}] }
 
 func (v *Verdict) judgeFeeds() {
@@ -49,10 +55,6 @@ func (v *Verdict) judgeFeeds() {
 
 // judgeFeed takes one reader's pages in order, and returns the postings of each account.
 func (v *Verdict) judgeFeed(pages []*Call, isFirstReader bool) map[uint64][]Posting {
-	type leg struct {
-		id      string
-		account uint64
-	}
 	got, seen, complete := map[uint64][]Posting{}, map[leg]bool{}, 0
 	for _, page := range pages {
 		v.require(len(page.Got.Postings) <= page.Ask.PageSize, "API: an answer has its status and its fields", page)

@@ -4,12 +4,10 @@ package main
 // normal by itself before the next.
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,30 +17,35 @@ import (
 // The way back can be held down for 32 s.
 const recoveryMax = 90 * time.Second
 
+const accountsHeader = "account,member,opening_balance,overdraft_limit\n"
+
 type Lab struct {
-	program, dir string
-	faults       *os.File
-	dice         *rand.Rand
+	*Verdict  // on what is seen here, and is no part of the record
+	dir       string
+	faults    *os.File
+	dice      *rand.Rand
+	newcomers int
 }
 
 type clusterStatus struct {
-	Mode  string
-	Nodes []struct {
-		Up, Ready bool
-	}
+	Mode       string
+	Nodes      []nodeStatus
 	Partitions []struct{ Leader string }
 }
 
-func startLab(program, dir string, seed uint64) *Lab {
+type nodeStatus struct {
+	Name      string
+	Up, Ready bool
+}
+
+// startLab takes the rows of a file of accounts. A member gets its certificate with its first account.
+func startLab(dir, accounts string) *Lab {
+	check(os.MkdirAll(dir, 0o755))
 	faults := must(os.Create(filepath.Join(dir, faultsFile)))
-	lab := &Lab{program, filepath.Join(dir, "lab"), faults, rand.New(rand.NewPCG(seed, 0))}
-	// A member gets its certificate with its first account. The background load uses members 1 to 140.
-	accounts := "account,member,opening_balance,overdraft_limit\n"
-	for member := 1; member <= revokedMember; member++ {
-		accounts += fmt.Sprintf("%d,%d,0,0\n", member, member)
-	}
+	lab := &Lab{Verdict: newVerdict(), dir: filepath.Join(dir, "lab"), faults: faults, dice: rand.New(rand.NewPCG(*seed, 0))}
 	csv := filepath.Join(dir, "accounts.csv")
-	check(os.WriteFile(csv, []byte(accounts), 0o644))
+	check(os.WriteFile(csv, []byte(accountsHeader+accounts), 0o644))
+	cleanUp = func() { meridian("lab", "down", "--dir", lab.dir) }
 	lab.do("up", "--accounts", csv)
 	return lab
 }
@@ -50,18 +53,26 @@ func startLab(program, dir string, seed uint64) *Lab {
 func (l *Lab) file() string { return filepath.Join(l.dir, "lab.json") }
 
 func (l *Lab) do(words ...string) {
-	l.log(words...)
-	command := exec.Command(l.program, slices.Concat([]string{"lab"}, words, []string{"--dir", l.dir})...)
-	if output, err := command.CombinedOutput(); err != nil {
-		check(fmt.Errorf("%v: %w: %s", command, err, output))
+	if ending := l.try(words...); ending.Status != 0 {
+		check(fmt.Errorf("lab %v: %v", words, ending))
 	}
+}
+
+func (l *Lab) try(words ...string) Ending {
+	l.log(words...)
+	return meridian(slices.Concat([]string{"lab"}, words, []string{"--dir", l.dir})...)
+}
+
+// command runs one of the operator's.
+func (l *Lab) command(words ...string) Ending {
+	l.log(words...)
+	return meridian(append(words, "--cluster", l.file())...)
 }
 
 func (l *Lab) log(words ...string) { must(fmt.Fprintln(l.faults, now(), strings.Join(words, " "))) }
 
 func (l *Lab) status() (seen clusterStatus) {
-	output, _ := exec.Command(l.program, "status", "--json", "--cluster", l.file()).Output()
-	json.Unmarshal(output, &seen)
+	json.Unmarshal([]byte(meridian("status", "--json", "--cluster", l.file()).Output), &seen)
 	return seen
 }
 
@@ -69,7 +80,7 @@ func (l *Lab) status() (seen clusterStatus) {
 func (l *Lab) leader() (string, bool) {
 	for since := time.Now(); time.Since(since) < recoveryMax; time.Sleep(100 * time.Millisecond) {
 		seen := l.status()
-		absent := slices.ContainsFunc(seen.Nodes, func(it struct{ Up, Ready bool }) bool { return !it.Up || !it.Ready })
+		absent := slices.ContainsFunc(seen.Nodes, func(it nodeStatus) bool { return !it.Up || !it.Ready })
 		if seen.Mode == "normal" && !absent {
 			if leader := seen.Partitions[l.dice.IntN(len(seen.Partitions))].Leader; leader != "" {
 				return leader, true
@@ -101,14 +112,14 @@ func (l *Lab) cutLink(mayServe string, cuts ...[]string) {
 	l.do("heal")
 }
 
-func (l *Lab) rollBack(name string) {
-	nodes := readClusterFile(l.file()).Nodes
-	data := beside(l.file(), nodes[slices.IndexFunc(nodes, func(it Node) bool { return it.Name == name })].Data)
+// rollBack gives a node the disk that it had before `meanwhile`.
+func (l *Lab) rollBack(name string, meanwhile func()) {
+	data := beside(l.file(), readClusterFile(l.file()).node(name).Data)
 	l.do("kill", name)
 	check(os.CopyFS(data+".old", os.DirFS(data)))
 	l.do("start", name)
 	l.leader()
-	time.Sleep(2 * time.Second)
+	meanwhile()
 	l.do("kill", name)
 	l.log("roll-back", name)
 	check(os.RemoveAll(data))
@@ -116,10 +127,13 @@ func (l *Lab) rollBack(name string) {
 	l.do("start", name)
 }
 
-// strike goes through all the faults in a shuffled order, again and again. It returns whether service always returned.
-func (l *Lab) strike(until time.Time) bool {
-	otherSite := func(node string) string { return map[string]string{"a": "b", "b": "a"}[siteOf(node)] }
-	atLeader := []func(node string){
+// A Fault is aimed at the leader of some partition.
+type Fault func(node string)
+
+func otherSite(node string) string { return map[string]string{"a": "b", "b": "a"}[siteOf(node)] }
+
+func (l *Lab) faultsOfOneNode() []Fault {
+	return []Fault{
 		func(node string) { l.briefly("kill", "start", node) },
 		func(node string) { l.briefly("pause", "resume", node) },
 		func(node string) { l.briefly("cut", "heal", node+":all") },
@@ -127,37 +141,48 @@ func (l *Lab) strike(until time.Time) bool {
 		func(node string) { l.do("cut", "all:"+node, "--one-way"); l.wait(); l.do("heal") },
 		func(node string) { l.do("cut", node+":all", "--one-way"); l.wait(); l.do("heal") },
 	}
-	faults := slices.Concat(atLeader, atLeader, []func(node string){
-		func(node string) { l.briefly("wipe", "start", node) },
-		func(node string) { l.rollBack(node) },
+}
+
+func (l *Lab) faultsOfSites() []Fault {
+	return []Fault{
 		func(node string) { l.briefly("kill", "start", siteOf(node)) },
 		func(node string) { l.briefly("pause", "resume", siteOf(node)) },
-		func(node string) { l.briefly("wipe", "start", siteOf(node)) },
 		func(node string) { l.cutLink("any", []string{"a:b"}) },
 		func(node string) { l.cutLink("any", []string{siteOf(node) + ":" + otherSite(node), "--one-way"}) },
-		func(node string) { l.cutLink(otherSite(node), []string{siteOf(node) + ":witness"}, []string{"a:b"}) },
 		func(string) { l.briefly("kill", "start", "all") },
+	}
+}
+
+func (l *Lab) accidents() []Fault {
+	twoSeconds := func() { time.Sleep(2 * time.Second) }
+	return slices.Concat(l.faultsOfOneNode(), l.faultsOfOneNode(), l.faultsOfSites(), []Fault{
+		func(node string) { l.briefly("wipe", "start", node) },
+		func(node string) { l.rollBack(node, twoSeconds) },
+		func(node string) { l.briefly("wipe", "start", siteOf(node)) },
+		func(node string) { l.cutLink(otherSite(node), []string{siteOf(node) + ":witness"}, []string{"a:b"}) },
 		func(string) { l.briefly("wipe", "start", "witness") },
-		func(string) { l.rollBack("witness") },
+		func(string) { l.rollBack("witness", twoSeconds) },
 	})
+}
+
+// strike goes through the faults in a shuffled order, again and again, for as long as service returns.
+func (l *Lab) strike(faults []Fault, until time.Time) {
 	for {
 		for _, next := range l.dice.Perm(len(faults)) {
 			time.Sleep(time.Second)
 			leader, normal := l.leader()
-			if !normal || time.Now().After(until) {
-				return normal
+			if !l.require(normal, "P7: service returns by itself", l.status()) || time.Now().After(until) {
+				return
 			}
 			faults[next](leader)
 		}
 	}
 }
 
-// crashes returns the logs that tell of a panic.
-func (l *Lab) crashes() (logs []string) {
+// close ends the lab, and looks in its logs for panics.
+func (l *Lab) close() {
+	l.do("down")
 	for _, log := range must(filepath.Glob(filepath.Join(l.dir, "logs", "*"))) {
-		if bytes.Contains(must(os.ReadFile(log)), []byte("panicked")) {
-			logs = append(logs, log)
-		}
+		l.require(!strings.Contains(string(must(os.ReadFile(log))), "panicked"), "P7: no node panics", log)
 	}
-	return logs
 }

@@ -5,20 +5,26 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 )
 
 const usage = `Usage: audit COMMAND [OPTIONS]
 
-  run     start a lab, drive it under faults, check the record, and plant errors in it
-  drive   record calls to a running cluster, whose faults are someone else's job
-  check   judge a record
-  plant   plant one error at a time in a clean record; each must be caught
+  run        the next three, and then plant
+
+  attack     attack a lab as a member, as a stranger and through its disks
+  accidents  drive a lab while it is killed, paused, cut, wiped and rolled back; restore its backups; check
+  upkeep     the same, while it is stopped, drained and evicted, and its machines change
+
+  drive      record calls to a running cluster, whose faults are someone else's job
+  restore    restore a record's backups on this machine, and add to it what they hold
+  check      judge a record
+  plant      plant one error at a time in a clean record; each must be caught
 
 The exit status is 0 if all is well, 1 if not, and 2 if it could not run.
 
@@ -29,13 +35,15 @@ Options:
 `
 
 var (
-	dir     = flag.String("dir", "", "the record's folder, which is never deleted (default for run: a new temporary one)")
-	program = flag.String("meridian", "../target/release/meridian", "for run: the program under test")
-	seed    = flag.Uint64("seed", uint64(time.Now().Unix()), "for run: chooses the faults")
-	load    = flag.Int("load", 1000, "for run: transfers a second that `meridian bench` adds, or 0")
-	seconds = flag.Int("seconds", 180, "for run and drive: how long the traffic lasts")
-	cluster = flag.String("cluster", "", "for drive: the cluster file, with members 201 to 207; 207 is revoked for good")
-	cleanUp = func() {}
+	dir      = flag.String("dir", "", "the record's folder, which is never deleted (default: a new temporary one)")
+	program  = flag.String("meridian", "../target/release/meridian", "the program under test")
+	seed     = flag.Uint64("seed", uint64(time.Now().Unix()), "chooses a lab's faults")
+	load     = flag.Int("load", 1000, "transfers a second that `meridian bench` adds to a lab, or 0")
+	seconds  = flag.Int("seconds", 180, "how long the traffic lasts")
+	restores = flag.Int("restores", 4, "how many of the backups are restored")
+	damages  = flag.Int("damages", 30, "for attack: how often a node is started on a damaged disk")
+	cluster  = flag.String("cluster", "", "for drive and restore: the cluster file, with members 201 to 207; 207 is revoked for good")
+	cleanUp  = func() {}
 )
 
 func main() {
@@ -44,68 +52,80 @@ func main() {
 		flag.PrintDefaults()
 	}
 	commands := map[string]func() bool{
-		"run":   run,
-		"drive": func() bool { drive(*cluster, *dir, time.Duration(*seconds)*time.Second); return true },
-		"check": func() bool { return judge(readRecord(*dir)).print() },
-		"plant": func() bool { return plant(readRecord(*dir)) },
+		"run":       run,
+		"attack":    func() bool { return attack(*dir) },
+		"accidents": func() bool { return rehearse(*dir, (*Lab).accidents) },
+		"upkeep":    func() bool { return rehearse(*dir, (*Lab).plannedWork) },
+		"drive":     func() bool { drive(*cluster, *dir, length(), func() {}); return true },
+		"restore":   func() bool { restoreBackups(*cluster, *dir, *restores); return true },
+		"check":     func() bool { return judge(readRecord(*dir)).print() },
+		"plant":     func() bool { return plant(readRecord(*dir)) },
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		flag.Usage()
 		os.Exit(2)
 	}
 	flag.CommandLine.Parse(os.Args[2:])
+	if *dir == "" {
+		*dir = must(os.MkdirTemp("", "meridian-audit-"))
+	}
+	*dir = must(filepath.Abs(*dir))
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt, syscall.SIGTERM)
+	go func() { check(fmt.Errorf("%v", <-interrupts)) }()
 	if !commands[os.Args[1]]() {
 		os.Exit(1)
 	}
 }
 
+func length() time.Duration { return time.Duration(*seconds) * time.Second }
+
 func run() bool {
-	if *dir == "" {
-		*dir = must(os.MkdirTemp("", "meridian-audit-"))
-	}
-	check(os.MkdirAll(*dir, 0o755))
-	fmt.Fprintf(os.Stderr, "%d s of faults from seed %d; the record and the lab are in %s\n", *seconds, *seed, *dir)
-	lab := startLab(*program, *dir, *seed)
-	cleanUp = func() { exec.Command(*program, "lab", "down", "--dir", lab.dir).Run() }
-	interrupts := make(chan os.Signal, 1)
-	signal.Notify(interrupts, os.Interrupt, syscall.SIGTERM)
-	go func() { check(fmt.Errorf("%v", <-interrupts)) }()
-
-	length, recovered, loadPassed := time.Duration(*seconds)*time.Second, false, true
-	together(
-		func() { drive(lab.file(), *dir, length) },
-		func() { loadPassed = *load == 0 || addLoad(lab) },
-		func() {
-			until := time.Now().Add(length)
-			time.Sleep(5 * time.Second)
-			recovered = lab.strike(until)
-		},
-	)
-	cleanUp()
-
-	calls, cuts := readRecord(*dir)
-	verdict := judge(calls, cuts)
-	verdict.require(recovered, "P7: service returns by itself", "see "+faultsFile)
-	verdict.require(len(lab.crashes()) == 0, "P7: no node panics", lab.crashes())
-	verdict.require(loadPassed, "the background load passes its own check", "see load.txt")
-	return verdict.print() && plant(calls, cuts)
+	upkeep := filepath.Join(*dir, "upkeep")
+	return attack(filepath.Join(*dir, "attack")) &&
+		rehearse(filepath.Join(*dir, "accidents"), (*Lab).accidents) &&
+		rehearse(upkeep, (*Lab).plannedWork) &&
+		plant(readRecord(upkeep))
 }
 
-func addLoad(lab *Lab) bool {
-	bench := exec.Command(*program, "bench", "--cluster", lab.file(), "--accounts", "20000",
-		"--rate", strconv.Itoa(*load), "--seconds", strconv.Itoa(*seconds), "--history", filepath.Join(*dir, "load.history"))
-	output := must(os.Create(filepath.Join(*dir, "load.txt")))
-	bench.Stdout, bench.Stderr = output, output
-	bench.Run() // It also fails for being slow, which it will be under these faults.
-	judging := exec.Command(*program, "check", filepath.Join(*dir, "load.history"))
-	judging.Stdout, judging.Stderr = output, output
-	return judging.Run() == nil
+func rehearse(dir string, faults func(*Lab) []Fault) bool {
+	fmt.Fprintf(os.Stderr, "%d s of faults from seed %d; the record and the lab are in %s\n", *seconds, *seed, dir)
+	accounts := ""
+	for member := 1; member <= revokedMember; member++ { // The background load uses members 1 to 140.
+		accounts += fmt.Sprintf("%d,%d,0,0\n", member, member)
+	}
+	lab, until, loadPassed := startLab(dir, accounts), time.Now().Add(length()), true
+	var striking sync.WaitGroup
+	striking.Go(func() {
+		time.Sleep(5 * time.Second)
+		lab.strike(faults(lab), until)
+	})
+	together(
+		func() { drive(lab.file(), dir, length(), striking.Wait) },
+		func() { loadPassed = *load == 0 || addLoad(lab.file(), dir) },
+	)
+	lab.require(loadPassed, "the background load passes its own check", "see load.txt")
+	lab.close()
+	restoreBackups(lab.file(), dir, *restores)
+	return judge(readRecord(dir)).with(lab.Verdict).print()
+}
+
+func addLoad(file, dir string) bool {
+	history := filepath.Join(dir, "load.history")
+	// It also fails for being slow, which it will be under these faults.
+	bench := meridianWithin(length()+2*grace, "bench", "--cluster", file, "--accounts", "20000",
+		"--rate", strconv.Itoa(*load), "--seconds", strconv.Itoa(*seconds), "--history", history)
+	judging := meridian("check", history)
+	check(os.WriteFile(filepath.Join(dir, "load.txt"), fmt.Appendln(nil, bench, judging), 0o644))
+	return judging.Status == 0
 }
 
 func check(err error) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
-		cleanUp()
+		last := cleanUp
+		cleanUp = func() {}
+		last()
 		os.Exit(2)
 	}
 }

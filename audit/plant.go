@@ -19,11 +19,11 @@ type Plot struct {
 // edit returns a private copy of a fitting call, from the middle of the record if it can.
 func (p *Plot) edit(kind string, fits func(*Call) bool) *Call {
 	for n := range p.calls {
-		if i := (len(p.calls)/2 + n) % len(p.calls); p.calls[i].Kind == kind && fits(p.calls[i]) {
+		if i := (len(p.calls)/2 + n) % len(p.calls); p.calls[i].kind() == kind && fits(p.calls[i]) {
 			return p.own(i)
 		}
 	}
-	panic("the record has nothing to plant this on")
+	panic("the record has no " + kind + " to plant this on")
 }
 
 func (p *Plot) own(i int) *Call {
@@ -37,7 +37,7 @@ func (p *Plot) own(i int) *Call {
 func (p *Plot) rule(kind string, fits func(*Call) bool, outcome, reason string) {
 	id := p.edit(kind, fits).Ask.ID
 	for i, c := range p.calls {
-		if c.Ask.ID == id && c.HTTP == 200 {
+		if c.kind() == kind && c.Ask.ID == id && c.HTTP == 200 {
 			c = p.own(i)
 			c.Got.Outcome, c.Got.Reason = outcome, reason
 		}
@@ -93,7 +93,7 @@ var plantings = []struct {
 	{"P4: a read never goes back in time", func(p *Plot) {
 		p.edit("read", func(c *Call) bool { return c.Got.Balance>>55 == 1 }).Got.Balance = 1 << 55
 	}},
-	{"P5: one site serves during a cut", func(p *Plot) { p.cuts = []Cut{{0, never, "any"}} }},
+	{"P5: one site serves during a cut", func(p *Plot) { p.cuts = []Cut{{To: never, Site: "any"}} }},
 	{"P6: no false decline", func(p *Plot) { p.rule("transfer", isBaton, "declined", "insufficient_funds") }},
 	{"P7: every ID gets a final answer", func(p *Plot) { c := p.edit("transfer", isBaton); c.Ask.ID, c.HTTP = "", 0 }},
 	{"P7: every node serves at the end", func(p *Plot) {
@@ -110,7 +110,7 @@ var plantings = []struct {
 	{"feed: no repeat", func(p *Plot) { page, first := p.posting(); page.Got.Postings[1] = *first }},
 	{"feed: a posting is true", func(p *Plot) { _, it := p.posting(); it.Counterparty++ }},
 	{"feed: balances run on", func(p *Plot) { _, it := p.posting(); it.Balance-- }},
-	{"feed: complete_through is true", func(p *Plot) { page, _ := p.posting(); page.Got.CompleteThrough += 9 }},
+	{"feed: complete_through is true", func(p *Plot) { page, it := p.posting(); page.Got.CompleteThrough = it.Cutoff + 9 }},
 	{"feed: every reader gets the same", func(p *Plot) { _, it := p.posting(); it.Cutoff++ }},
 	{"statement: a period is exact", func(p *Plot) { p.edit("statement", isPeriod).Got.Opening-- }},
 	{"statement: it agrees with the feed", func(p *Plot) { p.edit("statement", isNewest).Got.Postings[1].Amount++ }},
@@ -144,6 +144,53 @@ var plantings = []struct {
 			}
 		}
 	}},
+	{"batch: each transfer sees those before it", func(p *Plot) {
+		p.rule("transfer", func(c *Call) bool { return c.Ask.Amount == batchedBaton }, "declined", "insufficient_funds")
+	}},
+	{linearizable, func(p *Plot) { p.edit("read", p.meetsTheBaton).Got.Balance = baton / 2 }},
+	{"upkeep: what is drained or evicted takes no calls", func(p *Plot) { p.cuts = []Cut{{To: never, Out: "b"}} }},
+	{"machines: one that has gone serves nobody", func(p *Plot) { p.edit("read", status(200)).Node += gone }},
+	{"verify: it finds no fault in a sound cluster", func(p *Plot) { p.edit("verify", isAny).Got.Outcome = "unsound" }},
+	{"verify: a calm cluster is proved sound", func(p *Plot) {
+		p.edit("verify", func(c *Call) bool { return c.Label == "last" }).Got.Outcome = "incomplete"
+	}},
+	{"restore: every backup can be restored", func(p *Plot) { p.edit("restored restore", isAny).Got.Outcome = "failed" }},
+	{"restore: it has all that was acknowledged before", func(p *Plot) { p.restoredBackup().Sent = never - 1 }},
+	{"restore: it has all that was acknowledged before", func(p *Plot) { p.edit("restored lookup", p.isBackedUp).HTTP = 404 }},
+	{"restore: it has nothing sent afterwards", func(p *Plot) { p.restoredBackup().Answered = 1 }},
+	{"restore: an ID keeps its outcome", func(p *Plot) { p.edit("restored lookup", says("settled")).Got.Outcome = "declined" }},
+	{"restore: an ID keeps its outcome", func(p *Plot) { p.edit("restored transfer", p.isBackedUp).Got.Replayed = false }},
+	{"restore: an ID keeps its outcome", func(p *Plot) { p.edit("restored change", says("done")).Got.Outcome = "refused" }},
+	{"restore: a transfer is wholly in or out", func(p *Plot) {
+		page := p.edit("restored feed", func(c *Call) bool { return c.Label == "afterwards" && len(c.Got.Postings) > 9 })
+		page.Got.Postings = page.Got.Postings[9:]
+	}},
+	{"restore: the books add up", func(p *Plot) { p.edit("restored read", status(200)).Got.Balance++ }},
+	{"restore: accounts keep their terms", func(p *Plot) { p.edit("restored read", says("open")).Got.Limit++ }},
+	{"restore: a cursor goes on, or is refused if it is past the cut", func(p *Plot) {
+		p.edit("restored feed", func(c *Call) bool { return c.Got.Reason == "cursor_lost" }).HTTP = 200
+	}},
+	{"restore: a revocation stands", func(p *Plot) {
+		p.edit("restored read", func(c *Call) bool { return c.Who == revokedMember }).HTTP = 200
+	}},
+	{"restore: an old node cannot join", func(p *Plot) { p.edit("restored intruder", isAny).Got.Outcome = "joined" }},
+}
+
+func isAny(*Call) bool { return true }
+
+// meetsTheBaton is whether a read in a relay had two right answers. Any between them is within the bounds of P4.
+func (p *Plot) meetsTheBaton(c *Call) bool {
+	book := p.clean.books[c.Ask.Account]
+	return c.HTTP == 200 && c.Got.Balance == baton && book.lowest(c.Sent, c.Answered).Sign() == 0
+}
+
+func (p *Plot) restoredBackup() *Call {
+	number := p.edit("restored restore", isAny).Backup
+	return p.edit("backup", func(c *Call) bool { return c.Backup == number })
+}
+
+func (p *Plot) isBackedUp(c *Call) bool {
+	return c.HTTP == 200 && p.clean.fates[key{true, c.Ask.ID}].acked < p.clean.backup(c.Backup).Sent
 }
 
 func (p *Plot) firstCutoff() *Call {
@@ -158,7 +205,7 @@ func (p *Plot) batonPosting() *Posting {
 }
 
 func plant(calls []*Call, cuts []Cut) bool {
-	clean := judge(calls, cuts)
+	clean := judgeQuickly(calls, cuts)
 	if len(clean.broken) > 0 {
 		return clean.print()
 	}
@@ -169,7 +216,11 @@ func plant(calls []*Call, cuts []Cut) bool {
 		plot := &Plot{slices.Clone(calls), cuts, clean}
 		planting.plant(plot)
 		all.Go(func() {
-			caught[i] = judge(plot.calls, plot.cuts).misses[planting.rule] > 0
+			verdict := judgeQuickly(plot.calls, plot.cuts)
+			if planting.rule == linearizable {
+				verdict.judgeLinearizability()
+			}
+			caught[i] = verdict.misses[planting.rule] > 0
 			fmt.Printf("planted, and caught: %-5v  %s\n", caught[i], planting.rule)
 			<-turns
 		})

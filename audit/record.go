@@ -21,7 +21,8 @@ const (
 // Call is one attempt at one node.
 type Call struct {
 	Kind           string
-	Label          string `json:",omitempty"` // a feed's reader, or "last" on a read after all else
+	Label          string `json:",omitempty"` // a feed's reader, "last" on a read after all else, or "batch"
+	Backup         int    `json:",omitempty"` // the one that a backup made, or that the answering cluster was restored from
 	Who            int
 	Node           string
 	Sent, Answered int64  // nanoseconds: the Unix time of the start, plus the monotonic clock
@@ -34,38 +35,39 @@ type Call struct {
 
 // Ask has the fields of every kind of request.
 type Ask struct {
-	ID, Action, Cursor, Policy string `json:",omitempty"`
-	Debit, Credit, Account     uint64 `json:",omitempty"`
-	Amount, Limit, Opening     int64  `json:",omitempty"`
-	Member, PageSize           int    `json:",omitempty"`
-	After, Through             int    `json:",omitempty"` // cut-offs, or an entry of the audit log
+	ID, Action, Cursor, Body string `json:",omitempty"`
+	Debit, Credit, Account   uint64 `json:",omitempty"`
+	Amount, Limit, Opening   int64  `json:",omitempty"`
+	Member, PageSize         int    `json:",omitempty"`
+	After, Through           int    `json:",omitempty"` // cut-offs, or an entry of the audit log
 }
 
 // Got has the fields of every kind of answer, as the API names them. Sums may pass 64 bits, and stay text.
 type Got struct {
-	ID              string     `json:"id,omitempty"`
-	Outcome         string     `json:"outcome,omitempty"`
-	Reason          string     `json:"reason,omitempty"`
-	Message         string     `json:"message,omitempty"`
-	Replayed        bool       `json:"replayed,omitempty"`
-	Debit           uint64     `json:"debit,string,omitempty"`
-	Credit          uint64     `json:"credit,string,omitempty"`
-	Amount          int64      `json:"amount,string,omitempty"`
-	Account         uint64     `json:"account,string,omitempty"`
-	Member          int        `json:"member,omitempty"`
-	Balance         int64      `json:"balance,string,omitempty"`
-	Limit           int64      `json:"overdraft_limit,string,omitempty"`
-	Status          string     `json:"status,omitempty"`
-	Postings        []Posting  `json:"postings,omitempty"`
-	Next            string     `json:"next,omitempty"`
-	More            bool       `json:"more,omitempty"`
-	CompleteThrough int        `json:"complete_through,string,omitempty"`
-	Opening         int64      `json:"opening_balance,string,omitempty"`
-	Cutoff          int        `json:"cutoff,string,omitempty"`
-	Total           string     `json:"total,omitempty"`
-	Issuer          string     `json:"issuer,omitempty"`
-	Positions       []Position `json:"positions,omitempty"`
-	Entries         []Entry    `json:"entries,omitempty"`
+	ID              string            `json:"id,omitempty"`
+	Outcome         string            `json:"outcome,omitempty"`
+	Reason          string            `json:"reason,omitempty"`
+	Message         string            `json:"message,omitempty"`
+	Replayed        bool              `json:"replayed,omitempty"`
+	Debit           uint64            `json:"debit,string,omitempty"`
+	Credit          uint64            `json:"credit,string,omitempty"`
+	Amount          int64             `json:"amount,string,omitempty"`
+	Account         uint64            `json:"account,string,omitempty"`
+	Member          int               `json:"member,omitempty"`
+	Balance         int64             `json:"balance,string,omitempty"`
+	Limit           int64             `json:"overdraft_limit,string,omitempty"`
+	Status          string            `json:"status,omitempty"`
+	Postings        []Posting         `json:"postings,omitempty"`
+	Next            string            `json:"next,omitempty"`
+	More            bool              `json:"more,omitempty"`
+	CompleteThrough int               `json:"complete_through,string,omitempty"`
+	Opening         int64             `json:"opening_balance,string,omitempty"`
+	Cutoff          int               `json:"cutoff,string,omitempty"`
+	Total           string            `json:"total,omitempty"`
+	Issuer          string            `json:"issuer,omitempty"`
+	Positions       []Position        `json:"positions,omitempty"`
+	Entries         []Entry           `json:"entries,omitempty"`
+	Results         []json.RawMessage `json:"results,omitempty"`
 }
 
 type Posting struct {
@@ -93,9 +95,23 @@ type Entry struct {
 }
 
 // Cut is a time in which the sites surely could not talk, and the site that alone may serve, or "any".
+// Or it is one in which a node or a site was surely out of service, by an operator's order.
 type Cut struct {
-	From, To int64
-	Site     string
+	From, To  int64
+	Site, Out string
+}
+
+// The statuses that go with each outcome of a transfer.
+var statuses = map[string][]int{
+	"settled": {200}, "declined": {200}, "conflict": {409}, "invalid": {400}, "forbidden": {403}, "retry": {503, 429},
+}
+
+// kind keeps the calls to restored clusters apart from the others.
+func (c *Call) kind() string {
+	if c.Backup > 0 && c.Kind != "backup" {
+		return "restored " + c.Kind
+	}
+	return c.Kind
 }
 
 func (c *Call) final() bool { return c.HTTP != 0 && c.HTTP != 503 && c.HTTP != 429 }
@@ -116,7 +132,7 @@ func readRecord(dir string) (calls []*Call, cuts []Cut) {
 		}
 		calls = append(calls, must(call, err))
 	}
-	// A line is a time and what happened. Only "TIME is-cut SITE" and "TIME will-heal" bear on the check.
+	// A line is a time and what happened. Only "is-cut SITE", "is-out NAME" and "will-heal" bear on the check.
 	faults, _ := os.ReadFile(filepath.Join(dir, faultsFile))
 	for line := range strings.Lines(string(faults)) {
 		var at int64
@@ -124,7 +140,9 @@ func readRecord(dir string) (calls []*Call, cuts []Cut) {
 		fmt.Sscan(line, &at, &event, &site)
 		switch event {
 		case "is-cut":
-			cuts = append(cuts, Cut{at, at, site})
+			cuts = append(cuts, Cut{From: at, To: at, Site: site})
+		case "is-out":
+			cuts = append(cuts, Cut{From: at, To: at, Out: site})
 		case "will-heal":
 			cuts[len(cuts)-1].To = at
 		}

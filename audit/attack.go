@@ -1,0 +1,123 @@
+package main
+
+// Attacks on a quiet lab. Each probe has one right answer, so it is judged on the spot, and there is no record.
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+)
+
+const (
+	big63   = math.MaxInt64
+	highest = uint64(math.MaxUint64)
+)
+
+type Attacker struct {
+	*Lab
+	ids  Driver
+	rule string
+}
+
+type Reply struct {
+	Status int // 0 if there was none
+	Fields map[string]any
+}
+
+func attack(dir string) bool {
+	fmt.Fprintln(os.Stderr, "attacking a lab in", dir)
+	accounts := fmt.Sprintf("34,8,0,0\n12,7,1000,100\n%d,65535,%[2]d,%[2]d\n56,7,-%[2]d,%[2]d\n78,8,%[2]d,0\n90,7,1000000,0\n", highest, big63)
+	a := &Attacker{Lab: startLab(dir, accounts)}
+	for _, part := range []struct {
+		rule string
+		run  func()
+	}{
+		{"the answers are exact at the edges", a.edges},
+		{"bad input is refused, and uses up no ID", a.badInput},
+		{"a member cannot act as an operator", a.poseAsOperator},
+		{"an operator's bad order is refused", a.badOrders},
+		{"a stranger gets no answer", a.poseAsMember},
+		{"only a node gets in at the peers' port", a.poseAsPeer},
+		{"idle and slow connections harm nobody", a.loiter},
+		{"a command that cannot work says so", a.badCommands},
+		{"an override refuses a cursor from the history that it gave up", a.loseAHistory},
+		{"a node starts on a damaged disk", a.damageDisks},
+		{"verify finds a flipped bit", a.flipABit},
+		{"a damaged backup is not restored", a.damageBackups},
+	} {
+		a.rule = "attack: " + part.rule
+		part.run()
+		if _, normal := a.leader(); !a.require(normal, "attack: every node is up afterwards", part.rule, a.status()) {
+			break
+		}
+	}
+	a.close()
+	return a.print()
+}
+
+func (a *Attacker) ok(holds bool, evidence ...any) { a.require(holds, a.rule, evidence...) }
+
+func (a *Attacker) node(name string) Node { return readClusterFile(a.file()).node(name) }
+
+func (a *Attacker) as(who int) *tls.Config {
+	return tlsConfig(a.file(), readClusterFile(a.file()).credentials(who))
+}
+
+func (a *Attacker) asNode(name string) *tls.Config {
+	return tlsConfig(a.file(), Credentials{a.node(name).Cert, a.node(name).Key})
+}
+
+// ask makes a new connection. A request is a method, a path and perhaps a body, with spaces between them.
+func (a *Attacker) ask(as *tls.Config, node, request string) (reply Reply) {
+	parts := append(strings.SplitN(request, " ", 3), "")
+	client := http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{TLSClientConfig: as, DisableKeepAlives: true}}
+	url := "https://" + a.node(node).API + parts[1]
+	if response, err := client.Do(must(http.NewRequest(parts[0], url, strings.NewReader(parts[2])))); err == nil {
+		defer response.Body.Close()
+		json.NewDecoder(response.Body).Decode(&reply.Fields)
+		reply.Status = response.StatusCode
+	}
+	return reply
+}
+
+// expect takes the fields as NAME=VALUE. An error must give its reason and a message.
+func (a *Attacker) expect(who int, node, request string, status int, fields ...string) Reply {
+	reply := a.ask(a.as(who), node, request)
+	holds := reply.Status == status && (status == 200 || reply.Fields["reason"] != nil && reply.Fields["message"] != nil)
+	for _, field := range fields {
+		name, value, _ := strings.Cut(field, "=")
+		holds = holds && fmt.Sprint(reply.Fields[name]) == value
+	}
+	a.ok(holds, "from", who, fmt.Sprintf("%.200q", request), "wants", status, fields, "and gets", reply)
+	return reply
+}
+
+func transferJSON(id string, debit, credit, amount any) string {
+	return fmt.Sprintf(`{"id":%q,"debit":"%d","credit":"%d","amount":"%d"}`, id, debit, credit, amount)
+}
+
+func (a *Attacker) pay(debit, credit, amount any) string {
+	return "POST /v1/transfers " + transferJSON(a.ids.newID(), debit, credit, amount)
+}
+
+// dial returns nil if the handshake fails.
+func dial(as *tls.Config, address string, protocols ...string) *tls.Conn {
+	as.NextProtos = protocols
+	connection, _ := tls.DialWithDialer(&net.Dialer{Timeout: 3 * time.Second}, "tcp", address, as)
+	return connection
+}
+
+// hear returns what comes first, and whether the other end has closed instead.
+func hear(connection net.Conn) (text string, closed bool) {
+	connection.SetDeadline(time.Now().Add(3 * time.Second))
+	buffer := make([]byte, 4096)
+	length, err := io.ReadAtLeast(connection, buffer, 1)
+	return string(buffer[:length]), err != nil && !os.IsTimeout(err)
+}

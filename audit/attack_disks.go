@@ -1,0 +1,116 @@
+package main
+
+// Disks that are damaged or lost.
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// loseAHistory has one site acknowledge a transfer alone, and then gives that site up.
+func (a *Attacker) loseAHistory() {
+	endOfFeed := func(node string) (request string) {
+		time.Sleep(time.Second)
+		for request = "GET /v1/members/8/feed?limit=1000"; ; {
+			page := a.expect(8, node, request, 200).Fields
+			if request = fmt.Sprint("GET /v1/members/8/feed?limit=1000&after=", page["next"]); page["more"] != true {
+				return request
+			}
+		}
+	}
+	kept := endOfFeed("b1")
+	a.do("cut", "b:witness")
+	a.do("cut", "a:b")
+	time.Sleep(2 * time.Second)
+	payment := a.pay(90, 34, 1)
+	a.expect(7, "a1", payment, 200, "outcome=settled")
+	lost := endOfFeed("a1")
+	a.do("wipe", "a")
+	a.do("heal")
+	time.Sleep(2 * time.Second)
+	a.expect(7, "b1", a.pay(90, 34, 1), 503)
+	a.order("declare-lost", "a", "--yes")
+	a.ok(a.ask(a.as(8), "b1", lost).Fields["reason"] == "cursor_lost", lost)
+	a.expect(8, "b1", kept, 200)
+	a.expect(7, "b1", payment, 200, "outcome=settled", "replayed=false")
+	a.ok(a.ask(a.as(8), "b2", lost).Status != 0, lost)
+	a.do("start", "a")
+}
+
+func filesIn(dir string, fits func(path string) bool) (paths []string) {
+	check(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && must(entry.Info()).Size() > 0 && fits(path) {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	return paths
+}
+
+// spoil flips a bit, zeroes a sector or cuts the file short, most often near one of its ends.
+func (a *Attacker) spoil(path string, ways int) (how string, undo func()) {
+	whole := must(os.ReadFile(path))
+	spoilt, near := slices.Clone(whole), a.dice.IntN(min(len(whole), 300))
+	at := []int{near, len(whole) - 1 - near, a.dice.IntN(len(whole))}[a.dice.IntN(3)]
+	switch how = []string{"flip", "cut", "flip", "zero"}[a.dice.IntN(ways)]; how {
+	case "flip":
+		spoilt[at] ^= 1 << a.dice.IntN(8)
+	case "cut":
+		spoilt = spoilt[:at]
+	case "zero":
+		clear(spoilt[at:min(at+512, len(spoilt))])
+	}
+	check(os.WriteFile(path, spoilt, 0o600))
+	return fmt.Sprint(how, " at ", at, " of ", path), func() { check(os.WriteFile(path, whole, 0o600)) }
+}
+
+// damageDisks starts a1 on a copy of its disk with one file spoilt, again and again. It must get ready by itself.
+func (a *Attacker) damageDisks() {
+	a.command("bench", "--rate", "5000", "--seconds", "25", "--accounts", "5000") // Long enough for checkpoints.
+	data := beside(a.file(), a.node("a1").Data)
+	a.do("kill", "a1")
+	check(os.CopyFS(data+".whole", os.DirFS(data)))
+	for range *damages {
+		a.do("kill", "a1")
+		check(os.RemoveAll(data))
+		check(os.CopyFS(data, os.DirFS(data+".whole")))
+		files := filesIn(data, func(path string) bool { return !strings.Contains(path, "identity") })
+		how, _ := a.spoil(files[a.dice.IntN(len(files))], 4)
+		a.log(how)
+		a.try("start", "a1")
+		_, normal := a.leader()
+		a.ok(normal, how)
+	}
+	a.briefly("wipe", "start", "a1")
+}
+
+func (a *Attacker) flipABit() {
+	ending := a.command("verify")
+	a.ok(ending.Status == 0, "before any damage", ending)
+	isArchive := func(path string) bool { return strings.Contains(path, "archive") && !strings.Contains(path, "index") }
+	files := filesIn(beside(a.file(), a.node("b2").Data), isArchive)
+	how, undo := a.spoil(files[a.dice.IntN(len(files))], 1)
+	ending = a.command("verify")
+	a.ok(ending.Status == 1 && strings.Contains(ending.Output, "b2"), how, ending)
+	undo()
+}
+
+func (a *Attacker) damageBackups() {
+	backups := filepath.Join(a.dir, backupsFolder)
+	for range 2 {
+		a.fillTheArchives()
+		a.order("backup", "take", "--to", backups)
+	}
+	a.ok(meridian("backup", "check", backups).Status == 0, "before any damage")
+	for _, path := range filesIn(backups, func(string) bool { return true }) {
+		how, undo := a.spoil(path, 2)
+		first, second := meridian("backup", "check", backups, "--backup", "1"), meridian("backup", "check", backups, "--backup", "2")
+		a.ok(first.Status == 1 || second.Status == 1, how, first, second)
+		undo()
+	}
+}

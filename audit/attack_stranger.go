@@ -1,0 +1,100 @@
+package main
+
+// What someone without the right certificate can do, and a member that only takes up room.
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+func (a *Attacker) otherCluster() string {
+	dir := filepath.Join(a.dir, "other")
+	meridian("init", "--dir", dir, "--site-a", "127.0.1.1,127.0.1.2,127.0.1.3", "--site-b", "127.0.1.4,127.0.1.5,127.0.1.6", "--witness", "127.0.1.7")
+	return filepath.Join(dir, "cluster.json")
+}
+
+// foreign trusts our authority, and shows a certificate from another's.
+func (a *Attacker) foreign(pick func(clusterFile) Credentials) *tls.Config {
+	other := a.otherCluster()
+	certificate := tlsConfig(other, pick(readClusterFile(other))).Certificates[0]
+	config := tlsConfig(a.file(), Credentials{})
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
+	return config
+}
+
+func (a *Attacker) poseAsMember() {
+	foreigner := a.foreign(func(it clusterFile) Credentials { return it.Operator })
+	for name, stranger := range map[string]*tls.Config{"nobody": tlsConfig(a.file(), Credentials{}), "a node": a.asNode("a2"), "a foreigner": foreigner} {
+		for _, request := range append([]string{"GET /v1/status", "GET /metrics", a.pay(12, 34, 1)}, operatorsRequests...) {
+			for _, node := range []string{"a1", "witness"} {
+				a.ok(a.ask(stranger, node, request).Status == 0, name, node, request)
+			}
+		}
+	}
+	for range 50 {
+		for _, address := range []string{a.node("a1").API, a.node("a1").Peer} {
+			connection := must(net.Dial("tcp", address))
+			io.CopyN(connection, rand.Reader, 3000)
+			connection.Close()
+		}
+	}
+}
+
+func (a *Attacker) poseAsPeer() {
+	isGreeted := func(as *tls.Config) bool {
+		connection := dial(as, a.node("a1").Peer, "meridian-peer")
+		if connection == nil {
+			return false
+		}
+		defer connection.Close()
+		_, closed := hear(connection)
+		return !closed
+	}
+	a.ok(isGreeted(a.asNode("b1")), "not even a node gets in, so this shows nothing")
+	a.ok(!isGreeted(tlsConfig(a.file(), Credentials{})), "nobody")
+	a.ok(!isGreeted(a.as(7)), "a member")
+	a.ok(!isGreeted(a.as(operator)), "an operator")
+	a.ok(!isGreeted(a.foreign(func(it clusterFile) Credentials { return Credentials{it.node("b1").Cert, it.node("b1").Key} })), "a foreign node")
+}
+
+func (a *Attacker) loiter() {
+	deaf := dial(a.as(7), a.node("a1").API)
+	deaf.SetDeadline(time.Now().Add(2 * time.Second))
+	io.WriteString(deaf, strings.Repeat("GET /openapi.json HTTP/1.1\r\nhost: x\r\n\r\n", 300_000))
+	a.expect(8, "a1", "GET /v1/accounts/34", 200)
+	deaf.Close()
+
+	idle := crowd(a.node("a1").API, 3000)
+	a.expect(8, "a1", "GET /v1/accounts/34", 200)
+	for _, connection := range idle {
+		connection.Close()
+	}
+
+	// A node must find its way back to a peer whose port is full of handshakes that never end.
+	dripping, back := crowd(a.node("b3").Peer, 300), false
+	a.briefly("kill", "start", "b1")
+	for _, drop := range []byte("\x16\x03\x01\x10\x00\x00\x00\x00\x00\x00") {
+		for _, connection := range dripping {
+			connection.Write([]byte{drop})
+		}
+		time.Sleep(time.Second)
+		nodes, _ := a.ask(a.as(operator), "b1", "GET /v1/status").Fields["nodes"].([]any)
+		back = back || len(nodes) > 0 && nodes[5].(map[string]any)["up"] == true
+	}
+	a.ok(back, "b1 does not reach b3")
+	for _, connection := range dripping {
+		connection.Close()
+	}
+}
+
+func crowd(address string, size int) (connections []net.Conn) {
+	for range size {
+		connections = append(connections, must(net.Dial("tcp", address)))
+	}
+	return connections
+}

@@ -1,0 +1,81 @@
+package main
+
+// The bounds of P4 allow any balance between them, and let two reads disagree on the order of two transfers.
+// So Porcupine looks for one order of each account's credits, debits and reads that explains every read.
+// Whenever none is under way the balance is known, and the history is split there to keep each search small.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const (
+	linearizable = "P4: an account is linearizable"
+	// A search takes time and memory that double with each call under way. One that is cut short is counted.
+	searchTimeMax = 200 * time.Millisecond
+)
+
+// A movement has an amount as its input, and a read has the balance as its output.
+func accountFrom(balance int64) porcupine.Model {
+	return porcupine.Model{
+		Init: func() any { return balance },
+		Step: func(balance, input, output any) (bool, any) {
+			if amount, moves := input.(int64); moves {
+				return true, balance.(int64) + amount
+			}
+			return output == balance, balance
+		},
+	}
+}
+
+func (v *Verdict) judgeLinearizability() *Verdict {
+	histories := map[uint64][]porcupine.Operation{}
+	add := func(account uint64, sent, answered int64, amount, balance any) {
+		if v.books[account] != nil {
+			operation := porcupine.Operation{Call: sent, Return: answered, Input: amount, Output: balance}
+			histories[account] = append(histories[account], operation)
+		}
+	}
+	for _, f := range v.fates {
+		if f.took() && f.Ask.Amount > 0 {
+			add(f.Ask.Debit, f.sent, f.acked, -f.Ask.Amount, nil)
+			add(cmp.Or(f.Ask.Credit, f.Ask.Account), f.sent, f.acked, f.Ask.Amount, nil)
+		}
+	}
+	for _, c := range v.byKind["read"] {
+		if c.HTTP == 200 {
+			add(c.Ask.Account, c.Sent, c.Answered, nil, c.Got.Balance)
+		}
+	}
+	for account, history := range histories {
+		v.judgeHistory(account, history)
+	}
+	return v
+}
+
+func (v *Verdict) judgeHistory(account uint64, history []porcupine.Operation) {
+	slices.SortFunc(history, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
+	for balance := v.books[account].opening; len(history) > 0; {
+		model, length, reads := accountFrom(balance), 0, 0
+		for busyUntil := history[0].Call; length < len(history) && history[length].Call <= busyUntil; length++ {
+			busyUntil = max(busyUntil, history[length].Return)
+			if amount, moves := history[length].Input.(int64); moves {
+				balance += amount
+			} else {
+				reads++
+			}
+		}
+		stretch := history[:length]
+		if history = history[length:]; reads == 0 {
+			continue
+		}
+		if result := porcupine.CheckOperationsTimeout(model, stretch, searchTimeMax); result == porcupine.Unknown {
+			v.counts["reads for which Porcupine ran out of time"] += reads
+		} else if v.require(result == porcupine.Ok, linearizable, account, "from", model.Init(), stretch) {
+			v.counts["reads that Porcupine put in order"] += reads
+		}
+	}
+}

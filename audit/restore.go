@@ -1,0 +1,129 @@
+package main
+
+// Restores some of a run's backups on this machine, one after another, and adds to the record what each cluster
+// then says of the run's accounts, IDs and cursors.
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Of the IDs that were used this close to a backup's beginning, all are asked for. Of the others, one in fifty is.
+const nearTheCut = int64(2 * time.Second)
+
+func restoreBackups(oldFile, dir string, count int) {
+	run := judgeQuickly(readRecord(dir))
+	record := must(os.OpenFile(filepath.Join(dir, callsFile), os.O_WRONLY|os.O_APPEND, 0))
+	defer record.Close()
+	// A backup that took long has met a fault, so half are the slowest. The others are drawn.
+	backups := slices.Clone(run.byKind["backup"])
+	slices.SortFunc(backups, func(a, b *Call) int { return int(b.Answered - b.Sent - (a.Answered - a.Sent)) })
+	others := backups[min(count/2, len(backups)):]
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+
+	network, previous := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)), ""
+	for _, backup := range backups[:min(count, len(backups))] {
+		fmt.Fprintf(os.Stderr, "restoring backup %d of %d\n", backup.Backup, len(backups))
+		file := filepath.Join(dir, fmt.Sprint("restored-", backup.Backup), "cluster.json")
+		hosts := strings.NewReplacer("@", network).Replace
+		ending := meridian("restore", "--from", filepath.Join(dir, backupsFolder), "--backup", fmt.Sprint(backup.Backup),
+			"--succeeds", oldFile, "--dir", filepath.Dir(file),
+			"--site-a", hosts("@1,@2,@3"), "--site-b", hosts("@4,@5,@6"), "--witness", hosts("@7"))
+		outcome := Got{Outcome: map[bool]string{true: "done", false: "failed"}[ending.Status == 0], Message: ending.Output + ending.Complaint}
+		must(fmt.Fprintln(record, &Call{Kind: "restore", Backup: backup.Backup, Got: outcome}))
+		if ending.Status == 0 {
+			d := &Driver{Client: connect(file, record), tag: rand.Uint32()}
+			d.backup, d.giveUp = backup.Backup, time.Now().Add(grace)
+			d.runRestored(run, backup, previous)
+			check(d.record.Flush())
+			previous = file
+		}
+	}
+}
+
+// runRestored leaves only a1's disk behind, to knock at the next cluster's door.
+func (d *Driver) runRestored(run *Verdict, backup *Call, previous string) {
+	cluster, kill := readClusterFile(d.file), map[string]func(){}
+	for _, node := range cluster.Nodes {
+		kill[node.Name] = startNode(d.file, node.Name)
+	}
+	d.examine(run, backup)
+	d.verify("last")
+	if previous != "" {
+		kill["a1"]()
+		d.intrude(previous)
+		check(os.RemoveAll(beside(previous, readClusterFile(previous).node("a1").Data)))
+	}
+	for _, node := range cluster.Nodes {
+		if kill[node.Name](); node.Name != "a1" {
+			check(os.RemoveAll(beside(d.file, node.Data)))
+		}
+	}
+}
+
+// examine only asks, until it has seen all that the backup held. Then it sends the IDs again.
+func (d *Driver) examine(run *Verdict, backup *Call) {
+	var transfers, orders, reads []Call
+	for id, f := range run.fates {
+		isNear := f.acked > backup.Sent-nearTheCut && f.sent < min(backup.Answered, backup.Sent+5*nearTheCut)
+		if call := (Call{Kind: f.Kind, Who: f.Who, Ask: f.Ask}); id.isTransfer && (isNear || rand.IntN(50) == 0) {
+			transfers = append(transfers, call)
+		} else if !id.isTransfer && f.acked < backup.Sent && (isNear || rand.IntN(5) == 0) {
+			orders = append(orders, call)
+		}
+	}
+	for account := range run.books {
+		reads = append(reads, read(Account{account, operator}))
+	}
+	d.lastCutoff.Store(int64(d.turnPage(d.newCutoff(), d.anyNode()).Got.Cutoff))
+	d.each(transfers, func(it Call) Call { return lookup(operator, it.Ask.ID) })
+	d.each(reads, func(it Call) Call { return it })
+	d.send(Call{Kind: "read", Who: revokedMember, Ask: reads[0].Ask}, d.anyNode())
+	for _, member := range everyMember[:len(banks)+1] {
+		d.follow(member, "afterwards", "", 1000)
+		// The last cursor from before the backup began, and some from ever longer after.
+		pages := run.livePages(member)
+		first := max(0, slices.IndexFunc(append(pages, backup), func(it *Call) bool { return it.Answered >= backup.Sent })-1)
+		for step := 0; first+step < len(pages); step += 1 + step/2 {
+			d.follow(member, fmt.Sprint(resumed, first+step), pages[first+step].Got.Next, 1000)
+		}
+	}
+	d.each(append(transfers, orders...), func(it Call) Call { return it })
+}
+
+func (d *Driver) each(calls []Call, ask func(Call) Call) {
+	var all sync.WaitGroup
+	for share := range slices.Chunk(calls, 1+len(calls)/32) {
+		all.Go(func() {
+			for _, call := range share {
+				d.note(d.turnPage(ask(call), d.anyNode()))
+			}
+		})
+	}
+	all.Wait()
+}
+
+// intrude starts a node of an earlier cluster in a1's place. It has the same name, address and authority.
+func (d *Driver) intrude(earlierFile string) {
+	defer startNode(earlierFile, "a1")()
+	call := Call{Kind: "intruder", Backup: d.backup, Got: Got{Outcome: "refused"}}
+	time.Sleep(3 * time.Second)
+	if d.exchange(lookup(operator, d.newID()), "a1").final() {
+		call.Got.Outcome = "served"
+	}
+	var seen clusterStatus
+	response := must(d.callers[operator].Get("https://" + d.address("b1") + "/v1/status"))
+	defer response.Body.Close()
+	check(json.NewDecoder(response.Body).Decode(&seen))
+	if slices.ContainsFunc(seen.Nodes, func(it nodeStatus) bool { return it.Name == "a1" && it.Up }) {
+		call.Got.Outcome = "joined"
+	}
+	d.note(&call)
+}
