@@ -156,15 +156,15 @@ impl Start<'_> {
     fn load_log(&self, checkpoint_indexes: &BTreeMap<GroupId, Option<u64>>) -> io::Result<(Log, StoredLog)> {
         let file_len = if self.partitions.is_empty() { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
         let log = Log::open(&self.folder.log(), file_len, self.control.clone(), self.reaper.clone())?;
-        let checkpoint_index = |group| checkpoint_indexes.get(&group).copied().flatten();
-        let stored = log.load(checkpoint_index)?;
-        let mut groups = stored.groups.iter().map(|stored| stored.group);
-        if let Some(group) = groups.find(|&group| !log.follows_on(group, checkpoint_index(group))) {
+        if let Some((group, _)) =
+            checkpoint_indexes.iter().find(|&(&group, &index)| !log.follows_on(group, index))
+        {
             return Err(damage(format!(
                 "partition {} has a gap between its checkpoint and its log",
                 group.0
             )));
         }
+        let stored = log.load(|group| checkpoint_indexes.get(&group).copied().flatten())?;
         Ok((log, stored))
     }
 
