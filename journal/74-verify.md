@@ -38,10 +38,14 @@ each second.
 |---|---|---|---|---|
 | The accounts at full speed, `61a27c2` | 13.4, 64.0 ms | 13.0, 15.2 ms | 19.4 ms | 7.3 ms |
 | With rests, `7958fbd`, on a machine with a load of 65 | 16.6, 69.1 | 16.2, 40.0 | 21.3 | 14.4 |
+| The same, a load of 53 | 21.6, 73.8 | 16.6, 20.7 | 25.0 | 13.0 |
+| The same, a load of 65 | 24.5, 173.7 | 19.4, 85.6 | 36.6 | 114.8 |
 
 We had guessed that a low priority would be enough for the pass over the accounts. It was not: for its three seconds the p99 was
 20 to 27 ms in one run of `verify`, and 40 to 64 in the next. Reading the disk at 64 MB/s was hardly to be seen. So the pass now rests
-after every thousand accounts. A node spends 3.4 s of CPU on its 30 million accounts, and 5.7 s on a gigabyte of archive and its checkpoints.
+after every thousand accounts, and a run takes 37 to 47 s. **We have not shown that this keeps p99 under 20 ms,** nor that it is better:
+the three later runs missed it, on a machine so busy that they had seconds over 20 ms without `verify` too. Every verdict was
+`sound`, with no violation. A node spends 3.4 s of CPU on its 30 million accounts, and 5.7 s on a gigabyte of archive and its checkpoints.
 
 ## Can it be wrong?
 - **A false alarm** would have someone empty a good node. The simulator inspects amid its faults, and demands the same evidence of

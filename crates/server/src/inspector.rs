@@ -19,7 +19,7 @@ use store::Store;
 /// After this long without being asked about, an order gives way to another, and later it is dropped.
 const YIELD_AFTER: Duration = Duration::from_secs(5);
 const ABANDON_AFTER: Duration = Duration::from_secs(60);
-/// After each thousand accounts. Without it, six nodes on one machine tripled the slowest transfers.
+/// After each thousand accounts. A low priority alone did not keep this from delaying transfers.
 const REST: Duration = Duration::from_micros(400);
 const NICENESS: i32 = 10;
 
