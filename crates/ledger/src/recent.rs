@@ -5,8 +5,8 @@
 //! full size and used over and over.
 
 use std::hash::BuildHasher;
-use std::mem;
 use std::sync::Arc;
+use std::{fmt, mem};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -54,7 +54,7 @@ impl Recent {
     }
 }
 
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Default, Deserialize, Serialize)]
 #[serde(from = "Rulings", into = "Rulings")]
 struct Generation {
     rulings: Rulings,
@@ -107,5 +107,12 @@ impl From<Rulings> for Generation {
 impl From<Generation> for Rulings {
     fn from(generation: Generation) -> Self {
         generation.rulings
+    }
+}
+
+/// The index differs from run to run, and the simulator's traces must not.
+impl fmt::Debug for Generation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.rulings.fmt(formatter)
     }
 }
