@@ -42,7 +42,6 @@ func attack(dir string) bool {
 		{"the answers are exact at the edges", a.edges},
 		{"bad input is refused, and uses up no ID", a.badInput},
 		{"a member cannot act as an operator", a.poseAsOperator},
-		{"an operator's bad order is refused", a.badOrders},
 		{"a stranger gets no answer", a.poseAsMember},
 		{"only a node gets in at the peers' port", a.poseAsPeer},
 		{"idle and slow connections harm nobody", a.loiter},
@@ -51,6 +50,7 @@ func attack(dir string) bool {
 		{"a node starts on a damaged disk", a.damageDisks},
 		{"verify finds a flipped bit", a.flipABit},
 		{"a damaged backup is not restored", a.damageBackups},
+		{"an operator's bad order is refused", a.badOrders},
 	} {
 		a.rule = "attack: " + part.rule
 		part.run()

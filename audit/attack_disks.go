@@ -89,15 +89,30 @@ func (a *Attacker) damageDisks() {
 	a.briefly("wipe", "start", "a1")
 }
 
+// flipABit flips the same one on every replica, or a node's own scrub could repair it before verify came to it.
 func (a *Attacker) flipABit() {
 	ending := a.command("verify")
 	a.ok(ending.Status == 0, "before any damage", ending)
-	isArchive := func(path string) bool { return strings.Contains(path, "archive") && !strings.Contains(path, "index") }
-	files := filesIn(beside(a.file(), a.node("b2").Data), isArchive)
-	how, undo := a.spoil(files[a.dice.IntN(len(files))], 1)
+	segment, nodes := fmt.Sprintf("archive/%d/000000000000.segment", a.dice.IntN(6)), readDirectory(a.file()).nodes()
+	path := func(node string) string { return filepath.Join(beside(a.file(), a.node(node).Data), segment) }
+	whole := must(os.ReadFile(path("a1")))
+	at := a.dice.IntN(len(whole))
+	write := func(value byte) {
+		a.do("pause", "all")
+		for _, node := range nodes {
+			file := must(os.OpenFile(path(node), os.O_WRONLY, 0))
+			must(file.WriteAt([]byte{value}, int64(at)))
+			check(file.Close())
+		}
+		a.do("resume", "all")
+		a.leader()
+	}
+	write(whole[at] ^ 1<<a.dice.IntN(8))
 	ending = a.command("verify")
-	a.ok(ending.Status == 1 && strings.Contains(ending.Output, "b2"), how, ending)
-	undo()
+	for _, node := range nodes {
+		a.ok(ending.Status == 1 && strings.Contains(ending.Output, node) && strings.Contains(ending.Output, segment), node, at, ending)
+	}
+	write(whole[at])
 }
 
 func (a *Attacker) damageBackups() {

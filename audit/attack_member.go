@@ -147,7 +147,7 @@ var operatorsRequests = []string{
 	`POST /v1/machines {"action":"replace","name":"a2","since":0,"api":"127.0.0.1:1","peer":"127.0.0.1:2"}`,
 	`POST /v1/machines {"action":"remove","name":"a2","since":0}`,
 	"GET /v1/backup/partitions/0/snapshot",
-	"GET /v1/backup/partitions/0/records?from=0",
+	"GET /v1/backup/partitions/0/records?from=0&to=99",
 	"GET /v1/policy",
 	"GET /v1/audit",
 	"GET /console/views",
@@ -198,8 +198,8 @@ func (a *Attacker) badOrders() {
 		`POST /v1/verification {"id":1,"begin":true,"mb_per_s":0}`,
 		"GET /v1/backup/partitions/65535/snapshot",
 		"GET /v1/backup/partitions/-1/snapshot",
-		"GET /v1/backup/partitions/65535/records?from=0",
-		"GET /v1/backup/partitions/0/records?from=18446744073709551615",
+		"GET /v1/backup/partitions/65535/records?from=0&to=99",
+		"GET /v1/backup/partitions/0/records?from=18446744073709551614&to=18446744073709551615",
 	)
 	for _, request := range requests {
 		for _, node := range []string{"a1", "witness"} {
@@ -209,7 +209,7 @@ func (a *Attacker) badOrders() {
 	}
 	// A position inside a record must not be taken for damage.
 	for from := range 40 {
-		a.ok(a.ask(a.as(operator), "a1", fmt.Sprintf("GET /v1/backup/partitions/%d/records?from=%d", from%6, 1+from)).Status != 0, from)
+		a.ok(a.ask(a.as(operator), "a1", fmt.Sprintf("GET /v1/backup/partitions/%d/records?from=%d&to=%d", from%6, 1+from, uint64(1)<<from)).Status != 0, from)
 	}
 }
 
