@@ -12,6 +12,9 @@ pub(crate) fn machine_change(json: &[u8]) -> Result<Call, Problem> {
         &change
     {
         check_name(name).and(check_address(name, api)).and(check_address(name, peer)).map_err(invalid)?;
+        if api == peer {
+            return Err(invalid(format!("{name} needs two addresses, and has {api} twice")));
+        }
     }
     Ok(Call::ChangeMachines(change.into()))
 }

@@ -10,8 +10,9 @@ use std::io::{self, Read, Write};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use cluster::Cluster;
-use replication::{NodeId, Topology};
+use replication::{ChangeRefused, NodeId, Topology};
 use serde::{Deserialize, Serialize};
+use service::MachineChange;
 
 const INTRODUCTION_BYTES_MAX: u32 = 1 << 20;
 
@@ -73,6 +74,22 @@ impl Directory {
 
     fn route(&self, name: &str, address: &str) -> (String, String) {
         (name.to_owned(), self.via.get(name).map_or(address, String::as_str).to_owned())
+    }
+
+    /// The node refuses an address that is in the topology. Those of the founders are known only here.
+    pub fn check_addresses(&self, change: &MachineChange) -> Result<(), ChangeRefused> {
+        let (MachineChange::Replace { name, api, peer, .. } | MachineChange::Add { name, api, peer, .. }) =
+            change
+        else {
+            return Ok(());
+        };
+        let topology = self.topology();
+        let remains = |node: &&cluster::Node| {
+            topology.iter().any(|it| it.find(&node.name).is_some_and(|id| it.has(id, node.since)))
+        };
+        let mut others = self.cluster.nodes.iter().filter(|node| node.name != *name).filter(remains);
+        let holder = others.find(|node| [&node.api, &node.peer].iter().any(|it| [api, peer].contains(it)));
+        holder.map_or(Ok(()), |node| Err(ChangeRefused::AddressTaken(node.name.clone())))
     }
 
     /// Both ends call this. They are short enough for both to write first.

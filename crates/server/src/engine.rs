@@ -14,7 +14,7 @@ use node::disk::{Done, Finding, Job, Lookup};
 use node::{CallId, Effect, Input, Node, Time};
 use replication::{NodeId, Topology};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use service::Reply;
+use service::{Call, Reply};
 use slab::Slab;
 use store::Store;
 
@@ -151,6 +151,12 @@ impl Engine {
         match arrival {
             Arrival::Calls(caller, calls) => {
                 for (call, responder) in calls {
+                    if let Call::ChangeMachines(change) = &call
+                        && let Err(refusal) = self.peers.0.directory.check_addresses(change)
+                    {
+                        responder.send(Reply::MachinesRefused(refusal.to_string().into()));
+                        continue;
+                    }
                     let id = CallId(self.responders.insert(responder) as u64);
                     self.node.step(now, Input::Call(id, caller, call));
                 }

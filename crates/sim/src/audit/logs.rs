@@ -78,8 +78,13 @@ impl World<'_> {
             say!(self, Story, "the witness holds {grant:?}");
             self.trace.tally.note(if grant.released { Seen::GrantReleased } else { Seen::Grant });
         }
+        // An old disk may not know of the partitions that have moved to its machine.
+        let is_whole = |world: &Self| {
+            world.partitions().all(|it| view.replicas[it.index()].is_some() || !world.holders(it).has(node))
+        };
+        let is_mending = !self.machine(node).lost.is_empty() && is_whole(self);
         let machine = self.machine_mut(node);
-        if !machine.lost.is_empty() && view.has_caught_up() && machine.disk.contents.grant() == grant {
+        if is_mending && view.has_caught_up() && machine.disk.contents.grant() == grant {
             machine.lost.clear();
             say!(self, Story, "{} has made up for its bad disk", name(node));
         }
