@@ -1,7 +1,7 @@
 //! What one backup consists of. It names every file that a restore needs, so no earlier manifest is.
 
 use cluster::{Policy, Serial};
-use ledger::ArchiveDigest;
+use ledger::{ArchiveDigest, Snapshot};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -82,6 +82,12 @@ impl Manifest {
             && !self.pieces.is_empty()
             && self.pieces.iter().all(is_whole)
             && self.pieces.windows(2).all(grows)
+    }
+}
+
+impl Part {
+    pub fn of(snapshot: &Snapshot) -> Self {
+        Self { snapshot_checksum: checksum(snapshot.to_bytes()), archive_digest: snapshot.archive_digest() }
     }
 }
 

@@ -80,37 +80,18 @@ pub fn take(cluster: &Cluster, folder: &Folder, options: Options, progress: Prog
     ensure!(is_ours, "that folder holds the backups of another ledger; choose another");
 
     let base = newest.filter(|_| !options.full).map(|newest| base(folder, newest, &snapshots));
-    let (mut base, mut began_afresh) = match base.transpose() {
-        Ok(base) => (base, None),
-        Err(defect) => (None, Some(defect.to_string())),
-    };
-    if let Err(error) = session.copy(base.as_ref(), &snapshots, progress) {
-        ensure!(error.is::<OtherHistory>(), error);
-        began_afresh =
-            base.take().map(|it| format!("the cluster's history does not go on from backup {}", it.number));
-        snapshots.iter().try_for_each(|it| fs_err::write(partial.place.records(it.partition()), ""))?;
-        session.copy(None, &snapshots, progress)?;
-    }
-
+    let (mut pieces, began_afresh) = session.copy_since(base.transpose(), &snapshots, progress)?;
     let (policy, nodes) = session.policy(cluster)?;
     let number = newest.map_or(1, |newest| newest + 1);
-    let ends = snapshots.iter().map(|snapshot| snapshot.archive_end().0).collect();
-    let part = |it: &Snapshot| Part {
-        snapshot_checksum: checksum(it.to_bytes()),
-        archive_digest: it.archive_digest(),
-    };
+    pieces.push(Piece { backup: number, ends: snapshots.iter().map(|it| it.archive_end().0).collect() });
     let manifest = Manifest {
         number,
         cluster: cluster.id,
         begun_at,
         ledger,
         authority: checksum(fs_err::read(&cluster.ca)?),
-        partitions: snapshots.iter().map(part).collect(),
-        pieces: base
-            .into_iter()
-            .flat_map(|base| base.pieces)
-            .chain([Piece { backup: number, ends }])
-            .collect(),
+        partitions: snapshots.iter().map(Part::of).collect(),
+        pieces,
         nodes,
         policy,
     };
@@ -128,6 +109,28 @@ fn base(folder: &Folder, number: u32, snapshots: &[Snapshot]) -> Result<Manifest
 impl Session<'_> {
     fn source(&self, first: usize) -> Source {
         Source::new(self.runtime.handle().clone(), &self.nodes, first, self.options.patience)
+    }
+
+    /// Copies what `base` lacks, or else everything. Returns the pieces that it has built on, or why it could not.
+    fn copy_since(
+        &self,
+        base: Result<Option<Manifest>>,
+        snapshots: &[Snapshot],
+        progress: Progress,
+    ) -> Result<(Vec<Piece>, Option<String>)> {
+        let (base, defect) = base.map_or_else(|defect| (None, Some(defect.to_string())), |base| (base, None));
+        match self.copy(base.as_ref(), snapshots, progress) {
+            Ok(()) => Ok((base.map(|base| base.pieces).unwrap_or_default(), defect)),
+            Err(error) if error.is::<OtherHistory>() => {
+                // What an interruption has left may be the part that is of another history.
+                snapshots.iter().try_for_each(|it| fs_err::write(self.place.records(it.partition()), ""))?;
+                self.copy(None, snapshots, progress)?;
+                let why =
+                    base.map(|it| format!("the cluster's history does not go on from backup {}", it.number));
+                Ok((Vec::new(), why.or(defect)))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     fn copy(&self, base: Option<&Manifest>, snapshots: &[Snapshot], progress: Progress) -> Result<()> {
