@@ -32,7 +32,9 @@ every account; without the rule it gets a 404. We also guessed that a spare coul
 A second checker for restores would have had its own mistakes. The drill keeps the one that we have, and changes the record instead: answers between the
 beginning of the backup and the restore count as never given, and those transfers are sent again, as their banks must. What remains has to keep every promise,
 as if one cluster had served it. The feeds are read only after the restore, from their beginning.
-MUTATION
+
+Made to restore the first backup in place of the second, a small run showed 1,449 violations. The full-size figures are in [72](72-the-backup.md).
+
 ## Not done
 - A restore needs the whole ledger's accounts in one machine's memory, and writes the nodes' folders there. We have not timed one of more than a gigabyte.
 - Nothing ships the log between backups, so a restore loses the time since the last one began.

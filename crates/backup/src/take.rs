@@ -22,10 +22,10 @@ use crate::manifest::{Part, Piece, checksum};
 use crate::source::{OtherHistory, Source};
 use crate::{Folder, Manifest, Progress};
 
-/// Over four times what the archive grows by at 40,000 transfers a second.
-pub const BYTES_PER_SECOND: NonZeroU64 = NonZeroU64::new(32_000_000).unwrap();
+/// Three times what the archive grows by at 40,000 transfers a second.
+pub const BYTES_PER_SECOND: NonZeroU64 = NonZeroU64::new(20_000_000).unwrap();
 /// A large sync would stall whatever else uses the disk.
-const SYNC_LEN: u64 = 512 << 10;
+const SYNC_LEN: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {

@@ -61,7 +61,7 @@ struct Take {
     /// Copy everything, so that this backup needs none of the earlier ones
     #[arg(long)]
     full: bool,
-    /// The most megabytes a second to read, from all nodes together [default: 32]
+    /// The most megabytes a second to read, from all nodes together [default: 20]
     #[arg(long, value_name = "N")]
     mb_per_s: Option<NonZeroU16>,
     /// Call only the nodes of this site
