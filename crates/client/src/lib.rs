@@ -49,6 +49,6 @@ pub use import::{ImportError, Tally, import};
 pub use office::{ChangeAnswer, OfficeError};
 pub use past::ReadError;
 pub use policy::{NodePolicy, policies};
-pub use status::status;
+pub use status::{status, views};
 pub use stream::{Broken, Calls, Endpoint, NotSent, Replies};
 pub use verification::{VerifyError, VerifyOptions, verify};

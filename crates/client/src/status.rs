@@ -3,6 +3,7 @@
 //! Status is wanted most when something is wrong, and then any one node may be paused, or cut off and
 //! sure that the others are dead.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use cluster::{Cluster, Node};
@@ -20,6 +21,19 @@ const BETTER_VIEW_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// If no node answers, the mode is `unavailable` and `seen_by` is empty.
 pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, cluster::Error> {
+    let (views, troubles) = ask_all(cluster, caller).await?;
+    Ok(views.into_iter().max_by_key(knowledge).unwrap_or_else(|| nobody_answers(cluster, troubles)))
+}
+
+/// Of all the nodes that answer promptly, the best-informed first.
+pub async fn views(cluster: &Cluster, caller: Caller) -> Result<Vec<Status>, cluster::Error> {
+    let (mut views, _) = ask_all(cluster, caller).await?;
+    views.sort_by_key(|view| Reverse(knowledge(view)));
+    Ok(views)
+}
+
+/// The views, and for each node what to say if it gave none.
+async fn ask_all(cluster: &Cluster, caller: Caller) -> Result<(Vec<Status>, Vec<Broken>), cluster::Error> {
     let endpoints = Endpoint::all(cluster, caller)?;
     let mut asked: FuturesUnordered<_> =
         endpoints.iter().enumerate().map(async |(place, endpoint)| (place, ask(endpoint).await)).collect();
@@ -36,7 +50,7 @@ pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, cluster
             Err(trouble) => troubles[place] = trouble,
         }
     }
-    Ok(views.into_iter().max_by_key(knowledge).unwrap_or_else(|| nobody_answers(cluster, troubles)))
+    Ok((views, troubles))
 }
 
 async fn ask(endpoint: &Endpoint) -> Result<Status, Broken> {

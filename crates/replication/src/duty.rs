@@ -72,10 +72,12 @@ impl Cluster {
             return true;
         }
         let Some(site) = self.site_of(self.me) else { return false };
-        let is_fit = self.duty(self.me) == Duty::Serving && (self.has_caught_up || is_ready(self, self.me));
+        let is_drained = self.duty(self.me) == Duty::Drained;
+        let is_fit = !is_drained && (self.has_caught_up || is_ready(self, self.me));
         let relieves = |node| {
             let is_on_duty = !self.is_excluded(node) && self.duty(node) == Duty::Serving;
-            self.site_of(node).is_some() && is_on_duty && is_ready(self, node)
+            // Nobody counts as ready during a hand-over, which is no reason to break a drain.
+            self.site_of(node).is_some() && is_on_duty && (is_drained || is_ready(self, node))
         };
         self.is_evicted(site) || !is_fit && self.alive.iter().any(relieves)
     }

@@ -29,6 +29,8 @@ use crate::replayers::Replayers;
 
 /// A transfer meets about six turns, and waits half of this for each.
 const BEAT: Time = Time::from_micros(300);
+/// For so long after its start, a node whose callers are served elsewhere catches up without taking every core.
+const LEISURE: Time = Time::from_secs(15);
 const READ_BUFFER_LEN: usize = 256 << 10;
 
 pub(crate) struct Engine {
@@ -220,7 +222,10 @@ impl Engine {
                     }
                 }
                 Effect::Disk(job) => self.store.submit(job),
-                Effect::Replay(replay) => self.replayers.submit(replay),
+                Effect::Replay(replay) => {
+                    let has_time = self.started.elapsed() < LEISURE && self.node.replicator().is_draining();
+                    self.replayers.submit(replay, !has_time);
+                }
                 Effect::Sample(sample) => self.inspector.take(sample),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
             }

@@ -8,7 +8,9 @@ use node::{Input, Replay};
 
 use crate::inbox::{Arrival, Inbox};
 
-/// No queue holds more than one replay, since the ledger goes with it.
+const THREADS_AT_LEISURE: u16 = 2;
+
+/// No queue holds more than one replay of a partition, since the ledger goes with it.
 pub(crate) struct Replayers {
     inbox: Arc<Inbox>,
     queues: BTreeMap<PartitionId, mpsc::Sender<Replay>>,
@@ -19,8 +21,11 @@ impl Replayers {
         Self { inbox, queues: BTreeMap::new() }
     }
 
-    pub fn submit(&mut self, replay: Replay) {
-        let queue = self.queues.entry(replay.partition()).or_insert_with(|| start(self.inbox.clone()));
+    /// Unless it is `urgent`, it shares a few threads with the other partitions.
+    pub fn submit(&mut self, replay: Replay, urgent: bool) {
+        let own = replay.partition();
+        let thread = if urgent { own } else { PartitionId(own.0 % THREADS_AT_LEISURE) };
+        let queue = self.queues.entry(thread).or_insert_with(|| start(self.inbox.clone()));
         queue.send(replay).expect("a replayer lives as long as the process");
     }
 }

@@ -4,13 +4,13 @@
 //! know what it has promised, so it starts as from an empty disk, which replication makes safe.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 use std::thread::{self, ScopedJoinHandle};
+use std::{io, iter};
 
 use ledger::{ArchivePosition, PartitionId};
 use node::disk::{Checkpoint, Stored};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use replication::GroupId;
 use replication::disk::StoredLog;
 
@@ -25,6 +25,8 @@ use crate::log::Log;
 
 /// The memory for all of a node's ID filters, which is enough for 270 million IDs. Older ones are read.
 const FILTER_BYTES_MAX: u64 = 512 << 20;
+/// Filling fresh memory on more threads stalls whatever shares the machine, and saves about a second.
+const LOADERS: usize = 2;
 const LOG_FILE_LEN: u64 = 64 << 20;
 /// The witness logs no payloads, and its folder should stay small.
 pub const WITNESS_LOG_FILE_LEN: u64 = 256 << 10;
@@ -126,7 +128,7 @@ struct Start<'a> {
 }
 
 impl Start<'_> {
-    /// Reads the log and every partition side by side.
+    /// Reads the log and the partitions side by side.
     fn load(&self) -> io::Result<(Log, BTreeMap<PartitionId, Arc<Shelf>>, Stored)> {
         let open = |&partition| {
             Ok((partition, Checkpoints::open(&self.folder.checkpoints(), partition, self.reaper.clone())?))
@@ -136,16 +138,19 @@ impl Start<'_> {
             (GroupId(partition.0), checkpoints.newest().map(|newest| newest.header().applied.index))
         });
         let indexes = indexes.collect();
+        let waiting = Mutex::new(checkpoints.into_iter());
+        let load_shelves = || -> io::Result<Vec<_>> {
+            let taken = iter::from_fn(|| waiting.lock().next());
+            taken.map(|(partition, checkpoints)| self.load_shelf(partition, checkpoints)).collect()
+        };
         thread::scope(|scope| {
             let log = scope.spawn(|| self.load_log(&indexes));
-            let load =
-                |(partition, checkpoints)| scope.spawn(move || self.load_shelf(partition, checkpoints));
-            let shelves: Vec<_> = checkpoints.into_iter().map(load).collect();
-            let shelves: Vec<_> = shelves.into_iter().map(join).collect();
+            let loaders: Vec<_> = (0..LOADERS).map(|_| scope.spawn(load_shelves)).collect();
+            let shelves: Vec<_> = loaders.into_iter().map(join).collect();
             let (log, stored_log) = join(log)?;
             let (mut by_partition, mut checkpoints) = (BTreeMap::new(), Vec::new());
-            for loaded in shelves {
-                let (shelf, checkpoint) = loaded?;
+            let shelves = shelves.into_iter().collect::<io::Result<Vec<_>>>()?;
+            for (shelf, checkpoint) in shelves.into_iter().flatten() {
                 by_partition.insert(shelf.archive.partition, Arc::new(shelf));
                 checkpoints.extend(checkpoint);
             }

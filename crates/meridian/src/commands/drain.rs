@@ -81,14 +81,17 @@ pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
         _ => (target.clone(), vec![cluster.node(&target)?.name.clone()]),
     };
     let drain = nodes.iter().map(|name| (name.clone(), drains)).collect();
-    let awaited = |status: &Status| {
-        let leads = |name| status.partitions.iter().any(|it| it.leader.as_ref() == Some(name));
-        let mut named = status.nodes.iter().filter(|node| nodes.contains(&node.name));
-        named.find_map(|node| match node.duty {
-            Duty::Serving if drains => Some(format!("{} to hear the order", status.seen_by)),
-            Duty::Drained if !drains => Some(format!("{} to hear the order", status.seen_by)),
-            _ => (drains && leads(&node.name)).then(|| format!("another node to lead for {}", node.name)),
-        })
+    let awaited = |views: &[Status]| {
+        let own_views = || views.iter().filter(|view| nodes.contains(&view.seen_by));
+        if !drains {
+            let is_drained = |view: &&Status| {
+                view.nodes.iter().any(|node| node.name == view.seen_by && node.duty == Duty::Drained)
+            };
+            return own_views().find(is_drained).map(|view| format!("{} to hear the order", view.seen_by));
+        }
+        let mut leaders = views[0].partitions.iter().filter_map(|partition| partition.leader.as_ref());
+        let leading = leaders.find(|leader| nodes.contains(leader));
+        still_serving(own_views()).or_else(|| Some(format!("another node to lead for {}", leading?)))
     };
     let done = if drains {
         format!("{what} is drained. `meridian drain {target} --undo` puts it back in service.")
@@ -105,20 +108,26 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
         if let Some(other) = status(&cluster)?.evicted.filter(|evicted| evicted != site.name()) {
             bail!("it is site {other} that is evicted, and not site {site}");
         }
-        let awaited = |status: &Status| {
-            (status.evicted.is_some() || status.mode != Mode::Normal).then(|| status.waiting_for.join("; "))
+        let awaited = |views: &[Status]| {
+            let unsettled = views.iter().find(|view| view.evicted.is_some() || view.mode != Mode::Normal);
+            unsettled.map(|view| view.waiting_for.join("; "))
         };
         let amendment = Amendment { evict: Some(Eviction::None), ..Amendment::default() };
         let done = format!("Site {site} is back, and every transfer is saved in both sites.");
         return give(&cluster, amendment, &common, awaited, done);
     }
-    let awaited = |status: &Status| {
+    let awaited = |views: &[Status]| {
+        let status = &views[0];
         let is_there = |name: &String| cluster.node(name).is_ok_and(|node| node.site == site);
         if status.grant.as_deref().is_none_or(|holder| holder == site.name()) {
             return Some("the witness to grant service to the other site".to_owned());
         }
         let counts_on_it = status.partitions.iter().any(|it| it.voters.iter().any(is_there));
-        (counts_on_it || status.mode == Mode::Unavailable).then(|| format!("site {site} to lose its votes"))
+        if counts_on_it || status.mode == Mode::Unavailable {
+            return Some(format!("site {site} to lose its votes"));
+        }
+        // One that is cut off may not have heard, and refuses calls for that reason.
+        still_serving(views.iter().filter(|it| is_there(&it.seen_by) && it.mode != Mode::Unavailable))
     };
     let done = format!(
         "Site {site} is evicted. New transfers are acknowledged by one site only, until \
@@ -127,12 +136,17 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
     give(&cluster, Amendment { evict: Some(eviction), ..Amendment::default() }, &common, awaited, done)
 }
 
-/// `awaited` says what has yet to happen, if anything.
+/// Only a node itself knows whether it turns callers away.
+fn still_serving<'a>(mut views: impl Iterator<Item = &'a Status>) -> Option<String> {
+    views.find(|view| !view.draining).map(|view| format!("{} to send its callers elsewhere", view.seen_by))
+}
+
+/// `awaited` gets the nodes' views, the best-informed first, and says what has yet to happen, if anything.
 fn give(
     cluster: &Cluster,
     amendment: Amendment,
     common: &Common,
-    awaited: impl Fn(&Status) -> Option<String>,
+    awaited: impl Fn(&[Status]) -> Option<String>,
     done: String,
 ) -> Result<Report> {
     if let Some(why) = amendment.objection(&status(cluster)?) {
@@ -143,7 +157,8 @@ fn give(
     let saved_at: Vec<_> = answers.heard.iter().map(|(name, _)| name).collect();
     let (progress, end) = (Progress::start(), Instant::now() + Duration::from_secs(common.wait.into()));
     let waiting_for = loop {
-        match awaited(&status(cluster)?) {
+        let views = block_on(client::views(cluster, Caller::Operator))??;
+        match if views.is_empty() { Some("any node to answer".to_owned()) } else { awaited(&views) } {
             Some(what) if Instant::now() < end => progress.show(&format!("waiting for {what}")),
             last => break last,
         }

@@ -90,6 +90,7 @@ fn a_drain_outlasts_restarts_and_empty_disks_and_never_takes_both_sites() {
     let (cluster, order) = (room.cluster(), r#"{"drain": {"b1": true, "b2": true}}"#);
     assert_eq!(https_once(&cluster, member(1), "a1", "POST /v1/policy", order).unwrap().0, 403);
     room.succeed("drain a --cluster lab.json");
+    assert!(["a1", "a2", "a3"].iter().all(|node| !is_ready(&room, node)));
     is_refused(&room, "drain b", "no site with two nodes");
     is_refused(&room, "evict b", "site a could not serve alone");
     is_refused(&room, "drain witness", "no work to give up");

@@ -26,6 +26,7 @@ scripts![
     everything_stops_at_once,
     drained_node_stays_idle_through_a_restart,
     drained_site_still_saves_every_transfer,
+    drained_site_takes_no_call_while_it_hands_over,
     drained_site_stands_in_for_a_dead_one,
     cut_favours_the_site_that_is_not_drained,
     everything_is_drained,
@@ -150,6 +151,15 @@ fn drained_site_still_saves_every_transfer(world: &mut World) {
     world.expect_leaders_in(B);
     world.expect_refusal_at(A);
     check!(world.grant(W).epoch == 0, "a drain needed a grant");
+}
+
+fn drained_site_takes_no_call_while_it_hands_over(world: &mut World) {
+    world.drain(A);
+    for _ in 0..50 {
+        let call = world.pay(A3);
+        world.run(ms(1));
+        check!(world.clients.reply(call) == Some(&Reply::Retry(RetryReason::Draining)), "a3 took a call");
+    }
 }
 
 fn drained_site_stands_in_for_a_dead_one(world: &mut World) {
