@@ -32,4 +32,11 @@ Both were pauses of 100 ms or more in scripts that forbid them, and neither was 
 
 A third failure was the script's: it did not count a prompt `conflict` as an answer.
 
+We planted four bugs at once: no goodbye, no standing in, an eviction that takes the grant from its holder, and one that does not ask
+whether the other site could serve. Six scripts failed, at least one for each.
+
+## What it did not find
+The outside audit saw drained nodes serve three calls after `meridian drain` had returned. The command believed one node's view, and now
+asks each. And a drained node stood in whenever no other was *ready*, which nobody is for a moment in the drain's own hand-overs.
+
 The console's first screenshot showed a fault that no test had: it chose a drained node as its viewpoint, and so could look nothing up.
