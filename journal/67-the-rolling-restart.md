@@ -13,8 +13,9 @@ done, and a longer run dilutes the same spikes, so compare the plots and p99.9 t
 | Loading and catching up at the lowest priority | 51 | 22 | 38.1 | 61.8 | 105 |
 | Loading on two threads | 56 | 23 | 21.7 | 33.7 | 77 |
 | Loading on one, and catching up on two | 66 | 23 | 19.6 | 31.3 | 66 |
+| **Two and two,** for the drill's own 60 s | 61 | 22 | 19.5 | 32.2 | 66 |
 
-No run broke a promise or needed a grant.
+No run broke a promise or needed a grant. Only the last two pass, and narrowly: the worst 10 s of the last had a p99 of 23.1 ms.
 
 ## What we expected, and what it was
 We expected to fight the hand-overs, as each new leader must close a fence. But there are only 12 to 15, and each is a thin spike. We
