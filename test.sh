@@ -77,12 +77,12 @@ test_console() {
 }
 
 needs_audit() {
-  need "Go 1.25 or later, from go.dev" go -C audit list
+  need "Go 1.25 or later, from go.dev" go -C audit list -m
 }
 
 # A run of it takes a quarter of an hour and 6 GB: see audit/README.md.
 test_audit() {
-  go -C audit vet .
+  GOMODCACHE=$TOOLS/go go -C audit vet -modcacherw .
   gofmt -d audit | (! grep .)
 }
 

@@ -69,6 +69,8 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [72 The backup](72-the-backup.md): a cut that holds no accounts, and a first version that invented outcomes.
 - [73 The restore](73-the-restore.md): the same authority under a new ID, and empty voters that founded an empty ledger.
 - [74 Verify](74-verify.md): one instant without a cut-off, a proof in 8 KB that names the account, and a low priority that was not enough.
+- [75 Deployment](75-deployment.md): a parcel for each machine, the unit, sizing, and following our own guide.
 - [76 A long history](76-a-long-history.md): fewer old runs, and one thread that overlaps its reads against a pool.
 - [77 Where the bytes go](77-where-the-bytes-go.md): a count that was mostly folios, an image written for nothing, and a run that does not fit.
 - [78 Two wrong answers](78-two-wrong-answers.md): a change that now waits for its debits, a feed called complete after an override, and chance aimed at the one round.
+- [79 Tidying](79-tidying.md): one program with its simulator, a test that could hardly fail, and a copy that stays.
