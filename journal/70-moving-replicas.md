@@ -33,7 +33,7 @@ and 430 moves. We then planted bugs, and ran those 900 seeds with each:
 | The gate counts the replica that has vacated | 0 |
 | A marker from before a replica left admits it when it returns | 0 |
 
-So chance is weak here, and the last three rules rest on reasoning alone.
+Without them, 6,400 seeds pass. But chance is weak here, and the last three rules rest on reasoning alone.
 
 `meridian drill add-and-remove --seconds 20` ran once at the contract load, on a machine that was busy with other work. There was no
 violation. A fourth machine had its four partitions after 49 s. Another was out 9 s after the order, and the last of its copies was level
