@@ -40,3 +40,35 @@ of about a second with no election, whose cause we did not look for. We sampled 
 | Network, in and out | 13 MB/s, and 11 to 14 | 0.1 MB/s |
 
 ## Following the guide
+Three times, on fresh virtual machines, as a user with `sudo`. A script took each block of commands out of the document, put in our addresses
+and ran it, so nothing was typed from memory.
+
+| Pass | Commit | What failed | The mend |
+|---|---|---|---|
+| 1 | `27c3f20` | The guide used Prometheus, and did not ask for it. Once installed it did not come up, and the guide hid its log. Debian's build keeps its data where a user cannot write, which we take for the cause | It is listed, given a folder, and left to speak |
+| | | `install` without `sudo` said that it could not find `useradd` | It asks for root |
+| | | Every healthy start logged an `ERROR`, for the moment before it met its peers | Only after a second |
+| 2 | `967e6a2` | Nothing in the guide. The restore's page, then a draft, moved `/var/lib/meridian`, which is a mount point, and left a copy of the authority's key on the desk | Both mended |
+| | | **After `restore --fill a1`, two partitions served an empty ledger,** and the mode was `normal`. a1 was their spare, and empty voters had elected one of themselves. `meridian verify` would not call it sound | `5f2e447` |
+| 3 | `f83cb2e` | Nothing | |
+
+The third went on through [planned work](../docs/operations.md), at 2,000 transfers a second over 30,000 accounts: a backup, seven restarts, a drain,
+an eviction, a2 destroyed and replaced at a new address, a4 added, a1 removed, and `verify`. All 399,721 transfers were answered, with no violation.
+Then came two restores, one of them with `--fill a1`, and `verify` found both sound.
+
+We also made mistakes on purpose: a parcel on the wrong machine, a firewall that drops, a data folder owned by root, and a `kill -9`. The first three were
+named, and the unit restarted the last. A node's certificate was renewed by parcel with no restart.
+
+**What was not as written:**
+- **`scp`** was not allowed between those machines. Parcels went by way of our own machine, which also left a copy of each on every one of them.
+  So step 4's loop was never run, and it is a test, not these passes, that shows that no key goes astray.
+- **`cargo build`** ran on our own machine, as they reach no registry.
+- **systemd** 252 was real, with the unit unchanged, but was the first process of a container on each machine. Nothing was rebooted, so neither
+  starting at boot nor keeping the firewall was tried.
+- **The vault** was a folder. The console was fetched with `curl` in the first pass, and never opened in a browser. Replacing the witness and an
+  upgrade between two releases were not tried here.
+
+## The runbook, read at night
+Its first command needed an operator's key, and gave a path on the nodes, which have none. It said "start it" and "empty its folder" with no command
+for either, and the alerts came last. It now opens with what each mode means and what to type. And nothing warned of the day, five years after `init`,
+on which all seven certificates end together; an alert does now.
