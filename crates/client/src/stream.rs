@@ -235,10 +235,6 @@ impl Broken {
         let words = cause
             .downcast_ref()
             .map_or_else(|| cause.to_string(), |status: &tonic::Status| status.message().into());
-        if words.contains("peer certificate") || words.contains("fatal alert") {
-            Self(format!("{words} (are the cluster file and its certificates this cluster's, and in date?)"))
-        } else {
-            Self(words)
-        }
+        Self(words)
     }
 }

@@ -30,7 +30,7 @@ fn tls_cause(error: &rustls::Error) -> Option<&'static str> {
     use rustls::Error::{AlertReceived, InvalidCertificate, NoApplicationProtocol};
     Some(match error {
         InvalidCertificate(Fault::UnknownIssuer | Fault::BadSignature) => {
-            "it belongs to another cluster than this machine's ca.pem"
+            "it belongs to another cluster, or the ca.pem here is not this cluster's"
         }
         InvalidCertificate(Fault::NotValidForNameContext { .. }) => {
             "another node answers at that address, so check the cluster file"
@@ -39,7 +39,7 @@ fn tls_cause(error: &rustls::Error) -> Option<&'static str> {
             "its certificate is out of date, or this machine's clock is wrong"
         }
         AlertReceived(Alert::UnknownCA | Alert::DecryptError) => {
-            "it takes the certificate in use here for another cluster's"
+            "it takes the certificate in use here for another cluster's; use one of this cluster's"
         }
         AlertReceived(Alert::CertificateExpired) => {
             "the certificate in use here is out of date, or that machine's clock is wrong"
