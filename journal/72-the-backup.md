@@ -54,12 +54,13 @@ Half of the simulator's random runs ask for cuts amid their faults, and restore 
 `meridian drill restore --seconds 20`: 40,000/s and 30 million accounts. The backups went to the disk that all seven processes share. Builds and tests ran
 on the other half of the machine, so the latencies are noisy. No run had a violation.
 
-| | 32 MB/s, `ccfc62b` | 32 MB/s, `b28496c` |
-|---|---|---|
-| Full backup | 781 MB, 24.6 s | 782 MB, 24.7 s |
-| Incremental | 195 MB, 6.3 s | 198 MB, 6.5 s |
-| p99 during them, ms | 16.7 | **20.9** |
-| p99 before, between and after, ms | 16.1 | 18.7 |
-| From the loss to normal service, the check included | 28.4 s | 25.2 s |
+| | 32 MB/s, `ccfc62b` | 32 MB/s, `b28496c` | 20 MB/s, `4e42c01` |
+|---|---|---|---|
+| Full backup | 781 MB, 24.6 s | 782 MB, 24.7 s | 782 MB, 39.3 s |
+| Incremental | 195 MB, 6.3 s | 198 MB, 6.5 s | 296 MB, 15.3 s |
+| p99 during them, ms | 16.7 | **20.9** | 16.6 |
+| p99 before, between and after, ms | 16.1 | 18.7 | 15.9 |
+| From the loss to normal service, the check included | 28.4 s | 25.2 s | 27.1 s |
 
 The second run missed the 20 ms. So the usual pace is now 20 MB/s, and the copy is synced every 256 KB, as the store's own files are, and not every 512.
+One run with that passed. It does not show that the change was the cause: the machine was quieter too, and the first run cost no more.
