@@ -41,14 +41,19 @@ fn messages(bytes: &[u8]) -> io::Result<Vec<Message>> {
 
 #[test]
 fn fuzz_the_hello() {
-    let (hello, mut silent) =
-        (Hello { cluster: [7; 16], layout: *b"same", placement_key: *b"keys" }, Peer(&[], Vec::new()));
+    let (hello, mut silent) = (
+        Hello { cluster: *b"this very ledger", layout: *b"same", placement_key: *b"keys" },
+        Peer(&[], Vec::new()),
+    );
     hello.exchange(&mut silent, Some(Purpose::Messages), |_, _| {}).unwrap_err();
     let ours = silent.1;
     let kinds = fuzz::run(20_000, vec![ours.clone()], spoil_bytes, |bytes| {
         let heard = hello.exchange(&mut Peer(bytes, Vec::new()), None, |_, _| {});
-        let layout = || &bytes[5 + usize::from(bytes[3])..][..4];
-        assert!(heard.is_err() || (bytes[0] == ours[0] && layout() == b"same"), "a stranger was let in");
+        let claim = || &bytes[5 + usize::from(bytes[3])..][..20];
+        assert!(
+            heard.is_err() || (bytes[0] == ours[0] && claim() == b"this very ledgersame"),
+            "a stranger was let in"
+        );
         kinds_in(&heard)
     });
     assert!(kinds.contains("Some Copy"), "{kinds:?}");
