@@ -13,7 +13,7 @@ use crate::audit::Audit;
 use crate::clients::Clients;
 use crate::dice::{Dice, us};
 use crate::disk::CheckpointFile;
-use crate::failure::fail;
+use crate::failure::{check, fail};
 use crate::ghost::Ghost;
 use crate::machine::Machine;
 use crate::network::{Envelope, Network};
@@ -158,7 +158,11 @@ impl<'run> World<'run> {
             if let Input::Call(call, ..) = input {
                 process.calls.insert(call, reading);
             }
+            let known = process.node.replicator().topology().version();
             process.node.step(reading, input);
+            let now_known = process.node.replicator().topology().version();
+            let is_told = now_known == known || process.node.status().topology_version == now_known;
+            check!(is_told, "a call in this turn would be told of an old topology");
         }
         process.node.poll(reading, &mut effects);
         process.turn_at = clock.when(process.node.wake_at()).max(self.now + us(1));

@@ -12,11 +12,16 @@ use crate::group;
 use crate::replica::Replica;
 
 impl Node {
-    pub(super) fn follow_topology(&mut self) {
+    /// Any packet may bring a new one, and the very next input must be judged by it.
+    pub(super) fn note_topology(&mut self) {
         if self.config.topology.version() != self.replicator.topology().version() {
             self.config.topology = self.replicator.topology().as_ref().clone();
             self.find_nearest();
         }
+    }
+
+    pub(super) fn follow_topology(&mut self) {
+        self.note_topology();
         let is_done = |partition: &mut PartitionId| {
             let is_idle = self.replicas.get(partition).is_none_or(Replica::is_idle);
             is_idle && !self.copies.is_copying(*partition) && self.checkpointing != Some(*partition)

@@ -110,6 +110,7 @@ impl Node {
     pub fn step(&mut self, now: Time, input: Input) {
         self.mail.now = now;
         self.follow_era();
+        self.note_topology();
         match input {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),
@@ -129,7 +130,7 @@ impl Node {
         status::status(
             self.replicator.overview(),
             &self.copies,
-            &self.config.topology,
+            self.replicator.topology(),
             self.config.me,
             self.mail.now,
         )
