@@ -79,7 +79,9 @@ impl Cluster {
             // Nobody counts as ready during a hand-over, which is no reason to break a drain.
             self.site_of(node).is_some() && is_on_duty && (is_drained || is_ready(self, node))
         };
-        self.is_evicted(site) || !is_fit && self.alive.iter().any(relieves)
+        // Just after a start it has yet to meet those who would relieve it.
+        let is_relieved = self.now < self.tuning.no_quorum_after || self.alive.iter().any(relieves);
+        self.is_evicted(site) || !is_fit && is_relieved
     }
 
     /// The sites, first the one that had better get a grant.

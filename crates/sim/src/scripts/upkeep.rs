@@ -17,6 +17,7 @@ scripts![
     every_process_restarts_in_turn_unnoticed,
     stopping_node_answers_the_calls_that_it_holds,
     node_that_is_catching_up_sends_callers_elsewhere,
+    node_that_has_yet_to_meet_its_peers_takes_no_call,
     stopping_leader_has_no_spare,
     site_stops_without_the_wait_for_its_silence,
     stopping_leader_is_cut_off,
@@ -73,6 +74,19 @@ fn node_that_is_catching_up_sends_callers_elsewhere(world: &mut World) {
     world.expect_refusal_at(A3);
     world.mend();
     world.expect_service_at(A3);
+}
+
+/// It cannot know yet whether it is drained, or whether others serve.
+fn node_that_has_yet_to_meet_its_peers_takes_no_call(world: &mut World) {
+    world.drain(A3);
+    world.kill(A3);
+    world.cut(A3, ALL);
+    world.start(A3);
+    let early = world.read(A3);
+    world.wait(50..=100);
+    world.mend();
+    world.expect("a3 replies", |world| world.clients.reply(early).is_some());
+    check!(world.clients.reply(early) == Some(&Reply::Retry(RetryReason::Draining)), "a3 took a call");
 }
 
 fn stopping_leader_has_no_spare(world: &mut World) {
