@@ -49,14 +49,19 @@ fn json(room: &Room, document: &Document) {
     };
     let mut examples = document.examples();
     examples.retain(|example| example.body.is_some() || document.parameters(example).next().is_some());
-    let kinds = fuzz::run(3_000, examples, spoil, |example| {
+    let send = |example: &Example| {
         let answers = lines.each_ref().map(|line| document.send(line, example));
         let reason =
             serde_json::from_slice::<serde_json::Value>(&answers[0].body).unwrap_or_default()["reason"]
                 .take();
         format!("{} {} {reason}", example.path, answers[0].status)
-    });
+    };
+    // Transfers go first by themselves, as a spoiled order may raise the payer's limit beyond any amount.
+    let transfers = examples.iter().filter(|example| example.path == "/v1/transfers").cloned().collect();
+    let kinds = fuzz::run(500, transfers, spoil, send);
     assert!(kinds.contains(r#"/v1/transfers 200 "insufficient_funds""#), "it never got deep: {kinds:#?}");
+    let kinds = fuzz::run(3_000, examples, spoil, send);
+    assert!(kinds.iter().any(|it| it.starts_with(r#"/v1/transfers 200 ""#)), "it met no decline: {kinds:#?}");
 
     let mut bodies: Vec<_> = document.examples().into_iter().map(|it| (it.body(), it)).collect();
     bodies.retain(|(body, _)| !body.is_empty());
