@@ -56,9 +56,14 @@ fn json(room: &Room, document: &Document) {
                 .take();
         format!("{} {} {reason}", example.path, answers[0].status)
     };
-    // Transfers go first by themselves, as a spoiled order may raise the payer's limit beyond any amount.
+    // Among so many operations, an input whose only fault is its amount is too rare to leave to chance.
+    let spoil_amount = |example: &mut Example, dice: &mut Dice| {
+        let body = example.body.as_mut().expect("a transfer has one");
+        body["id"] = api::text::of_id(TransferId(dice.random())).into();
+        spoil_json(&mut body["amount"], dice);
+    };
     let transfers = examples.iter().filter(|example| example.path == "/v1/transfers").cloned().collect();
-    let kinds = fuzz::run(500, transfers, spoil, send);
+    let kinds = fuzz::run(500, transfers, spoil_amount, send);
     assert!(kinds.contains(r#"/v1/transfers 200 "insufficient_funds""#), "it never got deep: {kinds:#?}");
     let kinds = fuzz::run(3_000, examples, spoil, send);
     assert!(kinds.iter().any(|it| it.starts_with(r#"/v1/transfers 200 ""#)), "it met no decline: {kinds:#?}");
