@@ -158,8 +158,9 @@ func (v *Verdict) judgeCutoffs() {
 	for _, c := range slices.Concat(v.byKind["cutoff"], v.byKind["positions"]) {
 		if f := taken[cmp.Or(c.Ask.Through, c.Got.Cutoff)]; f != nil && v.permitted(c, true) {
 			positions, issuer := f.Got.Positions, f.Got.Issuer
-			if c.Who != operator {
-				positions, issuer = []Position{f.position(c.Who)}, ""
+			if c.Who != operator { // A member that had no account yet has no position.
+				positions = slices.DeleteFunc(slices.Clone(positions), func(it Position) bool { return it.Member != c.Who })
+				issuer = ""
 			}
 			same := slices.Equal(c.Got.Positions, positions) && c.Got.Issuer == issuer && c.Got.Total == f.Got.Total
 			v.require(same, "cut-off: it never changes", c, positions)
