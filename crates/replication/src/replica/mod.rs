@@ -49,6 +49,8 @@ pub struct Replica {
     me: NodeId,
     site: Site,
     members: Members,
+    /// For each member that has joined while this replica ran, the version of the topology that told of it.
+    newcomers: BTreeMap<NodeId, u64>,
     founding: bool,
     pub raft: Raft<Log>,
     /// As of `committed_here()`. They take effect without waiting for the caller to apply the payloads.
@@ -90,6 +92,7 @@ impl Replica {
             me: cluster.me,
             site: members.site_of(cluster.me).expect("a replica is in a site"),
             members,
+            newcomers: BTreeMap::new(),
             founding: founding && members.changed_at == Position::default(),
             raft: consensus::start(cluster.me, &members, facts.voters, log, state),
             facts,

@@ -49,11 +49,18 @@ impl Replica {
         }
     }
 
+    /// A node can leave and come back in one boot. What it acknowledged before that, it has deleted.
+    pub fn is_of_an_earlier_stay(&self, from: NodeId, version: u64) -> bool {
+        self.newcomers.get(&from).is_some_and(|&joined| version < joined)
+    }
+
     /// Takes up the group's members from a new topology, in which this node is still one of them.
     pub fn reseat(&mut self, cluster: &mut Cluster) {
         let members = *cluster.topology.members(self.group);
         (self.members.all() - members.all()).iter().for_each(|node| self.forget(node));
         let before = std::mem::replace(&mut self.members, members);
+        let version = cluster.topology.version();
+        self.newcomers.extend((members.all() - before.all()).iter().map(|node| (node, version)));
         if before.changed_at == members.changed_at && before.all() == members.all() {
             return;
         }
