@@ -144,7 +144,7 @@ fn give_up_on_some(world: &mut World) {
     // The machines here follow the newest topology, which must not be among what is given up.
     let has_heard = |node| world.replicator(node).topology().version() == world.topology.version();
     if world.running().iter().any(has_heard) && world.declare_lost(lost).is_ok() {
-        let knows = |world: &World, node| !world.replicator(node).overview().declared_lost.is_empty();
+        let knows = |world: &World, node| world.replicator(node).declarations() > 0;
         world.await_that("the survivors serve", |world| {
             world.running().iter().all(|node| knows(world, node) && world.serves(node))
         });
