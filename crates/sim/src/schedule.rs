@@ -148,7 +148,8 @@ fn give_up_on_some(world: &mut World) {
         world.await_that("the survivors serve", |world| {
             world.running().iter().all(|node| knows(world, node) && world.serves(node))
         });
-        lost.iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
+        // One that was on its way out may be gone by now.
+        (lost & world.setup.nodes).iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
     }
 }
 
