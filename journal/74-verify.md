@@ -47,6 +47,9 @@ after every thousand accounts, and a run takes 37 to 47 s. **We have not shown t
 the three later runs missed it, on a machine so busy that they had seconds over 20 ms without `verify` too. Every verdict was
 `sound`, with no violation. A node spends 3.4 s of CPU on its 30 million accounts, and 5.7 s on a gigabyte of archive and its checkpoints.
 
+Later, on a quiet machine, a run with two passes of `verify` had a p99 of 13.3 ms. A typical second had 12.0 during them and 11.2 otherwise. But six of
+their 72 seconds were over 20 ms, up to 138, all in the second pass. The bare probe stalled too, for 86 ms, and we cannot say that `verify` was not the cause.
+
 ## Can it be wrong?
 - **A false alarm** would have someone empty a good node. The simulator inspects amid its faults, and demands the same evidence of
   every replica, and legs that match. 800 runs passed. With the marks' arrival ignored, seed 10 fails.

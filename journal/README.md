@@ -63,6 +63,8 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [58 Watching a node](58-watching-a-node.md): a tenth of a microsecond a transfer, and a log that is also the timeline.
 - [59 The console](59-the-console.md): a login with no cookie and no new port, and the false things that its screenshots showed.
 - [60 The second audit](60-the-second-audit.md): traffic aimed at the instant after an answer, and three bugs that only reading found.
+- [61 The stalls were fresh memory](61-fresh-memory.md): recording everything instead of guessing, and huge pages that lose again.
+- [62 The measurements after the operator's tools](62-the-last-measurements.md): every drill, the stalls that are left, and three stuck seeds.
 - [66 Stopping, draining and evicting](66-planned-work.md): nothing that a false alarm could not do, and a goodbye in mid-election.
 - [67 The rolling restart](67-the-rolling-restart.md): the hand-overs were cheap, and the start was not.
 - [68 Versions](68-versions.md): why peers do not bargain, and an upgrade through three real programs.
