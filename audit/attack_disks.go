@@ -3,6 +3,7 @@ package main
 // Disks that are damaged or lost.
 
 import (
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -30,12 +31,15 @@ func (a *Attacker) loseAHistory() {
 	payment := a.pay(90, 34, 1)
 	a.expect(7, "a1", payment, 200, "outcome=settled")
 	lost := endOfFeed("a1")
+	statement := "GET /v1/accounts/34/statement?limit=1"
+	statement += fmt.Sprint("&cursor=", a.expect(8, "a1", statement, 200).Fields["next"])
 	a.do("wipe", "a")
 	a.do("heal")
 	time.Sleep(2 * time.Second)
 	a.expect(7, "b1", a.pay(90, 34, 1), 503)
 	a.order("declare-lost", "a", "--yes")
 	a.ok(a.ask(a.as(8), "b1", lost).Fields["reason"] == "cursor_lost", lost)
+	a.expect(8, "b1", statement, 409, "reason=cursor_lost")
 	a.expect(8, "b1", kept, 200)
 	a.expect(7, "b1", payment, 200, "outcome=settled", "replayed=false")
 	a.ok(a.ask(a.as(8), "b2", lost).Status != 0, lost)
@@ -100,9 +104,7 @@ func (a *Attacker) flipABit() {
 	write := func(value byte) {
 		a.do("pause", "all")
 		for _, node := range nodes {
-			file := must(os.OpenFile(path(node), os.O_WRONLY, 0))
-			must(file.WriteAt([]byte{value}, int64(at)))
-			check(file.Close())
+			overwrite(path(node), []byte{value}, at)
 		}
 		a.do("resume", "all")
 		a.leader()
@@ -113,6 +115,55 @@ func (a *Attacker) flipABit() {
 		a.ok(ending.Status == 1 && strings.Contains(ending.Output, node) && strings.Contains(ending.Output, segment), node, at, ending)
 	}
 	write(whole[at])
+}
+
+// forkAHistory pays one amount under an ID, puts every disk back, and pays another. One replica then gets the
+// archives of the first history, whose checksums are all good.
+func (a *Attacker) forkAHistory() {
+	id, nodes := a.ids.newID(), readClusterFile(a.file()).Nodes
+	data := func(node string) string { return beside(a.file(), a.node(node).Data) }
+	pay := func(amount int) {
+		a.do("start", "all")
+		a.leader()
+		a.expect(7, "a1", "POST /v1/transfers "+transferJSON(id, 90, 34, amount), 200, "outcome=settled", "replayed=false")
+		a.order("verify")
+	}
+	a.do("kill", "all")
+	for _, node := range nodes {
+		check(os.CopyFS(data(node.Name)+".before", os.DirFS(data(node.Name))))
+	}
+	pay(1)
+	a.do("kill", "all")
+	for _, node := range nodes {
+		check(os.Rename(data(node.Name), data(node.Name)+".forked"))
+		check(os.Rename(data(node.Name)+".before", data(node.Name)))
+	}
+	pay(2)
+	for _, path := range filesIn(data("b2")+".forked", func(path string) bool { return strings.HasSuffix(path, ".segment") }) {
+		overwrite(strings.Replace(path, ".forked", "", 1), must(os.ReadFile(path)), 0)
+	}
+	var report struct {
+		Findings []struct {
+			Kind  string
+			Nodes []string
+		}
+	}
+	ending, kinds := a.command("verify", "--json"), []string{}
+	json.Unmarshal([]byte(ending.Output), &report)
+	for _, finding := range report.Findings {
+		kinds = append(kinds, finding.Kind)
+		a.ok(slices.Equal(finding.Nodes, []string{"b2"}), "it blames another", ending)
+	}
+	a.ok(ending.Status == 1 && slices.Contains(kinds, "archives_differ") && slices.Contains(kinds, "unproved"), kinds, ending)
+	a.briefly("wipe", "start", "b2")
+	a.leader()
+	a.order("verify")
+}
+
+func overwrite(path string, bytes []byte, at int) {
+	file := must(os.OpenFile(path, os.O_WRONLY, 0))
+	must(file.WriteAt(bytes, int64(at)))
+	check(file.Close())
 }
 
 func (a *Attacker) damageBackups() {

@@ -70,6 +70,10 @@ func tlsConfig(path string, files Credentials) *tls.Config {
 	return config
 }
 
+func serial(config *tls.Config) string {
+	return fmt.Sprintf("%032X", config.Certificates[0].Leaf.SerialNumber)
+}
+
 func readClusterFile(path string) (cluster clusterFile) {
 	check(json.Unmarshal(must(os.ReadFile(path)), &cluster))
 	return cluster
@@ -91,7 +95,7 @@ func connect(path string, record io.Writer) *Client {
 			check(fmt.Errorf("%s has no certificate for member %d: see `meridian certs issue`", path, who))
 		}
 		config := tlsConfig(path, cluster.credentials(who))
-		c.serials[who] = fmt.Sprintf("%032X", config.Certificates[0].Leaf.SerialNumber)
+		c.serials[who] = serial(config)
 		c.callers[who] = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{
 			TLSClientConfig:     config,
 			ForceAttemptHTTP2:   who%2 == 1,
@@ -211,7 +215,7 @@ func (c *Client) exchange(call Call, node string) *Call {
 		defer response.Body.Close()
 		if text, err := io.ReadAll(response.Body); err == nil {
 			call.HTTP, call.RetryAfter = response.StatusCode, response.Header.Get("Retry-After")
-			if err := json.Unmarshal(text, &call.Got); err != nil {
+			if err := decode(response.Header, text, &call.Got); err != nil {
 				call.Unreadable = fmt.Sprintf("%v: %.200s", err, text)
 			}
 		}
@@ -239,6 +243,9 @@ func (c *Call) request() (path, body string) {
 		path = f("/v1/accounts/%d/statement?limit=%d", ask.Account, ask.PageSize)
 		if ask.Through > 0 {
 			path += f("&after_cutoff=%d&through_cutoff=%d", ask.After, ask.Through)
+		}
+		if ask.CSV {
+			path += "&format=csv"
 		}
 		if ask.Cursor != "" {
 			path += "&cursor=" + ask.Cursor

@@ -68,6 +68,9 @@ func drive(clusterFile, dir string, length time.Duration, calm func()) {
 	for _, member := range everyMember[:len(banks)+1] {
 		readers.Go(func() { d.follow(member, "live", "", 1+rand.IntN(1000)) })
 	}
+	for _, member := range banks[:2] { // One for each version of HTTP.
+		readers.Go(func() { d.listen(member) })
+	}
 	d.cast()
 	d.repeat(8*time.Second, func() { d.backUp(dir) })
 	d.repeat(15*time.Second, func() { d.verify("") })

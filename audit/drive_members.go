@@ -28,7 +28,8 @@ func read(account Account) Call {
 func lookup(who int, id string) Call { return Call{Kind: "lookup", Who: who, Ask: Ask{ID: id}} }
 
 func statement(account Account, pageSize int) Call {
-	return Call{Kind: "statement", Who: account.member, Ask: Ask{Account: account.number, PageSize: pageSize}}
+	ask := Ask{Account: account.number, PageSize: pageSize, CSV: rand.IntN(3) == 0}
+	return Call{Kind: "statement", Who: account.member, Ask: ask}
 }
 
 func by(who int, call Call) Call {

@@ -58,6 +58,12 @@ func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 		if call.Label == "batch" && call.HTTP == 200 {
 			v.counts["transfers answered in batches"]++
 		}
+		if call.Label == "stream" && call.HTTP == 200 {
+			v.counts["postings in streams"] += len(call.Got.Postings)
+		}
+		if call.Ask.CSV && call.HTTP == 200 {
+			v.counts["statements as CSV"]++
+		}
 		v.judgeShape(call)
 	}
 	v.openBooks()

@@ -32,6 +32,9 @@ func (v *Verdict) judgeFeeds() {
 			pages[it] = append(pages[it], c)
 		}
 	}
+	// The others are held against "live".
+	isOther := func(it reader) int { return map[bool]int{true: 1}[it.name != "live"] }
+	slices.SortStableFunc(readers, func(a, b reader) int { return isOther(a) - isOther(b) })
 	followed := map[int]bool{}
 	for _, it := range readers {
 		got := v.judgeFeed(pages[it], !followed[it.member])

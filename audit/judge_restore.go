@@ -53,6 +53,9 @@ func (v *Verdict) judgeRestores() {
 			r.judgeCursors()
 		}
 	}
+	for _, c := range v.byKind["restored statement"] {
+		v.require(c.HTTP == 409 && c.Got.Reason == "cursor_lost", "restore: a statement's cursor is refused", c)
+	}
 	for _, c := range v.byKind["restored intruder"] {
 		v.require(c.Got.Outcome == "refused", "restore: an old node cannot join", c)
 	}

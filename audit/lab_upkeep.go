@@ -22,6 +22,7 @@ func (l *Lab) plannedWork() []Fault {
 		func(node string) { l.do("replace", "witness"); l.accident(); l.raiseTheDead("witness") },
 		func(node string) { l.forgetAReplacement(l.nodeIn(otherSite(node)), node) },
 		func(node string) { l.forgetAReplacement("witness", node) },
+		l.rotate,
 		l.addAndRemove,
 		l.declareLost,
 	}
@@ -88,6 +89,12 @@ func (l *Lab) evictAmidAnAccident(node string) {
 	together(func() { l.command("evict", siteOf(node), "--wait", "5") }, l.accident)
 	l.breathe()
 	l.order("evict", siteOf(node), "--undo")
+}
+
+// rotate gives a leader a new certificate and revokes its old one, so that all its links are made anew.
+func (l *Lab) rotate(node string) {
+	l.order("certs", "rotate", "--node", node)
+	l.order("certs", "revoke", "--node", node, "--superseded")
 }
 
 // raiseTheDead starts the machine that was replaced, with its old address, files and disk.

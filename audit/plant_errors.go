@@ -50,6 +50,9 @@ var plantings = []Planting{
 	}},
 	{"lookup: it tells the truth", func(p *Plot) { p.edit("lookup", says("declined")).Got.Outcome = "settled" }},
 	{"feed: no gap", func(p *Plot) { page, _ := p.posting(); page.Got.Postings = page.Got.Postings[1:] }},
+	{"feed: no gap", func(p *Plot) {
+		p.edit("feed", func(c *Call) bool { return c.Label == "stream" && len(c.Got.Postings) > 0 }).Got.Postings = nil
+	}},
 	{"feed: no repeat", func(p *Plot) { page, first := p.posting(); page.Got.Postings[1] = *first }},
 	{"feed: a posting is true", func(p *Plot) { _, it := p.posting(); it.Counterparty++ }},
 	{"feed: balances run on", func(p *Plot) { _, it := p.posting(); it.Balance-- }},
@@ -126,6 +129,7 @@ var plantings = []Planting{
 	{"restore: the books add up", func(p *Plot) { p.edit("restored read", status(200)).Got.Balance++ }},
 	{"restore: accounts keep their terms", func(p *Plot) { p.edit("restored read", p.isInARelay).Got.Limit++ }},
 	{"restore: a cursor goes on, or is refused if it is past the cut", func(p *Plot) { p.edit("restored feed", p.isPastTheCut).HTTP = 200 }},
+	{"restore: a statement's cursor is refused", func(p *Plot) { p.edit("restored statement", isAny).HTTP = 200 }},
 	{"restore: a lost ID is free", func(p *Plot) { p.edit("restored transfer", p.isPastTheBackup).HTTP = 409 }},
 	{"restore: a revocation stands", func(p *Plot) {
 		p.edit("restored read", func(c *Call) bool { return c.Who == revokedMember }).HTTP = 200

@@ -40,6 +40,7 @@ type Ask struct {
 	Amount, Limit, Opening   int64  `json:",omitempty"`
 	Member, PageSize         int    `json:",omitempty"`
 	After, Through           int    `json:",omitempty"` // cut-offs, or an entry of the audit log
+	CSV                      bool   `json:",omitempty"`
 }
 
 // Got has the fields of every kind of answer, as the API names them. Sums may pass 64 bits, and stay text.

@@ -29,12 +29,13 @@ func restoreBackups(oldFile, dir string, count int) {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 
 	network, previous := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)), ""
-	for _, backup := range backups[:min(count, len(backups))] {
+	for i, backup := range backups[:min(count, len(backups))] {
 		fmt.Fprintf(os.Stderr, "restoring backup %d of %d\n", backup.Backup, len(backups))
 		file := filepath.Join(dir, fmt.Sprint("restored-", backup.Backup), "cluster.json")
 		hosts := strings.NewReplacer("@", network).Replace
+		fill := []string{"a1,a2,a3,b1,b2,b3", "a1,b1"}[i%2]
 		ending := meridian("restore", "--from", filepath.Join(dir, backupsFolder), "--backup", fmt.Sprint(backup.Backup),
-			"--succeeds", oldFile, "--dir", filepath.Dir(file),
+			"--succeeds", oldFile, "--dir", filepath.Dir(file), "--fill", fill,
 			"--site-a", hosts("@1,@2,@3"), "--site-b", hosts("@4,@5,@6"), "--witness", hosts("@7"))
 		outcome := Got{Outcome: map[bool]string{true: "done", false: "failed"}[ending.Status == 0], Message: ending.Output + ending.Complaint}
 		must(fmt.Fprintln(record, &Call{Kind: "restore", Backup: backup.Backup, Got: outcome}))
@@ -95,7 +96,15 @@ func (d *Driver) examine(run *Verdict, backup *Call) {
 			d.follow(member, fmt.Sprint(resumed, first+step), pages[first+step].Got.Next, 1000)
 		}
 	}
-	d.each(append(transfers, orders...), func(it Call) Call { return it })
+	var unfinished []Call // Statements that the first cluster began.
+	for _, c := range run.byKind["statement"] {
+		if c.Got.Next != "" && c.Answered < backup.Answered+nearTheCut && rand.IntN(50) == 0 {
+			call := Call{Kind: c.Kind, Who: c.Who, Ask: c.Ask}
+			call.Ask.Cursor = c.Got.Next
+			unfinished = append(unfinished, call)
+		}
+	}
+	d.each(slices.Concat(unfinished, transfers, orders), func(it Call) Call { return it })
 }
 
 func (d *Driver) each(calls []Call, ask func(Call) Call) {

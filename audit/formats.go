@@ -1,0 +1,116 @@
+package main
+
+// The answers that are not one JSON object: a statement as CSV, and a feed as a stream of events. Both are
+// recorded as their JSON would be, so that the same rules judge them.
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// An idle stream sends a page every second, so after this long its node is gone.
+const silenceMax = 3 * time.Second
+
+func decode(header http.Header, text []byte, got *Got) error {
+	if header.Get("Content-Type") != "text/csv" {
+		return json.Unmarshal(text, got)
+	}
+	rows, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
+	if err != nil || len(rows) == 0 || strings.Join(rows[0], " ") != "transfer account amount balance cutoff funding counterparty" {
+		return cmp.Or(err, errors.New("the CSV has other columns"))
+	}
+	for _, row := range rows[1:] {
+		var p Posting
+		row[6] = cmp.Or(row[6], "0")
+		_, err := fmt.Sscan(strings.Join(row, " "), &p.Transfer, &p.Account, &p.Amount, &p.Balance, &p.Cutoff, &p.Funding, &p.Counterparty)
+		if got.Postings = append(got.Postings, p); err != nil {
+			return err
+		}
+	}
+	if got.Next = header.Get("Meridian-Next"); got.Next == "" {
+		_, err = fmt.Sscan(header.Get("Meridian-Opening-Balance"), &got.Opening)
+	}
+	return err
+}
+
+// listen follows a feed as a stream, until it is complete through the last cut-off. Whenever the stream ends or
+// falls silent, and now and then besides, it goes on at the other site from the last event's ID.
+func (d *Driver) listen(member int) {
+	call, isComplete := Call{Kind: "feed", Label: "stream", Who: member, Ask: Ask{Member: member, PageSize: 1000}}, false
+	for node := d.anyNode(); !isComplete && time.Now().Before(d.giveUp); node = d.across(node) {
+		leaveAt := time.Now().Add(rand.N(8 * time.Second))
+		stream(d.callers[member].Transport, d.address(node), call, func(page *Call) bool {
+			page.Node = node
+			if d.note(page); page.HTTP == 200 {
+				last := int(d.lastCutoff.Load())
+				call.Ask.Cursor, isComplete = page.Got.Next, last > 0 && page.Got.CompleteThrough >= last
+			}
+			return !isComplete && time.Now().Before(leaveAt)
+		})
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// stream hands over each event, or the refusal, until `heed` says no more or the node does.
+func stream(transport http.RoundTripper, address string, call Call, heed func(*Call) bool) {
+	life, end := context.WithCancel(context.Background())
+	defer end()
+	silence := time.AfterFunc(silenceMax, end)
+	url := fmt.Sprintf("https://%s/v1/members/%d/feed", address, call.Ask.Member)
+	request := must(http.NewRequestWithContext(life, http.MethodGet, url, nil))
+	request.Header = http.Header{"Accept": {"text/event-stream"}, "Last-Event-Id": {call.Ask.Cursor}}
+	call.Sent = now()
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	call.HTTP, call.RetryAfter = response.StatusCode, response.Header.Get("Retry-After")
+	if call.HTTP != 200 {
+		if call.Answered = now(); json.NewDecoder(response.Body).Decode(&call.Got) == nil {
+			heed(&call)
+		}
+		return
+	}
+	for lines := bufio.NewReader(response.Body); silence.Reset(silenceMax); {
+		event, page := readEvent(lines), call
+		if event == nil {
+			return
+		}
+		page.Answered = now()
+		if err := json.Unmarshal([]byte(event["data"]), &page.Got); err != nil || event["id"] != page.Got.Next {
+			page.Unreadable = fmt.Sprintf("%v: %.200v", err, event)
+		}
+		if event["event"] == "problem" { // It has no status of its own.
+			page.HTTP = cmp.Or(map[string]int{"cursor_lost": 409, "invalid_cursor": 400, "forbidden": 403}[page.Got.Reason], 503)
+		}
+		if !heed(&page) {
+			return
+		}
+	}
+}
+
+// readEvent returns nil unless the event came whole.
+func readEvent(lines *bufio.Reader) map[string]string {
+	for event := map[string]string{}; ; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return nil
+		}
+		if line == "\n" {
+			return event
+		}
+		name, value, _ := strings.Cut(line, ":")
+		event[name] = strings.TrimSpace(value)
+	}
+}
