@@ -62,8 +62,8 @@ pub fn run(args: Args) -> Result<Report> {
     }
     let best = views.iter().max_by_key(|(_, view)| (view.grant_epoch, serves(view)));
     let (survivor, view) = best.context("no node answers; start those that survive")?;
-    if serves(view) && view.declared_lost == nodes {
-        let text = format!("The newest declaration names {list}, and the cluster serves. Nothing to do.");
+    if serves_without(view, &nodes) {
+        let text = format!("Already declared lost, or removed: {list}. The cluster serves. Nothing to do.");
         return Ok(Report::new(&json!({ "declared_lost": nodes, "mode": view.mode }), text));
     }
 
@@ -94,7 +94,6 @@ pub fn run(args: Args) -> Result<Report> {
     Ok(Report::new(&json!({ "declared_lost": nodes, "mode": mode, "stakes": stakes }), text))
 }
 
-/// In the cluster's order, as the status gives them.
 fn names(cluster: &Cluster, targets: &[String]) -> Result<Vec<String>> {
     let means = |target: &String, node: &Node| *target == node.name || target == node.site.name();
     for name in targets.iter().filter(|target| target.parse::<Site>().is_err()) {
@@ -119,6 +118,12 @@ fn serves(view: &Status) -> bool {
     view.mode != Mode::Unavailable
 }
 
+/// A machine that is being removed may be gone from the status within milliseconds of the declaration.
+fn serves_without(view: &Status, nodes: &[String]) -> bool {
+    let mut remaining = view.nodes.iter().map(|node| &node.name).filter(|name| nodes.contains(name));
+    serves(view) && remaining.all(|name| view.declared_lost.contains(name))
+}
+
 fn ask(survivor: &Endpoint, nodes: &[String], confirmed_epoch: Option<u64>) -> Result<LossAnswer> {
     let call = Call::DeclareLost(Loss { nodes: nodes.to_vec(), confirmed_epoch });
     match block_on(survivor.ask(call, PATIENCE))?
@@ -138,7 +143,7 @@ fn await_service(cluster: &Cluster, nodes: &[String], assessed_epoch: u64, limit
     let (progress, started) = (Progress::start(), Instant::now());
     loop {
         let view = block_on(client::status(cluster, Caller::Operator))??;
-        if view.grant_epoch > assessed_epoch && view.declared_lost == nodes && serves(&view) {
+        if view.grant_epoch > assessed_epoch && serves_without(&view, nodes) {
             return Ok(view.mode);
         }
         let waiting = format!("waiting for {}", view.waiting_for.join("; "));

@@ -1,6 +1,10 @@
 //! The cases in which the cluster must wait, and an operator who declares nodes lost.
 
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::{io, thread};
+
 use client::Endpoint;
+use cluster::{Cluster, Site};
 use ledger::{Transfer, TransferId};
 use serde_json::{Value, json};
 use service::{Call, Caller, Reply, RetryReason};
@@ -57,6 +61,19 @@ fn declare(room: &Room, lost: &str) -> Value {
     room.succeed(&format!("declare-lost {lost} --cluster lab.json --yes --timeout 60"))
 }
 
+/// From now on, whoever calls at `door` reaches `address`.
+fn open(door: TcpListener, address: String) {
+    let pour = |mut from: TcpStream, mut to: TcpStream| {
+        thread::spawn(move || drop((io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both))));
+    };
+    thread::spawn(move || {
+        for (caller, node) in door.incoming().map_while(|it| it.ok().zip(TcpStream::connect(&address).ok())) {
+            pour(caller.try_clone().unwrap(), node.try_clone().unwrap());
+            pour(node, caller);
+        }
+    });
+}
+
 #[test]
 fn a_voter_that_stays_down_after_a_power_loss_is_declared_lost_and_nothing_else_is() {
     let room = Room::with_lab();
@@ -76,6 +93,31 @@ fn a_voter_that_stays_down_after_a_power_loss_is_declared_lost_and_nothing_else_
     assert_eq!(room.succeed("declare-lost a1 --cluster lab.json --yes")["stakes"], Value::Null);
     let stale = json!({ "nodes": ["a1"], "confirmed_epoch": 0 });
     assert_eq!(https(&room.cluster(), Caller::Operator, "b1", "POST /v1/losses", &stale).unwrap().0, 409);
+}
+
+#[test]
+fn a_declaration_succeeds_although_its_machine_is_removed_before_the_command_looks_again() {
+    let room = Room::with_lab();
+    lab(&room, &["kill all", "start a2", "start a3", "start b", "start witness"]);
+    until(|| rehearse(&room, "a1")["reason"] == "not_confirmed");
+
+    // This operator reaches the witness, and no other node until the door to b1 opens.
+    let door = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut afar = Cluster { file: room.folder().join("afar.json"), ..room.cluster() };
+    for (port, node) in (1..).zip(afar.nodes.iter_mut().filter(|node| node.site != Site::Witness)) {
+        let is_b1 = node.name == "b1";
+        node.api = if is_b1 { door.local_addr().unwrap().to_string() } else { format!("127.0.0.1:{port}") };
+    }
+    afar.save().unwrap();
+    let words = "declare-lost a1 --cluster afar.json --yes --timeout 60";
+    let command = room.spawn(words);
+    until(|| room.succeed("status --cluster lab.json")["declared_lost"] == json!(["a1"]));
+    lab(&room, &["add a4", "remove a1"]);
+    open(door, room.cluster().node("b1").unwrap().api.clone());
+
+    let (status, report) = command.finish();
+    assert_eq!((status, &report["declared_lost"]), (Some(0), &json!(["a1"])), "{report}");
+    assert_eq!(room.succeed(words)["stakes"], Value::Null, "sent again, it finds nothing to do");
 }
 
 #[test]
