@@ -76,7 +76,9 @@ impl Directory {
         (name.to_owned(), self.via.get(name).map_or(address, String::as_str).to_owned())
     }
 
-    /// The node refuses an address that is in the topology. Those of the founders are known only here.
+    /// The node refuses an address that is in the topology. Those of the founders are known only here,
+    /// since each node's file may give them differently, and the topology must be the same everywhere.
+    /// Only an operator's call gets this far: the front forbids a member's.
     pub fn check_addresses(&self, change: &MachineChange) -> Result<(), ChangeRefused> {
         let (MachineChange::Replace { name, api, peer, .. } | MachineChange::Add { name, api, peer, .. }) =
             change

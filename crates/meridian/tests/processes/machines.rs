@@ -99,13 +99,13 @@ fn a_change_that_would_do_harm_is_refused_and_leaves_no_trace() {
     is_refused(&room, "machines add b1 --site b --at 127.9.9.9 --cluster lab.json", "already a machine");
     let taken = room.cluster().node("a1").unwrap().api.clone();
     room.refuse(&format!("machines add a4 --site a --at {taken} --cluster lab.json"), "used twice");
-    for (peer, status) in [(&*taken, 409), ("127.9.9.9:1", 400)] {
+    let operator = Caller::Operator;
+    for (caller, peer, status) in
+        [(operator, &*taken, 409), (member(7), &*taken, 403), (operator, "127.9.9.9:1", 400)]
+    {
         let addition =
             json!({ "action": "add", "name": "a4", "site": "a", "api": "127.9.9.9:1", "peer": peer });
-        assert_eq!(
-            https(&room.cluster(), Caller::Operator, "b1", "POST /v1/machines", &addition).unwrap().0,
-            status
-        );
+        assert_eq!(https(&room.cluster(), caller, "b1", "POST /v1/machines", &addition).unwrap().0, status);
     }
     let removal = json!({ "action": "remove", "name": "a1", "since": 0 });
     assert_eq!(https(&room.cluster(), member(7), "a1", "POST /v1/machines", &removal).unwrap().0, 403);
