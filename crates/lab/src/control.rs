@@ -215,7 +215,7 @@ impl Lab {
         command.arg(if machine == Machine::WITNESS { "witness" } else { "node" });
         command.arg("--cluster").arg(cluster_file).args(["--name", &machine.name()]);
         for (_, peer) in Roster::LARGEST.pairs(Link(Target::One(machine), Target::All)) {
-            command.arg("--via").arg(format!("{peer}={}", state.ports.relayed(machine, peer)));
+            command.arg("--via-if-present").arg(format!("{peer}={}", state.ports.relayed(machine, peer)));
         }
         command
     }

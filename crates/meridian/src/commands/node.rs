@@ -49,6 +49,9 @@ struct Common {
     /// Reach this peer at another address than the cluster file's, such as a tunnel's
     #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
     via: Vec<(String, String)>,
+    /// Likewise for a peer that need not be in the cluster file: one that may yet be added, or removed
+    #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
+    via_if_present: Vec<(String, String)>,
     /// Log one JSON object a line, for a collector
     #[arg(long, env = "MERIDIAN_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
     log_json: bool,
@@ -68,7 +71,7 @@ pub fn run_witness(args: WitnessArgs) -> Result<Report> {
 }
 
 fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report> {
-    let Common { cluster, data, listen, via, log_json } = common;
+    let Common { cluster, data, listen, via, via_if_present, log_json } = common;
     let cluster = cluster.load()?;
     let witness = &cluster
         .nodes
@@ -82,7 +85,11 @@ fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report>
         (true, false) => bail!("{name} is not the witness; run it with `meridian node`"),
         _ => {}
     }
+    for (peer, _) in &via {
+        cluster.node(peer).with_context(|| format!("correct --via {peer}, or make it --via-if-present"))?;
+    }
+    let via = via_if_present.into_iter().chain(via).collect();
     let _flush_on_return = monitor::log_to_stderr(log_json);
-    server::run(&cluster, &server::Options { name, data, listen, via: via.into_iter().collect() })?;
+    server::run(&cluster, &server::Options { name, data, listen, via })?;
     Ok(Report::new(&serde_json::json!({ "stopped": true }), ""))
 }

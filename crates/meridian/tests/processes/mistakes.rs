@@ -44,6 +44,13 @@ fn a_second_process_cannot_share_a_data_folder() {
 }
 
 #[test]
+fn a_tunnel_to_a_misspelt_peer_is_refused() {
+    let room = Room::new();
+    room.succeed("init --dir . --site-a a1,a2,a3 --site-b b1,b2,b3 --witness w");
+    room.refuse("node --cluster cluster.json --name a1 --via witnes=127.0.0.1:7501", "no node named");
+}
+
+#[test]
 fn another_clusters_folder_and_certificates_are_refused() {
     let room = Room::with_lab();
     room.succeed("init --dir other --site-a a1,a2,a3 --site-b b1,b2,b3 --witness w");
