@@ -8,7 +8,6 @@ use crate::{Tuning, group};
 #[derive(Clone, Debug)]
 pub struct Config {
     pub me: NodeId,
-    pub topology: Topology,
     /// The witness makes no use of the key.
     pub placement: Placement,
     pub tuning: Tuning,
@@ -16,7 +15,7 @@ pub struct Config {
 
 impl Config {
     /// The partitions of which this node has a replica.
-    pub fn partitions_held(&self) -> impl Iterator<Item = PartitionId> {
-        self.placement.all().filter(|&partition| self.topology.replicas(group(partition)).contains(&self.me))
+    pub fn partitions_held(&self, topology: &Topology) -> impl Iterator<Item = PartitionId> {
+        self.placement.all().filter(|&partition| topology.replicas(group(partition)).contains(&self.me))
     }
 }

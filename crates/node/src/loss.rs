@@ -1,17 +1,17 @@
 //! A node's part in the override: taking an operator's declaration, and keeping quiet after one against it.
 
-use replication::{Replicator, Topology};
+use replication::Replicator;
 use service::{Loss, LossAnswer, Reply, RetryReason};
 
 use crate::Effect;
 
-pub(crate) fn answer(loss: &Loss, replicator: &mut Replicator, topology: &Topology) -> LossAnswer {
-    consider(loss, replicator, topology).unwrap_or_else(LossAnswer::Refused)
+pub(crate) fn answer(loss: &Loss, replicator: &mut Replicator) -> LossAnswer {
+    consider(loss, replicator).unwrap_or_else(LossAnswer::Refused)
 }
 
-fn consider(loss: &Loss, replicator: &mut Replicator, topology: &Topology) -> Result<LossAnswer, String> {
+fn consider(loss: &Loss, replicator: &mut Replicator) -> Result<LossAnswer, String> {
     let find = |name: &String| {
-        let node = topology.find(name);
+        let node = replicator.topology().find(name);
         node.ok_or_else(|| format!("the cluster has no node named {name:?}"))
     };
     let nodes = loss.nodes.iter().map(find).collect::<Result<Vec<_>, _>>()?;

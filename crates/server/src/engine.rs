@@ -66,18 +66,16 @@ impl Links {
 
 impl Engine {
     pub fn new(
-        config: node::Config,
-        stored: node::disk::Stored,
+        me: NodeId,
+        node: Node,
         inbox: Arc<Inbox>,
         store: Arc<Store>,
         replies: Replies,
         inspector: Inspector,
         peers: Peers,
     ) -> Self {
-        let (me, links) = (config.me, Links { topology: config.topology.clone().into(), open: [].into() });
+        let links = Links { topology: node.replicator().topology().clone(), open: [].into() };
         let replayers = Replayers::new(inbox.clone());
-        assert!(config.tuning.replication.keeps_every_rule(), "only a simulated node may lack a safety rule");
-        let node = Node::start(config, rand::random(), stored, Time::ZERO);
         Self {
             node,
             started: Instant::now(),

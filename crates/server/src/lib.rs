@@ -38,7 +38,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use cluster::{Cluster, PolicyFile};
-use node::{Config, Tuning};
+use node::{Config, Node, Time, Tuning};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::Store;
 
@@ -95,8 +95,10 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     )?;
     let topology = setup::topology(cluster, stored.log.topology(), &peers.0)?;
     let (placement, tuning) = (charter.placement, Tuning::default());
-    let config = Config { me: peers.0.directory.place_in(&topology)?, topology, placement, tuning };
-    config.partitions_held().try_for_each(|partition| store.hold(partition))?;
+    assert!(tuning.replication.keeps_every_rule(), "only a simulated node may lack a safety rule");
+    let id = peers.0.directory.place_in(&topology)?;
+    let config = Config { me: id, placement, tuning };
+    config.partitions_held(&topology).try_for_each(|partition| store.hold(partition))?;
     let store = Arc::new(store);
     stop_on_panic();
     has_started.store(true, Ordering::SeqCst);
@@ -107,7 +109,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let inspector = Inspector::start(store.clone());
     let backend = Backend { inbox: inbox.clone(), store: store.clone(), inspector: inspector.clone() };
     let (_workers, replies) = front::start(api_port, api_tls, policy, backend)?;
-    peers.follow(config.me, config.topology.clone().into());
+    peers.follow(id, topology.clone().into());
     peers.start(peer_port, store.clone());
     let certificate = me.cert.clone();
     let expiry = move || Some(cluster::Certificate::load(&certificate).ok()?.expires.unix_timestamp());
@@ -116,8 +118,9 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     // So `systemctl start` fails on a mistake. It cannot wait for `ready`, as the first node has no peers yet.
     let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
 
+    let node = Node::start(config, topology, rand::random(), stored, Time::ZERO);
     // Freeing the ledgers would take seconds, and closing the store could wait for a hung disk.
-    ManuallyDrop::new(Engine::new(config, stored, inbox, store, replies, inspector, peers)).run()?;
+    ManuallyDrop::new(Engine::new(id, node, inbox, store, replies, inspector, peers)).run()?;
     tracing::info!("stopped");
     Ok(())
 }

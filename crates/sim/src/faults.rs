@@ -71,7 +71,7 @@ impl World<'_> {
     pub fn boot(&mut self, id: NodeId) {
         let (now, boot, reading) = (self.now, self.dice.nonce(), self.dice.up_to(ms(5000)));
         let (stored, topology) = (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
-        let node = Node::start(self.setup.config(id, topology), boot, stored, reading);
+        let node = Node::start(self.setup.config(id), topology, boot, stored, reading);
         let machine = self.machine_mut(id);
         (machine.process, machine.clock) = (Some(Process::new(node, now)), Clock::new(now, reading));
         machine.give(Input::Orders(machine.orders.clone()), now);

@@ -68,8 +68,8 @@ impl Setup {
         Self { nodes, room, placement: placement(partitions, dice), ..self }
     }
 
-    pub fn config(&self, me: NodeId, topology: Topology) -> Config {
-        Config { me, topology, placement: self.placement, tuning: self.tuning.clone() }
+    pub fn config(&self, me: NodeId) -> Config {
+        Config { me, placement: self.placement, tuning: self.tuning.clone() }
     }
 
     pub fn empty_ledger(&self, partition: PartitionId) -> Partition {

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a replica is dropped only once the disk and the replayers have nothing more to tell it.
 
+use std::mem;
+
 use ledger::{Partition, PartitionId};
 use replication::{Address, Change, Site};
 use service::{MachineChange, Reply, RetryReason};
@@ -12,16 +14,11 @@ use crate::group;
 use crate::replica::Replica;
 
 impl Node {
-    /// Any packet may bring a new one, and the very next input must be judged by it.
-    pub(super) fn note_topology(&mut self) {
-        if self.config.topology.version() != self.replicator.topology().version() {
-            self.config.topology = self.replicator.topology().as_ref().clone();
+    pub(super) fn follow_topology(&mut self) {
+        let version = self.replicator.topology().version();
+        if mem::replace(&mut self.topology_followed, version) != version {
             self.find_nearest();
         }
-    }
-
-    pub(super) fn follow_topology(&mut self) {
-        self.note_topology();
         let is_done = |partition: &mut PartitionId| {
             let is_idle = self.replicas.get(partition).is_none_or(Replica::is_idle);
             is_idle && !self.copies.is_copying(*partition) && self.checkpointing != Some(*partition)

@@ -12,12 +12,10 @@ impl Node {
         let reply = match call {
             Call::Status => Reply::Status(Box::new(self.status())),
             Call::DeclareLost(_) | Call::ChangeMachines(_) if caller != Caller::Operator => Reply::Forbidden,
-            Call::DeclareLost(loss) => {
-                Reply::Loss(Box::new(loss::answer(&loss, &mut self.replicator, &self.config.topology)))
-            }
+            Call::DeclareLost(loss) => Reply::Loss(Box::new(loss::answer(&loss, &mut self.replicator))),
             _ if self.replicator.is_fenced() => Reply::Retry(RetryReason::DeclaredLost),
             Call::ChangeMachines(change) => self.change_machines(*change),
-            _ if self.config.topology.location(self.config.me) == Location::Witness => {
+            _ if self.replicator.topology().location(self.config.me) == Location::Witness => {
                 Reply::Retry(RetryReason::Witness)
             }
             _ if self.replicator.is_draining() => Reply::Retry(RetryReason::Draining),
@@ -32,7 +30,7 @@ impl Node {
             Message::Replication(packet) => replicator.receive(mail.now, from, packet),
             _ if replicator.is_fenced() => {}
             // The witness is in less trusted hands, and has no business with the ledger.
-            _ if config.topology.location(from) == Location::Witness => {}
+            _ if replicator.topology().location(from) == Location::Witness => {}
             Message::Ask(partition, origin, question) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.ask(origin, question, mail);

@@ -10,7 +10,7 @@ mod turn;
 use std::collections::BTreeMap;
 
 use ledger::{CutTag, InspectionId, Partition, PartitionId, Register, Sample};
-use replication::{NodeId, Orders, Replicator};
+use replication::{NodeId, Orders, Replicator, Topology};
 use service::{Call, Caller, Reply, Status};
 
 use self::departure::Departure;
@@ -58,6 +58,8 @@ pub enum Effect {
 pub struct Node {
     config: Config,
     replicator: Replicator,
+    /// Its version, as of the last turn.
+    topology_followed: u64,
     replicas: BTreeMap<PartitionId, Replica>,
     /// The partitions that are no longer this node's, until the disk is told.
     leaving: Vec<PartitionId>,
@@ -77,19 +79,19 @@ pub struct Node {
 impl Node {
     /// `boot` is a random number that this node has never used.
     /// The stored topology takes the place of the one given, unless that is later.
-    pub fn start(mut config: Config, boot: u64, stored: Stored, now: Time) -> Self {
+    pub fn start(config: Config, topology: Topology, boot: u64, stored: Stored, now: Time) -> Self {
         let applied =
             stored.checkpoints.iter().map(|it| (group(it.ledger.id()), it.applied.clone())).collect();
-        let (topology, tuning) = (config.topology, config.tuning.replication.clone());
+        let tuning = config.tuning.replication.clone();
         let replicator = Replicator::start(config.me, topology, tuning, boot, stored.log, applied, now);
-        config.topology = replicator.topology().as_ref().clone();
         let empty =
             |id| (id, Replica::new(Partition::with_recall(id, config.placement, config.tuning.recall)));
-        let mut replicas: BTreeMap<_, _> = config.partitions_held().map(empty).collect();
+        let mut replicas: BTreeMap<_, _> = config.partitions_held(replicator.topology()).map(empty).collect();
         for Checkpoint { ledger, .. } in stored.checkpoints {
             replicas.entry(ledger.id()).and_modify(|replica| *replica = Replica::new(ledger));
         }
         Self {
+            topology_followed: replicator.topology().version(),
             replicator,
             replicas,
             leaving: Vec::new(),
@@ -110,7 +112,6 @@ impl Node {
     pub fn step(&mut self, now: Time, input: Input) {
         self.mail.now = now;
         self.follow_era();
-        self.note_topology();
         match input {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),

@@ -125,7 +125,7 @@ impl Node {
     pub(super) fn find_nearest(&mut self) {
         for partition in self.config.placement.all() {
             let replicas =
-                self.config.topology.replicas_by_distance(self.config.me, group(partition)).into_iter();
+                self.replicator.topology().replicas_by_distance(self.config.me, group(partition)).into_iter();
             let level = replicas.filter(|&node| self.replicator.is_level(node, group(partition)));
             self.mail.nearest[partition.index()] = level.min_by_key(|&node| self.replicator.duty(node));
         }
@@ -136,7 +136,7 @@ impl Node {
         self.follow_departure();
         self.find_nearest();
         self.gateway.sweep(&self.config, &mut self.mail);
-        self.copies.announce(&self.config.topology, &mut self.mail);
+        self.copies.announce(self.replicator.topology(), &mut self.mail);
         self.replicas.values_mut().for_each(|replica| replica.sweep(&self.config, &mut self.mail));
     }
 
