@@ -121,6 +121,35 @@ fn a_declaration_succeeds_although_its_machine_is_removed_before_the_command_loo
 }
 
 #[test]
+fn a_statements_cursor_is_lost_to_an_override_and_to_a_later_restore() {
+    let room = Room::with_lab();
+    assert!(!was_settled(&room, 1) && !was_settled(&room, 2));
+    let page = |cursor: &str| {
+        let request = format!("GET /v1/accounts/1/statement?limit=1&cursor={cursor}");
+        https(&room.cluster(), Caller::Operator, "b1", &request, &Value::Null).unwrap()
+    };
+    let new_cursor = || page("").1["next"].as_str().unwrap().to_owned();
+    let is_lost = |cursor: &str| {
+        let (status, problem) = page(cursor);
+        assert_eq!((status, &problem["reason"]), (409, &json!("cursor_lost")));
+    };
+
+    let before = new_cursor();
+    lab(&room, &["kill all", "start a2", "start a3", "start b", "start witness"]);
+    declare(&room, "a1");
+    is_lost(&before);
+    let after = new_cursor();
+    assert_eq!(page(&after).0, 200);
+
+    // The new cluster has had no override, so to it this cursor is from the future.
+    room.succeed("backup take --to backups --cluster lab.json");
+    lab(&room, &["restore --from backups"]);
+    is_lost(&after);
+    is_lost(&before);
+    assert_eq!(page(&new_cursor()).0, 200);
+}
+
+#[test]
 fn a_lost_holder_takes_its_own_transfers_with_it_and_its_disks_never_speak_of_them() {
     let room = Room::with_lab();
     assert!(!was_settled(&room, 1));

@@ -77,7 +77,7 @@ impl Gateway {
     }
 
     pub fn call(&mut self, id: CallId, caller: Caller, call: Call, config: &Config, mail: &mut Mail) {
-        let reply = match Task::new(call, caller, &config.placement, mail.era) {
+        let reply = match Task::new(call, caller, &config.placement) {
             Ok(task) if self.held < config.tuning.calls_max => {
                 let weight = task.weight();
                 self.held += weight;

@@ -13,7 +13,7 @@ use service::{Call, Caller, Reply};
 
 use super::queries::{Feed, Lookup, Query, Statement};
 use crate::mail::Mail;
-use crate::message::{Answer, Era, Question, Work};
+use crate::message::{Answer, Question, Work};
 use crate::office::Errand;
 
 /// So many openings take about the memory and the work of one transfer.
@@ -57,7 +57,7 @@ pub(super) enum Step {
 
 impl Task {
     /// Fails with the reply, if the call needs no work.
-    pub fn new(call: Call, caller: Caller, placement: &Placement, era: Era) -> Result<Self, Reply> {
+    pub fn new(call: Call, caller: Caller, placement: &Placement) -> Result<Self, Reply> {
         match call {
             Call::Transfer(transfer) => Ok(Self::Transfer {
                 transfer,
@@ -69,9 +69,7 @@ impl Task {
             Call::Balance(account) => Ok(Self::Balance { account, partition: placement.of_account(account) }),
             Call::Lookup(id) => Ok(Self::Query(Box::new(Lookup::new(id, caller, *placement)))),
             Call::Feed(query) => Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?))),
-            Call::Statement(query) => {
-                Ok(Self::Query(Box::new(Statement::new(*query, caller, *placement, era)?)))
-            }
+            Call::Statement(query) => Ok(Self::Query(Box::new(Statement::new(*query, caller, *placement)?))),
             Call::OpenAccounts(..) | Call::Order(_) | Call::Audit { .. } if caller != Caller::Operator => {
                 Err(Reply::Forbidden)
             }
