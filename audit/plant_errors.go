@@ -27,7 +27,7 @@ var plantings = []Planting{
 	{"P2: a retry gets the first outcome", func(p *Plot) { p.edit("transfer", status(409)).HTTP = 200 }},
 	{"P2: a retry gets the first outcome", func(p *Plot) { p.edit("change", says("done")).Got.Outcome = "refused" }},
 	{"P2: a conflict is true", func(p *Plot) { p.edit("transfer", p.isRepeat).HTTP = 409 }},
-	{"P3: no balance passes its limit", func(p *Plot) { p.edit("read", says("open")).Got.Balance = -math.MaxInt64 - 1 }},
+	{"P3: no balance passes its limit", func(p *Plot) { p.edit("read", p.isExact).Got.Balance = -math.MaxInt64 - 1 }},
 	{"P3: no balance passes its limit", func(p *Plot) { p.rule("transfer", p.isPassedOn, "declined", "insufficient_funds") }},
 	{"P3: a cut-off adds up to zero", func(p *Plot) { p.firstCutoff().Got.Issuer += "0" }},
 	{"P4: a read reflects all that was acknowledged", func(p *Plot) { p.edit("read", p.isExact).Got.Balance-- }},
