@@ -159,18 +159,7 @@ impl Session {
             | Call::DeclareLost(_)
             | Call::ChangeMachines(_)
             | Call::Order(_)
-            | Call::Audit { .. }
-                if self.operator().is_some() =>
-            {
-                256
-            }
-            Call::OpenAccounts(..)
-            | Call::DeclareLost(_)
-            | Call::ChangeMachines(_)
-            | Call::Order(_)
-            | Call::Audit { .. } => {
-                return Err(Reply::Forbidden);
-            }
+            | Call::Audit { .. } => self.operator.map(|_| 256).ok_or(Reply::Forbidden)?,
         };
         let kind = if matches!(call, Call::Transfer(_)) { Kind::Transfer } else { Kind::Read };
         self.allowance.admit(kind, weight).map_err(Reply::Retry)

@@ -4,6 +4,7 @@ mod arguments;
 mod commands;
 #[cfg(test)]
 mod documents;
+mod labs;
 mod memory;
 mod orders;
 mod parcel;

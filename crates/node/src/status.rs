@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::PartitionId;
-use replication::{Location, Machine, NodeId, Overview, Site, Topology};
+use replication::{Location, Machine, NodeId, Overview, Topology};
 use service::{CatchUp, Duty, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
 
 use crate::mail::Mail;
@@ -89,7 +89,7 @@ pub(crate) fn status(
     let nodes = overview.nodes.iter().map(|node| NodeStatus {
         name: name(node.node),
         site: match topology.location(node.node) {
-            Location::Site(site) => site_name(site),
+            Location::Site(site) => site.to_string(),
             Location::Witness => "witness".to_owned(),
         },
         machine: topology.machine(node.node).map(machine_status).unwrap_or_default(),
@@ -123,9 +123,9 @@ pub(crate) fn status(
             replication::Mode::Recovering => Mode::Recovering,
             replication::Mode::Unavailable => Mode::Unavailable,
         },
-        grant: overview.grant.map(site_name),
+        grant: overview.grant.map(|site| site.to_string()),
         grant_epoch: overview.grant_epoch,
-        evicted: overview.evicted.map(site_name),
+        evicted: overview.evicted.map(|site| site.to_string()),
         draining: overview.draining,
         topology_version: topology.version(),
         moving: overview.moving,
@@ -139,11 +139,4 @@ pub(crate) fn status(
 fn machine_status(Machine { since, address, leaving, .. }: &Machine) -> MachineStatus {
     let (api, peer) = address.clone().map(|address| (address.api, address.peer)).unzip();
     MachineStatus { since: *since, api, peer, leaving: *leaving }
-}
-
-fn site_name(site: Site) -> String {
-    match site {
-        Site::A => "a".to_owned(),
-        Site::B => "b".to_owned(),
-    }
 }

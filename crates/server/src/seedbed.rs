@@ -20,7 +20,7 @@ impl Seedbed {
     }
 
     pub fn holds(&self, partition: PartitionId) -> bool {
-        self.topology.replicas(GroupId(partition.0)).iter().any(|&node| self.topology.name(node) == self.name)
+        setup::holds(&self.topology, &self.name, partition)
     }
 
     /// `batches` are the whole of the ledger's archive.

@@ -51,12 +51,15 @@ pub(crate) fn founders(cluster: &Cluster) -> Result<Topology> {
     Ok(Topology::new(nodes, cluster.partitions.get())?)
 }
 
+pub(crate) fn holds(topology: &Topology, name: &str, PartitionId(number): PartitionId) -> bool {
+    topology.find(name).is_some_and(|node| topology.replicas(GroupId(number)).contains(&node))
+}
+
 /// The store is sized for these before the topology is known. Only the witness has none.
 pub(crate) fn likely_partitions(cluster: &Cluster, me: &cluster::Node) -> Result<Vec<PartitionId>> {
     let topology = founders(cluster)?;
-    let holds =
-        |&group: &GroupId| topology.replicas(group).iter().any(|&node| topology.name(node) == me.name);
-    let likely: Vec<_> = topology.groups().filter(holds).map(|group| PartitionId(group.0)).collect();
+    let partitions = topology.groups().map(|group| PartitionId(group.0));
+    let likely: Vec<_> = partitions.filter(|&partition| holds(&topology, &me.name, partition)).collect();
     Ok(if likely.is_empty() && me.site != Site::Witness { vec![PartitionId(0)] } else { likely })
 }
 

@@ -13,10 +13,9 @@ use clap::value_parser;
 use cluster::Cluster;
 use drill::{Figures, Settings, Stage};
 use lab::Lab;
-use service::Caller;
 
-use super::block_on;
-use super::lab::{Shape, bring_up};
+use super::living_status;
+use crate::labs::{Shape, bring_up};
 use crate::progress::Progress;
 use crate::report::Report;
 
@@ -146,8 +145,7 @@ impl Run {
                 let cluster = Cluster::load(file)?;
                 let lab = Lab::open(cluster.folder(), &current_exe()?).ok();
                 ensure!(lab.is_some() || !needs_lab, "this drill strikes its cluster, so that must be a lab");
-                let status = block_on(client::status(&cluster, Caller::Operator))??;
-                ensure!(!status.seen_by.is_empty(), "no node of that cluster answers");
+                living_status(&cluster)?;
                 (cluster, lab, None)
             }
             None => {

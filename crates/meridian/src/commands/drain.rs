@@ -3,12 +3,12 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use cluster::{Amendment, Cluster, Eviction, Site};
 use serde_json::json;
 use service::{Caller, Duty, Mode, Status};
 
-use super::block_on;
+use super::{block_on, living_status};
 use crate::arguments::ClusterArgs;
 use crate::policy::Answers;
 use crate::progress::Progress;
@@ -105,7 +105,7 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
     let cluster = common.cluster.load()?;
     let eviction = Eviction::of(site).context("only site a or site b can be evicted")?;
     if common.undo {
-        if let Some(other) = status(&cluster)?.evicted.filter(|evicted| evicted != site.name()) {
+        if let Some(other) = living_status(&cluster)?.evicted.filter(|evicted| evicted != site.name()) {
             bail!("it is site {other} that is evicted, and not site {site}");
         }
         let awaited = |views: &[Status]| {
@@ -149,7 +149,7 @@ fn give(
     awaited: impl Fn(&[Status]) -> Option<String>,
     done: String,
 ) -> Result<Report> {
-    if let Some(why) = amendment.objection(&status(cluster)?) {
+    if let Some(why) = amendment.objection(&living_status(cluster)?) {
         let json = json!({ "reason": "order_refused", "message": why });
         return Ok(Report::new(&json, format!("Refused: {why}.")).answer(false));
     }
@@ -168,10 +168,4 @@ fn give(
     let pending =
         |what| format!("The order is given and stands, but the cluster is still waiting for {what}.");
     Ok(Report::new(&json, waiting_for.as_ref().map_or(done, pending)).answer(waiting_for.is_none()))
-}
-
-fn status(cluster: &Cluster) -> Result<Status> {
-    let status = block_on(client::status(cluster, Caller::Operator))??;
-    ensure!(!status.seen_by.is_empty(), "no node answers: {}", status.waiting_for.join("; "));
-    Ok(status)
 }

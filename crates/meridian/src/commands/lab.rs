@@ -1,18 +1,17 @@
 //! `meridian lab`
 
 use std::env::current_exe;
-use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::Result;
 use client::AccountsFile;
-use lab::{Farewell, Keeper, Lab, Link, Machine, Plan, Roster, Target};
+use lab::{Lab, Link, Machine, Target};
 use load::Population;
 use serde_json::json;
 use service::Status;
 
 use super::backup::Which;
+use crate::labs::{Shape, bring_up};
 use crate::progress::Progress;
 use crate::report::Report;
 
@@ -27,8 +26,6 @@ Example:
   meridian lab heal --dir lab            ... and mend it
   meridian lab add a4 --dir lab          spread site a over four machines
   meridian lab down --dir lab";
-
-const DELAY_MAX_MS: f64 = 10_000.0;
 
 /// Run a whole cluster on this machine, and break it
 #[derive(clap::Args)]
@@ -152,37 +149,6 @@ struct Up {
     shape: Shape,
 }
 
-#[derive(clap::Args, Default)]
-#[group(id = "shape")]
-pub struct Shape {
-    /// How many machines a new lab has in each site; with over three, each holds only some partitions [default: 3]
-    #[arg(long, value_name = "N")]
-    machines: Option<Roster>,
-    /// How many partitions a new lab has [default: one for each machine of the sites]
-    #[arg(long, value_name = "N")]
-    partitions: Option<NonZeroU16>,
-    /// The delay each way between the sites [default: 1]
-    #[arg(long, value_name = "MS", value_parser = delay)]
-    link_ms: Option<Duration>,
-    /// The delay each way to the witness [default: 5]
-    #[arg(long, value_name = "MS", value_parser = delay)]
-    witness_ms: Option<Duration>,
-}
-
-fn delay(text: &str) -> Result<Duration, String> {
-    let millis = text.parse().ok().filter(|millis| (0.0..=DELAY_MAX_MS).contains(millis));
-    let millis: f64 = millis.ok_or(format!("a delay is from 0 to {DELAY_MAX_MS} milliseconds"))?;
-    Ok(Duration::from_secs_f64(millis / 1e3))
-}
-
-impl Shape {
-    /// The workload's banks get certificates in every lab, so that any lab can be put under load.
-    pub fn plan(&self) -> Plan {
-        let Self { machines: roster, partitions, link_ms: link_delay, witness_ms: witness_delay } = *self;
-        Plan { roster, partitions, link_delay, witness_delay, members: Population::members().collect() }
-    }
-}
-
 pub fn run(Args { action }: Args) -> Result<Report> {
     let strike = |Aim { target, folder }, act: fn(&Lab, Target) -> Result<()>, done: &str| {
         folder.apply(&[target], |lab| act(lab, target), format!("{done} {target}"))
@@ -243,29 +209,6 @@ impl Folder {
         act(&lab)?;
         Ok(Report::new(&json!({ "done": done, "running": lab.running()? }), done))
     }
-}
-
-/// A lab that lasts as long as its keeper: in `folder`, which stays, or else in one that does not.
-pub fn bring_up(
-    folder: Option<&Path>,
-    plan: &Plan,
-    progress: &Progress,
-    farewell: Farewell,
-) -> Result<Keeper> {
-    let keeper = match folder {
-        Some(folder) => {
-            // A plan that does not fit a running lab must be refused before there is a keeper to end it.
-            if let Ok(lab) = Lab::open(folder, &current_exe()?) {
-                lab.prepare(plan)?;
-            }
-            Keeper::of_lab_in(folder, &current_exe()?)?
-        }
-        None => Keeper::of_temporary_lab(&current_exe()?)?,
-    };
-    keeper.clean_up_on_signal(farewell)?;
-    keeper.lab().prepare(plan)?;
-    keeper.lab().up(|trouble| progress.show(&format!("starting the lab: waiting for {trouble}")))?;
-    Ok(keeper)
 }
 
 fn restore(from: &Path, which: &Which, folder: Folder) -> Result<Report> {

@@ -31,6 +31,9 @@ mod status;
 mod transfer;
 mod verify;
 
+use cluster::Cluster;
+use service::{Caller, Status};
+
 use crate::report::Report;
 
 #[derive(clap::Subcommand)]
@@ -115,4 +118,11 @@ pub fn block_on<T>(calls: impl Future<Output = T>) -> std::io::Result<T> {
     // A lookup of some host's name may still be stuck, and nobody needs it now.
     runtime.shutdown_background();
     Ok(answer)
+}
+
+/// Fails if no node answers.
+fn living_status(cluster: &Cluster) -> anyhow::Result<Status> {
+    let status = block_on(client::status(cluster, Caller::Operator))??;
+    anyhow::ensure!(!status.seen_by.is_empty(), "no node answers:\n  {}", status.waiting_for.join("\n  "));
+    Ok(status)
 }

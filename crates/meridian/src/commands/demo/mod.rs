@@ -20,7 +20,7 @@ use self::picture::Picture;
 use self::screen::Screen;
 use super::block_on;
 use super::console::switches;
-use super::lab::bring_up;
+use crate::labs::bring_up;
 use crate::progress::Progress;
 use crate::report::Report;
 

@@ -11,13 +11,14 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use clap::value_parser;
 use client::VerifyOptions;
-use service::Caller;
 
 use self::verdict::{Conclusion, Verdict};
-use super::block_on;
+use super::{block_on, living_status};
 use crate::arguments::ClusterArgs;
 use crate::progress::Progress;
 use crate::report::Report;
+
+const MB: u64 = 1_000_000;
 
 /// Prove that the replicas agree, that the disks are sound, and that the books add up
 ///
@@ -68,14 +69,11 @@ fn verify_cluster(cluster: &cluster::Cluster, options: VerifyOptions) -> Result<
         (0, _) => progress.show("the nodes are visiting their accounts"),
         _ => progress.show(&format!("the nodes have read {} of {} MB of archives", read / MB, all / MB)),
     };
-    let status = block_on(client::status(cluster, Caller::Operator))??;
-    ensure!(!status.seen_by.is_empty(), "no node answers:\n  {}", status.waiting_for.join("\n  "));
+    let status = living_status(cluster)?;
     let answers = block_on(client::verify(cluster, options, show))??;
     let answers = answers.into_iter().map(|(name, answer)| (name, answer.map_err(|why| why.to_string())));
     Ok(Verdict::of_cluster(&status.partitions, answers.collect()))
 }
-
-const MB: u64 = 1_000_000;
 
 fn verify_folder(dir: &Path) -> Result<Verdict> {
     ensure!(dir.is_dir(), "there is no folder {}", dir.display());
