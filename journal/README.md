@@ -79,3 +79,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [78 Two wrong answers](78-two-wrong-answers.md): a change that now waits for its debits, a feed called complete after an override, and chance aimed at the one round.
 - [79 Tidying](79-tidying.md): one program with its simulator, a test that could hardly fail, and a copy that stays.
 - [80 The third audit](80-the-third-audit.md): backups amid faults, Porcupine, a restore that invented outcomes, and where the checker was wrong.
+- [81 The second tidying](81-the-second-tidying.md): a lost cursor that looked forged, and why addresses are checked twice.
