@@ -48,6 +48,8 @@ pub struct Cluster {
     pub fresh: NodeSet,
     /// The stamp of our last ping.
     pub stamp: Stamp,
+    /// The number of the last round of reads begun in any group. A replica may leave and come back in one boot.
+    pub read_round: u64,
     pub effects: Vec<Effect>,
     peers: Vec<Peer>,
 }
@@ -79,6 +81,7 @@ impl Cluster {
             alive: NodeSet::EMPTY.with(me),
             fresh: NodeSet::EMPTY.with(me),
             stamp: Stamp::ZERO,
+            read_round: 0,
             effects: Vec::new(),
             peers,
             topology,

@@ -64,8 +64,6 @@ pub struct Replica {
     unconfirmed: Unconfirmed,
     catch_up: CatchUp,
     leader: Option<Leader>,
-    /// The number of the last round of reads begun in this boot.
-    read_round: u64,
     /// Whether a leader may have something to send.
     stirred: bool,
     /// Whether something has happened that should be acted on before the next tick.
@@ -104,7 +102,6 @@ impl Replica {
             unconfirmed: Unconfirmed::default(),
             catch_up,
             leader: None,
-            read_round: 0,
             stirred: false,
             has_news: false,
             decided: None,

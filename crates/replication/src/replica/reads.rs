@@ -41,7 +41,7 @@ impl Replica {
     pub fn confirm_read(&mut self, cluster: &Cluster) -> Option<u64> {
         self.leading().filter(|_| !cluster.grant.excludes(self.site))?;
         self.leader.as_mut()?.reads.wanted = true;
-        Some(self.read_round + 1)
+        Some(cluster.read_round + 1)
     }
 
     /// When a round should begin, if a read waits for one.
@@ -79,18 +79,18 @@ impl Replica {
         let Some(leader) = &mut self.leader else { return };
         let reads = &mut leader.reads;
         let overdue = reads.rounds.front().is_some_and(|oldest| cluster.now >= oldest.began_at + TICK);
-        self.read_round += 1;
+        cluster.read_round += 1;
         (reads.wanted, reads.began_at) = (false, cluster.now);
         reads.rounds.truncate(ROUNDS_MAX - 1);
         reads.rounds.push_back(Round {
-            number: self.read_round,
+            number: cluster.read_round,
             committed: self.raft.raft_log.committed,
             began_at: cluster.now,
         });
         // The witness's word needs no gate and no grant, but it is far away and seldom needed.
         let asked = if leader.hurried || overdue { self.members.all() } else { self.members.data() };
         for voter in (asked & self.facts.voters.all() & leader.listening).without(self.me).iter() {
-            cluster.send(voter, self.group, self.raft.term, Message::Confirm { round: self.read_round });
+            cluster.send(voter, self.group, self.raft.term, Message::Confirm { round: cluster.read_round });
         }
     }
 }
