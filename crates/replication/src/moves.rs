@@ -6,7 +6,7 @@
 //! ```
 //! So only a spare ever moves. X then deletes its files, and Y starts as a member with an empty disk does.
 //! Each step follows from the topology and the reports, so any leader can take up where another left off.
-//! Invariant: a group has one move at a time, and it ends only after `Vacated` has committed without X.
+//! Invariant: a group has one move at a time, and X ceases to be a member only after `Vacated` has committed without X.
 
 use crate::cluster::Cluster;
 use crate::members::{Members, Move};
@@ -21,7 +21,10 @@ pub fn next(cluster: &Cluster) -> Option<Topology> {
     if cluster.topology.version == 0 {
         return None;
     }
-    finish(cluster).or_else(|| dismiss(&cluster.topology)).or_else(|| begin(cluster))
+    finish(cluster)
+        .or_else(|| call_off(cluster))
+        .or_else(|| dismiss(&cluster.topology))
+        .or_else(|| begin(cluster))
 }
 
 fn finish(cluster: &Cluster) -> Option<Topology> {
@@ -35,9 +38,27 @@ fn finish(cluster: &Cluster) -> Option<Topology> {
     })
 }
 
+/// A voter that nobody can relieve would hold up every later move in its group, that of the failed replica too.
+/// This is safe at any step: the one that was to leave has deleted nothing.
+fn call_off(cluster: &Cluster) -> Option<Topology> {
+    let is_blocked = |&group: &GroupId| {
+        cluster.topology.moving(group).is_some_and(|moving| is_needed(cluster, group, moving.from))
+    };
+    let group = cluster.topology.groups().find(is_blocked)?;
+    let mut next = cluster.topology.successor();
+    next.groups[usize::from(group.0)].moving = None;
+    Some(next)
+}
+
+/// Whether the replica is sound, and another in its site is not.
+fn is_needed(cluster: &Cluster, group: GroupId, node: NodeId) -> bool {
+    let (members, sound) = (cluster.topology.members(group), cluster.listening(group));
+    sound.has(node) && members.site_of(node).is_some_and(|site| !sound.covers(members.site(site)))
+}
+
 fn dismiss(topology: &Topology) -> Option<Topology> {
-    let is_needed = |node| topology.groups.iter().any(|it| (it.data() | planned(it)).has(node));
-    let (node, _) = topology.machines.iter().find(|&(&node, machine)| machine.leaving && !is_needed(node))?;
+    let has_work = |node| topology.groups.iter().any(|it| (it.data() | planned(it)).has(node));
+    let (node, _) = topology.machines.iter().find(|&(&node, machine)| machine.leaving && !has_work(node))?;
     let mut next = topology.successor();
     next.machines.remove(node);
     Some(next)
@@ -52,7 +73,7 @@ fn begin(cluster: &Cluster) -> Option<Topology> {
             let members = topology.members(other);
             planned(members).has(to) && !is_level(cluster, to, other)
         };
-        can_spare(cluster, group, from) && !topology.groups().any(is_busy)
+        can_spare(cluster, group, from) && !is_needed(cluster, group, from) && !topology.groups().any(is_busy)
     })?;
     let mut next = topology.successor();
     next.groups[usize::from(group.0)].moving = Some(Move { from, to, begun: next.version });
