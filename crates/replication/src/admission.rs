@@ -52,7 +52,9 @@ fn marker(cluster: &Cluster, group: GroupId) -> Option<Position> {
     let pings = members.data().iter().filter_map(|node| cluster.peer(node).ping.as_ref());
     let markers = pings.flat_map(|ping| &ping.markers).filter(|(marked, _)| *marked == group);
     // An older one may be from before this same boot left the group, and deleted what it had.
-    markers.map(|&(_, position)| position).find(|&position| position > members.changed_at)
+    let is_fresh =
+        |&position: &Position| position > members.changed_at || !cluster.tuning.keeps(Rule::FreshMarker);
+    markers.map(|&(_, position)| position).find(is_fresh)
 }
 
 /// The newest position among all who may be voters, once every one of them has reported.
@@ -65,7 +67,10 @@ fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
     // After a loss the voters follow from the members, and any survivor may know of a move that has changed them.
     let is_unheard =
         |node| node != cluster.me && !cluster.declaration.lost.has(node) && cluster.peer(node).ping.is_none();
-    if newest.refounding && cluster.topology.nodes().any(is_unheard) {
+    if newest.refounding
+        && cluster.topology.nodes().any(is_unheard)
+        && cluster.tuning.keeps(Rule::HearSurvivors)
+    {
         return None;
     }
     let answers = || cluster.live_reports(newest.possible_voters, group);

@@ -30,10 +30,20 @@ pub enum Rule {
     ReadQuorum,
     /// A machine that has been replaced is not heard again, and stops when it hears of that.
     Retire,
+    /// The next version of the topology is not logged before the last has committed.
+    OneVersion,
+    /// The gate does not count a replica that has vacated.
+    Vacate,
+    /// A marker from before a replica left does not admit it when it returns.
+    FreshMarker,
+    /// What a replica said before it left does not count when it returns.
+    EarlierStay,
+    /// After a declaration of loss, a group waits to hear from every survivor.
+    HearSurvivors,
 }
 
 impl Rule {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 17] = [
         Self::Gate,
         Self::Grant,
         Self::WitnessFilter,
@@ -46,6 +56,11 @@ impl Rule {
         Self::Outbid,
         Self::ReadQuorum,
         Self::Retire,
+        Self::OneVersion,
+        Self::Vacate,
+        Self::FreshMarker,
+        Self::EarlierStay,
+        Self::HearSurvivors,
     ];
 }
 

@@ -44,6 +44,10 @@ impl Packet {
         self.grant
     }
 
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     pub fn payload_bytes(&self) -> usize {
         let Body::Group { message: Message::Append(append), .. } = &self.body else { return 0 };
         append.entries.iter().map(|entry| entry.payload.len()).sum()

@@ -119,8 +119,12 @@ impl World<'_> {
 
     /// Tells one of the nodes that run that the others will not return.
     pub fn declare_lost(&mut self, lost: Nodes) -> Result<(), LossRefused> {
-        let (lost, now) = (lost & self.setup.nodes, self.now);
         let asked = self.dice.pick(&(self.running() - lost).iter().collect::<Vec<_>>());
+        self.declare_lost_at(asked, lost)
+    }
+
+    pub fn declare_lost_at(&mut self, asked: NodeId, lost: Nodes) -> Result<(), LossRefused> {
+        let (lost, now) = (lost & self.setup.nodes, self.now);
         let process = self.machine_mut(asked).process.as_mut().expect("it runs");
         process.node.replicator_mut().declare_lost(&lost.iter().collect::<Vec<_>>())?;
         process.turn_at = now;

@@ -48,6 +48,11 @@ impl Envelope {
         from.has(self.from) && to.has(self.to)
     }
 
+    /// Of the sender's topology.
+    pub fn version(&self) -> u64 {
+        self.packet().map_or(0, Packet::version)
+    }
+
     /// Of the grant that the packet carries.
     pub fn epoch(&self) -> u64 {
         self.packet().map_or(0, |packet| packet.grant().epoch)

@@ -67,20 +67,27 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
         Rule::BootOrder => &["acknowledgement_of_an_old_boot_arrives_late"],
         Rule::Outbid => &["forgotten_grant_returns"],
         Rule::Retire => &["replaced_witness_runs_on_beside_the_other_site"],
+        Rule::OneVersion => &["second_change_is_asked_for_before_the_first_commits"],
+        Rule::Vacate => &["replica_that_has_vacated_has_the_third_copy"],
+        Rule::FreshMarker => &["replica_returns_to_a_marker_from_its_earlier_stay"],
+        Rule::EarlierStay => &["acknowledgement_from_an_earlier_stay_arrives_late"],
+        Rule::HearSurvivors => &["one_survivor_knows_that_a_move_has_ended"],
         Rule::ReadQuorum => &["read_at_a_leader_that_slept"],
     }
 }
 
-/// A run that is merely stuck, or a script that misses its aim, does not count.
+/// A run that is merely stuck, or a script that misses its aim, does not count. The exception is the one rule
+/// whose lack can do no worse than leave a replica behind for ever.
 #[test]
 fn without_any_one_safety_rule_a_promise_is_seen_to_break() {
     for rule in Rule::ALL {
+        let harm = if rule == Rule::EarlierStay { Kind::Stuck } else { Kind::Unsafe };
         let named = |name: &&str| Some(Script::named(name).expect("there is such a script"));
         let scripts: Vec<_> = scripts_that_need(rule).iter().map(named).collect();
         for script in if scripts.is_empty() { vec![None] } else { scripts } {
             let plan = Plan { script, removed: Some(rule), machines: None };
             let mut failures = (0..50).filter_map(|seed| plan.run(seed, Detail::Nothing).failure);
-            assert!(failures.any(|failure| failure.kind == Kind::Unsafe), "nothing goes wrong in {plan:?}");
+            assert!(failures.any(|failure| failure.kind == harm), "nothing goes wrong in {plan:?}");
         }
     }
 }

@@ -78,7 +78,7 @@ impl Replica {
         let (voters, home) = (self.facts.voters, self.members.site(self.site));
         // A learner stands in only for a voter that is down, or the witness could get ahead of the survivor.
         let needed = home & voters.all() & cluster.up(self.group);
-        let counted = self.members.data() - self.vacated();
+        let counted = self.members.data() - self.vacated().those(|_| cluster.tuning.keeps(Rule::Vacate));
         let passes = |&index: &u64| {
             let holders = counted.those(|node| matched(node) >= index);
             let at_home = (holders & home).len() >= 2 && holders.covers(needed);

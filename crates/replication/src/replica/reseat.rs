@@ -7,6 +7,7 @@ use crate::duty::Duty;
 use crate::facts::Control;
 use crate::moves;
 use crate::routes::serving_leader;
+use crate::rules::Rule;
 use crate::topology::{GroupId, NodeId, Topology};
 use crate::voters::NodeSet;
 
@@ -35,7 +36,7 @@ impl Replica {
         self.group == GroupId::FIRST
             && self.takes_proposals(cluster)
             && serving_leader(cluster, self.group).is_some_and(|(leader, _)| leader == self.me)
-            && !self.awaits_control()
+            && (!self.awaits_control() || !cluster.tuning.keeps(Rule::OneVersion))
             && self.facts.topology <= cluster.topology.version()
     }
 

@@ -50,7 +50,9 @@ impl Replicator {
             Body::Group { .. } if !cluster.alive.has(from) => {}
             Body::Group { group, term, message } => {
                 if let Some(replica) = self.replicas.get_mut(group) {
-                    if !replica.is_of_an_earlier_stay(from, packet.version) {
+                    if !replica.is_of_an_earlier_stay(from, packet.version)
+                        || !cluster.tuning.keeps(Rule::EarlierStay)
+                    {
                         replica.receive(cluster, from, term, message);
                     }
                 } else if let Some(seat) = seats(&mut self.witness).nth(group.0.into()) {

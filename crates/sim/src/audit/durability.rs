@@ -40,7 +40,7 @@ impl World<'_> {
 
     /// An entry must be on three disks in both sites, or on two in a site whose grant is on the witness's.
     /// Returns whether it is the former.
-    pub(super) fn audit_durable(&self, partition: PartitionId, index: u64) -> bool {
+    pub fn audit_durable(&self, partition: PartitionId, index: u64) -> bool {
         let term = self.audit.truth(partition).entry(index).expect("it is committed").term;
         let holds = |node| self.disks_of(node).any(|disk| disk.holds(group(partition), index, term));
         let holders = (self.setup.room & DATA).those(holds);

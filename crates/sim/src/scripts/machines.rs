@@ -12,7 +12,7 @@ use crate::faults::BadDisk;
 use crate::nodes::{A, A1, A2, A3, ALL, B, B1, B2, B3, DATA, Nodes, W};
 use crate::world::World;
 
-const A4: Nodes = Nodes(1 << 8);
+pub const A4: Nodes = Nodes(1 << 8);
 
 scripts![
     dead_node_is_replaced_and_then_needed,
@@ -213,7 +213,7 @@ fn node_sleeps_through_every_change(world: &mut World) {
     world.expect_service_at(A);
 }
 
-fn insist(world: &mut World, change: &Change) -> Result<(), ChangeRefused> {
+pub fn insist(world: &mut World, change: &Change) -> Result<(), ChangeRefused> {
     for _ in 0..100 {
         if change.is_made(&world.topology) {
             return Ok(());
@@ -231,10 +231,14 @@ fn replace(world: &mut World, node: Nodes) {
     world.require(&format!("{node} is replaced: {answer:?}"), answer.is_ok());
 }
 
+pub fn make(world: &mut World, change: &Change) {
+    let answer = insist(world, change);
+    world.require(&format!("{change:?} is made: {answer:?}"), answer.is_ok());
+}
+
 fn add_a4_and_remove_a1(world: &mut World) {
     for change in [world.addition().expect("there is room"), world.removal_of(A1)] {
-        let answer = insist(world, &change);
-        world.require(&format!("{change:?} is made: {answer:?}"), answer.is_ok());
+        make(world, &change);
     }
 }
 

@@ -12,6 +12,7 @@ mod foresight;
 mod gateways;
 mod grants;
 mod machines;
+mod moves;
 mod office;
 mod outages;
 mod overrides;
@@ -41,6 +42,7 @@ impl Script {
             grants::SCRIPTS,
             overrides::SCRIPTS,
             machines::SCRIPTS,
+            moves::SCRIPTS,
             upkeep::SCRIPTS,
         ]
         .into_iter()
