@@ -46,13 +46,14 @@ impl Replica {
             return None;
         }
         let proper = (voters.incoming & self.members.data()).those(|node| !cluster.is_excluded(node));
-        // An heir that has yet to learn that it is a voter would ignore the offer.
+        // An heir that has yet to learn that it is a voter, or of the newest topology, would ignore the offer.
         let is_able = |node| {
-            cluster.report(node, self.group).is_some_and(|report| {
-                report.voters.incoming.has(node)
-                    && report.backlog == Backlog::Small
-                    && cluster.could_commit(self.group, node, report)
-            })
+            cluster.peer(node).version >= cluster.topology.version()
+                && cluster.report(node, self.group).is_some_and(|report| {
+                    report.voters.incoming.has(node)
+                        && report.backlog == Backlog::Small
+                        && cluster.could_commit(self.group, node, report)
+                })
         };
         let heirs = (proper & leader.level() & cluster.fresh).without(self.me).those(is_able);
         let duty = |node| self.duty(cluster, node);
