@@ -78,6 +78,11 @@ impl Members {
         Site::BOTH.into_iter().find(|&site| self.site(site).has(node))
     }
 
+    /// The other replicas in this one's site.
+    pub fn beside(&self, node: NodeId) -> NodeSet {
+        self.site_of(node).map(|site| self.site(site).without(node)).unwrap_or_default()
+    }
+
     pub fn data(&self) -> NodeSet {
         self.sites[0] | self.sites[1]
     }

@@ -53,7 +53,7 @@ fn call_off(cluster: &Cluster) -> Option<Topology> {
 /// Whether the replica is sound, and another in its site is not.
 fn is_needed(cluster: &Cluster, group: GroupId, node: NodeId) -> bool {
     let (members, sound) = (cluster.topology.members(group), cluster.listening(group));
-    sound.has(node) && members.site_of(node).is_some_and(|site| !sound.covers(members.site(site)))
+    sound.has(node) && !sound.covers(members.beside(node))
 }
 
 fn dismiss(topology: &Topology) -> Option<Topology> {
@@ -83,7 +83,7 @@ fn begin(cluster: &Cluster) -> Option<Topology> {
 /// Nobody is catching up, and the site keeps two sound replicas, or as many as it had.
 fn can_spare(cluster: &Cluster, group: GroupId, node: NodeId) -> bool {
     let members = cluster.topology.members(group);
-    let beside = members.site_of(node).map(|site| members.site(site)).unwrap_or_default();
+    let beside = members.beside(node);
     serving_leader(cluster, group).is_some_and(|(_, report)| {
         let needed =
             (members.data() & cluster.alive) | if cluster.alive.has(node) { beside } else { NodeSet::EMPTY };

@@ -14,8 +14,12 @@ use crate::voters::NodeSet;
 impl Replica {
     /// A replica that is to move is relieved of its roles in this group, as a node that stops is in all.
     pub(super) fn duty(&self, cluster: &Cluster, node: NodeId) -> Duty {
-        let is_to_move = self.members.moving.is_some_and(|moving| moving.from == node);
-        cluster.duty(node).max(if is_to_move { Duty::Stopping } else { Duty::Serving })
+        cluster.duty(node).max(if self.leaver().has(node) { Duty::Stopping } else { Duty::Serving })
+    }
+
+    /// The member that is to move, if any.
+    pub(super) fn leaver(&self) -> NodeSet {
+        self.members.moving.iter().map(|moving| moving.from).collect()
     }
 
     /// The member that this log no longer counts on, though the topology still has it.

@@ -89,8 +89,13 @@ impl Replica {
     fn wanted_voters(&self, cluster: &Cluster, leader: &Leader, alone: bool) -> NodeSet {
         let (fit, voters) = (self.fit(cluster, leader), self.facts.voters.all());
         let trusted = voters | leader.level_for(cluster.tuning.settle, cluster.now);
-        let drawback = |node| (node != self.me, !fit.has(node), self.duty(cluster, node), !trusted.has(node));
-        let among = self.members.all() - (cluster.declaration.lost - voters - fit) - self.vacated();
+        // One that is down and is to move must give up its vote, if only to another that is down.
+        let gone = self.leaver() - leader.listening - fit;
+        let heirs = (gone & voters).iter().flat_map(|node| self.members.beside(node).iter()).collect();
+        let drawback = |node| {
+            (node != self.me, !fit.has(node), gone.has(node), self.duty(cluster, node), !trusted.has(node))
+        };
+        let among = self.members.all() - (cluster.declaration.lost - voters - fit - heirs) - self.vacated();
         self.members.choose_voters(among, alone.then_some(self.site), fit, drawback)
     }
 
