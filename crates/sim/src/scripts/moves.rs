@@ -1,4 +1,4 @@
-//! Races with a change of machines, each aimed at one rule, and failing without it.
+//! Races with a change of machines, each aimed at one rule or one bug that we had.
 //!
 //! When a4 is added, partition 0 moves there from its leader a1, and then partition 2 from its spare a2.
 //! When a4 is removed both move back, to processes that have run all along.
@@ -13,7 +13,7 @@ use super::scripts;
 use super::stage::{P0, P2, append};
 use crate::audit::group;
 use crate::dice::ms;
-use crate::failure::check;
+use crate::failure::{check, fail};
 use crate::faults::{BadDisk, FOR_EVER};
 use crate::network::Envelope;
 use crate::nodes::{A1, A2, A3, ALL, B, B1, B2, B3, Nodes, W};
@@ -27,6 +27,9 @@ scripts![
     question_about_a_read_from_an_earlier_stay_arrives_late,
     one_survivor_knows_that_a_move_has_ended,
     spare_dies_for_good_as_it_is_to_relieve_a_voter,
+    one_of_two_stopped_machines_is_removed,
+    dead_machine_is_removed_beside_one_that_was_declared_lost,
+    leader_that_announces_its_own_move_hands_over_at_the_first_try,
 ];
 
 /// a1 alone learns that the first has committed. Its successor would find both in the log, and take the second.
@@ -170,13 +173,52 @@ fn spare_dies_for_good_as_it_is_to_relieve_a_voter(world: &mut World) {
     world.expect("a3 is removed", |world| !world.setup.nodes.has(A3.id()));
 }
 
+/// One of the two has a vote in partition 0, since there is nobody else to give it to.
+fn one_of_two_stopped_machines_is_removed(world: &mut World) {
+    for node in [A2, A1] {
+        world.stop(node);
+        world.settle();
+    }
+    remove_a1_which_votes(world);
+}
+
+fn dead_machine_is_removed_beside_one_that_was_declared_lost(world: &mut World) {
+    world.kill(A3);
+    world.settle();
+    let declared = world.declare_lost(A3);
+    world.require(&format!("the loss is declared: {declared:?}"), declared.is_ok());
+    world.settle();
+    world.kill(A1);
+    world.settle();
+    remove_a1_which_votes(world);
+    world.spoil_disk(A3.id(), BadDisk::Empty);
+}
+
+fn remove_a1_which_votes(world: &mut World) {
+    world.require("a1 votes", world.voters(P0).is_some_and(|voters| voters.has(A1.id())));
+    add_a4(world);
+    make(world, &world.removal_of(A1));
+    world.expect("a1 is removed", |world| !world.setup.nodes.has(A1.id()));
+}
+
+/// An heir that has not heard of the move would drop the offer, and no transfer commits until that lapses.
+fn leader_that_announces_its_own_move_hands_over_at_the_first_try(world: &mut World) {
+    add_a4(world);
+    await_move(world, P0, A1);
+    if !world.run_until(world.setup.tuning.replication.settle / 2, |world| world.member(A2).leads) {
+        fail!(Stuck, "a1 has to wait for a second try");
+    }
+}
+
 fn is(packet: &Envelope, kind: PacketKind, partition: PartitionId) -> bool {
     packet.kind() == Some(kind) && packet.partition() == Some(partition)
 }
 
+/// Returns at once, before any move has begun.
 fn add_a4(world: &mut World) {
     let addition = world.addition().expect("there is room");
-    make(world, &addition);
+    check!(world.ask(ALL, &addition).is_ok(), "a4 is refused");
+    world.reach("a4 is added", |world| addition.is_made(&world.topology));
 }
 
 fn await_move(world: &mut World, partition: PartitionId, from: Nodes) {
