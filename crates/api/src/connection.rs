@@ -3,9 +3,10 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use axum::Json;
 use axum::body::Body;
-use axum::http::Request;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
+use axum::http::{Request, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
@@ -37,12 +38,18 @@ pub(crate) async fn converse(
 ) {
     let grpc = grpc::service(session.clone());
     let answer = move |mut request: Request<Incoming>| {
-        if is_grpc(&request) {
+        if is_head_too_large(&request) {
+            let (status, problem) = (StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, http::head_too_large());
+            let refusal = (status, [(CONNECTION, "close")], Json(problem)).into_response();
+            return std::future::ready(Ok(refusal)).left_future();
+        }
+        let served = if is_grpc(&request) {
             grpc.clone().oneshot(request).map_ok(|response| response.map(Body::new)).left_future()
         } else {
             request.extensions_mut().insert(session.clone());
             router.clone().oneshot(request).right_future()
-        }
+        };
+        served.right_future()
     };
     if speak(&mut stream, clerk, answer).await.is_err_and(|error| error.is_parse()) {
         let _ = port::turn_away(stream, b"").await;
@@ -88,6 +95,15 @@ async fn speak<F: Future<Output = Result<Response, Infallible>> + Send + 'static
             .await
     };
     ended.inspect_err(|error| debug!(%error, "a connection broke"))
+}
+
+/// On HTTP/1.1, hyper holds a head to the limit only until all of it has arrived.
+fn is_head_too_large(request: &Request<Incoming>) -> bool {
+    let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let line = request.method().as_str().len() + target + "  HTTP/1.1\r\n".len();
+    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    let headers: usize = headers.map(|bytes| bytes + ": \r\n".len()).sum();
+    request.version() < Version::HTTP_2 && line + headers + "\r\n".len() > HEAD_BYTES_MAX
 }
 
 /// Anything else gets its answer, or its error, in JSON.

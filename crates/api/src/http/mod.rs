@@ -32,7 +32,7 @@ use service::{Call, LossAnswer, Reply, Status};
 use self::request::Order;
 pub use self::response::{AccountJson, TransferResult};
 use self::response::{BatchResults, refusal};
-pub(crate) use self::unparsed::{Explaining, last_words};
+pub(crate) use self::unparsed::{Explaining, head_too_large, last_words};
 use crate::backend::Session;
 use crate::machines::machine_change;
 use crate::problem::Class;

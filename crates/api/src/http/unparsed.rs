@@ -21,6 +21,10 @@ pub(crate) fn last_words(status: u16, problem: &Problem) -> Bytes {
     format!("HTTP/1.1 {status}\r\n{headers}\r\nconnection: close\r\n\r\n{json}").into()
 }
 
+pub(crate) fn head_too_large() -> Problem {
+    Problem::invalid("head_too_large", "the URL or the headers are too long, or too many")
+}
+
 /// A stream that sends our words in place of hyper's bare refusal.
 pub(crate) struct Explaining<S> {
     stream: S,
@@ -36,12 +40,11 @@ impl<S> Explaining<S> {
 fn explain(written: &[u8]) -> Option<Bytes> {
     let head = written.strip_prefix(b"HTTP/1.1 ").filter(|head| head.starts_with(b"4"))?;
     let head = str::from_utf8(head).ok().filter(|head| head.contains("\r\ncontent-length: 0\r\n"))?;
-    let status = head.get(..3)?.parse().ok()?;
-    let problem = match status {
-        414 | 431 => Problem::invalid("head_too_large", "the URL or the headers are too long, or too many"),
-        _ => Problem::invalid("malformed_request", "that is not a well-formed HTTP/1.1 request"),
-    };
-    Some(last_words(status, &problem))
+    let malformed = Problem::invalid("malformed_request", "that is not a well-formed HTTP/1.1 request");
+    Some(match head.get(..3)?.parse().ok()? {
+        414 | 431 => last_words(431, &head_too_large()),
+        status => last_words(status, &malformed),
+    })
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Explaining<S> {

@@ -194,10 +194,17 @@ async fn plain_http_is_told_to_use_tls() {
 #[tokio::test]
 async fn what_is_not_even_http_gets_its_error_in_json() {
     let world = World::start();
+    let head_of = |bytes: usize, path| {
+        let start = format!("GET {path} HTTP/1.1\r\nconnection: close\r\nx: ");
+        format!("{start}{}\r\n\r\n", "x".repeat(bytes - start.len() - 4))
+    };
     for (words, status, reason) in [
         ("HELLO\r\n\r\n".to_owned(), 400, "malformed_request"),
         ("POST /v1/transfers HTTP/1.1\r\ncontent-length: many\r\n\r\n".into(), 400, "malformed_request"),
         (format!("GET /{} HTTP/1.1\r\n\r\n", "a".repeat(1 << 20)), 431, "head_too_large"),
+        (format!("GET /{} HTTP/1.1\r\n\r\n", "a".repeat(64 << 10)), 431, "head_too_large"),
+        (head_of((64 << 10) + 1, "/livez"), 431, "head_too_large"),
+        (head_of(64 << 10, "/nowhere"), 404, "not_found"),
         (format!("GET / HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(1_000)), 431, "head_too_large"),
     ] {
         let mut stream = crate::secure(&world, member(7), b"http/1.1").await.into_inner();
