@@ -143,6 +143,7 @@ impl Replica {
         if self.is_refounding(cluster) && !ends_refounding {
             return;
         }
+        let before = self.facts.voters;
         self.facts.note(position.index, &control);
         // Or an idle group would wake from a power loss still waiting for its former voters.
         self.storage.commit_matters |= matches!(control, Control::Settled | Control::Declared { .. });
@@ -154,6 +155,11 @@ impl Replica {
                 introduce(&mut self.raft, voters);
                 change_voters(&mut self.raft, self.facts.voters);
                 introduce(&mut self.raft, self.members.all());
+            }
+            // Those that stood in for them follow from the present members, which may have changed since.
+            Control::Declared { voters, .. } => {
+                introduce(&mut self.raft, voters | self.members.all());
+                force_voters(&mut self.raft, before, voters);
             }
             Control::Settled if self.leader.is_some() => {
                 tracing::info!(
