@@ -76,7 +76,7 @@ impl Declaration {
     fn check(self, cluster: &Cluster, group: GroupId) -> Result<(), LossRefused> {
         let (members, name) =
             (cluster.topology.members(group), |node| cluster.topology.name(node).to_owned());
-        if (self.voters(members) & members.data()).len() < 2 {
+        if self.voters(members).is_none() {
             return Err(LossRefused::TooFewLeft(group.0));
         }
         let leader = serving_leader(cluster, group).map(|(_, report)| report.term);
@@ -107,9 +107,11 @@ impl Declaration {
         Grant { epoch: self.number * EPOCHS_PER_DECLARATION, released, site, flaps: 0 }
     }
 
-    pub fn voters(self, members: &Members) -> NodeSet {
+    /// `None` if they would have fewer than two copies.
+    pub fn voters(self, members: &Members) -> Option<NodeSet> {
         let survivors = members.all() - self.lost;
-        members.choose_voters(survivors, self.holder, survivors, |_| ())
+        let voters = members.choose_voters(survivors, self.holder, survivors, |_| ());
+        ((voters & members.data()).len() >= 2).then_some(voters)
     }
 
     /// What an operator gives up by making this declaration.
@@ -144,4 +146,28 @@ fn holder_without(cluster: &Cluster, lost: NodeSet) -> Option<Site> {
         |site| topology.groups().map(|group| (topology.members(group).site(site) - lost).len()).min();
     let left_alone = Site::BOTH.into_iter().find(|site| fewest_left(site.other()) == Some(0));
     left_alone.or(cluster.grant.holder().filter(|&site| fewest_left(site) >= Some(2)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::StoredLog;
+    use crate::topology::{Location, Topology};
+    use crate::writer::{NodeState, encode};
+    use crate::{Replicator, Time, Tuning};
+
+    /// As once the machines are back, and the group's last survivor in site A has moved to one of them.
+    #[test]
+    fn a_replica_can_start_among_members_that_were_once_declared_lost() {
+        let sites = Site::BOTH.into_iter().flat_map(|site| [Location::Site(site); 3]);
+        let nodes = (1..).zip(sites.chain([Location::Witness])).map(|(id, at)| (format!("n{id}"), at));
+        let topology = Topology::new(nodes.collect(), 1).unwrap();
+        let declaration =
+            Declaration { number: 1, lost: [1, 2, 3, 7].map(NodeId).into_iter().collect(), holder: None };
+        let node_state = Some(encode(&NodeState { declaration, ..NodeState::default() }));
+        let log = StoredLog { node_state, ..StoredLog::default() };
+        let node = Replicator::start(NodeId(1), topology, Tuning::default(), 1, log, Vec::new(), Time::ZERO);
+        let voters = node.replicas.get(GroupId(0)).unwrap().report(&node.cluster).voters;
+        assert!(!voters.is_quorum(node.topology().at(Location::Site(Site::B))), "{voters:?}");
+    }
 }

@@ -13,8 +13,11 @@ use crate::voters::Voters;
 pub fn overrule(facts: Facts, cluster: &Cluster, group: GroupId) -> Facts {
     let mut overruled = facts;
     if facts.declaration < cluster.declaration.number {
-        overruled.voters = Voters::simple(cluster.declaration.voters(cluster.topology.members(group)));
-        overruled.possible_voters = cluster.topology.members(group).all() - cluster.declaration.lost;
+        let members = cluster.topology.members(group);
+        // No declaration leaves too few. If it seems to, the members have changed since, and this log is old.
+        let voters = cluster.declaration.voters(members).unwrap_or(members.all());
+        overruled.voters = Voters::simple(voters);
+        overruled.possible_voters = (members.all() - cluster.declaration.lost) | voters;
         overruled.vacated = 0;
     }
     overruled
