@@ -70,6 +70,8 @@ pub struct Inspection {
     /// Of both halves, if the configuration is joint.
     pub voters: Vec<NodeId>,
     pub joint: bool,
+    /// Whether raft-rs counts other voters than those.
+    pub miscounts: bool,
     /// The epoch of the newest committed `Close`.
     pub closed: u64,
 }
@@ -125,6 +127,10 @@ impl Replicator {
             applied: report.applied,
             voters: report.voters.all().iter().collect(),
             joint: report.voters.is_joint(),
+            miscounts: self.replicas.get(group).is_some_and(|replica| {
+                let counts = |node: NodeId| replica.raft.prs().conf().voters().contains(node.0.into());
+                self.cluster.topology.nodes().any(|node| counts(node) != report.voters.all().has(node))
+            }),
             closed: report.closed,
         })
     }

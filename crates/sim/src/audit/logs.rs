@@ -66,6 +66,7 @@ impl World<'_> {
             let after = self.replicator(node).inspect(group(partition));
             let before = view.replicas[partition.index()].take().unwrap_or_default();
             let Some(after) = after else { continue };
+            check!(!after.miscounts, "p{}: {} counts other voters than its log's", partition.0, name(node));
             self.audit_commits(node, partition, &before, &after);
             if after.leads && (before.leads, before.term) != (true, after.term) {
                 self.audit_election(node, partition, &after);

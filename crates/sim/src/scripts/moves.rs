@@ -9,6 +9,7 @@ use replication::simulation::PacketKind;
 use service::{Call, Caller};
 
 use super::machines::{A4, insist, make};
+use super::overrides::declare;
 use super::scripts;
 use super::stage::{P0, P2, append};
 use crate::audit::group;
@@ -26,6 +27,7 @@ scripts![
     acknowledgement_from_an_earlier_stay_arrives_late,
     question_about_a_read_from_an_earlier_stay_arrives_late,
     one_survivor_knows_that_a_move_has_ended,
+    declaration_is_replayed_after_a_move,
     spare_dies_for_good_as_it_is_to_relieve_a_voter,
     one_of_two_stopped_machines_is_removed,
     dead_machine_is_removed_beside_one_that_was_declared_lost,
@@ -162,6 +164,31 @@ fn one_survivor_knows_that_a_move_has_ended(world: &mut World) {
     (lost & world.setup.nodes).iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
 }
 
+/// b1 starts from a checkpoint before the override, and works out voters from members that have changed since.
+/// If it kept those, a4 would make it a majority on one side of a cut, while the grant goes to the other.
+fn declaration_is_replayed_after_a_move(world: &mut World) {
+    world.level_out();
+    world.kill(A1);
+    world.settle();
+    declare(world, A1);
+    world.settle();
+    add_a4(world);
+    world.drain(A4);
+    make(world, &world.removal_of(A1));
+    world.reach("a1 is removed", |world| !world.setup.nodes.has(A1.id()) && world.is_normal());
+    world.restart(B1);
+    world.reach("b1 is back", World::is_normal);
+    world.campaign(B1, P0);
+    world.reach("b1 leads, and a4 has no vote", |world| {
+        world.member(B1).leads && world.voters(P0) == Some(A2 | A3 | B1 | B2 | W)
+    });
+    world.wait(10..=20);
+    world.cut(B | A4, A2 | A3 | W);
+    world.pay(B1);
+    world.pay_until_settled(A2);
+    world.resume();
+}
+
 /// a1 must keep its vote, so its move cannot end. That must not keep a3's replicas from moving.
 fn spare_dies_for_good_as_it_is_to_relieve_a_voter(world: &mut World) {
     add_a4(world);
@@ -185,8 +212,7 @@ fn one_of_two_stopped_machines_is_removed(world: &mut World) {
 fn dead_machine_is_removed_beside_one_that_was_declared_lost(world: &mut World) {
     world.kill(A3);
     world.settle();
-    let declared = world.declare_lost(A3);
-    world.require(&format!("the loss is declared: {declared:?}"), declared.is_ok());
+    declare(world, A3);
     world.settle();
     world.kill(A1);
     world.settle();

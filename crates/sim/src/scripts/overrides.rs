@@ -214,7 +214,7 @@ fn give_up_on(world: &mut World, lost: Nodes) {
     replace(world, lost);
 }
 
-fn declare(world: &mut World, lost: Nodes) {
+pub fn declare(world: &mut World, lost: Nodes) {
     if let Err(refusal) = world.declare_lost(lost) {
         fail!(MissedAim, "the declaration is refused: {refusal}");
     }
