@@ -11,4 +11,5 @@ mod fuzzing;
 mod given_up;
 mod log;
 mod machine;
+mod moving;
 mod wire;
