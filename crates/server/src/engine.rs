@@ -112,6 +112,9 @@ impl Engine {
             self.inbox.take(&mut arrivals);
             arrivals.drain(..).try_for_each(|arrival| self.take(arrival, now))?;
             self.turn(now, &mut effects);
+            if self.node.replicator().is_fenced() {
+                self.store.disown();
+            }
             self.links.each(|_, link| link.flush(instant, write_gap));
             if self.node.replicator().topology().version() != self.links.topology.version() {
                 self.follow_topology()?;
@@ -166,7 +169,8 @@ impl Engine {
                 return Err(error).context("stopping, as the disk can no longer be trusted");
             }
             Arrival::SnapshotWanted(partition, reply) => {
-                let snapshot = self.node.ledger(partition).and_then(|ledger| ledger.snapshot().cloned());
+                let ledger = self.node.ledger(partition).filter(|_| !self.node.replicator().is_fenced());
+                let snapshot = ledger.and_then(|ledger| ledger.snapshot().cloned());
                 snapshot.into_iter().for_each(|snapshot| drop(reply.send(snapshot)));
             }
             Arrival::Retired => return Err(Stranger::ThisNode(self.peers.0.directory.me.name.clone()).into()),

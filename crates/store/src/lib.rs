@@ -35,6 +35,7 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use ledger::{ArchivePosition, PartitionId, Proof};
@@ -124,9 +125,14 @@ impl Store {
         inspect::running(&self.shelves, proof, bytes_per_second, on_step)
     }
 
+    /// From now on it gives nothing to a peer or a backup. For a node that was declared lost.
+    pub fn disown(&self) {
+        self.shelves.is_disowned.store(true, Ordering::Relaxed);
+    }
+
     /// A step of sound records, for a backup. `None` unless the partition is here, and has some of them.
     pub fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>> {
-        let archive = &self.shelves.get(partition)?.archive;
+        let archive = &self.shelves.on_offer(partition)?.archive;
         let end = Some(wanted.end.min(archive.confirmed()))
             .filter(|&end| wanted.start < end || wanted.is_empty())?;
         archive.read_sound(wanted.start, end).ok().map(|batch| batch.bytes)

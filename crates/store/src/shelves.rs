@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ScopedJoinHandle};
 use std::{io, iter};
 
@@ -42,6 +43,8 @@ pub struct Shelves {
     pub peers: Box<dyn Peers>,
     pub log: Log,
     by_partition: RwLock<BTreeMap<PartitionId, Arc<Shelf>>>,
+    /// Whether all that is here may be of a history that was given up.
+    pub is_disowned: AtomicBool,
     /// For each shelf.
     filter_bytes_max: u64,
     reaper: Reaper,
@@ -83,14 +86,20 @@ impl Shelves {
         };
         control.check()?;
         log.remove_forgotten_files()?;
+        let (by_partition, is_disowned) = (by_partition.into(), false.into());
         Ok((
-            Self { control, peers, log, by_partition: by_partition.into(), filter_bytes_max, reaper, folder },
+            Self { control, peers, log, by_partition, is_disowned, filter_bytes_max, reaper, folder },
             stored,
         ))
     }
 
     pub fn get(&self, partition: PartitionId) -> Option<Arc<Shelf>> {
         self.by_partition.read().get(&partition).cloned()
+    }
+
+    /// The shelf, if others may copy from it.
+    pub fn on_offer(&self, partition: PartitionId) -> Option<Arc<Shelf>> {
+        self.get(partition).filter(|_| !self.is_disowned.load(Ordering::Relaxed))
     }
 
     pub fn of(&self, partition: PartitionId) -> Arc<Shelf> {

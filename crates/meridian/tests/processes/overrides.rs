@@ -3,9 +3,9 @@
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::{io, thread};
 
-use client::Endpoint;
+use client::{BackupLine, Endpoint};
 use cluster::{Cluster, Site};
-use ledger::{Transfer, TransferId};
+use ledger::{PartitionId, Transfer, TransferId};
 use serde_json::{Value, json};
 use service::{Call, Caller, Reply, RetryReason};
 
@@ -182,4 +182,32 @@ fn a_lost_holder_takes_its_own_transfers_with_it_and_its_disks_never_speak_of_th
     assert!(was_settled(&room, 1));
     assert!(!was_settled(&room, 2));
     assert_eq!(balances(&room), [in_both_sites[0] - 100, in_both_sites[1] + 100]);
+}
+
+#[test]
+fn a_backup_takes_nothing_from_disks_that_were_declared_lost() {
+    let room = Room::with_lab();
+    lab(&room, &["kill b"]);
+    (1..=20).for_each(|id| assert!(!was_settled(&room, id)));
+    room.succeed("backup take --to given-up --cluster lab.json");
+    lab(&room, &["kill a", "start b"]);
+    declare(&room, "a");
+    (21..=40).for_each(|id| assert!(!was_settled(&room, id)));
+
+    // Their snapshots have the numbers that the survivors' cuts will have, and their records the same places.
+    lab(&room, &["start a"]);
+    let (cluster, fenced) = (room.cluster(), Some(Reply::Retry(RetryReason::DeclaredLost)));
+    let lost = ["a1", "a2", "a3"];
+    until(|| lost.iter().all(|node| ask(&room, node, Call::Balance(transfer(1).debit)) == fenced));
+    room.succeed("backup take --to backups --cluster lab.json");
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    for node in lost {
+        let endpoint = Endpoint::new(&cluster, cluster.node(node).unwrap(), Caller::Operator).unwrap();
+        let mut line = BackupLine::new(endpoint);
+        assert!(runtime.block_on(line.snapshot(PartitionId(1))).is_err(), "{node} gave a snapshot");
+    }
+    let before = balances(&room);
+    lab(&room, &["restore --from backups"]);
+    assert_eq!(balances(&room), before);
 }

@@ -99,6 +99,23 @@ impl Archive {
         !agrees
     }
 
+    /// Whether the batch would change a sound record that is confirmed, even one that follows some damage.
+    pub fn differs_where_sound(&self, batch: &ArchiveBatch) -> bool {
+        let end = self.confirmed().0.min(batch.end().0 + Record::LEN_MAX as u64);
+        let held = self.segments.read_what_exists(batch.start.0..end).unwrap_or_default();
+        let mut offset = 0;
+        while offset < held.len().min(batch.bytes.len()) {
+            match Record::decode(&held[offset..], ArchivePosition(batch.start.0 + offset as u64)) {
+                Ok((_, len)) if batch.bytes[offset..].starts_with(&held[offset..offset + len]) => {
+                    offset += len
+                }
+                Ok(_) => return true,
+                Err(_) => offset += 1,
+            }
+        }
+        false
+    }
+
     /// A hash of some bytes, by which two archives are compared without copying them.
     pub fn fingerprint(&self, range: std::ops::Range<ArchivePosition>) -> Option<u128> {
         let bytes = self.segments.read(range.start.0..range.end.0).ok()?;

@@ -1,4 +1,7 @@
 //! Replaces damaged records of an archive with a peer's.
+//!
+//! A peer that was declared lost may have another history, with sound records in the same places. So its
+//! word is taken only if it changes none of our sound ones.
 
 use std::io;
 
@@ -14,7 +17,9 @@ pub fn repair(archive: &Archive, peers: &dyn Peers) -> io::Result<bool> {
     let partition = archive.partition;
     for at in archive.damage_to_repair() {
         for source in peers.sources(partition) {
-            if let Ok(batch) = ask(peers, source, partition, at) {
+            if let Ok(batch) = ask(peers, source, partition, at)
+                && !archive.differs_where_sound(&batch)
+            {
                 archive.repair(&batch)?;
                 tracing::info!(partition = partition.0, byte = at.0, from = source.0, "repaired the archive");
                 return Ok(true);

@@ -10,7 +10,7 @@ use replication::NodeId;
 
 use crate::books::{Books, Settled};
 use crate::fetching::newcomer_at;
-use crate::machine::{Machine, PARTITION, open_books};
+use crate::machine::{Machine, PARTITION, flip, open_books, wait_until};
 
 /// The survivors' history. It shares only its openings with that of `Machine::with_history`.
 fn go_on_differently(machine: &Machine, transfers: usize) -> (Books, Vec<Settled>) {
@@ -118,4 +118,36 @@ fn a_node_that_has_vouched_for_it_neither_fetches_nor_continues_another() {
 
     go_on_differently(&machine, 50);
     assert!(machine.next().unwrap_err().to_string().contains("is not of the cluster's history"));
+}
+
+#[test]
+fn a_repair_does_not_bring_it_back() {
+    let [mut survivor, sound] = [(); 2].map(|()| Machine::founder(&[PARTITION]));
+    let (books, decisions) = go_on_differently(&survivor, 5_000);
+    survivor.checkpoint(&books, 5);
+    go_on_differently(&sound, 5_000);
+    sound.checkpoint(&books, 5);
+    let ((lost, ..), true_bytes) = (Machine::with_history(5_000), survivor.archive_bytes());
+
+    // The last record that the two histories share.
+    survivor.crash();
+    flip(&survivor.path("archive/0/000000000000.segment"), open_books().1.end().0 - 1);
+    let damaged_bytes = survivor.archive_bytes();
+    survivor.connect_to(&lost);
+    survivor.start();
+    wait_until("it has asked twice", || {
+        survivor.wire.connections() >= 2 || survivor.archive_bytes() != damaged_bytes
+    });
+    survivor.connect_to(&sound);
+    survivor.expect_to_recall(&decisions);
+    wait_until("it is repaired", || survivor.archive_bytes() == true_bytes);
+}
+
+#[test]
+fn a_node_that_knows_itself_lost_gives_it_to_no_peer_and_no_backup() {
+    let (lost, books, _) = Machine::with_history(100);
+    let records = || lost.store().records(PARTITION, Default::default()..books.ledger.archive_end());
+    assert!(records().is_some() && newcomer_at(&lost).fetch().is_some());
+    lost.store().disown();
+    assert!(records().is_none() && newcomer_at(&lost).fetch().is_none());
 }
