@@ -143,8 +143,9 @@ fn give_up_on_some(world: &mut World) {
     world.wait(300..=400);
     // The machines here follow the newest topology, which must not be among what is given up.
     let has_heard = |node| world.replicator(node).topology().version() == world.topology.version();
+    let earlier = world.running().iter().map(|node| world.replicator(node).declarations()).max().unwrap_or(0);
     if world.running().iter().any(has_heard) && world.declare_lost(lost).is_ok() {
-        let knows = |world: &World, node| world.replicator(node).declarations() > 0;
+        let knows = |world: &World, node| world.replicator(node).declarations() > earlier;
         world.await_that("the survivors serve", |world| {
             world.running().iter().all(|node| knows(world, node) && world.serves(node))
         });

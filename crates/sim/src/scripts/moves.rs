@@ -17,7 +17,8 @@ use crate::dice::ms;
 use crate::failure::{check, fail};
 use crate::faults::{BadDisk, FOR_EVER};
 use crate::network::Envelope;
-use crate::nodes::{A1, A2, A3, ALL, B, B1, B2, B3, Nodes, W};
+use crate::nodes::{A, A1, A2, A3, ALL, B, B1, B2, B3, Nodes, W};
+use crate::schedule::random_faults;
 use crate::world::World;
 
 scripts![
@@ -28,6 +29,7 @@ scripts![
     question_about_a_read_from_an_earlier_stay_arrives_late,
     one_survivor_knows_that_a_move_has_ended,
     declaration_is_replayed_after_a_move,
+    random_faults_and_changes_follow_an_override,
     spare_dies_for_good_as_it_is_to_relieve_a_voter,
     one_of_two_stopped_machines_is_removed,
     dead_machine_is_removed_beside_one_that_was_declared_lost,
@@ -187,6 +189,25 @@ fn declaration_is_replayed_after_a_move(world: &mut World) {
     world.pay(B1);
     world.pay_until_settled(A2);
     world.resume();
+}
+
+/// A random run has its override at the end. Here it comes first, and no checkpoint hides it from a replay.
+fn random_faults_and_changes_follow_an_override(world: &mut World) {
+    world.setup.tuning.checkpoint_after_bytes = node::Tuning::default().checkpoint_after_bytes;
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    let lost = world.dice.pick(&[A1, A2 | B1, A1 | W, A | W, B, B | A1]) & world.setup.nodes;
+    world.kill(lost);
+    world.settle();
+    declare(world, lost);
+    world.expect_service();
+    lost.iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
+    world.start(lost);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.back_up();
+    let addition = world.addition().expect("there is room");
+    make(world, &addition);
+    random_faults(world, false, true);
 }
 
 /// a1 must keep its vote, so its move cannot end. That must not keep a3's replicas from moving.
