@@ -29,11 +29,11 @@ and 430 moves. We then planted bugs, and ran those 900 seeds with each:
 |---|---|
 | The member is swapped without waiting for `Vacated` | 11 |
 | A newcomer replays the log from the present members' voters, not the founders' | 1 |
-| The next version is logged before the last has committed | 1, and for the checker's mistake below |
-| The gate counts the replica that has vacated | 0 |
-| A marker from before a replica left admits it when it returns | 0 |
+| The next version is logged before the last has committed | 1, and for the checker's mistake below; see [71](71-doubting-the-moves.md) |
+| The gate counts the replica that has vacated | 0; see [71](71-doubting-the-moves.md) |
+| A marker from before a replica left admits it when it returns | 0; see [71](71-doubting-the-moves.md) |
 
-Without them, 6,400 seeds pass. But chance is weak here, and the last three rules rest on reasoning alone.
+Without them, 6,400 seeds pass. But chance is weak here, and the last three rules rested on reasoning alone until each got a script.
 
 `meridian drill add-and-remove --seconds 20` ran once at the contract load, on a machine that was busy with other work. There was no
 violation. A fourth machine had its four partitions after 49 s. Another was out 9 s after the order, and the last of its copies was level

@@ -70,6 +70,7 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [68 Versions](68-versions.md): why peers do not bargain, and an upgrade through three real programs.
 - [69 Replacing a machine](69-replacing-a-machine.md): the same ID in a versioned topology, and why peers that have not heard do not matter.
 - [70 Moving replicas](70-moving-replicas.md): only a spare moves, and the planted bugs that chance did not find.
+- [71 Doubting the moves](71-doubting-the-moves.md): a script for each rule that rested on reasoning, and six bugs that reading found.
 - [72 The backup](72-the-backup.md): a cut that holds no accounts, and a first version that invented outcomes.
 - [73 The restore](73-the-restore.md): the same authority under a new ID, and empty voters that founded an empty ledger.
 - [74 Verify](74-verify.md): one instant without a cut-off, a proof in 8 KB that names the account, and a low priority that was not enough.
