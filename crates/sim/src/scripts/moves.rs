@@ -10,10 +10,10 @@ use service::{Call, Caller};
 
 use super::machines::{A4, insist, make};
 use super::overrides::declare;
+use super::races::depose_a1_and_wake_it_to_a_read;
 use super::scripts;
 use super::stage::{P0, P2, append};
 use crate::audit::group;
-use crate::dice::ms;
 use crate::failure::{check, fail};
 use crate::faults::{BadDisk, FOR_EVER};
 use crate::network::Envelope;
@@ -135,12 +135,7 @@ fn question_about_a_read_from_an_earlier_stay_arrives_late(world: &mut World) {
     world.wait(20..=30);
     world.hold(|packet| packet.goes(ALL, A1));
     world.pause(A1, FOR_EVER);
-    world.pay_until_settled(B1);
-    world.require("a1 believes that it leads", world.member(A1).leads);
-    world.read(A1);
-    world.pause(A1, ms(0));
-    world.wait(100..=150);
-    world.resume();
+    depose_a1_and_wake_it_to_a_read(world);
 }
 
 /// a1 and a3 take themselves for the voters, and a4 knows that a1 is to delete its files.

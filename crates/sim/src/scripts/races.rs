@@ -156,6 +156,10 @@ fn read_at_a_leader_that_slept(world: &mut World) {
     world.pause(A1, ms(2000));
     world.wait(1..=2);
     world.release(|_| true);
+    depose_a1_and_wake_it_to_a_read(world);
+}
+
+pub fn depose_a1_and_wake_it_to_a_read(world: &mut World) {
     world.pay_until_settled(B1);
     world.require("a1 believes that it leads", world.member(A1).leads);
     world.read(A1);
