@@ -35,7 +35,7 @@ every run checks that raft-rs counts the voters that the log names.
 
 ## What we got wrong
 That script was stuck in 8 runs of 2,500. The simulator's operator took a second declaration for known as soon as the first was, and emptied
-the lost disks in the same instant. They joined under the old declaration, and were rightly fenced. It now waits for the new one.
+the lost disks in the same instant. They joined under the old declaration, and were rightly fenced. It now waits for the new one, and the same 2,500 pass.
 
 ## Left as it is
 - **No move begins while one site serves alone.** If that is because two of a partition's replicas in the other site are dead, adding machines
