@@ -26,6 +26,8 @@ pub struct Witness {
     /// Since when it has been admitted in every group.
     admitted_at: Option<Time>,
     last_held_at: Option<Time>,
+    /// The grant that was on its disk at the start.
+    found: Grant,
 }
 
 impl Witness {
@@ -35,7 +37,8 @@ impl Witness {
             let ballot = decode(stored.map(|stored| &stored.state[..]));
             Seat::new(group, ballot, ballot)
         };
-        Self { seats: cluster.topology.groups().map(seat).collect(), admitted_at: None, last_held_at: None }
+        let seats = cluster.topology.groups().map(seat).collect();
+        Self { seats, admitted_at: None, last_held_at: None, found: cluster.grant }
     }
 
     pub fn steer(&mut self, cluster: &mut Cluster) {
@@ -79,10 +82,16 @@ impl Witness {
     /// What to hold on hearing of a greater grant, which this disk must have forgotten.
     ///
     /// Admission tells of every grant under which anything was committed. One that turns up later
-    /// was never used, and must not displace one that may have been.
+    /// was never used, and must not displace one that may have been. Nor was one whose epoch this disk has
+    /// since given to the other site, whenever it turns up.
     pub fn answer_hearsay(&self, cluster: &Cluster, heard: Grant) -> Grant {
-        let outbid = self.admitted_at.is_some() && cluster.tuning.keeps(Rule::Outbid);
-        if outbid { Grant { epoch: heard.epoch + 1, ..cluster.grant } } else { heard }
+        let is_rival = heard.epoch == self.found.epoch && heard.excludes(self.found.site);
+        match self.admitted_at {
+            _ if !cluster.tuning.keeps(Rule::Outbid) => heard,
+            Some(_) => Grant { epoch: heard.epoch + 1, ..cluster.grant },
+            None if is_rival => cluster.grant,
+            None => heard,
+        }
     }
 }
 

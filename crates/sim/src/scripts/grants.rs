@@ -10,7 +10,12 @@ use crate::network::Envelope;
 use crate::nodes::*;
 use crate::world::World;
 
-scripts![commit_on_a_forgotten_grant, shrink_on_a_forgotten_grant, forgotten_grant_returns];
+scripts![
+    commit_on_a_forgotten_grant,
+    shrink_on_a_forgotten_grant,
+    forgotten_grant_returns,
+    forgotten_grant_returns_while_the_witness_is_down
+];
 
 /// Only b3 will take the old boot's word, since it does not meet the new one.
 fn wipe_witness_unseen_by_b3(world: &mut World) {
@@ -73,7 +78,7 @@ fn shrink_on_a_forgotten_grant(world: &mut World) {
 
 /// The witness gives B a second epoch and forgets it, and then gives A the same one. b3 brings up the
 /// old one after A has shrunk.
-fn forgotten_grant_returns(world: &mut World) {
+fn b3_brings_up_a_forgotten_grant(world: &mut World, down: Nodes) {
     world.cut(A, B | W);
     world.expect_voters(B);
     world.mend();
@@ -87,8 +92,22 @@ fn forgotten_grant_returns(world: &mut World) {
     world.reach("the first epoch is released", |world| world.grant(W).released && world.grant(W).epoch == 1);
     world.cut(B, A | W);
     world.expect_voters(A);
+    world.kill(down);
     world.join(B | W, B | W);
     world.release(|packet| packet.goes(W, B3) && packet.holder() == Some(Site::B));
     world.reach("b3 hears of the forgotten grant", |world| world.grant(B3).epoch >= 2);
+}
+
+fn forgotten_grant_returns(world: &mut World) {
+    b3_brings_up_a_forgotten_grant(world, Nodes::default());
     world.expect_service_at(A);
+}
+
+/// If the witness believed it on starting, B would hold the grant for ever, and only A would have voters.
+fn forgotten_grant_returns_while_the_witness_is_down(world: &mut World) {
+    b3_brings_up_a_forgotten_grant(world, W);
+    world.mend();
+    world.reach("A hears of it too", |world| world.grant(A1).holder() == Some(Site::B));
+    world.start(W);
+    world.expect_service();
 }
