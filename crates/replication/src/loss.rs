@@ -140,12 +140,16 @@ impl Declaration {
 }
 
 /// A site goes on alone if some group has nothing left in the other, or if it does so now and still can.
+/// So it does if the other has one replica left and the witness is lost, since a majority would be two nodes.
 fn holder_without(cluster: &Cluster, lost: NodeSet) -> Option<Site> {
     let topology = &cluster.topology;
     let fewest_left =
         |site| topology.groups().map(|group| (topology.members(group).site(site) - lost).len()).min();
-    let left_alone = Site::BOTH.into_iter().find(|site| fewest_left(site.other()) == Some(0));
-    left_alone.or(cluster.grant.holder().filter(|&site| fewest_left(site) >= Some(2)))
+    let beside = |left| Site::BOTH.into_iter().find(|site| fewest_left(site.other()) == Some(left));
+    let can_serve = |&site: &Site| fewest_left(site) >= Some(2);
+    let lacks_witness = lost.has(topology.members(GroupId::FIRST).witness);
+    let stronger = beside(1).filter(|site| lacks_witness && can_serve(site));
+    beside(0).or(cluster.grant.holder().filter(can_serve)).or(stronger)
 }
 
 #[cfg(test)]

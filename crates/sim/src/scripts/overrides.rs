@@ -18,6 +18,7 @@ scripts![
     voter_is_declared_lost_after_a_power_failure,
     site_and_another_machine_are_declared_lost,
     site_and_witness_are_declared_lost,
+    two_machines_of_a_site_and_the_witness_are_declared_lost,
     holder_that_never_used_its_grant_is_declared_lost,
     machine_of_the_only_site_is_declared_lost,
     lost_site_returns_with_its_disks,
@@ -46,6 +47,13 @@ fn site_and_witness_are_declared_lost(world: &mut World) {
     world.kill(A | W);
     world.expect_refusal_at(B);
     give_up_on(world, A | W);
+}
+
+/// What is left of A is too little for three copies that span both sites in every majority.
+fn two_machines_of_a_site_and_the_witness_are_declared_lost(world: &mut World) {
+    world.kill(A1 | A2 | W);
+    world.settle();
+    give_up_on(world, A1 | A2 | W);
 }
 
 fn holder_that_never_used_its_grant_is_declared_lost(world: &mut World) {
