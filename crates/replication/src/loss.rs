@@ -97,6 +97,19 @@ impl Declaration {
         orphaned.map_or(Ok(()), |node| Err(LossRefused::WouldNotAddUp { node: name(node), group: group.0 }))
     }
 
+    /// Whether this declaration, heard from `sender`, overrules the one that the node holds.
+    ///
+    /// Two share a number if one never left the nodes that the other names. A node that both spare holds the
+    /// one that took effect. Only if there is none can both have, and then either will do.
+    pub fn prevails(self, cluster: &Cluster, sender: NodeId) -> bool {
+        let held = cluster.declaration;
+        let both_spare = |node| !(self.lost | held.lost).has(node);
+        if self != held && self.number == held.number && cluster.topology.nodes().any(both_spare) {
+            return !held.lost.has(sender) && (self.lost.has(cluster.me) || self > held);
+        }
+        self > held
+    }
+
     /// Whether a node that last knew `earlier` is one of this declaration's survivors.
     pub fn spares(self, node: NodeId, earlier: Self) -> bool {
         self.number == earlier.number + 1 && !self.lost.has(node)

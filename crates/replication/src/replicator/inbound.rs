@@ -21,7 +21,7 @@ impl Replicator {
         if from == self.cluster.me || !is_news(self) && !is_known(self) {
             return;
         }
-        if packet.declaration > self.cluster.declaration {
+        if packet.declaration.prevails(&self.cluster, from) {
             self.learn_declaration(packet.declaration);
         }
         if packet.declaration != self.cluster.declaration || self.cluster.fenced {

@@ -22,6 +22,7 @@ scripts![
     holder_that_never_used_its_grant_is_declared_lost,
     machine_of_the_only_site_is_declared_lost,
     lost_site_returns_with_its_disks,
+    lost_machine_returns_with_a_declaration_that_nobody_heard,
     witness_is_declared_lost_as_an_epoch_opens,
     holder_is_declared_lost_with_its_commits,
     holder_dies_while_the_other_site_catches_up,
@@ -86,6 +87,27 @@ fn lost_site_returns_with_its_disks(world: &mut World) {
         (world.running() - B).iter().all(|node| world.replicator(node).is_fenced())
     });
     replace(world, A | W);
+}
+
+/// Both declarations have the number 1, and the first would have the whole cluster fence itself.
+fn lost_machine_returns_with_a_declaration_that_nobody_heard(world: &mut World) {
+    world.kill(B);
+    world.settle();
+    world.cut(A1, ALL);
+    let answer = world.declare_lost_at(A1.id(), B);
+    world.require("a1 takes the first declaration", answer.is_ok());
+    world.wait(50..=60);
+    world.kill(A1);
+    world.mend();
+    world.start(B);
+    world.settle();
+    declare(world, A1);
+    world.expect_service();
+    world.start(A1);
+    world.expect_service_at(DATA - A1);
+    let fenced = world.running().those(|node| world.replicator(node).is_fenced());
+    check!(fenced == A1, "{fenced} are fenced");
+    replace(world, A1);
 }
 
 /// The opening commits only after the declaration, and must not keep the leaders from spreading out.
