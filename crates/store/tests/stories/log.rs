@@ -1,5 +1,6 @@
 //! What the log has acknowledged is there after a crash, and the log stays small.
 
+use ledger::PartitionId;
 use node::disk::{Done, Job, Stored};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -134,6 +135,27 @@ fn a_quiet_group_keeps_its_entries_but_does_not_keep_the_log_growing() {
     let stored = machine.restart();
     assert!(stored.log.founding);
     assert_eq!((found(&stored, 0).len(), found(&stored, 1).len()), (100, 100));
+}
+
+/// Were its mark of compaction to return, a start would see a gap where the checkpoint has gone.
+#[test]
+fn the_log_of_a_partition_that_has_left_stays_cleared_though_it_had_been_copied_forward() {
+    let (mut machine, mut firsts) = (Machine::founder(&[]), (1..).step_by(100));
+    let mut log_past_a_purge = |machine: &Machine| {
+        for first in firsts.by_ref().take(200) {
+            machine.log([GroupWrite { compact_below: Some(first), ..entries(0, first..first + 100, 1) }]);
+            assert_eq!(read(machine, first, first + 1, 0), [first]);
+        }
+    };
+    machine.log([GroupWrite { compact_below: Some(50), ..entries(1, 1..101, 1) }]);
+    log_past_a_purge(&machine);
+    machine.log([GroupWrite { clear: true, ..entries(1, 0..0, 2) }]);
+    machine.restart();
+    log_past_a_purge(&machine);
+
+    machine.partitions = vec![PartitionId(1)];
+    let stored = machine.restart();
+    assert!(stored.log.founding && found(&stored, 1).is_empty());
 }
 
 #[test]
