@@ -24,11 +24,16 @@ The random runs end at their one override. A scratch schedule made up to three, 
 the election. It let lost disks return, and restored old ones. In 13,000 runs, 3,000 of them with changes of machines, the only failure
 was its own: it declared lost a replacement that had just started, and waited for that to serve. Its first form also failed 23 of 600.
 The five that we read were its checks judging lost disks, or a fenced node's voters, so it stopped doing that. It found none of the three above.
+After the fixes, 6,400 more passed, with drains and evictions in force at the declaration.
 
 ## Left as it is
-These are from reading alone.
-- A declaration that nobody heard takes effect when its node returns, however late, and gives up what the named machines have
-  done alone since. The guide now says to treat them as lost once the command is confirmed.
+**A declaration that nobody heard takes effect when its node returns,** however late. If the operator has meanwhile brought the named
+site back, and it has served alone, what it acknowledged is lost: 10 of 10 seeds of a scratch script. The override does require that
+those machines stay off, but a failed command hid that it might hold. The command and the guide now say so. That is a warning, and no cure.
+A witness could refuse a declaration that a grant has overtaken, but the named site would still fence itself on hearing of it. A cure needs two
+phases, so that nobody is fenced before every survivor has agreed. We have not built that.
+
+The rest is from reading alone.
 - A survivor's disk that was out of use at the declaration is not fenced, and may hold commits that were given up. The guide forbids it.
 - A survivor's disk from before the last two declarations is fenced, and must be emptied.
 - A witness that loses its disk a second time can still believe a forgotten grant. An override should end the wait.

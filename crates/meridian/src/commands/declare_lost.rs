@@ -80,13 +80,18 @@ pub fn run(args: Args) -> Result<Report> {
         return Ok(Report::new(&json, text).answer(false));
     }
 
-    let answer = ask(survivor, &nodes, Some(epoch));
-    if let LossAnswer::Refused(why) =
-        answer.context("the declaration may have been made; see `meridian status`")?
-    {
+    // A node that stores the declaration and dies spreads it whenever it returns.
+    let in_doubt = || {
+        format!(
+            "the declaration may yet take effect, even if `meridian status` does not show it: \
+             do not start {list} with their data, and run this command again"
+        )
+    };
+    if let LossAnswer::Refused(why) = ask(survivor, &nodes, Some(epoch)).with_context(in_doubt)? {
         return refused(why);
     }
-    let mode = await_service(&cluster, &nodes, epoch, Duration::from_secs(args.timeout.into()))?;
+    let limit = Duration::from_secs(args.timeout.into());
+    let mode = await_service(&cluster, &nodes, epoch, limit).with_context(in_doubt)?;
     let text = format!(
         "Declared {list} lost, and the cluster serves again.\n\
          To replace a lost node, start it with an empty data folder."
