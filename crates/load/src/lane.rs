@@ -86,13 +86,15 @@ impl Lane {
         let mut next_tick = start;
         loop {
             let now = Instant::now();
+            let has_work = self.in_hand > 0 || self.next_job(&mut jobs).is_some();
+            // A probe that is cut off by the end would count as one that met silence.
+            let is_done = !has_work && self.flights.iter().all(Option::is_none);
             if now >= next_tick {
-                self.tick(now);
+                self.tick(now, has_work);
                 next_tick = now + TICK;
             }
             let next_retry = self.send_retries(now);
             let next_due = self.send_due(&mut jobs, start, now);
-            let is_done = self.in_hand == 0 && self.next_job(&mut jobs).is_none();
             if is_done || self.in_hand > 0 && now - self.last_progress > self.shared.pace.patience {
                 break;
             }
@@ -231,14 +233,14 @@ impl Lane {
         }
     }
 
-    fn tick(&mut self, now: Instant) {
+    fn tick(&mut self, now: Instant, has_work: bool) {
         self.retries.earn(RETRIES_PER_TICK);
         self.time_out(now);
         for node in 0..self.shared.directory.sites.len() {
             if self.lines.has_fallen_silent(node) {
                 self.turn_from(node, now);
             }
-            if self.lines.wants_probe(node, now) {
+            if has_work && self.lines.wants_probe(node, now) {
                 self.probe(node, now);
             }
         }
