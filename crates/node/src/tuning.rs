@@ -35,6 +35,13 @@ pub struct Tuning {
     pub recall: usize,
 }
 
+impl Tuning {
+    /// How long a call may wait for its turn, so that most of its time is left for the work.
+    pub(crate) fn turn_deadline(&self) -> Duration {
+        self.call_deadline / 3
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {

@@ -138,7 +138,7 @@ pub enum Reply {
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RetryReason {
-    /// A bounded queue is full.
+    /// A bounded queue is full, or too slow.
     Overloaded,
     /// The sites have lost contact, and the witness has granted service to the other one.
     OtherSiteServes,

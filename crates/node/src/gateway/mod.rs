@@ -5,10 +5,13 @@
 //!
 //! Only so many calls run at a time, and the rest wait here for their `turns`, which costs nothing. Let into
 //! the cluster, they would slow it until every call looked lost, and the repeats would keep it slow for good.
+//! A call whose turn is long in coming is refused. Started at the last moment, it would only waste the work.
 
 mod calls;
 mod queries;
 mod task;
+#[cfg(test)]
+mod tests;
 mod turns;
 mod window;
 
@@ -29,7 +32,6 @@ const SEARCHED_A_SWEEP: u64 = 4096;
 
 pub(crate) struct Gateway {
     calls: Calls<Pending>,
-    /// A waiting call that is in no line waits for a leader, and not for its turn.
     turns: Turns,
     window: Window,
     /// The calls that may hear a transfer's ruling, whoever brought it about.
@@ -52,9 +54,13 @@ struct Pending {
     early: Option<Box<Message>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Stage {
-    Waiting,
+    InLine {
+        since: Time,
+    },
+    /// It neither runs nor is in line, as while it waits for a leader.
+    Aside,
     Running {
         since: Time,
     },
@@ -88,7 +94,7 @@ impl Gateway {
                     caller,
                     line,
                     arrived: mail.now,
-                    stage: Stage::Waiting,
+                    stage: Stage::InLine { since: mail.now },
                     weight,
                     task,
                     early: None,
@@ -108,14 +114,18 @@ impl Gateway {
     /// A call waits until all its partitions have leaders, so that an outage leaves no half-done work.
     pub fn start_waiting_calls(&mut self, config: &Config, mail: &mut Mail) {
         let least = config.tuning.window_min;
-        while let Some(origin) = self.turns.next(self.window.len(least), least) {
-            let Some(pending) = self.calls.get(origin) else { continue };
+        while let Some(origin) =
+            self.turns.next(self.window.len(least), least, |it| self.calls.get(it).is_some())
+        {
+            let pending = self.calls.get(origin).expect("a call that has ended gets no turn");
             let any = |route| pending.task.involves(|partition| mail.routes[partition.index()] == route);
             if any(Route::OtherSiteServes) {
                 self.finish(origin, Reply::Retry(RetryReason::OtherSiteServes), mail);
             } else if any(Route::NoQuorum) {
                 self.finish(origin, Reply::Retry(RetryReason::NoQuorum), mail);
-            } else if !any(Route::Pending) {
+            } else if any(Route::Pending) {
+                pending.enter(Stage::Aside, &mut self.turns);
+            } else {
                 pending.enter(Stage::Running { since: mail.now }, &mut self.turns);
                 pending.task.start(origin, mail);
             }
@@ -154,14 +164,13 @@ impl Gateway {
         }
     }
 
-    pub fn routes_changed(&mut self, changed: &[PartitionId]) {
+    pub fn routes_changed(&mut self, changed: &[PartitionId], now: Time) {
         let mut cursor = self.calls.oldest();
         self.turns.empty_the_lines();
         while let Some((origin, pending)) = self.calls.next_from(&mut cursor) {
-            if pending.task.involves(|partition| changed.contains(&partition)) {
-                pending.enter(Stage::Waiting, &mut self.turns);
-            }
-            if pending.stage == Stage::Waiting {
+            let waits = matches!(pending.stage, Stage::InLine { .. } | Stage::Aside);
+            if waits || pending.task.involves(|partition| changed.contains(&partition)) {
+                pending.enter(Stage::InLine { since: now }, &mut self.turns);
                 self.turns.join(pending.line, origin);
             }
         }
@@ -179,6 +188,10 @@ impl Gateway {
         {
             if now >= pending.arrived + tuning.call_deadline {
                 self.finish(origin, Reply::Retry(RetryReason::OutcomeUnknown), mail);
+            } else if let Stage::InLine { since } = pending.stage
+                && now >= since + tuning.turn_deadline()
+            {
+                self.finish(origin, Reply::Retry(RetryReason::Overloaded), mail);
             } else if let Stage::Running { since } | Stage::Overdue { since } = pending.stage
                 && now >= since + tuning.resend_after
                 && pending.task.is_cheap_to_repeat()
@@ -195,7 +208,7 @@ impl Gateway {
         if matches!(pending.stage, Stage::Running { .. }) {
             self.window.note_finished();
         }
-        pending.enter(Stage::Waiting, &mut self.turns);
+        pending.enter(Stage::Aside, &mut self.turns);
         self.held -= pending.weight;
         if let Some(transfer) = pending.task.transfer()
             && let indexmap::map::Entry::Occupied(mut listeners) = self.listeners.entry(transfer.id)

@@ -61,18 +61,27 @@ impl Turns {
         self.get(line).waiting.push_back(call);
     }
 
-    /// Takes the call whose turn it is out of its line, if the window has room for it.
-    pub fn next(&mut self, window: usize, window_min: usize) -> Option<Origin> {
-        if self.running.iter().sum::<usize>() >= window {
-            return None;
+    /// Takes the call whose turn it is out of its line, if the window has room for it. A call that has
+    /// ended costs its line no turn, or a caller whose calls are being refused would never be served.
+    pub fn next(
+        &mut self,
+        window: usize,
+        window_min: usize,
+        mut is_held: impl FnMut(Origin) -> bool,
+    ) -> Option<Origin> {
+        while self.running.iter().sum::<usize>() < window {
+            // Only a line that floods is at its bound, so this search is short.
+            let place = self.rota.iter().position(|&line| self.has_room(line, window_min))?;
+            let line = self.rota.remove(place)?;
+            let waiting = &mut self.get(line).waiting;
+            if let Some(call) = std::iter::from_fn(|| waiting.pop_front()).find(|&call| is_held(call)) {
+                if !waiting.is_empty() {
+                    self.rota.push_back(line);
+                }
+                return Some(call);
+            }
         }
-        // Only a line that floods is at its bound, so this search is short.
-        let place = self.rota.iter().position(|&line| self.has_room(line, window_min))?;
-        let line = self.rota.remove(place)?;
-        if self.get(line).waiting.len() > 1 {
-            self.rota.push_back(line);
-        }
-        self.get(line).waiting.pop_front()
+        None
     }
 
     /// A call that counted as `before` among the running now counts as `after`.
@@ -116,7 +125,7 @@ mod tests {
 
     /// Starts what may start, all of which must be from `line`.
     fn fill(turns: &mut Turns, line: LineId) -> usize {
-        std::iter::from_fn(|| turns.next(WINDOW, WINDOW).map(|_| turns.recount(line, 0, 1))).count()
+        std::iter::from_fn(|| turns.next(WINDOW, WINDOW, |_| true).map(|_| turns.recount(line, 0, 1))).count()
     }
 
     #[test]
@@ -124,8 +133,19 @@ mod tests {
         let mut turns = Turns::default();
         queue(&mut turns, 1, Kind::Transfers, 0..4);
         queue(&mut turns, 2, Kind::Transfers, 10..12);
-        let order: Vec<_> = std::iter::from_fn(|| turns.next(WINDOW, WINDOW)).map(|call| call.0).collect();
+        let order: Vec<_> =
+            std::iter::from_fn(|| turns.next(WINDOW, WINDOW, |_| true)).map(|call| call.0).collect();
         assert_eq!(order, [0, 10, 1, 11, 2, 3]);
+    }
+
+    #[test]
+    fn calls_that_ended_while_they_waited_cost_their_caller_no_turn() {
+        let mut turns = Turns::default();
+        queue(&mut turns, 1, Kind::Transfers, 0..6);
+        queue(&mut turns, 2, Kind::Transfers, 2..4);
+        queue(&mut turns, 3, Kind::Transfers, 10..12);
+        let next = || turns.next(WINDOW, WINDOW, |call| call.0 >= 4);
+        assert_eq!(std::iter::from_fn(next).map(|call| call.0).collect::<Vec<_>>(), [4, 10, 5, 11]);
     }
 
     #[test]

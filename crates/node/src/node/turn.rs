@@ -119,7 +119,7 @@ impl Node {
         for (leader, ledger) in self.replicas.values_mut().filter_map(Replica::leading) {
             leader.routes_changed(&changed, ledger, &mut self.mail);
         }
-        self.gateway.routes_changed(&changed);
+        self.gateway.routes_changed(&changed, self.mail.now);
     }
 
     pub(super) fn find_nearest(&mut self) {
