@@ -17,8 +17,10 @@ impl Beat {
         Self { len, began: Instant::now() }
     }
 
-    pub fn begin(&mut self) {
-        self.began = Instant::now();
+    /// Returns how long ago the last round began.
+    pub fn begin(&mut self) -> Duration {
+        let last = std::mem::replace(&mut self.began, Instant::now());
+        self.began - last
     }
 
     pub fn rest(&self) {

@@ -31,6 +31,8 @@ use crate::replayers::Replayers;
 const BEAT: Time = Time::from_micros(300);
 /// For so long after its start, a node whose callers are served elsewhere catches up without taking every core.
 const LEISURE: Time = Time::from_secs(15);
+/// The node's timers ask for a turn far more often than this.
+const STANDSTILL: Time = Time::from_millis(100);
 const READ_BUFFER_LEN: usize = 256 << 10;
 
 pub(crate) struct Engine {
@@ -100,7 +102,13 @@ impl Engine {
         while !self.node.has_stopped() {
             beat.rest();
             let mut readable = self.wait()?.into_iter();
-            beat.begin();
+            let gap = beat.begin();
+            if gap > STANDSTILL {
+                tracing::warn!(
+                    ms = gap.as_millis(),
+                    "this node stood still: it was paused, starved or overloaded"
+                );
+            }
             let instant = Instant::now();
             let now = instant - self.started;
             self.links.each(|peer, link| match readable.next() {

@@ -39,7 +39,7 @@ pub(crate) fn start(
         .thread_name("api")
         .enable_all()
         .on_thread_park(|| BEAT.with_borrow(Beat::rest))
-        .on_thread_unpark(|| BEAT.with_borrow_mut(Beat::begin))
+        .on_thread_unpark(|| _ = BEAT.with_borrow_mut(Beat::begin))
         .build()?;
     port.set_nonblocking(true)?;
     let port = runtime.block_on(async { tokio::net::TcpListener::from_std(port) })?;
