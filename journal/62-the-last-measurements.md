@@ -22,6 +22,8 @@ They are of `6739bcb`. Those marked † are of `2bfc504`, as are the third run o
 **One rolling restart of three missed.** It had two stalls, and the bare probe's p99.9 was 92 ms. The longest pause came 5 s after the last restart.
 
 ## The stalls that are left
+*[63](63-the-stalls-that-are-left.md) follows these up.*
+
 [Fresh memory](61-fresh-memory.md) caused a stall in one second of 25. A good run of 120 s now has one or two seconds over 20 ms. Two rarer and longer kinds remain.
 
 - **The disk stops for 50 to 90 ms,** and the bare probe with it. We saw it in six runs, some with a fault or `verify` going on. It could be the host's

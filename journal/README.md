@@ -65,6 +65,8 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [60 The second audit](60-the-second-audit.md): traffic aimed at the instant after an answer, and three bugs that only reading found.
 - [61 The stalls were fresh memory](61-fresh-memory.md): recording everything instead of guessing, and huge pages that lose again.
 - [62 The measurements after the operator's tools](62-the-last-measurements.md): every drill, the stalls that are left, and three stuck seeds.
+- [63 The stalls that are left](63-the-stalls-that-are-left.md): one that keeps the host's time to the millisecond, and one that did not come again.
+- [64 Overload, again](64-overload-again.md): silences that were the generator's own, and calls that started with no time left.
 - [66 Stopping, draining and evicting](66-planned-work.md): nothing that a false alarm could not do, and a goodbye in mid-election.
 - [67 The rolling restart](67-the-rolling-restart.md): the hand-overs were cheap, and the start was not.
 - [68 Versions](68-versions.md): why peers do not bargain, and an upgrade through three real programs.
