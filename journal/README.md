@@ -85,3 +85,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [81 The second tidying](81-the-second-tidying.md): a lost cursor that looked forged, and why addresses are checked twice.
 - [83 Doubting the grant](83-doubting-the-grant.md): a lost machine that fenced everyone, a forgotten grant at a restart, and two copies with no grant.
 - [84 What a lost node still gave](84-what-a-lost-node-still-gave.md): a repair and a backup that took from a history which was given up.
+- [85 Doubting the one round](85-doubting-the-one-round.md): a hostile reading and a model with deposed leaders, which found nothing.
