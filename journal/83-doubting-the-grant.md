@@ -26,14 +26,35 @@ was its own: it declared lost a replacement that had just started, and waited fo
 The five that we read were its checks judging lost disks, or a fenced node's voters, so it stopped doing that. It found none of the three above.
 After the fixes, 6,400 more passed, with drains and evictions in force at the declaration.
 
-## Left as it is
-**A declaration that nobody heard takes effect when its node returns,** however late. If the operator has meanwhile brought the named
-site back, and it has served alone, what it acknowledged is lost: 10 of 10 seeds of a scratch script. The override does require that
-those machines stay off, but a failed command hid that it might hold. The command and the guide now say so. That is a warning, and no cure.
-A witness could refuse a declaration that a grant has overtaken, but the named site would still fence itself on hearing of it. A cure needs two
-phases, so that nobody is fenced before every survivor has agreed. We have not built that.
+## A declaration that nobody heard
+It took effect when its node returned, however late. If the operator had meanwhile brought the named site back, and it had served alone,
+what it acknowledged was lost: 20 of 20 seeds of `named_site_returns_before_a_declaration_that_nobody_heard`, which `--without pledge` still shows.
 
-The rest is from reading alone.
+| Option | Why, or why not |
+|---|---|
+| Warn, in the command and the guide | Our first answer. It leaves members' money to an operator's memory of a failed command |
+| The witness refuses a declaration that a grant has overtaken | The named site would still fence itself on hearing of it, and the witness may be among the lost |
+| Two-phase commit, with abort presumed | Chosen. Its known fault is that it blocks when the coordinator dies. An override needs every survivor anyway, and a second one ends the wait |
+
+The asked node holds an attempt in memory. Each survivor stores a pledge, and stops hearing the named nodes. Only then is the declaration
+made, as before. A restart of the coordinator is an abort that needs no write, and its next ping says so. `peers` already keeps only the
+latest ping of the latest boot, so a late one ends no pledge.
+
+Our first design had two holes, both found by reading, and each has a script now.
+- A second attempt, which names the dead coordinator too, *replaced* the first pledge. If it then failed, the named site was let back in.
+  A node now keeps one pledge for each coordinator.
+- A machine that replaced the dead coordinator would know of no attempt, and end the pledges. Changes of machines now wait.
+
+We also expected trouble if the grant changed sites under an unheard declaration. Its script passed with no further rule: the longest log
+leads, and hands over.
+
+Two older scripts set up states that the pledges now nearly always prevent: two declarations with one number, and a survivor that alone
+knows of a move. The rules that they guard are still needed, so they make their declaration with no pledges, and are otherwise unchanged.
+
+## Left as it is
+This is from reading alone.
+- Pledges bind only survivors. Named machines that can serve by themselves are not stopped, and an emptied disk forgets its pledge.
+- A coordinator whose removal was logged before the pledges, and commits after them, takes them with it.
 - A survivor's disk that was out of use at the declaration is not fenced, and may hold commits that were given up. The guide forbids it.
 - A survivor's disk from before the last two declarations is fenced, and must be emptied.
 - A witness that loses its disk a second time can still believe a forgotten grant. An override should end the wait.

@@ -11,6 +11,7 @@ use crate::grant::Grant;
 use crate::loss::Declaration;
 use crate::packet::{Body, Message, Packet, Ping, Stamp};
 use crate::peers::Peer;
+use crate::pledge::{Attempt, Pledges};
 use crate::report::Report;
 use crate::rules::Rule;
 use crate::topology::{GroupId, Location, NODES_MAX, NodeId, Site, Topology};
@@ -31,6 +32,9 @@ pub struct Cluster {
     /// The grant that packets carry. The witness tells of none before it is on its disk.
     pub grant_told: Grant,
     pub declaration: Declaration,
+    /// This node's own, at the next declaration. It is never stored.
+    pub attempt: Option<Attempt>,
+    pub pledges: Pledges,
     /// Whether this disk has been declared lost.
     pub fenced: bool,
     pub causes: Causes,
@@ -56,7 +60,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(me: NodeId, boot: u64, topology: Topology, tuning: Tuning, state: NodeState) -> Self {
-        let NodeState { grant, declaration, fenced, topology: stored } = state;
+        let NodeState { grant, declaration, pledges, fenced, topology: stored } = state;
         let since = topology.machine(me).expect("a node starts as part of a topology").since;
         let topology =
             stored.filter(|it| it.version() >= topology.version()).unwrap_or_else(|| topology.into());
@@ -71,6 +75,8 @@ impl Cluster {
             grant,
             grant_told: grant,
             declaration,
+            attempt: None,
+            pledges,
             fenced,
             causes: Causes::default(),
             disk: DiskHealth::default(),
@@ -90,7 +96,13 @@ impl Cluster {
 
     pub fn state(&self) -> NodeState {
         let Self { grant, declaration, fenced, .. } = *self;
-        NodeState { grant, declaration, fenced, topology: Some(self.topology.clone()) }
+        NodeState {
+            grant,
+            declaration,
+            pledges: self.pledges.clone(),
+            fenced,
+            topology: Some(self.topology.clone()),
+        }
     }
 
     /// Whether this machine has been replaced or removed.
@@ -208,7 +220,12 @@ impl Cluster {
     }
 
     /// `markers` gives those that admit a node's boot.
-    pub fn ping_all(&mut self, urgent: bool, markers: impl Fn(NodeId, u64) -> Vec<(GroupId, Position)>) {
+    pub fn ping_all(
+        &mut self,
+        urgent: bool,
+        stored: &Pledges,
+        markers: impl Fn(NodeId, u64) -> Vec<(GroupId, Position)>,
+    ) {
         self.stamp = self.now.max(self.stamp + Duration::from_nanos(1));
         let (me, reports) = (self.me, Arc::from(&self.reports[..]));
         for to in self.topology.nodes().filter(|&node| node != me) {
@@ -223,6 +240,8 @@ impl Cluster {
                 reports: Arc::clone(&reports),
                 markers: markers(to, self.peer(to).boot),
                 causes: self.causes.clone(),
+                attempt: self.attempt,
+                pledge: stored.get(&to).copied(),
             };
             self.send_body(to, Body::Ping(Box::new(ping)));
         }

@@ -16,7 +16,7 @@
 //! | `replica` | raft-rs, and around it elections, feeding, the gate, reads and changes of voters |
 //! | `duty` | planned work: who is drained or stopping, and which site is evicted |
 //! | `machines`, `moves` | replacing, adding and removing a machine, and moving replicas to suit |
-//! | `loss`, `causes` | the operator's override, for when the cluster must otherwise wait |
+//! | `loss`, `pledge`, `causes` | the operator's override, for when the cluster must otherwise wait |
 //! | `routes`, `overview` | where work should go, and what an operator is told |
 
 mod admission;
@@ -35,6 +35,7 @@ mod moves;
 mod overview;
 mod packet;
 mod peers;
+mod pledge;
 mod replica;
 mod replicator;
 mod report;

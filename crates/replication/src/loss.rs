@@ -3,6 +3,7 @@
 //! Every wait in this crate protects something that only the absent nodes may know. A declaration gives
 //! that up. Each survivor goes mute as after a start, takes a census of all survivors, and then elects
 //! under voters and a grant that follow from the declaration alone, so nobody has to agree on them.
+//! `pledge` says when one may be made.
 //! Invariant: nodes that hold different declarations do not hear each other.
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use crate::cluster::Cluster;
 use crate::facts::Position;
 use crate::grant::Grant;
 use crate::members::Members;
+use crate::pledge;
 use crate::routes::serving_leader;
 use crate::topology::{GroupId, NodeId, Site};
 use crate::voters::NodeSet;
@@ -37,6 +39,8 @@ pub enum LossRefused {
     StillAnswering(String),
     #[error("no contact with {0} either: every node must take part or be declared lost")]
     OthersSilent(String),
+    #[error("{0} is making a declaration already: see the status")]
+    UnderWay(String),
     #[error("partition {0} would be left with fewer than two copies to serve from: restore a backup instead")]
     TooFewLeft(u16),
     #[error("{0} is still copying a checkpoint: try again when that has ended")]
@@ -66,6 +70,10 @@ impl Declaration {
         }
         if !lost.covers(all - cluster.alive) {
             return Err(LossRefused::OthersSilent(topology.names(all - cluster.alive - lost)));
+        }
+        let rivals = pledge::rivals(cluster, lost);
+        if !rivals.is_empty() {
+            return Err(LossRefused::UnderWay(topology.names(rivals)));
         }
         let next =
             Self { number: cluster.declaration.number + 1, lost, holder: holder_without(cluster, lost) };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::cluster::Cluster;
 use crate::duty::Duty;
 use crate::moves;
+use crate::pledge;
 use crate::report::{Backlog, Report};
 use crate::routes::{is_shut_out, newest_leader, serving_leader};
 use crate::topology::{GroupId, Location, NodeId, Site};
@@ -84,7 +85,7 @@ pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
     let groups: Vec<_> = cluster.topology.groups().map(|group| group_overview(cluster, group)).collect();
     let leaderless = groups.iter().any(|group| group.leader.is_none());
     let mode = if leaderless { Mode::Unavailable } else { serving_mode(cluster) };
-    let mut waiting_for = obstacles(cluster);
+    let mut waiting_for: Vec<_> = pledge::errands(cluster).chain(obstacles(cluster)).collect();
     waiting_for.extend(absentees(cluster, &nodes, mode));
     waiting_for.extend(cluster.orders.evicted.map(|site| eviction(cluster, site)));
     let moves = moves::errands(cluster);

@@ -12,6 +12,7 @@ use crate::duty::Duty;
 use crate::facts::{Control, Position};
 use crate::grant::Grant;
 use crate::loss::Declaration;
+use crate::pledge::Attempt;
 use crate::report::Report;
 use crate::topology::{GroupId, Topology};
 use crate::writer::DiskHealth;
@@ -52,6 +53,9 @@ pub struct Ping {
     /// The committed markers that admit the receiver's boot.
     pub markers: Vec<(GroupId, Position)>,
     pub causes: Causes,
+    /// The sender's own attempt at a declaration of loss, and the receiver's once the sender's pledge is durable.
+    pub attempt: Option<Attempt>,
+    pub pledge: Option<Attempt>,
     /// If the receiver may not have it yet.
     pub topology: Option<Arc<Topology>>,
 }

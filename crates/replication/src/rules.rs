@@ -40,10 +40,12 @@ pub enum Rule {
     EarlierStay,
     /// After a declaration of loss, a group waits to hear from every survivor.
     HearSurvivors,
+    /// A declaration of loss is made only once every survivor has pledged not to hear the lost.
+    Pledge,
 }
 
 impl Rule {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Gate,
         Self::Grant,
         Self::WitnessFilter,
@@ -61,6 +63,7 @@ impl Rule {
         Self::FreshMarker,
         Self::EarlierStay,
         Self::HearSurvivors,
+        Self::Pledge,
     ];
 }
 

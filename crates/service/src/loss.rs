@@ -16,7 +16,8 @@ pub struct Loss {
 pub enum LossAnswer {
     /// The declaration would be accepted, and `stakes` says in plain words what may be lost with it.
     Assessed { stakes: String, grant_epoch: u64 },
-    /// It is durable once the status shows it, and spreads by itself.
+    /// The survivors are being asked. It is durable once the status shows it, and is abandoned if they do
+    /// not all agree within seconds.
     Declared,
     /// Why not, and what to do. This call changed nothing.
     Refused(String),

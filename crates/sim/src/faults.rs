@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledger::PartitionId;
 use node::{Input, Node, Time};
-use replication::{LossRefused, NodeId};
+use replication::NodeId;
 
 use crate::audit::group;
 use crate::clock::Clock;
@@ -115,23 +115,6 @@ impl World<'_> {
         let machine = self.machine_mut(node);
         change(&mut machine.clock, now);
         machine.process.iter_mut().for_each(|process| process.turn_at = now);
-    }
-
-    /// Tells one of the nodes that run that the others will not return.
-    pub fn declare_lost(&mut self, lost: Nodes) -> Result<(), LossRefused> {
-        let asked = self.dice.pick(&(self.running() - lost).iter().collect::<Vec<_>>());
-        self.declare_lost_at(asked, lost)
-    }
-
-    pub fn declare_lost_at(&mut self, asked: NodeId, lost: Nodes) -> Result<(), LossRefused> {
-        let (lost, now) = (lost & self.setup.nodes, self.now);
-        let process = self.machine_mut(asked).process.as_mut().expect("it runs");
-        process.node.replicator_mut().declare_lost(&lost.iter().collect::<Vec<_>>())?;
-        process.turn_at = now;
-        say!(self, Story, "an operator at {} DECLARES {lost} lost", name(asked));
-        self.trace.tally.note(Seen::Override);
-        self.audit_override(lost);
-        Ok(())
     }
 
     /// Ends every fault. Bad disks stay as they are.

@@ -23,6 +23,7 @@ mod ending;
 mod failure;
 mod faults;
 mod ghost;
+mod loss;
 mod machine;
 mod network;
 mod nodes;

@@ -53,6 +53,11 @@ impl Envelope {
         self.packet().map_or(0, Packet::version)
     }
 
+    /// How many the sender knows of.
+    pub fn declarations(&self) -> u64 {
+        self.packet().map_or(0, Packet::declarations)
+    }
+
     /// Of the grant that the packet carries.
     pub fn epoch(&self) -> u64 {
         self.packet().map_or(0, |packet| packet.grant().epoch)

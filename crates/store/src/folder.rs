@@ -24,7 +24,7 @@ use crate::Error;
 use crate::files::{create_dir, sync_dir};
 
 /// Of all that is in the folder. Its identity names the newest that may have been written there.
-const FORMAT: Versions = Versions::only(8);
+const FORMAT: Versions = Versions::only(9);
 const ARCHIVES: &str = "archive";
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.draft";

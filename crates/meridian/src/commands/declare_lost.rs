@@ -17,6 +17,8 @@ use crate::progress::Progress;
 use crate::report::Report;
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Well beyond the time for which a node tries to have a declaration agreed.
+const AGREED_WITHIN: Duration = Duration::from_secs(10);
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
 const AFTER_HELP: &str = "\
@@ -62,7 +64,7 @@ pub fn run(args: Args) -> Result<Report> {
     }
     let best = views.iter().max_by_key(|(_, view)| (view.grant_epoch, serves(view)));
     let (survivor, view) = best.context("no node answers; start those that survive")?;
-    if serves_without(view, &nodes) {
+    if serves(view) && is_without(view, &nodes) {
         let text = format!("Already declared lost, or removed: {list}. The cluster serves. Nothing to do.");
         return Ok(Report::new(&json!({ "declared_lost": nodes, "mode": view.mode }), text));
     }
@@ -80,11 +82,11 @@ pub fn run(args: Args) -> Result<Report> {
         return Ok(Report::new(&json, text).answer(false));
     }
 
-    // A node that stores the declaration and dies spreads it whenever it returns.
     let in_doubt = || {
         format!(
-            "the declaration may yet take effect, even if `meridian status` does not show it: \
-             do not start {list} with their data, and run this command again"
+            "the declaration may yet take effect: leave {list} off and run this command again, \
+             naming {} too if it has died",
+            survivor.name
         )
     };
     if let LossAnswer::Refused(why) = ask(survivor, &nodes, Some(epoch)).with_context(in_doubt)? {
@@ -124,9 +126,9 @@ fn serves(view: &Status) -> bool {
 }
 
 /// A machine that is being removed may be gone from the status within milliseconds of the declaration.
-fn serves_without(view: &Status, nodes: &[String]) -> bool {
+fn is_without(view: &Status, nodes: &[String]) -> bool {
     let mut remaining = view.nodes.iter().map(|node| &node.name).filter(|name| nodes.contains(name));
-    serves(view) && remaining.all(|name| view.declared_lost.contains(name))
+    remaining.all(|name| view.declared_lost.contains(name))
 }
 
 fn ask(survivor: &Endpoint, nodes: &[String], confirmed_epoch: Option<u64>) -> Result<LossAnswer> {
@@ -146,16 +148,21 @@ fn confirmed() -> bool {
 
 fn await_service(cluster: &Cluster, nodes: &[String], assessed_epoch: u64, limit: Duration) -> Result<Mode> {
     let (progress, started) = (Progress::start(), Instant::now());
+    let mut is_declared = false;
     loop {
+        let is_overdue = started.elapsed() >= AGREED_WITHIN.min(limit);
         let view = block_on(client::status(cluster, Caller::Operator))??;
-        if view.grant_epoch > assessed_epoch && serves_without(&view, nodes) {
+        let shows_it = view.grant_epoch > assessed_epoch && is_without(&view, nodes);
+        is_declared |= shows_it;
+        if shows_it && serves(&view) {
             return Ok(view.mode);
         }
         let waiting = format!("waiting for {}", view.waiting_for.join("; "));
         ensure!(
-            started.elapsed() < limit,
-            "the declaration was accepted, but the cluster is still {waiting}"
+            is_declared || !is_overdue,
+            "the status does not show that the survivors agreed, and is {waiting}"
         );
+        ensure!(started.elapsed() < limit, "the declaration was made, but the cluster is still {waiting}");
         progress.show(&waiting);
         std::thread::sleep(POLL_EVERY);
     }

@@ -6,6 +6,7 @@ use crate::clock::Time;
 use crate::cluster::Cluster;
 use crate::grant::Grant;
 use crate::packet::{Body, Packet, Stamp};
+use crate::pledge;
 use crate::rules::Rule;
 use crate::topology::NodeId;
 
@@ -18,7 +19,10 @@ impl Replicator {
                 !it.cluster.tuning.keeps(Rule::Retire) && it.cluster.topology.machine(from).is_some();
             it.cluster.topology.has(from, packet.since) || is_unchecked
         };
-        if from == self.cluster.me || !is_news(self) && !is_known(self) {
+        if from == self.cluster.me
+            || pledge::shunned(&self.cluster).has(from)
+            || !is_news(self) && !is_known(self)
+        {
             return;
         }
         if packet.declaration.prevails(&self.cluster, from) {

@@ -1,10 +1,12 @@
-//! Making and hearing a declaration of loss. `loss` says why it works.
+//! Making and hearing a declaration of loss. `loss` and `pledge` say why it works.
 
 use super::Replicator;
 use crate::causes::Cause;
 use crate::facts::Position;
 use crate::loss::{Declaration, LossRefused};
+use crate::pledge::{self, Attempt};
 use crate::replica::Replica;
+use crate::rules::Rule;
 use crate::topology::{GroupId, NodeId};
 use crate::witness::Witness;
 
@@ -38,9 +40,10 @@ impl Replicator {
         Ok(Declaration::next(&self.cluster, nodes)?.stakes(&self.cluster))
     }
 
-    /// Stops waiting for `nodes`, which must be exactly those that are out of contact. The declaration
-    /// is durable once `Overview::declared_lost` shows it, and spreads by itself. Every group then
-    /// holds an election, and goes on from the longest log among the survivors.
+    /// Stops waiting for `nodes`, which must be exactly those that are out of contact. This begins an attempt,
+    /// which is abandoned unless every survivor agrees within seconds. The declaration is durable once
+    /// `Overview::declared_lost` shows it, and spreads by itself. Every group then holds an election, and
+    /// goes on from the longest log among the survivors.
     ///
     /// **Whatever only the lost nodes hold is lost, even if it was acknowledged.** That is nothing,
     /// unless one of these is so:
@@ -55,8 +58,21 @@ impl Replicator {
     /// good. Until it does, it may go on serving whoever reaches it, so it must be off or cut off from
     /// the members. With an emptied disk it rejoins like any other node.
     pub fn declare_lost(&mut self, nodes: &[NodeId]) -> Result<(), LossRefused> {
-        self.learn_declaration(Declaration::next(&self.cluster, nodes)?);
+        let declaration = Declaration::next(&self.cluster, nodes)?;
+        if self.cluster.tuning.keeps(Rule::Pledge) {
+            (self.cluster.attempt, self.should_ping) =
+                (Some(Attempt::begin(&self.cluster, declaration)), true);
+        } else {
+            self.learn_declaration(declaration);
+        }
         Ok(())
+    }
+
+    pub(super) fn follow_attempts(&mut self) {
+        pledge::review(&mut self.cluster);
+        if let Some(declaration) = pledge::conclude(&mut self.cluster) {
+            self.learn_declaration(declaration);
+        }
     }
 
     /// Whether this node has heard that it was declared lost. What it has applied may then be no part of
@@ -65,7 +81,7 @@ impl Replicator {
         self.cluster.fenced
     }
 
-    pub(super) fn learn_declaration(&mut self, declaration: Declaration) {
+    pub(crate) fn learn_declaration(&mut self, declaration: Declaration) {
         let cluster = &mut self.cluster;
         if cluster.fenced {
             return;
@@ -85,6 +101,8 @@ impl Replicator {
             );
             cluster.fenced = true;
         }
+        cluster.attempt = None;
+        cluster.pledges.clear();
         cluster.forget_reports();
         self.replicas.iter_mut().for_each(|replica| replica.refound(cluster));
         self.witness.iter_mut().for_each(Witness::refound);

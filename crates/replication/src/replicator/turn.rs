@@ -56,6 +56,7 @@ impl Replicator {
         let cluster = &mut self.cluster;
         cluster.disk = self.writer.health(cluster.now, cluster.tuning.hung_disk);
         cluster.detect_failures();
+        self.follow_attempts();
         self.renew_reports();
         self.replicas.iter_mut().for_each(|replica| replica.steer(&mut self.cluster));
         self.witness.iter_mut().for_each(|witness| witness.steer(&mut self.cluster));
@@ -111,7 +112,7 @@ impl Replicator {
             let marker = |replica: &Replica, node, boot| Some((replica.group, replica.marker(node, boot)?));
             let markers =
                 |node, boot| self.replicas.iter().filter_map(|replica| marker(replica, node, boot)).collect();
-            self.cluster.ping_all(urgent, markers);
+            self.cluster.ping_all(urgent, &self.writer.durable.pledges, markers);
         }
     }
 

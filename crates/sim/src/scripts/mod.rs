@@ -16,6 +16,7 @@ mod moves;
 mod office;
 mod outages;
 mod overrides;
+mod pledges;
 mod races;
 mod stage;
 mod upkeep;
@@ -41,6 +42,7 @@ impl Script {
             gateways::SCRIPTS,
             grants::SCRIPTS,
             overrides::SCRIPTS,
+            pledges::SCRIPTS,
             machines::SCRIPTS,
             moves::SCRIPTS,
             upkeep::SCRIPTS,

@@ -139,6 +139,7 @@ fn question_about_a_read_from_an_earlier_stay_arrives_late(world: &mut World) {
 }
 
 /// a1 and a3 take themselves for the voters, and a4 knows that a1 is to delete its files.
+/// Its pledge would tell them, so none is asked for: a move can also end after the pledges.
 fn one_survivor_knows_that_a_move_has_ended(world: &mut World) {
     add_a4(world);
     await_move(world, P0, A1);
@@ -150,7 +151,7 @@ fn one_survivor_knows_that_a_move_has_ended(world: &mut World) {
     world.settle();
     world.release(|packet| packet.goes(A2, A4));
     world.wait(1..=2);
-    let declared = world.declare_lost_at(A3.id(), lost);
+    let declared = world.declare_unpledged(A3.id(), lost);
     world.require(&format!("the loss is declared: {declared:?}"), declared.is_ok());
     world.wait(300..=400);
     world.require("a1 has not heard", world.replica(A1.id(), P0).is_some());

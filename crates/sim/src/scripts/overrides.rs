@@ -90,11 +90,12 @@ fn lost_site_returns_with_its_disks(world: &mut World) {
 }
 
 /// Both declarations have the number 1, and the first would have the whole cluster fence itself.
+/// It comes to this only if the survivors have lost their pledges with their disks.
 fn lost_machine_returns_with_a_declaration_that_nobody_heard(world: &mut World) {
     world.kill(B);
     world.settle();
     world.cut(A1, ALL);
-    let answer = world.declare_lost_at(A1.id(), B);
+    let answer = world.declare_unpledged(A1.id(), B);
     world.require("a1 takes the first declaration", answer.is_ok());
     world.wait(50..=60);
     world.kill(A1);
@@ -250,6 +251,6 @@ pub fn declare(world: &mut World, lost: Nodes) {
     }
 }
 
-fn replace(world: &mut World, lost: Nodes) {
+pub fn replace(world: &mut World, lost: Nodes) {
     (lost & world.setup.nodes).iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
 }
