@@ -47,7 +47,7 @@ fn fuzz_the_hello() {
     );
     hello.exchange(&mut silent, Some(Purpose::Messages), |_, _| {}).unwrap_err();
     let ours = silent.1;
-    let kinds = fuzz::run(20_000, vec![ours.clone()], spoil_bytes, |bytes| {
+    let hear = |bytes: &Vec<u8>| {
         let heard = hello.exchange(&mut Peer(bytes, Vec::new()), None, |_, _| {});
         let claim = || &bytes[5 + usize::from(bytes[3])..][..20];
         assert!(
@@ -55,7 +55,13 @@ fn fuzz_the_hello() {
             "a stranger was let in"
         );
         kinds_in(&heard)
-    });
+    };
+    let mut kinds = fuzz::run(20_000, vec![ours.clone()], spoil_bytes, hear);
+    assert!(kinds.contains("Ok Some") && kinds.contains("Ok None"), "{kinds:?}");
+    // Chance need not hit on one value of one byte, so every such change is tried too.
+    for (at, byte) in (0..ours.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+        kinds.extend(hear(&[&ours[..at], &[byte], &ours[at + 1..]].concat()).lines().map(String::from));
+    }
     assert!(kinds.contains("Some Copy"), "{kinds:?}");
 }
 
