@@ -7,6 +7,7 @@ use replication::simulation::PacketKind;
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::overrides::{declare, replace};
 use super::scripts;
+use crate::disk::Task;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
 use crate::nodes::*;
@@ -61,9 +62,11 @@ fn coordinator_dies_when_some_have_pledged(world: &mut World) {
 
 fn coordinator_dies_before_it_stores_the_declaration(world: &mut World) {
     lose_site_b(world);
-    world.hang_disk(A1.id(), FOR_EVER);
     // It must wait behind another write, or the crash might let it through.
-    world.wait(50..=60);
+    world.reach("a1 is writing", |world| {
+        world.machine(A1.id()).disk.any(|task| matches!(task, Task::WriteLog(..)))
+    });
+    world.hang_disk(A1.id(), FOR_EVER);
     let answer = world.declare_lost_at(A1.id(), B);
     world.require("a1 makes the declaration", answer.is_ok());
     world.kill(A1);
