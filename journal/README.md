@@ -83,6 +83,7 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [79 Tidying](79-tidying.md): one program with its simulator, a test that could hardly fail, and a copy that stays.
 - [80 The third audit](80-the-third-audit.md): backups amid faults, Porcupine, a restore that invented outcomes, and where the checker was wrong.
 - [81 The second tidying](81-the-second-tidying.md): a lost cursor that looked forged, and why addresses are checked twice.
+- [82 The fourth audit](82-the-fourth-audit.md): a planted error that was lawful, two bugs in what had not been tested, and eleven that the runs had missed.
 - [83 Doubting the grant](83-doubting-the-grant.md): a lost machine that fenced everyone, a forgotten grant at a restart, two copies with no grant, and why the override has two phases.
 - [84 What a lost node still gave](84-what-a-lost-node-still-gave.md): a repair and a backup that took from a history which was given up.
 - [85 Doubting the one round](85-doubting-the-one-round.md): a hostile reading and a model with deposed leaders, which found nothing.
