@@ -2,6 +2,7 @@
 
 mod arguments;
 mod commands;
+mod cores;
 #[cfg(test)]
 mod documents;
 mod labs;
@@ -37,6 +38,7 @@ Exit status: 0 done, 1 it ran and the answer is no, 2 it could not run.";
 
 fn main() {
     memory::keep_what_is_freed();
+    cores::leave_the_disk_its_core();
     match CommandLine::try_parse() {
         Ok(CommandLine { json: true, command: Command::Feed(args) }) if args.follow => Report::failure(
             "usage",
