@@ -28,15 +28,16 @@ On a second machine, with no such beat that we saw, the two slowest seconds of e
 | Nothing to speak of, with 140 accounts near their limits. p99 was 20 to 48 ms | 4 |
 | No second over 23 ms, or none at all | 3 |
 
-The third row is ours, and by our reading no stall. A debit that fits only if another is released [must wait for it](../crates/ledger/src/debits.rs),
-which costs further rounds. Declining it at once would break P6.
+We put the third row down to debits that [must wait](../crates/ledger/src/debits.rs) for others to be released. It also fits what we found next,
+in [65](65-the-disks-core.md), and we have not told the two apart.
 
 **Wrong guesses.** The slowest of 2,900 discards took 5 ms. And a first bare probe, of ten threads that touched memory and synced, saw nothing at
 two beats. It seldom left the virtual machine, which we take to be why. Had we trusted it, we would have blamed our own code.
 
 ## The second kind did not come again
 In those 12 runs and 7 more, traced, no transfer took over 83 ms, so none waited for a resend. Most followed an overload, as the two bad ones had.
-Nor is TCP a likely cause: of its 19,054 timeouts in nine hours, 19,047 were of connection attempts. **So the cause is still unknown,** and there is no sign of a lost message.
+Nor is TCP a likely cause: of its 19,054 timeouts in nine hours, 19,047 were of connection attempts. So there is no sign of a lost message.
+[65](65-the-disks-core.md) then found a cause of shorter stalls with a calm probe. It may be theirs too, but that is not shown.
 
 A node now logs when its engine has had no turn for 100 ms. The next such stall will show whether one node stood still, or all, or none.
 

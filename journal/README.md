@@ -67,6 +67,7 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [62 The measurements after the operator's tools](62-the-last-measurements.md): every drill, the stalls that are left, and three stuck seeds.
 - [63 The stalls that are left](63-the-stalls-that-are-left.md): one that keeps the host's time to the millisecond, and one that did not come again.
 - [64 Overload, again](64-overload-again.md): silences that were the generator's own, and calls that started with no time left.
+- [65 The disk's core](65-the-disks-core.md): an engine that seemed busy and was half starved, and four wrong guesses.
 - [66 Stopping, draining and evicting](66-planned-work.md): nothing that a false alarm could not do, and a goodbye in mid-election.
 - [67 The rolling restart](67-the-rolling-restart.md): the hand-overs were cheap, and the start was not.
 - [68 Versions](68-versions.md): why peers do not bargain, and an upgrade through three real programs.
@@ -87,3 +88,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [83 Doubting the grant](83-doubting-the-grant.md): a lost machine that fenced everyone, a forgotten grant at a restart, two copies with no grant, and why the override has two phases.
 - [84 What a lost node still gave](84-what-a-lost-node-still-gave.md): a repair and a backup that took from a history which was given up.
 - [85 Doubting the one round](85-doubting-the-one-round.md): a hostile reading and a model with deposed leaders, which found nothing.
+- [86 The measurements, again](86-the-measurements-again.md): every drill on the audited commit, and the worst run.
