@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use cluster::{Amendment, Cluster, Identity, NodePlan, PolicyFile, Site, Stamp};
+use cluster::{Amendment, Cluster, Identity, Loss, NodePlan, PolicyFile, Predecessor, Site, Stamp};
 use ledger::{Life, Partition};
 use server::Seedbed;
 
@@ -61,7 +61,10 @@ impl Checked {
         let life = Life(rand::random::<NonZeroU32>());
         self.ledgers.iter_mut().for_each(|ledger| ledger.begin_life(life));
 
-        let cluster = Cluster::create_successor(file, self.ledgers[0].placement(), nodes, predecessor)?;
+        let loss = Loss::since(humantime::parse_rfc3339(&self.manifest.begun_at)?);
+        let origin = Predecessor { ledger: self.manifest.cluster, loss };
+        let cluster =
+            Cluster::create_successor(file, self.ledgers[0].placement(), nodes, origin, predecessor)?;
         self.manifest.revoke_former_nodes(predecessor);
         let is_filled = |node: &&cluster::Node| {
             fill.is_empty() || node.site == Site::Witness || fill.contains(&node.name)

@@ -13,13 +13,11 @@
 use std::num::NonZeroU16;
 use std::path::{self, Path};
 
-use uuid::Uuid;
-
 use crate::authority::{Authority, CERTIFICATE_DAYS};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace};
 use crate::node::check_layout;
-use crate::{Cluster, Credentials, Error, Identity, Node, Site};
+use crate::{Cluster, Credentials, Error, Identity, Node, Site, new_ledger_id};
 
 /// What must be chosen about a node before its cluster is created.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -80,7 +78,8 @@ impl Cluster {
         let beside = |name: &str| file.with_file_name(name);
         Self {
             file: file.to_owned(),
-            id: Uuid::new_v4(),
+            id: new_ledger_id(None),
+            predecessor: None,
             partitions,
             ca: beside("ca.pem"),
             ca_key: beside("authority").join("ca.key"),

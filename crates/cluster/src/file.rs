@@ -16,15 +16,18 @@ use uuid::Uuid;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::node::check_layout;
-use crate::{Error, Node, Site};
+use crate::{Error, Node, Predecessor, Site};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cluster {
     /// Where this was loaded from, and is saved to.
     #[serde(skip)]
     pub file: PathBuf,
-    /// Tells this cluster's data folders from any other's.
+    /// The ledger ID. It tells this cluster's data folders, nodes and answers from any other's.
     pub id: Uuid,
+    /// Present if this ledger was recovered or restored from another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<Predecessor>,
     pub partitions: NonZeroU16,
     /// The certificate that signed all the others.
     pub ca: PathBuf,

@@ -9,20 +9,26 @@ use ledger::Placement;
 use crate::authority::{Authority, CERTIFICATE_DAYS};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace};
-use crate::{Cluster, Credentials, Error, Identity, NodePlan};
+use crate::{Cluster, Credentials, Error, Identity, NodePlan, Predecessor, new_ledger_id};
 
 impl Cluster {
     /// Like [`Self::create`], with a given placement key. With a `predecessor` it has a copy of that one's
     /// authority, operators and members, so only the nodes' certificates are new.
+    ///
+    /// `origin` is the ledger that was backed up. The `predecessor` may be a later one, if there has been a
+    /// recovery since the backup. Clients may know either ID, so the new ID is greater than both.
     pub fn create_successor(
         file: &Path,
         placement: Placement,
         nodes: Vec<NodePlan>,
+        origin: Predecessor,
         predecessor: Option<&Self>,
     ) -> Result<Self, Error> {
         let inherited =
             predecessor.map(|it| Authority::load(it).map(|authority| (it, authority))).transpose()?;
         let mut cluster = Self::reserve(file, placement.partitions, nodes)?;
+        cluster.id = new_ledger_id(predecessor.map(|it| it.id).max(Some(origin.ledger)));
+        cluster.predecessor = Some(origin);
         match inherited {
             Some((predecessor, authority)) => {
                 cluster.inherit(predecessor)?;

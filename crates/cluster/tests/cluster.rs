@@ -4,7 +4,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use meridian_cluster::{Certificate, Cluster, Credentials, Error, Identity, NodePlan, Site};
+use meridian_cluster::{
+    Certificate, Cluster, Credentials, Error, Identity, Loss, NodePlan, Predecessor, Site,
+};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 use service::Caller;
@@ -34,6 +36,21 @@ fn create() -> (TempDir, Cluster) {
 
 fn member() -> Caller {
     Caller::Member(7.try_into().unwrap())
+}
+
+#[test]
+fn a_restored_ledger_s_id_is_greater_than_both_the_backup_s_and_the_old_cluster_file_s() {
+    let (folder, old) = create();
+    let ahead = uuid::Uuid::from_u128(0xf << 124);
+    for (name, of_backup, of_file) in [("one", ahead, old.id), ("two", old.id, ahead)] {
+        let origin = Predecessor { ledger: of_backup, loss: Loss::Since(1_767_225_600) };
+        let (file, old) =
+            (folder.path().join(name).join("cluster.json"), Cluster { id: of_file, ..old.clone() });
+        Cluster::create_successor(&file, old.placement().unwrap(), plans(), origin, Some(&old)).unwrap();
+        let new = Cluster::load(&file).unwrap();
+        assert!(new.id > ahead);
+        assert_eq!(new.predecessor, Some(origin));
+    }
 }
 
 fn handshake(

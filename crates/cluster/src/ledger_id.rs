@@ -1,0 +1,122 @@
+//! The ledger ID, which names one history of the ledger, and the record of which history it replaced.
+//!
+//! A recovery or a restore may give up acknowledged transfers, so its result gets a new ID. The IDs are ordered,
+//! which lets a client that hears from both old and new machines tell which ones are obsolete.
+
+use std::fmt;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+use uuid::{Builder, Uuid};
+
+/// A UUIDv7 begins with a timestamp of this many bits, in milliseconds.
+const TIMESTAMP_BITS: u32 = 48;
+
+/// Returns a UUIDv7 that is greater than `after`, both as a number and as text.
+///
+/// The timestamp never falls behind that of `after`, even if this machine's clock is wrong. If it did, clients
+/// would take the new ledger for the obsolete one, and would prefer the old machines.
+pub fn new_ledger_id(after: Option<Uuid>) -> Uuid {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+    let earliest = after.map_or(0, |id| (id.as_u128() >> (u128::BITS - TIMESTAMP_BITS)) + 1);
+    let timestamp = now.max(earliest);
+    assert!(timestamp < 1 << TIMESTAMP_BITS, "no ledger ID is greater than {after:?}");
+    Builder::from_unix_timestamp_millis(timestamp as u64, &rand::random()).into_uuid()
+}
+
+/// The ledger that this one was recovered or restored from.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Predecessor {
+    pub ledger: Uuid,
+    pub loss: Loss,
+}
+
+/// Which of the transfers that the predecessor acknowledged may be missing from its successor.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    Nothing,
+    /// Those acknowledged at or after this Unix time, in seconds. JSON has it as RFC 3339 text.
+    Since(#[serde(with = "rfc3339")] u64),
+    Unknown,
+}
+
+impl Loss {
+    /// Rounds the time down, so that the loss is never understated.
+    pub fn since(time: SystemTime) -> Self {
+        Self::Since(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
+    }
+
+    /// The time of [`Self::Since`], as RFC 3339 text.
+    pub fn resend_since(self) -> Option<String> {
+        match self {
+            Self::Since(seconds) => Some(rfc3339::text(seconds)),
+            Self::Nothing | Self::Unknown => None,
+        }
+    }
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Nothing => write!(out, "no acknowledged transfer was lost"),
+            Self::Since(seconds) => {
+                write!(out, "transfers acknowledged since {} may be missing", rfc3339::text(seconds))
+            }
+            Self::Unknown => write!(out, "it is not known which acknowledged transfers are missing"),
+        }
+    }
+}
+
+mod rfc3339 {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{Duration, UNIX_EPOCH};
+
+    pub fn text(seconds: u64) -> String {
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
+    }
+
+    pub fn serialize<S: Serializer>(seconds: &u64, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_str(&text(*seconds))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(input: D) -> Result<u64, D::Error> {
+        let time = humantime::parse_rfc3339(&String::deserialize(input)?).map_err(D::Error::custom)?;
+        Ok(time.duration_since(UNIX_EPOCH).map_err(D::Error::custom)?.as_secs())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_successor_is_greater_even_if_its_predecessor_was_made_by_a_clock_far_ahead() {
+        let ahead = Uuid::from_u128(0xf000_0000_0000_7fff_bfff_ffff_ffff_ffff);
+        for mut id in [new_ledger_id(None), ahead] {
+            for _ in 0..100 {
+                let next = new_ledger_id(Some(id));
+                assert!(next > id && next.to_string() > id.to_string(), "{next} follows {id}");
+                assert_eq!(next.get_version_num(), 7);
+                id = next;
+            }
+        }
+    }
+
+    #[test]
+    fn a_loss_is_readable_in_the_cluster_file() {
+        let since = json!({ "since": "2026-01-01T00:00:00Z" });
+        for (loss, written) in [
+            (Loss::Nothing, json!("nothing")),
+            (Loss::Since(1_767_225_600), since),
+            (Loss::Unknown, json!("unknown")),
+        ] {
+            assert_eq!(json!(loss), written);
+            assert_eq!(serde_json::from_value::<Loss>(written).unwrap(), loss);
+        }
+    }
+}
