@@ -121,7 +121,8 @@ impl World<'_> {
     fn is_at_rest(&self, partition: PartitionId) -> bool {
         let truth = self.audit.truth(partition);
         let is_level = |node| {
-            let archived = self.machine(node).disk.contents.shelves.get(&partition).map(|it| it.archive_end);
+            let archived =
+                self.machine(node).disk.contents.shelves.get(&partition).map(|it| it.archive.searchable());
             let applied = self.replicator(node).applied(group(partition)).index;
             self.replica(node, partition)
                 .is_some_and(|it| [applied, it.last.index] == [truth.last_index(); 2])

@@ -1,6 +1,5 @@
 //! Everything that can go wrong, as verbs for scripts and for the random schedule.
 
-use std::mem;
 use std::time::Duration;
 
 use ledger::PartitionId;
@@ -10,23 +9,17 @@ use replication::NodeId;
 use crate::audit::group;
 use crate::clock::Clock;
 use crate::dice::ms;
-use crate::disk::{Contents, Task};
+use crate::disk::Task;
 use crate::machine::Process;
 use crate::network::{Envelope, Link};
-use crate::nodes::{self, ALL, Nodes, W, name};
+use crate::nodes::{self, ALL, Nodes, name};
 use crate::tally::Seen;
 use crate::trace::say;
+pub use crate::volumes::BadDisk;
 use crate::world::World;
 
 /// Longer than any run: it lasts until `heal`.
 pub const FOR_EVER: Duration = Duration::from_secs(3600);
-
-#[derive(Clone, Copy, Debug)]
-pub enum BadDisk {
-    Empty,
-    /// The last backup.
-    Old,
-}
 
 /// Machines.
 impl World<'_> {
@@ -155,45 +148,6 @@ impl World<'_> {
     pub fn damage_disk(&mut self, node: NodeId, unreadable_percent: u32) {
         say!(self, Story, "DISK of {} fails {unreadable_percent}% of reads", name(node));
         self.machine_mut(node).disk.unreadable_percent = unreadable_percent;
-    }
-
-    pub fn back_up(&mut self) {
-        say!(self, Story, "every disk is backed up");
-        self.machines.iter_mut().for_each(|machine| machine.backup = machine.disk.contents.clone());
-    }
-
-    /// Kills a node and swaps its disk.
-    pub fn spoil_disk(&mut self, node: NodeId, bad: BadDisk) {
-        self.kill(node.into());
-        say!(self, Story, "DISK of {} is now {bad:?}", name(node));
-        let machine = self.machine_mut(node);
-        let contents = match bad {
-            BadDisk::Empty => Contents::default(),
-            BadDisk::Old => machine.backup.clone(),
-        };
-        machine.lost.push(mem::replace(&mut machine.disk.contents, contents));
-        self.trace.tally.note(if W.has(node) { Seen::BadWitnessDisk } else { Seen::BadDisk });
-        self.trace.tally.note_if(self.bad_disks().count() > 1, Seen::TwoBadDisks);
-    }
-
-    /// Starts a node again with an old or an empty disk.
-    pub fn restart_on_bad_disk(&mut self, nodes: Nodes) {
-        for node in nodes.iter() {
-            let bad = self.dice.pick(&[BadDisk::Empty, BadDisk::Old]);
-            self.spoil_disk(node, bad);
-        }
-        self.start(nodes);
-    }
-
-    /// A commit is on three disks, or under a grant on two, and no system survives the loss of them all.
-    pub fn may_lose_disk(&self, node: Nodes) -> bool {
-        let others = (self.bad_disks() | self.doomed) - node;
-        others.is_empty() || others.count() == 1 && !self.any_grant_is_held()
-    }
-
-    /// The nodes that have yet to make up for a bad disk.
-    pub fn bad_disks(&self) -> Nodes {
-        self.setup.nodes.those(|node| !self.machine(node).lost.is_empty())
     }
 }
 

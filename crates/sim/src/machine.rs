@@ -18,6 +18,8 @@ pub struct Machine {
     pub clock: Clock,
     pub disk: Disk,
     pub backup: Contents,
+    /// Every volume that was swapped out and every snapshot, oldest first, from the newly formatted disk on.
+    pub volumes: Vec<Contents>,
     /// The last that it heard. They outlast its process.
     pub orders: Orders,
     /// What was on the disk before it was swapped for an old or an empty one. No system can help that
@@ -48,6 +50,7 @@ impl Machine {
             topology,
             process: None,
             clock,
+            volumes: vec![disk.contents.clone()],
             disk,
             backup: Contents::default(),
             lost: Vec::new(),

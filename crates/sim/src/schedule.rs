@@ -33,6 +33,8 @@ enum Move {
     UndoOrders,
     BadDisk,
     BadWitnessDisk,
+    BadDisks,
+    FailToMount,
     BackUp,
     SlowDisk,
     HungDisk,
@@ -88,6 +90,9 @@ pub fn random_faults(world: &mut World, cuts: bool, changes: bool) {
             world.ask_for_cut();
         }
         let node = aim.other;
+        if world.dice.percent(30) {
+            world.snapshot_disk(node);
+        }
         make(world, kind, aim);
         if changes && world.dice.percent(20) {
             world.change_at_random(node);
@@ -178,8 +183,16 @@ fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span 
         Move::Drain => order(world, some, None),
         Move::Evict => order(world, other.into(), Some(if site == A { Site::A } else { Site::B })),
         Move::UndoOrders => order(world, Nodes::default(), None),
-        Move::BadDisk => spoil_if_survivable(world, one),
-        Move::BadWitnessDisk => spoil_if_survivable(world, W),
+        Move::BadDisk => world.restart_on_any_disk(one),
+        Move::BadWitnessDisk => world.restart_on_any_disk(W),
+        Move::BadDisks => {
+            let nodes = world.dice.pick(&[one | other.into(), one | other.into() | W, site, site | W]);
+            world.restart_on_any_disk(nodes);
+        }
+        Move::FailToMount => {
+            let nodes = world.dice.pick(&[one, one, W, one | other.into(), site]);
+            world.fail_to_mount(nodes, 3 * span.as_millis() as u64);
+        }
         Move::BackUp => world.back_up(),
         Move::SlowDisk => world.slow_disk(node, us(500) + span / 4),
         Move::HungDisk => world.hang_disk(node, 4 * span),
@@ -219,12 +232,6 @@ fn order(world: &mut World, drained: Nodes, evicted: Option<Site>) {
     let some = Nodes(world.dice.nonce());
     let hearers = world.dice.pick(&[ALL, some]);
     world.order(hearers, drained, evicted);
-}
-
-fn spoil_if_survivable(world: &mut World, node: Nodes) {
-    if world.may_lose_disk(node) {
-        world.restart_on_bad_disk(node);
-    }
 }
 
 /// Holds back some of what these nodes send to some others, until it is released or the links are mended.

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use ledger::PartitionId;
 use replication::simulation::Inspection;
-use replication::{NodeId, Replicator, Route};
+use replication::{NodeId, Replicator, Route, Site};
 
 use crate::audit::{group, voters};
 use crate::nodes::{Nodes, W, name};
@@ -57,11 +57,15 @@ impl World<'_> {
         self.partitions().all(|it| matches!(self.replicator(node).route(group(it)), Route::Leader { .. }))
     }
 
-    /// Whether any node or disk knows of a grant that is held.
     pub fn any_grant_is_held(&self) -> bool {
+        Site::BOTH.into_iter().any(|site| self.may_hold_grant(site))
+    }
+
+    /// Whether any node or disk says that this site holds the grant.
+    pub fn may_hold_grant(&self, site: Site) -> bool {
         self.machines.iter().any(|machine| {
             let mut grants = machine.disks().map(|disk| disk.grant()).chain([self.view(machine.id).grant]);
-            grants.any(|grant| grant.holder().is_some())
+            grants.any(|grant| grant.holder() == Some(site))
         })
     }
 

@@ -184,14 +184,19 @@ impl<'run> World<'run> {
             match effect {
                 Effect::Reply(call, reply) => self.replied(node, call, reply),
                 Effect::Send(to, message) => self.send(Envelope { from: node, to, message }),
+                Effect::Disk(_) | Effect::Sample(_) if self.machine(node).disk.has_failed => {}
                 Effect::Disk(job) => self.begin_disk_job(node, job),
-                Effect::Sample(sample) => self.audit_sample(*sample),
+                Effect::Sample(sample) => self.audit_sample(node, *sample),
                 Effect::Replay(_) | Effect::Discard(_) => {}
             }
         }
         self.audit_waiting_calls(node);
         self.effects = effects;
         self.exit_if_stopped(node);
+        if self.machine(node).disk.has_failed {
+            say!(self, Story, "{} stops, because its archive is of another history", name(node));
+            self.kill(node.into());
+        }
     }
 
     fn send(&mut self, mut envelope: Envelope) {
@@ -216,7 +221,7 @@ impl<'run> World<'run> {
         self.audit_disk_job(node, &job);
         let offered = match job {
             Job::Fetch { partition, from } if self.serves_copies(from, node) => {
-                self.machine(from).disk.contents.checkpoint(partition).cloned()
+                self.machine(from).disk.offer(partition)
             }
             _ => None,
         };
@@ -225,13 +230,9 @@ impl<'run> World<'run> {
         match job {
             Job::WriteLog(write) => disk.write_log(*now, write, dice),
             Job::ReadLog(read) => disk.read_log(*now, read, dice),
-            Job::Archive(partition, batch) => disk.archive(*now, partition, [batch.start, batch.end()], dice),
-            Job::LookUp(lookups) => disk.look_up(*now, lookups, dice, |lookup, end| {
-                audit.truth(lookup.partition).find(lookup.id, end)
-            }),
-            Job::ReadArchive(readings) => {
-                disk.read_archive(*now, readings, dice, |partition, at| audit.truth(partition).record(at).0)
-            }
+            Job::Archive(partition, batch) => disk.archive(*now, partition, &batch, dice),
+            Job::LookUp(lookups) => disk.look_up(*now, lookups, dice),
+            Job::ReadArchive(readings) => disk.read_archive(*now, readings, dice),
             Job::Checkpoint { partition, applied, image } => {
                 disk.checkpoint(*now, partition, checkpoint_file(audit, partition, applied, image), dice)
             }
@@ -257,6 +258,7 @@ impl<'run> World<'run> {
                 tally.note(Seen::CheckpointFetched);
                 let (partition, index) = (checkpoint.ledger.id().0, checkpoint.applied.index);
                 say!(self, Story, "p{partition}: {} has copied the checkpoint at {index}", name(node));
+                self.audit_copied_archive(node, checkpoint.ledger.id());
             }
             Done::LookedUp(findings) => findings.iter().for_each(|(_, finding)| {
                 tally.note_if(matches!(finding, Finding::Decided(_)), Seen::DecisionFromArchive);

@@ -19,13 +19,14 @@ impl World<'_> {
         self.give(node, Input::Inspect(InspectionId(self.now.as_nanos() as u64)));
     }
 
-    pub fn audit_sample(&mut self, sample: Sample) {
+    pub fn audit_sample(&mut self, node: NodeId, sample: Sample) {
         // An override gives a round's number to another instant, and a position to other records.
         if self.audit.gave_up_commits {
             return;
         }
         let mut proof = Proof::of_sample(sample, || {});
-        let archive = &self.audit.truth(proof.partition()).archive;
+        let shelf = self.machine(node).disk.contents.shelves.get(&proof.partition());
+        let archive = shelf.map_or(&[][..], |shelf| shelf.archive.confirmed());
         while let Some(wanted) = proof.wanted() {
             proof.read(&archive[wanted.start as usize..wanted.end as usize]).expect("the records are sound");
         }

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use ledger::{Image, PartitionId};
 use node::Message;
 use node::disk::Job;
-use replication::{NodeId, Topology};
+use replication::{NodeId, Site, Topology};
 
 pub use self::logs::{View, group, voters};
 pub use self::truth::Truth;
@@ -40,6 +40,8 @@ pub struct Audit {
     inspections: inspections::Inspections,
     /// By version, as the first node that had it.
     pub topologies: BTreeMap<u64, Arc<Topology>>,
+    /// The sites to which the witness has ever given the grant.
+    pub sites_granted: Vec<Site>,
     truths: Vec<Truth>,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// What each node looked like after its last turn.
@@ -56,6 +58,7 @@ impl Audit {
             gave_up_commits: false,
             inspections: Default::default(),
             topologies: BTreeMap::new(),
+            sites_granted: Vec::new(),
             leaders: BTreeMap::new(),
             views: setup.room.iter().map(|_| View::default()).collect(),
             images: BTreeMap::new(),
@@ -114,10 +117,6 @@ impl World<'_> {
                 self.audit.truths.iter_mut().for_each(Truth::withdraw_foretold);
                 self.audit.truths[partition.index()].rewind(self.setup.empty_ledger(partition), kept);
                 self.audit.images.retain(|&(of, index), _| of != partition || index <= kept);
-                let end = self.audit.truth(partition).ledger.archive_end();
-                for survivor in (self.holders(partition) - lost).iter() {
-                    self.machine_mut(survivor).disk.give_up_beyond(partition, end);
-                }
             }
         }
     }
@@ -131,6 +130,12 @@ impl World<'_> {
             Message::Replication(_) | Message::Copying(_) => {}
             _ => check!(!W.has(*to), "{} sent the witness {message:?}", name(*from)),
         }
+    }
+
+    pub fn audit_copied_archive(&self, node: NodeId, partition: PartitionId) {
+        let copy = self.machine(node).disk.contents.shelves[&partition].archive.confirmed();
+        let is_true = self.audit.truth(partition).archive.starts_with(copy);
+        check!(is_true, "p{}: {} has copied an archive that differs", partition.0, name(node));
     }
 
     pub fn audit_disk_job(&mut self, node: NodeId, job: &Job) {

@@ -1,7 +1,7 @@
 //! One partition as it really is: every entry that any replica has ever called committed, and the
 //! ledger and archive that follow from them. Replicas are compared with this, and so with each other.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem;
 use std::sync::Arc;
 
@@ -9,7 +9,6 @@ use ledger::{
     AccountId, ArchiveBatch, ArchivePosition, Command, Decision, Epoch, Event, IdState, Partition, Record,
     Request, Snapshot, Transfer, TransferId,
 };
-use node::disk::Finding;
 use replication::Position;
 use replication::disk::Entry;
 
@@ -36,7 +35,7 @@ pub struct Truth {
     /// What clients have been told before this partition ruled.
     foretold: HashMap<TransferId, Decision>,
     openings: HashMap<AccountId, u64>,
-    archived: HashMap<TransferId, ArchivePosition>,
+    archived: HashSet<TransferId>,
 }
 
 impl Truth {
@@ -113,8 +112,8 @@ impl Truth {
         }
         if let Some(ArchiveBatch { bytes, decisions, .. }) = self.ledger.take_records() {
             self.archive.extend(bytes);
-            for (id, position) in decisions {
-                check!(self.archived.insert(id, position).is_none(), "P2: {id:?} is decided twice");
+            for (id, _) in decisions {
+                check!(self.archived.insert(id), "P2: {id:?} is decided twice");
             }
         }
         self.has_halted_an_account |= self.ledger.has_halted_an_account();
@@ -168,16 +167,6 @@ impl Truth {
 
     pub fn opening(&self, account: AccountId) -> Option<u64> {
         self.openings.get(&account).copied()
-    }
-
-    /// What a lookup finds in a copy of the archive that reaches `end`.
-    pub fn find(&self, id: TransferId, end: ArchivePosition) -> Finding {
-        let position = self.archived.get(&id).filter(|&&position| position < end);
-        match position.map(|&position| self.record(position).0) {
-            Some(Record::Decided(decision)) => Finding::Decided(decision),
-            Some(other) => panic!("the index has {id:?} at {other:?}"),
-            None => Finding::AbsentBelow(end),
-        }
     }
 
     pub fn records(&self) -> impl Iterator<Item = (ArchivePosition, Record)> {

@@ -1,7 +1,4 @@
 //! What is on a disk: all that outlives a crash, and all that a backup copies.
-//!
-//! The audit compares every byte that a replica archives with the one true archive, so a disk need
-//! remember only how far its own copy reaches.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -12,6 +9,7 @@ use replication::disk::{Entry, GroupWrite, LogRead, LogWrite, StoredGroup, Store
 use replication::simulation::{Grant, stored_grant};
 use replication::{Applied, GroupId};
 
+use super::archive::Archive;
 use crate::failure::check;
 
 #[derive(Clone, Default)]
@@ -33,9 +31,7 @@ pub struct Log {
 pub struct Shelf {
     pub checkpoint: Option<Rc<CheckpointFile>>,
     /// Only the part that the checkpoint counts on is sure to be durable.
-    pub archive_end: ArchivePosition,
-    /// How much of that a checkpoint or the running node vouches for.
-    pub confirmed: ArchivePosition,
+    pub archive: Archive,
 }
 
 pub struct CheckpointFile {
@@ -64,6 +60,20 @@ impl Contents {
                 .filter_map(|it| Some(it.checkpoint.as_ref()?.load()))
                 .collect(),
         }
+    }
+
+    /// Forgets which archive bytes the last process had confirmed, since that is not stored.
+    pub fn reopen(&mut self) {
+        self.shelves
+            .values_mut()
+            .for_each(|shelf| shelf.archive.reopen(shelf.synced_end(), shelf.archive.end()));
+    }
+
+    /// What the real store keeps of a folder in which it finds the log or a checkpoint damaged.
+    pub fn archives_alone(&self) -> Self {
+        let mut shelves = self.shelves.clone();
+        shelves.values_mut().for_each(|shelf| shelf.checkpoint = None);
+        Self { shelves, ..Self::default() }
     }
 
     pub fn write(&mut self, write: LogWrite) {
@@ -140,14 +150,9 @@ impl Log {
 }
 
 impl Shelf {
-    pub fn archive(&mut self, end: ArchivePosition) {
-        self.archive_end = self.archive_end.max(end);
-        self.confirmed = self.confirmed.max(end);
-    }
-
     /// Returns false, and keeps the stored checkpoint, if that is the later one.
     pub fn store(&mut self, file: Rc<CheckpointFile>) -> bool {
-        self.archive(file.archive_end);
+        self.archive.publish(file.archive_end);
         let newest = self.checkpoint.as_ref().is_none_or(|stored| stored.applied.index <= file.applied.index);
         if newest {
             self.checkpoint = Some(file);

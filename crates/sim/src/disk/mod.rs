@@ -1,18 +1,19 @@
 //! A disk that does a node's jobs in memory. It keeps the promises of [`node::disk`] and no others:
 //! jobs finish in any order, lookups lag, and a crash keeps or loses whatever was under way.
 
+mod archive;
 mod contents;
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ledger::{ArchivePosition, PartitionId, Reading, Record};
+use ledger::{ArchiveBatch, ArchivePosition, PartitionId, Reading};
 use node::Time;
 use node::disk::{ArchiveRead, Done, Finding, Lookup};
 use replication::disk::{LogRead, LogWrite};
 use replication::{GroupId, NodeId};
 
+use self::archive::Archive;
 pub use self::contents::{CheckpointFile, Contents, bytes_of};
 use crate::dice::{Dice, ms};
 use crate::failure::check;
@@ -24,15 +25,20 @@ pub enum Task {
     ReadLog(LogRead),
     Archive(PartitionId, ArchivePosition),
     Checkpoint(PartitionId, Rc<CheckpointFile>),
-    /// The checkpoint is the one that the peer had when the copy began.
     Fetch {
         partition: PartitionId,
         from: NodeId,
-        file: Rc<CheckpointFile>,
+        offer: Offer,
     },
     Release(PartitionId),
     /// News that changes nothing on the disk.
     Report(Done),
+}
+
+/// The checkpoint and the archive that a peer had when a copy began.
+pub struct Offer {
+    file: Rc<CheckpointFile>,
+    archive: Archive,
 }
 
 pub struct Disk {
@@ -41,16 +47,22 @@ pub struct Disk {
     pub sync: Duration,
     pub hung_until: Time,
     pub unreadable_percent: u32,
+    /// The node's own batch has contradicted its confirmed archive, which stops the process.
+    pub has_failed: bool,
     /// In order of when they finish.
     tasks: Vec<(Time, Task)>,
-    /// How far each archive will reach once its batches in flight are written.
-    accepted: BTreeMap<PartitionId, ArchivePosition>,
 }
 
 impl Disk {
     pub fn new(contents: Contents, sync: Duration) -> Self {
-        let (tasks, accepted) = Default::default();
-        Self { contents, sync, hung_until: Time::ZERO, unreadable_percent: 0, tasks, accepted }
+        Self {
+            contents,
+            sync,
+            hung_until: Time::ZERO,
+            unreadable_percent: 0,
+            has_failed: false,
+            tasks: Vec::new(),
+        }
     }
 
     pub fn write_log(&mut self, now: Time, write: LogWrite, dice: &mut Dice) {
@@ -65,34 +77,24 @@ impl Disk {
         self.begin(now + dice.up_to(4 * self.sync), task);
     }
 
-    pub fn archive(
-        &mut self,
-        now: Time,
-        partition: PartitionId,
-        span: [ArchivePosition; 2],
-        dice: &mut Dice,
-    ) {
-        let accepted = self.accepted.entry(partition).or_default();
-        let held = self.contents.shelf(partition).archive_end.max(*accepted);
-        check!(span[0] <= held, "a batch at {:?} leaves a gap in an archive that ends at {held:?}", span[0]);
-        *accepted = held.max(span[1]);
-        self.begin(now + dice.up_to(self.sync + ms(10)), Task::Archive(partition, span[1]));
+    /// Readings see the batch at once, and lookups only when its task has finished.
+    pub fn archive(&mut self, now: Time, partition: PartitionId, batch: &ArchiveBatch, dice: &mut Dice) {
+        let archive = &mut self.contents.shelf(partition).archive;
+        let (start, held) = (batch.start.0, archive.confirmed().len() as u64);
+        check!(start <= held, "a batch at {start} leaves a gap in an archive that is confirmed up to {held}");
+        match archive.append(batch) {
+            Ok(()) => self.begin(now + dice.up_to(self.sync + ms(10)), Task::Archive(partition, batch.end())),
+            Err(_) => self.has_failed = true,
+        }
     }
 
-    /// `find` searches the true archive up to a position. The findings are made now and told later, when
-    /// they may be out of date.
-    pub fn look_up(
-        &mut self,
-        now: Time,
-        lookups: Vec<Lookup>,
-        dice: &mut Dice,
-        find: impl Fn(Lookup, ArchivePosition) -> Finding,
-    ) {
+    /// The findings are made now and told later, when they may be out of date.
+    pub fn look_up(&mut self, now: Time, lookups: Vec<Lookup>, dice: &mut Dice) {
         let mut findings = Vec::new();
         for lookup in lookups {
-            let end = self.contents.shelf(lookup.partition).archive_end;
+            let archive = &self.contents.shelf(lookup.partition).archive;
             let unreadable = dice.percent(self.unreadable_percent);
-            findings.push((lookup, if unreadable { Finding::Unreadable } else { find(lookup, end) }));
+            findings.push((lookup, if unreadable { Finding::Unreadable } else { archive.find(lookup.id) }));
         }
         while !findings.is_empty() {
             let some = findings.split_off(dice.within(0..findings.len()));
@@ -101,18 +103,10 @@ impl Disk {
         }
     }
 
-    /// `record_at` reads the true archive, of which this disk has only what it has been given.
-    pub fn read_archive(
-        &mut self,
-        now: Time,
-        readings: Vec<(ArchiveRead, Reading)>,
-        dice: &mut Dice,
-        record_at: impl Fn(PartitionId, ArchivePosition) -> Record,
-    ) {
+    pub fn read_archive(&mut self, now: Time, readings: Vec<(ArchiveRead, Reading)>, dice: &mut Dice) {
         for (read @ ArchiveRead { partition, .. }, reading) in readings {
-            let accepted = self.accepted.get(&partition).copied().unwrap_or_default();
-            let held = self.contents.shelf(partition).archive_end.max(accepted);
-            let excerpt = reading.run(&mut |at| (at < held).then(|| record_at(partition, at)));
+            let archive = &self.contents.shelf(partition).archive;
+            let excerpt = reading.run(&mut |at| archive.record(at));
             check!(excerpt.is_some(), "p{}: a reading strays from its records", partition.0);
             let excerpt = excerpt.filter(|_| !dice.percent(self.unreadable_percent));
             let takes = dice.up_to(self.sync + ms(10));
@@ -125,22 +119,28 @@ impl Disk {
         self.begin(now + self.sync + dice.up_to(ms(40)), Task::Checkpoint(partition, Rc::new(file)));
     }
 
-    /// `file` is what the peer has to offer, if it answers.
+    /// What a peer may copy, if there is a checkpoint here.
+    pub fn offer(&self, partition: PartitionId) -> Option<Offer> {
+        let shelf = self.contents.shelves.get(&partition)?;
+        Some(Offer { file: shelf.checkpoint.clone()?, archive: shelf.archive.clone() })
+    }
+
+    /// There is no offer if the peer does not answer.
     pub fn fetch(
         &mut self,
         now: Time,
         (partition, from): (PartitionId, NodeId),
-        file: Option<Rc<CheckpointFile>>,
+        offer: Option<Offer>,
         dice: &mut Dice,
     ) {
         let takes = self.sync + dice.millis(2..=80);
-        let Some(file) = file else {
+        let Some(offer) = offer else {
             return self.begin(now + takes, Task::Report(Done::FetchFailed(partition)));
         };
-        let bytes_total = file.image.len() as u64;
+        let bytes_total = offer.file.image.len() as u64;
         let halfway = Done::Fetching { partition, bytes_done: bytes_total / 2, bytes_total };
         self.begin(now + takes / 2, Task::Report(halfway));
-        self.begin(now + takes, Task::Fetch { partition, from, file });
+        self.begin(now + takes, Task::Fetch { partition, from, offer });
     }
 
     pub fn hold(&mut self, now: Time, partition: PartitionId, dice: &mut Dice) {
@@ -156,7 +156,6 @@ impl Disk {
         };
         check!(!self.any(is_in_use), "p{} is released while the disk is at work on it", partition.0);
         self.tasks.retain(|(_, task)| !matches!(task, Task::Archive(of, _) if *of == partition));
-        self.accepted.remove(&partition);
         self.begin(now + self.sync + dice.up_to(ms(40)), Task::Release(partition));
     }
 
@@ -172,8 +171,8 @@ impl Disk {
     /// Finishes the task that is due. A fetch fails unless its source is still there.
     pub fn finish(&mut self, dice: &mut Dice, source_serves: bool) -> Option<Done> {
         match self.tasks.remove(0).1 {
-            Task::Fetch { partition, file, .. } if !source_serves => {
-                self.cut_short(partition, &file, dice);
+            Task::Fetch { partition, offer, .. } if !source_serves => {
+                self.cut_short(partition, &offer, dice);
                 Some(Done::FetchFailed(partition))
             }
             // One report may stand for many batches.
@@ -185,34 +184,21 @@ impl Disk {
     /// Each task in flight lands or does not, and each archive loses some or all of its unsynced tail.
     pub fn crash(&mut self, dice: &mut Dice) {
         for (_, task) in std::mem::take(&mut self.tasks) {
-            if dice.percent(50) {
-                self.land(task);
-            } else if let Task::Fetch { partition, file, .. } = task {
-                self.cut_short(partition, &file, dice);
+            match task {
+                task if dice.percent(50) => drop(self.land(task)),
+                Task::Fetch { partition, offer, .. } => self.cut_short(partition, &offer, dice),
+                // The store deletes the checkpoint before the archive.
+                Task::Release(partition) if dice.percent(50) => {
+                    self.contents.shelves.entry(partition).and_modify(|shelf| shelf.checkpoint = None);
+                }
+                _ => {}
             }
         }
-        self.accepted.clear();
+        self.has_failed = false;
         for shelf in self.contents.shelves.values_mut() {
-            let (synced, written) = (shelf.synced_end().0, shelf.archive_end.0);
-            let between = dice.within(synced..=written);
-            shelf.archive_end.0 = dice.pick(&[synced, between, written]);
-            shelf.confirmed.0 = synced;
-        }
-    }
-
-    /// An override has ended a partition's history at `end`, so a copy that goes further is cut back.
-    /// The real store does that at its next comparison, and shows those bytes to nobody meanwhile.
-    pub fn give_up_beyond(&mut self, partition: PartitionId, end: ArchivePosition) {
-        for (_, task) in &mut self.tasks {
-            if matches!(task, Task::Fetch { partition: of, file, .. } if *of == partition && file.archive_end > end)
-            {
-                *task = Task::Report(Done::FetchFailed(partition));
-            }
-        }
-        let shelf = self.contents.shelf(partition);
-        check!(shelf.confirmed <= end, "a survivor has confirmed an archive that is given up");
-        if shelf.archive_end > end {
-            shelf.archive_end = shelf.confirmed;
+            let (synced, written) = (shelf.synced_end(), shelf.archive.end());
+            let between = ArchivePosition(dice.within(synced.0..=written.0));
+            shelf.archive.reopen(synced, dice.pick(&[synced, between, written]));
         }
     }
 
@@ -232,7 +218,7 @@ impl Disk {
             }
             Task::ReadLog(read) => Done::LogRead(read, self.contents.read(read)),
             Task::Archive(partition, end) => {
-                self.contents.shelf(partition).archive(end);
+                self.contents.shelf(partition).archive.publish(end);
                 Done::Archived(partition, end)
             }
             Task::Checkpoint(partition, file) => {
@@ -240,10 +226,13 @@ impl Disk {
                 self.contents.shelf(partition).store(file);
                 Done::Checkpointed { partition, index }
             }
-            Task::Fetch { partition, file, .. } => match self.contents.shelf(partition).store(file.clone()) {
-                true => Done::Fetched(Box::new(file.load())),
-                false => Done::FetchFailed(partition),
-            },
+            Task::Fetch { partition, offer: Offer { file, archive }, .. } => {
+                let shelf = self.contents.shelf(partition);
+                match shelf.archive.copy(&archive, file.archive_end).is_ok() && shelf.store(file.clone()) {
+                    true => Done::Fetched(Box::new(file.load())),
+                    false => Done::FetchFailed(partition),
+                }
+            }
             Task::Release(partition) => {
                 self.contents.shelves.remove(&partition);
                 Done::Released(partition)
@@ -253,8 +242,9 @@ impl Disk {
     }
 
     /// A copy that stops leaves some of the archive behind, and no checkpoint.
-    fn cut_short(&mut self, partition: PartitionId, file: &CheckpointFile, dice: &mut Dice) {
-        let end = &mut self.contents.shelf(partition).archive_end;
-        end.0 = end.0.max(dice.within(0..=file.archive_end.0));
+    fn cut_short(&mut self, partition: PartitionId, offer: &Offer, dice: &mut Dice) {
+        let reached = ArchivePosition(dice.within(0..=offer.file.archive_end.0));
+        // A peer with another history is refused, and then nothing is left behind.
+        _ = self.contents.shelf(partition).archive.copy(&offer.archive, reached);
     }
 }

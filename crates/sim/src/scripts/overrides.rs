@@ -159,7 +159,7 @@ fn holder_dies_while_its_archive_is_copied(world: &mut World) {
     world.level_out();
     cut_off_site_b(world);
     (0..300).for_each(|_| world.pay_until_settled(A1));
-    let archive_end = |world: &World| world.disk(B1).shelves[&P0].archive_end;
+    let archive_end = |world: &World| world.disk(B1).shelves[&P0].archive.end();
     let (shared, last) = (archive_end(world), world.member(B1).last.index);
     world.require("A's log no longer reaches B's", world.disk(A1).entry(GroupId(0), last + 1).is_none());
     world.hold(|packet| append(packet, A, B) && packet.group() != Some(GroupId(0)));
