@@ -186,7 +186,7 @@ fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span 
         Move::BadDisk => world.restart_on_any_disk(one),
         Move::BadWitnessDisk => world.restart_on_any_disk(W),
         Move::BadDisks => {
-            let nodes = world.dice.pick(&[one | other.into(), one | other.into() | W, site, site | W]);
+            let nodes = world.dice.pick(&[one | other.into(), one | W, site]);
             world.restart_on_any_disk(nodes);
         }
         Move::FailToMount => {

@@ -123,23 +123,24 @@ impl World<'_> {
             // A commit may still rest on a replica that has moved away since.
             let topologies = self.audit.topologies.values();
             let replicas: Nodes = topologies.flat_map(|it| it.replicas(group(partition))).collect();
-            let lost = bad & replicas;
-            // While both sites serve, a commit is on three disks, and at least one is in each site.
-            let keeps_joint_commits = lost.count() <= 2 || (lost & A).is_empty() || (lost & B).is_empty();
-            keeps_joint_commits && Site::BOTH.into_iter().all(|site| self.site_may_lose(site, lost, bad))
+            let lost = bad & (replicas | W);
+            // While both sites serve, a commit is on three disks, at least one in each site, and a term is
+            // on the disks of three voters. The witness may be one of those, and a site has only two.
+            let is_in_one_site = (lost - A).is_empty() || (lost - B).is_empty();
+            (lost.count() <= 2 || is_in_one_site)
+                && Site::BOTH.into_iter().all(|site| self.site_may_lose(site, lost))
         })
     }
 
-    fn site_may_lose(&self, site: Site, lost: Nodes, bad: Nodes) -> bool {
-        let lost_here = (lost & Nodes::of_site(site)).count();
+    /// The limits that follow from the times when a site serves alone, with three voters.
+    fn site_may_lose(&self, site: Site, lost: Nodes) -> bool {
+        let voters_lost = (lost & (Nodes::of_site(site) | W)).count();
         if self.may_hold_grant(site) {
-            // A site that serves alone commits on two disks.
-            return lost_here <= 1;
+            // A commit or a term is then on only two disks.
+            return voters_lost <= 1;
         }
-        // If a site and the witness go back together to a time when the site held the grant, they cannot
-        // tell that from a power failure, and the site serves alone again.
-        let has_held_grant = self.audit.sites_granted.contains(&site);
-        !has_held_grant || lost_here + (bad & W).count() <= 2
+        // If all three go back to such a time, they take it for a power failure and serve alone again.
+        voters_lost <= 2 || !self.audit.sites_granted.contains(&site)
     }
 
     /// The nodes that have yet to make up for a bad disk.
