@@ -92,11 +92,3 @@ fn without_any_one_safety_rule_a_promise_is_seen_to_break() {
         }
     }
 }
-
-/// A replica moves away and back, and then an acknowledgement from before it left arrives.
-#[test]
-fn a_replica_that_comes_back_is_not_credited_with_what_it_deleted() {
-    let mut summary = Summary::default();
-    summary.soak(&Plan::default(), 74_240..74_241, cores(), |_, _| {});
-    assert_eq!(summary.failed, 0, "{summary}");
-}

@@ -141,7 +141,7 @@ mod tests {
 
     fn decision(outcome: Outcome) -> Decision {
         let [debit, credit] = [1, 2].map(|account: u64| account.try_into().unwrap());
-        Decision { transfer: Transfer { id: ID, debit, credit, amount: 5.try_into().unwrap() }, outcome }
+        Decision { transfer: Transfer::new(ID, debit, credit, 5.try_into().unwrap()).unwrap(), outcome }
     }
 
     fn batch(outcome: Outcome) -> ArchiveBatch {
