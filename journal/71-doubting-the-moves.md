@@ -15,7 +15,7 @@ Each passes 50 seeds of 50 with its rule, and fails all 50 without. None of the 
 | The gate does not count the replica that has vacated | A committed entry is left on two disks |
 | A marker from before a replica left does not admit it | It elects a sleeper that lacks committed entries |
 | After an override, a group hears every survivor | Two nodes hold different versions 3 |
-| An acknowledgement from an earlier stay is dropped | The replica never catches up. Seed 74240 still shows that too |
+| An acknowledgement from an earlier stay is dropped | The replica never catches up |
 
 ## Six bugs
 All were found by reading, and then shown by a test before they were fixed. 100,000 random seeds had met none.

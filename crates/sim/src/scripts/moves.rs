@@ -200,6 +200,8 @@ fn random_faults_and_changes_follow_an_override(world: &mut World) {
     lost.iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
     world.start(lost);
     world.reach("the cluster is back to normal", World::is_normal);
+    // The operator is told never to put back a disk from before a declaration of loss.
+    world.machines.iter_mut().for_each(|machine| machine.volumes.clear());
     world.back_up();
     let addition = world.addition().expect("there is room");
     make(world, &addition);
