@@ -40,7 +40,7 @@ packets replayed up to 1 s late. Without the silence 56 of 200 failed, and witho
   leader commits it on X's old word, and the next election loses it.
 - **Learners can be left out.** No census asks a learner, so it may still count a vote that the voter has forgotten:
   a lost entry or two leaders in 100 of 100 aimed runs. It now counts one only after a later round trip with every live
-  peer. Asking learners also works, but then a dead one blocks a restart.
+  peer. Asking learners also works, but then a dead one blocks a restart. ([89](89-comparing-boots.md) has since replaced this rule.)
 - **Any new boot ID means a new boot.** A late packet from an old boot lost an entry in 100 of 100 runs. Taking only
   greater IDs left 94 of 100 stuck. A boot is now accepted only when it echoes a ping sent after the present one was.
 - **The witness can relearn its grant from whoever tells it.** A forgotten grant came back and broke P1 in 100 of 100.

@@ -52,6 +52,8 @@ pub struct Cluster {
     pub fresh: NodeSet,
     /// The stamp of our last ping.
     pub stamp: Stamp,
+    /// How many boots of its peers this process has accepted.
+    pub boots_accepted: u64,
     /// The number of the last round of reads begun in any group. A replica may leave and come back in one boot.
     pub read_round: u64,
     pub effects: Vec<Effect>,
@@ -87,6 +89,7 @@ impl Cluster {
             alive: NodeSet::EMPTY.with(me),
             fresh: NodeSet::EMPTY.with(me),
             stamp: Stamp::ZERO,
+            boots_accepted: 0,
             read_round: 0,
             effects: Vec::new(),
             peers,
@@ -228,12 +231,15 @@ impl Cluster {
     ) {
         self.stamp = self.now.max(self.stamp + Duration::from_nanos(1));
         let (me, reports) = (self.me, Arc::from(&self.reports[..]));
+        let highest = self.topology.nodes().last().map_or(0, |node| node.0.into());
+        let boots: Arc<[u64]> = self.peers[..highest].iter().map(|peer| peer.boot).collect();
         for to in self.topology.nodes().filter(|&node| node != me) {
             let knows = if self.alive.has(to) { self.peer(to).version } else { 0 };
             let ping = Ping {
                 topology: (knows < self.topology.version()).then(|| self.topology.clone()),
                 stamp: self.stamp,
                 echo: self.peer(to).echo(self.now),
+                boots: Arc::clone(&boots),
                 urgent,
                 disk: self.disk,
                 duty: self.own_duty,
@@ -251,6 +257,7 @@ impl Cluster {
         let packet = Packet {
             from_boot: self.boot,
             to_boot: self.peer(to).boot,
+            boots_accepted: self.boots_accepted,
             version: self.topology.version(),
             since: self.since,
             declaration: self.declaration,

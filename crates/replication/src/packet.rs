@@ -23,6 +23,8 @@ pub struct Packet {
     pub(crate) from_boot: u64,
     /// The receiver's boot, as the sender knows it.
     pub(crate) to_boot: u64,
+    /// How many boots of its peers the sender has accepted so far. It stands for the list in `Ping::boots`.
+    pub(crate) boots_accepted: u64,
     /// The version of the sender's topology, and the one that brought the sender in.
     pub(crate) version: u64,
     pub(crate) since: u64,
@@ -44,6 +46,8 @@ pub type Stamp = Duration;
 pub struct Ping {
     pub stamp: Stamp,
     pub echo: Echo,
+    /// The boot that the sender has accepted for each node, in order of ID, or 0 if it has accepted none.
+    pub boots: Arc<[u64]>,
     /// Whether the receiver should act on it before its next tick.
     pub urgent: bool,
     pub disk: DiskHealth,
@@ -107,6 +111,13 @@ pub enum Message {
     },
     /// The leader asks the receiver to campaign at once.
     TakeOver,
+}
+
+impl Message {
+    /// Whether this is an acknowledgement or a vote, which is true only while the sender's disk remembers it.
+    pub fn is_promise(&self) -> bool {
+        matches!(self, Self::Appended { .. } | Self::Vote { trial: false, granted: true, .. })
+    }
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

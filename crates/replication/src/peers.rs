@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::clock::Time;
 use crate::packet::{Echo, Ping, Stamp};
+use crate::topology::{NODES_MAX, NodeId};
 
 #[derive(Default)]
 pub struct Peer {
@@ -17,8 +18,12 @@ pub struct Peer {
     /// The ping to echo, even if its boot is not accepted yet: the boot, the stamp and when it came.
     heard: (u64, Stamp, Time),
     /// The newest of our stamps that it has echoed, and when that news came.
-    pub echoed: Stamp,
+    echoed: Stamp,
     echoed_at: Option<Time>,
+    /// Our last stamp before another node named a boot of this peer that may be later than the accepted one.
+    pub doubted_after: Stamp,
+    /// The count in the packet that brought `ping`.
+    boots_accepted: u64,
     pub round_trip: Duration,
     /// Of its topology, in the last packet.
     pub version: u64,
@@ -51,15 +56,22 @@ impl Peer {
             boot,
             accepted_after: last_stamp,
             heard: self.heard,
+            doubted_after: self.doubted_after,
             version: self.version,
             ..Self::default()
         };
     }
 
-    /// Takes in a ping between the two accepted boots.
-    pub fn take(&mut self, ping: Box<Ping>, echoed: Stamp, now: Time) {
+    /// Takes in a ping between the two accepted boots. Returns the boots that it names for the first time.
+    pub fn take(
+        &mut self,
+        ping: Box<Ping>,
+        echoed: Stamp,
+        boots_accepted: u64,
+        now: Time,
+    ) -> Vec<(NodeId, u64)> {
         if self.ping.as_ref().is_some_and(|newest| newest.stamp >= ping.stamp) {
-            return;
+            return Vec::new();
         }
         if echoed > self.echoed {
             // Falls at once and rises slowly, so that it tells the distance and not the last stall.
@@ -68,7 +80,19 @@ impl Peer {
             self.round_trip = if self.echoed_at.is_some() { sample.min(risen) } else { sample };
             (self.echoed, self.echoed_at) = (echoed, Some(now));
         }
-        self.ping = Some(ping);
+        let before = self.ping.as_ref().map_or(&[][..], |last| &last.boots);
+        let named = (1..=NODES_MAX as u8).map(NodeId).zip(ping.boots.iter().copied());
+        let news =
+            named.filter(|&(node, boot)| boot != 0 && before.get(usize::from(node.0) - 1) != Some(&boot));
+        let news = news.collect();
+        (self.ping, self.boots_accepted) = (Some(ping), boots_accepted);
+        news
+    }
+
+    /// Whether an acknowledgement or a vote may be counted. We must have seen the boots that the peer had
+    /// accepted when it sent it, and the peer must have completed a round trip since its own boot was doubted.
+    pub fn may_be_counted(&self, boots_accepted: u64) -> bool {
+        boots_accepted <= self.boots_accepted && self.echoed > self.doubted_after
     }
 
     pub fn answered_within(&self, wait: Duration, now: Time) -> bool {

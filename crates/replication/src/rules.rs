@@ -20,8 +20,8 @@ pub enum Rule {
     Floor,
     /// A peer's vote and acknowledgements stop counting when it restarts.
     Forget,
-    /// A non-voter counts an answer only after a later round trip with every live member.
-    Confirm,
+    /// They also stop counting when another node has accepted a different boot of that peer.
+    CompareBoots,
     /// A peer's new boot is accepted only when it proves to be the later one.
     BootOrder,
     /// An admitted witness answers a grant that it does not know by reissuing its own above it.
@@ -53,7 +53,7 @@ impl Rule {
         Self::Mute,
         Self::Floor,
         Self::Forget,
-        Self::Confirm,
+        Self::CompareBoots,
         Self::BootOrder,
         Self::Outbid,
         Self::ReadQuorum,

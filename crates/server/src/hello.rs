@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use service::{RELEASE, Versions};
 
 /// Of all that passes between nodes, the entries of the logs included.
-const PROTOCOL: Versions = Versions::only(6);
+const PROTOCOL: Versions = Versions::only(7);
 
 /// The first thing that a node says. Its form never changes, so that any two releases can tell why they
 /// do not fit: three bytes of versions, and a name after its length.

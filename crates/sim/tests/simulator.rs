@@ -61,9 +61,13 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
         }
         Rule::Floor => &["voter_that_lost_an_entry_is_asked_to_vote"],
         Rule::Forget => &["acknowledgement_is_forgotten_before_the_commit"],
-        Rule::Confirm => {
-            &["spare_wins_with_a_forgotten_vote", "spare_commits_with_a_forgotten_acknowledgement"]
-        }
+        Rule::CompareBoots => &[
+            "two_voters_forget_acknowledgements_that_the_leader_has",
+            "two_voters_forget_acknowledgements_that_arrive_late",
+            "voter_and_candidate_forget_an_election",
+            "spare_wins_with_a_forgotten_vote",
+            "spare_commits_with_a_forgotten_acknowledgement",
+        ],
         Rule::BootOrder => &["acknowledgement_of_an_old_boot_arrives_late"],
         Rule::Outbid => &["forgotten_grant_returns"],
         Rule::Retire => &["replaced_witness_runs_on_beside_the_other_site"],

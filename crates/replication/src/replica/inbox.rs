@@ -1,6 +1,4 @@
-//! Which messages a replica listens to, and when it counts them.
-
-use std::collections::VecDeque;
+//! Which messages a replica listens to, and which answers it stops counting.
 
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
@@ -8,54 +6,15 @@ use raft::eraftpb::{self, MessageType};
 use super::Replica;
 use crate::cluster::Cluster;
 use crate::facts::Position;
-use crate::packet::{Append, Message, Stamp};
-use crate::rules::Rule;
+use crate::packet::{Append, Message};
 use crate::topology::NodeId;
 
-const UNCONFIRMED_MAX: usize = 1024;
-
-/// The votes and acknowledgements that a non-voter has yet to count, each with our last stamp before it.
-///
-/// No census asks a non-voter, so it may never hear that the sender has since lost its disk. It counts
-/// an answer only once every member has either completed a later round trip or been forgotten.
-/// Whoever restarts after that finds the answer's effect in its census.
-pub type Unconfirmed = VecDeque<(Stamp, NodeId, u64, Message)>;
-
 impl Replica {
-    pub fn receive(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
-        if !self.admission.is_admitted() || !self.members.all().has(from) {
-            return;
-        }
-        let counts =
-            matches!(message, Message::Appended { .. } | Message::Vote { trial: false, granted: true, .. });
-        if !counts || self.facts.voters.all().has(self.me) || !cluster.tuning.keeps(Rule::Confirm) {
-            self.take(cluster, from, term, message);
-        } else if self.unconfirmed.len() < UNCONFIRMED_MAX {
-            self.unconfirmed.push_back((cluster.stamp, from, term, message));
-        }
-    }
-
-    pub(super) fn count_confirmed_answers(&mut self, cluster: &mut Cluster) {
-        if self.unconfirmed.is_empty() {
-            return;
-        }
-        let others = self.members.all().without(self.me);
-        (others - cluster.alive).iter().for_each(|silent| self.forget(silent));
-        let horizon =
-            (others & cluster.alive).iter().map(|node| cluster.peer(node).echoed).min().unwrap_or_default();
-        while let Some((_, from, term, message)) =
-            self.unconfirmed.pop_front_if(|(stamp, ..)| *stamp < horizon)
-        {
-            self.take(cluster, from, term, message);
-        }
-    }
-
     /// Stops counting a member's acknowledgements and vote, which its disk may have lost.
     pub fn forget(&mut self, node: NodeId) {
         if !self.members.all().has(node) {
             return;
         }
-        self.unconfirmed.retain(|(_, from, ..)| *from != node);
         self.promises.forget(node);
         self.raft.mut_prs().get_mut(node.0.into()).into_iter().for_each(|progress| progress.matched = 0);
         if let Some(leader) = &mut self.leader {
@@ -66,8 +25,11 @@ impl Replica {
         }
     }
 
-    fn take(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
+    pub fn receive(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
         use MessageType::*;
+        if !self.admission.is_admitted() || !self.members.all().has(from) {
+            return;
+        }
         let blank = |msg_type| eraftpb::Message { msg_type, from: from.0.into(), term, ..Default::default() };
         let voting = |msg_type, committed: Position| eraftpb::Message {
             commit: committed.index,

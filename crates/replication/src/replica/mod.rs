@@ -27,7 +27,6 @@ use raft::{Raft, StateRole};
 
 use self::catch_up::CatchUp;
 use self::election::Election;
-use self::inbox::Unconfirmed;
 use self::leader::Leader;
 use self::storage::Storage;
 pub use self::storage::clearing;
@@ -61,7 +60,6 @@ pub struct Replica {
     storage: Storage,
     promises: Promises,
     election: Election,
-    unconfirmed: Unconfirmed,
     catch_up: CatchUp,
     leader: Option<Leader>,
     /// Whether a leader may have something to send.
@@ -99,7 +97,6 @@ impl Replica {
             storage,
             promises: Promises::default(),
             election: Election::default(),
-            unconfirmed: Unconfirmed::default(),
             catch_up,
             leader: None,
             stirred: false,
@@ -205,7 +202,6 @@ impl Replica {
         if !self.admission.is_admitted() {
             return;
         }
-        self.count_confirmed_answers(cluster);
         self.trim_log(cluster);
         if self.leader.is_some() {
             self.lead(cluster);

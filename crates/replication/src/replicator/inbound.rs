@@ -48,10 +48,15 @@ impl Replicator {
             Body::Ping(ping) => {
                 self.should_steer |= ping.urgent || !cluster.alive.has(from);
                 let now = cluster.now;
-                cluster.peer_mut(from).take(ping, echoed, now);
+                let named = cluster.peer_mut(from).take(ping, echoed, packet.boots_accepted, now);
+                named.into_iter().for_each(|(node, boot)| self.compare_boot(node, boot));
             }
             // Across a one-way cut, the old leader would keep its followers' logs uneven.
             Body::Group { .. } if !cluster.alive.has(from) => {}
+            Body::Group { message, .. }
+                if message.is_promise()
+                    && !cluster.peer(from).may_be_counted(packet.boots_accepted)
+                    && cluster.tuning.keeps(Rule::CompareBoots) => {}
             Body::Group { group, term, message } => {
                 if let Some(replica) = self.replicas.get_mut(group) {
                     if !replica.is_of_an_earlier_stay(from, packet.version)
@@ -81,6 +86,7 @@ impl Replicator {
                 return None;
             }
             peer.accept_boot(packet.from_boot, stamp);
+            self.cluster.boots_accepted += 1;
             self.should_ping = true;
             if forgets {
                 self.replicas.iter_mut().for_each(|replica| replica.forget(from));
@@ -88,6 +94,20 @@ impl Replicator {
             }
         }
         Some(echoed)
+    }
+
+    /// A peer has accepted this boot of `node`. If we know another, we stop counting `node`'s answers.
+    ///
+    /// Otherwise a committed entry could be lost: `node` acknowledges it and loses its disk, the peer tells
+    /// the new boot that it has no such entry, and only then acknowledges it too. The two answers would make
+    /// a quorum that the new boot never learns of. Votes could elect two leaders of one term in the same way.
+    /// Boots are random numbers, so only a later round trip can show that ours is still the one that runs.
+    fn compare_boot(&mut self, node: NodeId, boot: u64) {
+        let cluster = &mut self.cluster;
+        if boot != cluster.peer(node).boot && cluster.tuning.keeps(Rule::CompareBoots) {
+            cluster.peer_mut(node).doubted_after = cluster.stamp;
+            self.replicas.iter_mut().for_each(|replica| replica.forget(node));
+        }
     }
 
     fn learn_grant(&mut self, heard: Grant) {

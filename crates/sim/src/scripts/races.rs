@@ -20,6 +20,9 @@ scripts![
     voter_that_lost_an_entry_is_asked_to_vote,
     acknowledgement_is_forgotten_before_the_commit,
     acknowledgement_of_an_old_boot_arrives_late,
+    two_voters_forget_acknowledgements_that_the_leader_has,
+    two_voters_forget_acknowledgements_that_arrive_late,
+    voter_and_candidate_forget_an_election,
     read_at_a_leader_that_slept,
     read_at_the_losing_site,
     read_confirmed_by_a_witness_that_forgot,
@@ -139,6 +142,87 @@ fn a2_acknowledges_and_forgets(world: &mut World, hold: fn(&Envelope) -> bool) {
         last_on_disk(world, A1).min(last_on_disk(world, B1)) > before
     });
     world.wait(5..=10);
+}
+
+fn two_voters_forget_acknowledgements_that_the_leader_has(world: &mut World) {
+    two_voters_acknowledge_and_forget(world, false);
+}
+
+fn two_voters_forget_acknowledgements_that_arrive_late(world: &mut World) {
+    two_voters_acknowledge_and_forget(world, true);
+}
+
+/// a2 and b1 acknowledge a transfer and lose it. b2 reports to their new boots, and only then acknowledges it.
+/// The leader's own disk hangs, so it has three acknowledgements of an entry that no census finds.
+fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
+    let pair = A2 | B1;
+    world.level_out();
+    let before = last_on_disk(world, A1);
+    world.hang_disk(A1.id(), FOR_EVER);
+    world.hold(move |packet| raft(packet, A1, ALL - pair) || are_late && raft(packet, pair, A1));
+    world.pay(B3);
+    world.reach("a2 and b1 have the entry", |world| {
+        last_on_disk(world, A2).min(last_on_disk(world, B1)) > before
+    });
+    world.wait(5..=6);
+
+    // In half of the runs, b2's acknowledgement is all that the leader hears from those who know the new boots.
+    let muffled = if world.dice.percent(50) { ALL } else { pair };
+    let hides_restarts = move |packet: &Envelope| {
+        raft(packet, A1, ALL) || packet.goes(muffled, A1) && packet.kind() == Some(PacketKind::Ping)
+    };
+    world.hold(hides_restarts);
+    world.restart_on_bad_disk(pair);
+    world.wait(60..=70);
+    world.hold(move |packet| hides_restarts(packet) || packet.goes(B2, pair));
+    world.release(|packet| append(packet, A1, B2));
+    world.wait(8..=10);
+    world.require("b2 has the entry", last_on_disk(world, B2) > before);
+    let late = world.release(|packet| raft(packet, pair, A1));
+    world.require("the old boots' acknowledgements arrive as planned", (late > 0) == are_late);
+    world.wait(1..=2);
+
+    world.hold(move |packet| raft(packet, A1 | B2, ALL) || packet.goes(B2, pair));
+    world.reach("both are admitted", |world| world.member(A2).admitted && world.member(B1).admitted);
+    let floor = world.member(A2).floor.max(world.member(B1).floor);
+    world.require(
+        "a1 leads, and their floors are below the entry",
+        world.member(A1).leads && floor.index <= before,
+    );
+    world.hang_disk(A1.id(), ms(0));
+    world.wait(20..=30);
+    world.cut(A1 | B2, ALL);
+    world.wait(1500..=1600);
+    world.resume();
+}
+
+/// a2 votes for b1 and forgets it. The witness reports to the new boot, and only then votes for b1 too.
+/// b1 then loses its own disk, so a2 never learns of that term, and votes in it again.
+fn voter_and_candidate_forget_an_election(world: &mut World) {
+    world.level_out();
+    world.campaign(B1, P0);
+    world.reach("b1 is a candidate", |world| world.member(B1).candidate);
+    let term = world.member(B1).term;
+    world.hold(|packet| raft(packet, B1, ALL - A2) || raft(packet, A1, ALL - B2));
+    world.reach("a2 votes for b1", |world| world.member(A2).vote == Some(B1.id()));
+    world.wait(3..=4);
+
+    let hides_the_term = |packet: &Envelope| raft(packet, B1, ALL) || raft(packet, A1, ALL - B2);
+    world.hold(move |packet| hides_the_term(packet) || packet.goes(A2 | B1, A2 | B1));
+    world.restart_on_bad_disk(A2);
+    world.wait(45..=50);
+    world.hold(move |packet| {
+        hides_the_term(packet) || packet.goes(A2 | B1 | W, A2 | B1) && !raft(packet, W, B1)
+    });
+    world.release(|packet| raft(packet, B1, W));
+    world.wait(12..=13);
+    world.require("the witness votes for b1", world.member(W).vote == Some(B1.id()));
+
+    world.hold(move |packet| hides_the_term(packet) || packet.goes(W, A2 | B1));
+    world.restart_on_bad_disk(B1);
+    world.reach("a2 is admitted again", |world| world.member(A2).admitted);
+    world.require("a2 does not know of b1's term", world.member(A2).term < term);
+    elect_b2_if_it_may(world);
 }
 
 fn elect_b2_if_it_may(world: &mut World) {
