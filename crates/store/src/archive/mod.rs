@@ -151,9 +151,9 @@ impl Archive {
                 Ok((Record::Decided(decision), _)) if decision.transfer.id == id => {
                     return Finding::Decided(decision);
                 }
-                // Another ID has the same hash.
-                Ok((Record::Decided(_), _)) => continue,
-                Ok(_) => self.index.condemn(&damage("an ID leads to a record that is no decision")),
+                Ok((Record::Decided(other), _)) if self.index.collides(id, other.transfer.id) => continue,
+                // The index does not describe this archive, so its "absent" could let an ID settle twice.
+                Ok(_) => self.index.condemn(&damage("an ID leads to a record that is not its decision")),
                 Err(_) => self.note_damage(at),
             }
             return Finding::Unreadable;

@@ -115,6 +115,29 @@ fn no_flipped_bit_in_the_index_makes_an_id_absent() {
 }
 
 #[test]
+fn an_index_that_leads_to_the_decisions_of_other_ids_is_rebuilt() {
+    // The two archives have their decisions at the same positions, under different IDs.
+    let [(mut machine, ours), (stranger, theirs)] = [false, true].map(|counting_ids| {
+        let (mut machine, mut books, _) = Machine::with_history(1);
+        books.counting_ids = counting_ids;
+        let decisions = machine.settle(&mut books, MANY);
+        wait_for_a_run(&machine);
+        machine.checkpoint(&books, 20);
+        machine.crash();
+        (machine, decisions)
+    });
+    assert_eq!(ours[0].1, theirs[0].1);
+    fs::remove_dir_all(machine.path("index")).unwrap();
+    fs::rename(stranger.path("index"), machine.path("index")).unwrap();
+
+    machine.start();
+    assert_eq!(machine.look_up([theirs[0].0.transfer.id]), [Finding::Unreadable]);
+    let (first, _) = ours[0];
+    wait_until("the index is rebuilt", || machine.look_up([first.transfer.id]) == [Finding::Decided(first)]);
+    machine.expect_to_recall(&sample(&ours, 101));
+}
+
+#[test]
 fn a_damaged_decision_is_unreadable_until_a_peer_repairs_it() {
     let ((machine, _, decisions), (peer, ..)) = (Machine::with_history(5_000), Machine::with_history(5_000));
     let (damaged, at) = decisions[4_000];

@@ -97,6 +97,12 @@ impl Index {
         Some(Leads { positions: positions.inspect_err(|error| self.condemn(error)).ok()?, through })
     }
 
+    /// Whether two IDs have the same hash, so that a search for one rightly leads to the other.
+    pub fn collides(&self, one: TransferId, other: TransferId) -> bool {
+        let runs = self.runs.read();
+        runs.hash(one) == runs.hash(other)
+    }
+
     /// A position below which the ID is not decided, if it is not recent and `is_not_stored` is sure.
     pub fn rule_out(
         &self,

@@ -190,7 +190,7 @@ impl Runs {
     }
 
     /// Keyed, since members choose their IDs and could otherwise crowd one page.
-    fn hash(&self, id: TransferId) -> u64 {
+    pub fn hash(&self, id: TransferId) -> u64 {
         SipHasher13::new_with_keys(self.key[0], self.key[1]).hash(&id.0.to_le_bytes())
     }
 }
