@@ -1,8 +1,9 @@
 //! Sending the log to the other data replicas.
 //!
 //! Voters get each entry at once, before the leader's own sync and without waiting for earlier answers.
-//! Learners get one append a tick. What is already committed is catching up, and is rationed so that
-//! live traffic keeps its latency. The ration includes the log's growth, so catching up always ends.
+//! So does the site without the grant. Other learners get one append a tick. What is already committed is
+//! catching up, and is rationed so that live traffic keeps its latency. The ration includes the log's growth,
+//! so catching up always ends.
 //! Invariant: a follower never has much more than `IN_FLIGHT_BYTES_MAX` unanswered.
 
 use std::collections::VecDeque;
@@ -177,7 +178,10 @@ impl Replica {
             if !leader.listening.has(feed.node) {
                 continue;
             }
-            let due = tick || leader.hurried || self.facts.voters.all().has(feed.node);
+            // The site without the grant may have to go on from what it has, if the holder is destroyed. Fed on
+            // each leader's own tick, it could get a credit in one log before the debit in another.
+            let is_eager = self.facts.voters.all().has(feed.node) || cluster.is_excluded(feed.node);
+            let due = tick || leader.hurried || is_eager;
             let has_room = || {
                 cluster.report(feed.node, self.group).is_some_and(|report| report.backlog != Backlog::Full)
             };

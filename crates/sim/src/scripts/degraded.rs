@@ -1,8 +1,13 @@
 //! One site serves alone, and then something else fails.
 
 use ledger::PartitionId;
+use replication::Site;
 
 use super::scripts;
+use super::stage::P0;
+use crate::audit::group;
+use crate::dice::ms;
+use crate::failure::check;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -18,6 +23,9 @@ scripts![
     holder_dies,
     holder_dies_before_it_uses_the_grant,
     holder_dies_and_the_other_site_insists,
+    holder_dies_while_the_other_site_is_evicted,
+    holder_dies_in_the_hold_down,
+    returning_site_catches_up_at_its_ration,
     holders_leader_dies_as_the_link_returns,
     power_fails_in_the_only_site,
     power_fails_in_the_only_site_and_at_the_witness,
@@ -155,6 +163,59 @@ fn holder_dies_and_the_other_site_insists(world: &mut World) {
         world.wait(100..=120);
     }
     world.expect_refusal_at(B);
+}
+
+fn holder_dies_while_the_other_site_is_evicted(world: &mut World) {
+    world.evict(Site::B);
+    world.expect_voters(A);
+    lose_the_holder_under_load(world);
+}
+
+/// Site B is back and level, and has yet to vote again.
+fn holder_dies_in_the_hold_down(world: &mut World) {
+    cut_off_site_b(world);
+    world.mend();
+    lose_the_holder_under_load(world);
+}
+
+/// Each entry leaves for site B before it commits. So B has all that was committed, once the last packets
+/// have arrived, and none of its logs holds an effect whose cause another lacks.
+fn lose_the_holder_under_load(world: &mut World) {
+    world.wait(700..=800);
+    world.setup.request_gap = ms(1);
+    world.wait(200..=300);
+    world.require("site A votes alone", world.voters(P0) == Some(A & world.setup.nodes));
+    world.kill(A);
+    world.setup.request_gap = ms(20);
+    world.wait(20..=30);
+    for partition in world.partitions() {
+        let committed = world.audit.truth(partition).last_index();
+        for node in (world.holders(partition) & B).iter() {
+            let last = world.disk(node.into()).last_index(group(partition));
+            check!(last >= committed, "p{}: site B has {last} of {committed} committed entries", partition.0);
+        }
+    }
+}
+
+/// Site B is sent new entries at once, but that must not let what it has missed flood the link.
+fn returning_site_catches_up_at_its_ration(world: &mut World) {
+    let tuning = &mut world.setup.tuning.replication;
+    // No entry weighs less than 64 bytes, so this is at most one entry in each tick of 10 ms.
+    (tuning.catch_up_bytes_per_s, tuning.retain_absent_bytes) = (6400, 1 << 20);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    cut_off_site_b(world);
+    (0..200).for_each(|_| world.pay_until_settled(A1));
+    world.stop_load();
+    world.settle();
+    let before = world.member(B1).last.index;
+    world.mend();
+    world.reach("b1 begins to catch up", |world| world.member(B1).last.index > before);
+    world.run(ms(500));
+    let sent = world.member(B1).last.index - before;
+    check!(sent <= 60, "b1 was sent {sent} entries in 50 ticks");
+    world.start_load();
+    world.expect("b1 catches up under load", |world| world.member(B1).last == world.member(A1).last);
 }
 
 fn holders_leader_dies_as_the_link_returns(world: &mut World) {
