@@ -1,5 +1,7 @@
 # 17 The override
 
+**Status:** replaced by [87](87-recovery-founds-a-new-ledger.md).
+
 ## The problem
 Three cases wait for a node however long it takes: a voter that stays down after a power loss, a holder of the grant
 that dies, and a lost quorum. Each wait protects something that only the absent node may know. When the machine has

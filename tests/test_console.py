@@ -205,7 +205,7 @@ def test_without_the_key_there_is_nothing_and_with_it_no_money_moves(browser, la
             assert status_of(link, "GET", "/v1/accounts/1", key=key) == 401
             assert status_of(link, "PUT", "/console/lab/a", {"broken": True}, key) == 401
         assert status_of(link, "GET", "/console/views", key=link[2]) == 200
-        for path in ["/v1/transfers", "/v1/transfers/batch", "/v1/cutoffs", "/v1/changes", "/v1/losses"]:
+        for path in ["/v1/transfers", "/v1/transfers/batch", "/v1/cutoffs", "/v1/changes", "/v1/machines"]:
             assert status_of(link, "POST", path, TRANSFER, link[2]) in (404, 405)
 
         page.goto(link[0])

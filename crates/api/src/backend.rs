@@ -155,11 +155,9 @@ impl Session {
         let weight = match call {
             Call::Transfer(_) | Call::Balance(_) | Call::Lookup(_) => 1,
             Call::Feed(_) | Call::Statement(_) | Call::Status | Call::Cutoff(_) => 16,
-            Call::OpenAccounts(..)
-            | Call::DeclareLost(_)
-            | Call::ChangeMachines(_)
-            | Call::Order(_)
-            | Call::Audit { .. } => self.operator.map(|_| 256).ok_or(Reply::Forbidden)?,
+            Call::OpenAccounts(..) | Call::ChangeMachines(_) | Call::Order(_) | Call::Audit { .. } => {
+                self.operator.map(|_| 256).ok_or(Reply::Forbidden)?
+            }
         };
         let kind = if matches!(call, Call::Transfer(_)) { Kind::Transfer } else { Kind::Read };
         self.allowance.admit(kind, weight).map_err(Reply::Retry)

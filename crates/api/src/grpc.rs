@@ -76,10 +76,6 @@ impl Ledger for Session {
         unary(self, call::Kind::Openings(request.into_inner())).await
     }
 
-    async fn declare_lost(&self, request: Request<proto::Loss>) -> Unary {
-        unary(self, call::Kind::Loss(request.into_inner())).await
-    }
-
     async fn change_machines(&self, request: Request<proto::MachineChange>) -> Unary {
         unary(self, call::Kind::MachineChange(request.into_inner())).await
     }

@@ -62,10 +62,6 @@ impl Problem {
         Self::new(Class::NotFound, "unknown_cutoff", "no such cut-off has been taken")
     }
 
-    pub fn loss_refused(why: String) -> Self {
-        Self::new(Class::Conflict, "loss_refused", why)
-    }
-
     pub fn machines_refused(why: Box<str>) -> Self {
         Self::new(Class::Conflict, "machines_refused", why)
     }
@@ -98,7 +94,7 @@ impl From<BadCursor> for Problem {
                 "this cursor was not given out for this query; use a page's `next` unchanged",
             ),
             BadCursor::Lost => {
-                let message = "an override, or a restore from a backup, has given up this cursor's place; go \
+                let message = "a recovery, or a restore from a backup, has given up this cursor's place; go \
                                back to an earlier cursor, and reconcile";
                 Self::new(Class::Conflict, "cursor_lost", message)
             }
@@ -114,7 +110,6 @@ impl From<RetryReason> for Problem {
             RetryReason::NoQuorum => "no_quorum",
             RetryReason::OutcomeUnknown => "outcome_unknown",
             RetryReason::Witness => "witness",
-            RetryReason::DeclaredLost => "declared_lost",
             RetryReason::Draining => "draining",
             RetryReason::RateLimited => "rate_limited",
         };

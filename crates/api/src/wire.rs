@@ -8,7 +8,7 @@ use ledger::{
     Account, AccountStatus, Action, Balance, DeclineReason, Epoch, Invalid, Opening, OpeningResult, Order,
     Outcome, Refusal, Transfer, TransferId,
 };
-use service::{Call, Loss, LossAnswer, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
+use service::{Call, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
 
 pub use self::pages::statement_query;
 use crate::Problem;
@@ -26,9 +26,6 @@ pub fn encode_call(call: &Call) -> call::Kind {
             call::Kind::Openings(proto::Openings { openings: openings.iter().map(encode_opening).collect() })
         }
         Call::Status => call::Kind::Status(proto::StatusQuery {}),
-        Call::DeclareLost(loss) => {
-            call::Kind::Loss(proto::Loss { nodes: loss.nodes.clone(), confirmed_epoch: loss.confirmed_epoch })
-        }
         Call::ChangeMachines(change) => call::Kind::MachineChange(proto::MachineChange {
             json: serde_json::to_string(change).expect("a change is plain data"),
         }),
@@ -50,9 +47,6 @@ pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             call::Kind::Feed(query) => Call::Feed(pages::decode_feed_query(query)?),
             call::Kind::Statement(query) => pages::decode_statement_query(query)?,
             call::Kind::Status(_) => Call::Status,
-            call::Kind::Loss(proto::Loss { nodes, confirmed_epoch }) => {
-                Call::DeclareLost(Loss { nodes, confirmed_epoch })
-            }
             call::Kind::MachineChange(change) => machine_change(change.json.as_bytes())?,
             call::Kind::TakeCutoff(order) => {
                 Call::Order(Order::new(decode_id(&order.id)?, Action::CutOff).into())
@@ -144,13 +138,6 @@ pub(crate) fn encode_reply(reply: Reply) -> reply::Kind {
         Reply::Status(status) => {
             reply::Kind::StatusJson(serde_json::to_string(&status).expect("a status is plain data"))
         }
-        Reply::Loss(answer) => match *answer {
-            LossAnswer::Assessed { stakes, grant_epoch } => {
-                reply::Kind::LossAssessed(proto::LossAssessed { stakes, grant_epoch })
-            }
-            LossAnswer::Declared => reply::Kind::LossDeclared(proto::LossDeclared {}),
-            LossAnswer::Refused(why) => reply::Kind::LossRefused(Problem::loss_refused(why).into()),
-        },
         Reply::MachinesChanged(status) => {
             reply::Kind::MachinesChanged(serde_json::to_string(&status).expect("a status is plain data"))
         }
@@ -197,11 +184,6 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
             Reply::Opened(opened.effects.into_iter().map(Numbered::of).collect::<Option<_>>()?)
         }
         reply::Kind::StatusJson(json) => Reply::Status(serde_json::from_str(&json).ok()?),
-        reply::Kind::LossAssessed(proto::LossAssessed { stakes, grant_epoch }) => {
-            Reply::Loss(LossAnswer::Assessed { stakes, grant_epoch }.into())
-        }
-        reply::Kind::LossDeclared(_) => Reply::Loss(LossAnswer::Declared.into()),
-        reply::Kind::LossRefused(why) => Reply::Loss(LossAnswer::Refused(why.message).into()),
         reply::Kind::MachinesChanged(json) => Reply::MachinesChanged(serde_json::from_str(&json).ok()?),
         reply::Kind::MachinesRefused(why) => Reply::MachinesRefused(why.message.into()),
         reply::Kind::Changed(proto::Changed { replayed, refusal }) => {
@@ -256,4 +238,4 @@ numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
 numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow);
 numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict);
 numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow);
-numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, DeclaredLost, RateLimited, Draining);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining);

@@ -4,12 +4,11 @@
 //! operators' certificates too. Old nodes are kept out twice over: the cluster has a new ID, which peers and data
 //! folders are held to, and their certificates are revoked in it.
 
-use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use cluster::{Amendment, Cluster, Identity, Loss, NodePlan, PolicyFile, Predecessor, Site, Stamp};
-use ledger::{Life, Partition};
+use ledger::Partition;
 use server::Seedbed;
 
 use crate::archive::Archive;
@@ -58,8 +57,6 @@ impl Checked {
             ensure!(nodes.iter().any(|node| node.name == *name), "there is no node {name} to fill");
         }
         predecessor.map_or(Ok(()), |it| self.manifest.ensure_is_of(it))?;
-        let life = Life(rand::random::<NonZeroU32>());
-        self.ledgers.iter_mut().for_each(|ledger| ledger.begin_life(life));
 
         let loss = Loss::since(humantime::parse_rfc3339(&self.manifest.begun_at)?);
         let origin = Predecessor { ledger: self.manifest.cluster, loss };

@@ -1,7 +1,7 @@
 //! Takes a backup from a running cluster: first the cut, and then, at leisure, the records below it.
 //!
 //! Invariant: a backup is finished only if its records, with those of the backups that it builds on, have the
-//! digests in its snapshots. So it never joins two histories, as after an override or a restore it could.
+//! digests in its snapshots. So it never joins two histories, as after a recovery or a restore it could.
 
 use std::io::{Seek, SeekFrom, Write};
 use std::num::NonZeroU64;

@@ -85,7 +85,6 @@ fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
         draining: false,
         topology_version: 0,
         moving: false,
-        declared_lost: Vec::new(),
         waiting_for: cluster.data_nodes().zip(troubles).map(awaited).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         partitions: (0..cluster.partitions.get()).map(partition).collect(),

@@ -85,6 +85,11 @@ impl Cluster {
         self.file.parent().unwrap_or(&self.file)
     }
 
+    /// Where a recovery keeps this file as it was under an earlier ledger ID.
+    pub fn file_of_earlier_ledger(&self, ledger: Uuid) -> PathBuf {
+        self.file.with_extension(format!("{ledger}.json"))
+    }
+
     pub fn node(&self, name: &str) -> Result<&Node, Error> {
         self.nodes.iter().find(|node| node.name == name).ok_or_else(|| Error::UnknownNode {
             name: name.to_owned(),

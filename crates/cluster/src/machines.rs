@@ -12,7 +12,10 @@ impl Cluster {
     /// A machine that is here already keeps its entry, and a replacement keeps the paths.
     pub fn follow(&mut self, status: &Status) -> Result<(), Error> {
         if status.topology_version > self.topology_version {
-            let nodes = status.nodes.iter().map(|node| self.entry_for(node)).collect::<Result<_, _>>()?;
+            // After a recovery, a machine that this file no longer lists may have to be removed a second time.
+            let is_gone = |node: &&NodeStatus| node.machine.leaving && self.node(&node.name).is_err();
+            let nodes = status.nodes.iter().filter(|node| !is_gone(node)).map(|node| self.entry_for(node));
+            let nodes = nodes.collect::<Result<_, _>>()?;
             let next = Self { nodes, topology_version: status.topology_version, ..self.clone() };
             *self = check_layout(&next).map(|()| next)?;
         }

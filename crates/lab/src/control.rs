@@ -100,8 +100,8 @@ impl Lab {
                 let machine = node.name.parse()?;
                 if target.includes(machine) && !state.processes.get(&machine).is_some_and(Process::is_running)
                 {
-                    let process =
-                        self.spawn(self.node_command(machine, state, &self.cluster_file()), &machine.name())?;
+                    let file = own_cluster_file(&before, node);
+                    let process = self.spawn(self.node_command(machine, state, &file), &machine.name())?;
                     node.pid = Some(process.pid);
                     state.processes.insert(machine, process);
                 }
@@ -242,6 +242,14 @@ impl Lab {
         let last_words = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
         anyhow!("{name} has stopped. {} ends:\n    {last_words}", self.log_file(name).display())
     }
+}
+
+/// A real machine that a recovery gave up still has the cluster file of the old ledger, and starts with that.
+fn own_cluster_file(cluster: &Cluster, node: &cluster::Node) -> PathBuf {
+    let identity = fs::read_to_string(node.data.join("identity")).unwrap_or_default();
+    let ledger = identity.lines().find_map(|line| line.strip_prefix("cluster ")?.parse().ok());
+    let earlier = ledger.map(|ledger| cluster.file_of_earlier_ledger(ledger));
+    earlier.filter(|file| file.exists()).unwrap_or_else(|| cluster.file.clone())
 }
 
 /// Stops them all before any dies, so that none outlives another long enough to react.

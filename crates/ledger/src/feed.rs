@@ -48,7 +48,7 @@ impl FeedPlace {
     }
 }
 
-/// A checksum of all of a feed's postings so far. If an override replaces any that a reader has passed, the
+/// A checksum of all of a feed's postings so far. If a recovery replaces any that a reader has passed, the
 /// count alone would hide a gap, and so might the last of them, which can come about again.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct FeedMark([u8; 4]);

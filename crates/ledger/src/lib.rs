@@ -75,7 +75,7 @@ pub use read::Reads;
 pub use reading::{Excerpt, Movement, Reading};
 pub use record::{ArchiveBatch, ArchiveDigest, ArchivePosition, DamagedRecord, Posting, Record};
 pub use register::Register;
-pub use revival::{BadCut, Life, Revival};
+pub use revival::{BadCut, Revival};
 pub use sketch::{Sketch, Suspects};
 pub use snapshot::{CutTag, Snapshot};
 pub use statement::{Period, Rest, StatementExcerpt, StatementPlace, StatementRequest};

@@ -23,7 +23,7 @@ use crate::post::Post;
 use crate::shortcuts::Shortcuts;
 use crate::snapshot::Cut;
 use crate::{
-    AccountId, ArchiveBatch, ArchiveDigest, Command, Decision, DeclineReason, Event, Expected, IdState, Life,
+    AccountId, ArchiveBatch, ArchiveDigest, Command, Decision, DeclineReason, Event, Expected, IdState,
     MemberId, Outcome, PartitionId, Placement, Prior, Record, Register, Request, Ruling, Sample, Snapshot,
     Transfer, TransferId,
 };
@@ -57,7 +57,6 @@ pub(crate) struct State {
     pub register: Register,
     pub inspection: Inspection,
     pub cut: Cut,
-    pub life: Option<Life>,
 }
 
 impl Partition {
@@ -84,7 +83,6 @@ impl Partition {
             register: Register::default(),
             inspection: Inspection::default(),
             cut: Cut::default(),
-            life: None,
         };
         Self {
             accounts: AccountTable::from_pages(Vec::new()),

@@ -38,7 +38,7 @@ pub enum Reading {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Excerpt {
     Feed(FeedExcerpt),
-    /// The reader's place is not in this history: an override or a restore has given it up.
+    /// The reader's place is not in this history: a recovery or a restore has given it up.
     PlaceLost,
     Statement(StatementExcerpt),
 }
@@ -61,7 +61,6 @@ impl Reading {
     pub fn run(self, record_at: &mut impl FnMut(ArchivePosition) -> Option<Record>) -> Option<Excerpt> {
         match self {
             Self::Feed(reading) => reading.run(record_at),
-            Self::Statement(reading) if reading.is_lost => Some(Excerpt::PlaceLost),
             Self::Statement(reading) => reading.run(record_at).map(Excerpt::Statement),
         }
     }

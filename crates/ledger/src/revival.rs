@@ -5,10 +5,6 @@
 //! Operators' orders are carried through, since some partitions may have obeyed them already.
 //! Invariant: every decision in the result is one that the ledger had made, and nothing is in flight.
 
-use std::num::NonZeroU32;
-
-use serde::{Deserialize, Serialize};
-
 use crate::account_table::{AccountTable, Row};
 use crate::command::Message;
 use crate::join::Join;
@@ -17,11 +13,6 @@ use crate::{
     AccountId, ArchiveBatch, ArchiveDigest, ArchivePosition, Channel, Command, DamagedRecord, Partition,
     PartitionId, Record, Snapshot,
 };
-
-/// Tells a restored ledger from the one that was backed up, and from any other restore of it. A statement's
-/// place carries it, since the two share their past and not their future. A ledger that was never restored has none.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Life(pub NonZeroU32);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum BadCut {
@@ -115,10 +106,6 @@ impl Partition {
         all.iter_mut().for_each(Self::release_the_rest);
         while deliver(all) {}
         all.iter().all(|partition| partition.work_in_flight() == 0).then_some(()).ok_or(BadCut::Endless)
-    }
-
-    pub fn begin_life(&mut self, life: Life) {
-        self.state.life = Some(life);
     }
 
     /// Parked debits too, or they would vote as the others end.

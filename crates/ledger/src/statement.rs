@@ -8,9 +8,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::account_table::Row;
-use crate::{
-    AccountId, ArchivePosition, Balance, Epoch, Life, MemberId, Movement, Partition, Posting, Record,
-};
+use crate::{AccountId, ArchivePosition, Balance, Epoch, MemberId, Movement, Partition, Posting, Record};
 
 /// The most records that one page visits, which bounds how long it keeps a disk.
 const STEPS_MAX: usize = 4096;
@@ -27,8 +25,6 @@ pub struct Period {
 pub struct StatementPlace {
     at: ArchivePosition,
     stage: Stage,
-    /// In any other, the position means nothing.
-    life: Option<Life>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -70,7 +66,6 @@ pub struct StatementReading {
     pub(crate) member: MemberId,
     request: StatementRequest,
     place: StatementPlace,
-    pub(crate) is_lost: bool,
 }
 
 impl Partition {
@@ -78,11 +73,10 @@ impl Partition {
     pub fn plan_statement(&self, request: StatementRequest) -> Option<StatementReading> {
         let Period { after, through } = request.period;
         let Row { member, last_record: at, .. } = *self.accounts.get(request.account)?;
-        let first =
-            StatementPlace { at, stage: Stage::Seeking { late: 0, newest: None }, life: self.state.life };
+        let first = StatementPlace { at, stage: Stage::Seeking { late: 0, newest: None } };
         let place = request.from.unwrap_or(first);
         let is_complete = after.max(through.unwrap_or_default()) <= self.closed_epoch();
-        is_complete.then(|| StatementReading { member, request, place, is_lost: place.life != first.life })
+        is_complete.then_some(StatementReading { member, request, place })
     }
 }
 
@@ -123,7 +117,7 @@ enum Step {
 impl StatementPlace {
     fn pass(self, posting: Posting, period: Period) -> Step {
         let movement = Movement::from(posting);
-        let on = |stage, shown| Step::On(Self { at: posting.previous, stage, ..self }, shown);
+        let on = |stage, shown| Step::On(Self { at: posting.previous, stage }, shown);
         match self.stage {
             _ if period.through.is_some_and(|through| movement.cutoff > through) => Step::On(
                 Self { at: ArchivePosition(posting.previous.0.saturating_sub(posting.shortcut)), ..self },
@@ -147,7 +141,7 @@ impl StatementPlace {
         match self.stage {
             Stage::Seeking { late, newest } => {
                 let closing = Stage::Listing(Balance(balance.0.wrapping_add(late)));
-                Step::On(Self { at: newest.unwrap_or(self.at), stage: closing, ..self }, None)
+                Step::On(Self { at: newest.unwrap_or(self.at), stage: closing }, None)
             }
             Stage::Listing(opening) => Step::End(opening),
         }

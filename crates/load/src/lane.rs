@@ -191,12 +191,9 @@ impl Lane {
         let Some(flight) = place.and_then(Option::take) else { return };
         let answer = Answer::from(reply);
         match answer {
-            Answer::Retry(
-                RetryReason::NoQuorum
-                | RetryReason::OtherSiteServes
-                | RetryReason::DeclaredLost
-                | RetryReason::Draining,
-            ) => self.lines.shun(flight.node),
+            Answer::Retry(RetryReason::NoQuorum | RetryReason::OtherSiteServes | RetryReason::Draining) => {
+                self.lines.shun(flight.node)
+            }
             Answer::Decided { replayed: false, .. } | Answer::Account(_) => self.lines.trust(flight.node, at),
             _ => {}
         }

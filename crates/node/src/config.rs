@@ -8,6 +8,8 @@ use crate::{Tuning, group};
 #[derive(Clone, Debug)]
 pub struct Config {
     pub me: NodeId,
+    /// It changes with each recovery or restore.
+    pub ledger_id: u128,
     /// The witness makes no use of the key.
     pub placement: Placement,
     pub tuning: Tuning,

@@ -18,7 +18,6 @@ mod entry;
 mod gateway;
 mod latecomers;
 mod leader;
-mod loss;
 mod mail;
 mod message;
 mod node;

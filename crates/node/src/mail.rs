@@ -8,13 +8,12 @@ use ledger::{Origin, PartitionId, Reading};
 use replication::{NodeId, Route};
 
 use crate::disk::{ArchiveRead, Job, Lookup};
-use crate::message::{Answer, Era, Question, Work, gateway_of};
+use crate::message::{Answer, Question, Work, gateway_of};
 use crate::{Effect, Message, Time};
 
 pub(crate) struct Mail {
     pub me: NodeId,
     pub now: Time,
-    pub era: Era,
     /// For each partition.
     pub routes: Vec<Route>,
     /// For each partition, the closest replica that is level with its log.
@@ -31,7 +30,6 @@ impl Mail {
         Self {
             me,
             now,
-            era: Era::default(),
             routes: vec![Route::Pending; partitions],
             nearest: vec![None; partitions],
             local: VecDeque::new(),
@@ -51,7 +49,7 @@ impl Mail {
     /// Dropped if there is no leader. Every sender starts again when a route changes.
     pub fn work(&mut self, partition: PartitionId, work: Work) {
         if let Some(leader) = self.leader(partition) {
-            self.send(leader, Message::Work(self.era, partition, work));
+            self.send(leader, Message::Work(partition, work));
         }
     }
 
@@ -62,7 +60,7 @@ impl Mail {
     }
 
     pub fn answer(&mut self, origin: Origin, answer: Answer) {
-        self.send(gateway_of(origin), Message::Answer(self.era, origin, answer));
+        self.send(gateway_of(origin), Message::Answer(origin, answer));
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

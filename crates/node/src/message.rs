@@ -17,17 +17,12 @@ pub enum Message {
     /// For any replica of the partition.
     Ask(PartitionId, Origin, Question),
     /// For the partition's leader.
-    Work(Era, PartitionId, Work),
+    Work(PartitionId, Work),
     /// For the gateway that the origin names.
-    Answer(Era, Origin, Answer),
+    Answer(Origin, Answer),
     /// How far the sender has come in copying checkpoints, for `status`.
     Copying(CatchUp),
 }
-
-/// How many overrides the sender knew of. An override may give up commits, so a ruling or a position in
-/// an archive means nothing in another era.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Era(pub u64);
 
 /// A question whose positive answer never changes, so that a stale replica may give it.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]

@@ -131,7 +131,6 @@ pub(crate) fn status(
         moving: overview.moving,
         nodes: nodes.collect(),
         partitions: partitions.collect(),
-        declared_lost: overview.declared_lost.iter().copied().map(name).collect(),
         waiting_for: overview.waiting_for,
     }
 }

@@ -7,8 +7,10 @@
 
 use crate::cluster::Cluster;
 use crate::facts::Position;
+use crate::report::Report;
 use crate::rules::Rule;
 use crate::topology::GroupId;
+use crate::voters::NodeSet;
 
 pub struct Admission {
     group: GroupId,
@@ -64,19 +66,26 @@ fn marker(cluster: &Cluster, group: GroupId) -> Option<Position> {
 fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
     let founded = cluster.data_reports(group).map(|(_, report)| report).filter(|report| report.founded);
     let newest = founded.max_by_key(|report| (report.durable, report.committed))?;
-    // After a loss the voters follow from the members, and any survivor may know of a move that has changed them.
-    let is_unheard =
-        |node| node != cluster.me && !cluster.declaration.lost.has(node) && cluster.peer(node).ping.is_none();
-    if newest.refounding
-        && cluster.topology.nodes().any(is_unheard)
-        && cluster.tuning.keeps(Rule::HearSurvivors)
-    {
+    if !cluster.alive.covers(awaited(cluster, group, newest)) {
         return None;
     }
     let answers = || cluster.live_reports(newest.possible_voters, group);
     let floor = answers().map(|(_, report)| report.durable).max()?;
-    // After a restore, a spare may be the only one with the ledger. Empty voters must not found another.
-    let floor = floor.max(newest.committed.min(Position::RESTORED));
+    // After a restore or a recovery, a spare may be the only replica that has the whole log. The voters must not
+    // elect one of their own shorter logs, which would start a second history.
+    let floor =
+        floor.max(newest.committed.min(Position::RESTORED)).max(cluster.topology.members(group).changed_at);
     // A witness that is ahead of every replica in sight knows of a log that is out of sight.
     (answers().count() == newest.possible_voters.len() as usize && floor <= newest.durable).then_some(floor)
+}
+
+/// The nodes that must be in contact for a census, given the report with the newest log.
+///
+/// The witness is among them even if a site serves alone with three voters of its own. When an operator has
+/// recovered the ledger without that site, the witness belongs to the new ledger and never answers. So the site
+/// cannot settle transfers in the old ledger when its power returns.
+pub fn awaited(cluster: &Cluster, group: GroupId, newest: &Report) -> NodeSet {
+    let needs_witness = cluster.grant.witnessed && cluster.tuning.keeps(Rule::ReachWitness);
+    let witness = needs_witness.then_some(cluster.topology.members(group).witness);
+    newest.possible_voters | witness.into_iter().collect()
 }

@@ -1,20 +1,18 @@
 //! Which commits of one group the entries of another may depend on.
 //!
-//! In ordinary failures nobody needs to know, since a commit is never lost. An operator's override can
-//! lose one. If a surviving log then holds its effect, say a credit whose debit is gone, the groups no
-//! longer add up, and the override must be refused.
+//! In ordinary failures nobody needs to know, since a commit is never lost. A disaster recovery can lose
+//! one. If a surviving log then holds its effect, say a credit whose debit is gone, the groups no longer
+//! add up, and the recovery must be refused. This is all that a recovery knows about the payloads.
 //! Invariant: whoever holds an entry, in a log or a checkpoint, knows of all the commits behind it.
 
 use serde::{Deserialize, Serialize};
 
 use crate::facts::Position;
-use crate::topology::{GroupId, NodeId};
+use crate::topology::GroupId;
 
 /// Goes with a message from one group to another, and names the state that gave rise to it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cause {
-    pub(crate) node: NodeId,
-    pub(crate) declaration: u64,
     pub(crate) group: GroupId,
     pub(crate) position: Position,
 }

@@ -8,10 +8,8 @@ use crate::clock::{TICK, Time};
 use crate::duty::{Duty, Orders};
 use crate::facts::Position;
 use crate::grant::Grant;
-use crate::loss::Declaration;
 use crate::packet::{Body, Message, Packet, Ping, Stamp};
 use crate::peers::Peer;
-use crate::pledge::{Attempt, Pledges};
 use crate::report::Report;
 use crate::rules::Rule;
 use crate::topology::{GroupId, Location, NODES_MAX, NodeId, Site, Topology};
@@ -31,12 +29,6 @@ pub struct Cluster {
     pub grant: Grant,
     /// The grant that packets carry. The witness tells of none before it is on its disk.
     pub grant_told: Grant,
-    pub declaration: Declaration,
-    /// This node's own, at the next declaration. It is never stored.
-    pub attempt: Option<Attempt>,
-    pub pledges: Pledges,
-    /// Whether this disk has been declared lost.
-    pub fenced: bool,
     pub causes: Causes,
     pub disk: DiskHealth,
     pub orders: Orders,
@@ -62,7 +54,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(me: NodeId, boot: u64, topology: Topology, tuning: Tuning, state: NodeState) -> Self {
-        let NodeState { grant, declaration, pledges, fenced, topology: stored } = state;
+        let NodeState { grant, topology: stored } = state;
         let since = topology.machine(me).expect("a node starts as part of a topology").since;
         let topology =
             stored.filter(|it| it.version() >= topology.version()).unwrap_or_else(|| topology.into());
@@ -76,10 +68,6 @@ impl Cluster {
             now: Time::ZERO,
             grant,
             grant_told: grant,
-            declaration,
-            attempt: None,
-            pledges,
-            fenced,
             causes: Causes::default(),
             disk: DiskHealth::default(),
             orders: Orders::default(),
@@ -98,14 +86,7 @@ impl Cluster {
     }
 
     pub fn state(&self) -> NodeState {
-        let Self { grant, declaration, fenced, .. } = *self;
-        NodeState {
-            grant,
-            declaration,
-            pledges: self.pledges.clone(),
-            fenced,
-            topology: Some(self.topology.clone()),
-        }
+        NodeState { grant: self.grant, topology: Some(self.topology.clone()) }
     }
 
     /// Whether this machine has been replaced or removed.
@@ -223,12 +204,7 @@ impl Cluster {
     }
 
     /// `markers` gives those that admit a node's boot.
-    pub fn ping_all(
-        &mut self,
-        urgent: bool,
-        stored: &Pledges,
-        markers: impl Fn(NodeId, u64) -> Vec<(GroupId, Position)>,
-    ) {
+    pub fn ping_all(&mut self, urgent: bool, markers: impl Fn(NodeId, u64) -> Vec<(GroupId, Position)>) {
         self.stamp = self.now.max(self.stamp + Duration::from_nanos(1));
         let (me, reports) = (self.me, Arc::from(&self.reports[..]));
         let highest = self.topology.nodes().last().map_or(0, |node| node.0.into());
@@ -245,9 +221,6 @@ impl Cluster {
                 duty: self.own_duty,
                 reports: Arc::clone(&reports),
                 markers: markers(to, self.peer(to).boot),
-                causes: self.causes.clone(),
-                attempt: self.attempt,
-                pledge: stored.get(&to).copied(),
             };
             self.send_body(to, Body::Ping(Box::new(ping)));
         }
@@ -260,7 +233,6 @@ impl Cluster {
             boots_accepted: self.boots_accepted,
             version: self.topology.version(),
             since: self.since,
-            declaration: self.declaration,
             grant: self.grant_told,
             body,
         };

@@ -44,8 +44,6 @@ pub enum Control {
     Voters(NodeSet),
     /// Follows a finished change of voters. Once it commits, no former voter can win an election.
     Settled,
-    /// An operator's declaration of loss has replaced the voters.
-    Declared { number: u64, voters: NodeSet },
     /// The replica that leaves in the move which began at this version has been counted for the last time.
     Vacated { begun: u64 },
     /// In the first group only: the next version.
@@ -74,11 +72,9 @@ pub struct Facts {
     /// Everyone who may still be a voter in somebody's eyes.
     pub possible_voters: NodeSet,
     /// The newest `Open`: its epoch, site and index.
-    opened: Option<(u64, Site, u64)>,
+    pub(crate) opened: Option<(u64, Site, u64)>,
     /// The epoch of the newest `Close`.
     pub closed: u64,
-    /// The number of the newest `Declared`.
-    pub declaration: u64,
     /// The versions in the newest `Vacated` and the newest `Topology`.
     pub vacated: u64,
     pub topology: u64,
@@ -95,11 +91,6 @@ impl Facts {
                 self.possible_voters = self.possible_voters | incoming;
             }
             Control::Settled => self.possible_voters = self.voters.all(),
-            // It starts afresh, since survivors differ in which of the entries before it they have noted.
-            Control::Declared { number: declaration, voters: possible_voters } => {
-                let voters = Voters::simple(possible_voters);
-                *self = Self { voters, possible_voters, declaration, ..Self::default() };
-            }
             Control::Vacated { begun } => self.vacated = begun,
             Control::Topology(ref topology) => self.topology = topology.version(),
         }

@@ -22,11 +22,13 @@ pub struct Grant {
     pub site: Site,
     /// How many grants came shortly before this one.
     pub flaps: u8,
+    /// Whether the witness has recorded it. Only a recovery in which the witness was lost makes one that it has not.
+    pub witnessed: bool,
 }
 
 impl Default for Grant {
     fn default() -> Self {
-        Self { epoch: 0, released: true, site: Site::A, flaps: 0 }
+        Self { epoch: 0, released: true, site: Site::A, flaps: 0, witnessed: true }
     }
 }
 
@@ -52,7 +54,7 @@ impl Grant {
 /// The grant that the reports call for. Nobody asks for one: it is issued when it would help.
 pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
     let groups = || cluster.topology.groups();
-    let mut grant = cluster.grant;
+    let mut grant = Grant { witnessed: true, ..cluster.grant };
     let closed = |group| cluster.data_reports(group).any(|(_, report)| report.closed == grant.epoch);
     grant.released = grant.released || groups().all(closed);
 
@@ -71,7 +73,7 @@ pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
         None => working(*next) == all,
     };
     let flaps = if flapping { grant.flaps.saturating_add(1) } else { 0 };
-    let next = |site| Grant { epoch: grant.epoch + 1, released: false, site, flaps };
+    let next = |site| Grant { epoch: grant.epoch + 1, released: false, site, flaps, witnessed: true };
     cluster.sites_by_duty().map(next).into_iter().find(helps).unwrap_or(grant)
 }
 
@@ -82,7 +84,7 @@ fn evict(cluster: &Cluster, grant: Grant) -> Option<Grant> {
     let site = cluster.orders.evicted?.other();
     let groups = || cluster.topology.groups();
     let is_closing = |group| cluster.data_reports(group).any(|(_, report)| report.closing == grant.epoch);
-    let next = Grant { epoch: grant.epoch + 1, released: false, site, flaps: 0 };
+    let next = Grant { epoch: grant.epoch + 1, released: false, site, flaps: 0, witnessed: true };
     let works_alone = |group| {
         let evicted = cluster.topology.members(group).site(site.other());
         cluster.data_reports(group).any(|(node, report)| {

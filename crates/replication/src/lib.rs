@@ -16,7 +16,7 @@
 //! | `replica` | raft-rs, and around it elections, feeding, the gate, reads and changes of voters |
 //! | `duty` | planned work: who is drained or stopping, and which site is evicted |
 //! | `machines`, `moves` | replacing, adding and removing a machine, and moving replicas to suit |
-//! | `loss`, `pledge`, `causes` | the operator's override, for when the cluster must otherwise wait |
+//! | `offline`, `causes` | what a disaster recovery reads from a stopped node's log, and writes to it |
 //! | `routes`, `overview` | where work should go, and what an operator is told |
 
 mod admission;
@@ -28,14 +28,13 @@ mod duty;
 mod facts;
 mod grant;
 mod log;
-mod loss;
 mod machines;
 mod members;
 mod moves;
+pub mod offline;
 mod overview;
 mod packet;
 mod peers;
-mod pledge;
 mod replica;
 mod replicator;
 mod report;
@@ -54,12 +53,11 @@ pub use causes::Cause;
 pub use clock::Time;
 pub use duty::{Duty, Orders};
 pub use facts::{Applied, Position};
-pub use loss::LossRefused;
 pub use machines::{Change, ChangeRefused};
 pub use members::Move;
 pub use overview::{GroupOverview, Mode, NodeOverview, Overview};
 pub use packet::Packet;
 pub use replicator::{Effect, Replicator};
 pub use routes::Route;
-pub use topology::{Address, GroupId, Location, Machine, NodeId, Site, Topology, TopologyError};
+pub use topology::{Address, GroupId, Location, Machine, NODES_MAX, NodeId, Site, Topology, TopologyError};
 pub use tuning::Tuning;

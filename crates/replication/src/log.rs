@@ -14,6 +14,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::facts::{Applied, Control, Facts, Position};
+use crate::voters::NodeSet;
 
 /// What an entry costs beyond its payload, so that bounds in bytes hold for tiny entries too.
 const ENTRY_OVERHEAD: u64 = 64;
@@ -110,6 +111,20 @@ impl Log {
             facts.note(position.index, control);
         }
         facts
+    }
+
+    /// Every node that may be a voter in some replica's eyes, if the log is known to be committed through `committed`.
+    pub fn possible_voters(&self, committed: u64) -> NodeSet {
+        let proposed = self.controls_after(committed).filter_map(|(_, control)| match control {
+            Control::Voters(voters) => Some(voters),
+            _ => None,
+        });
+        proposed.fold(self.facts_at(committed).possible_voters, |possible, voters| possible | voters)
+    }
+
+    /// The first position of each term, beginning with the term of the base.
+    pub fn terms(&self) -> &[Position] {
+        &self.terms
     }
 
     /// Replaces whatever the log holds from this entry's index on.

@@ -7,7 +7,6 @@
 
 use crate::cluster::Cluster;
 use crate::members::REPLICAS_PER_SITE;
-use crate::pledge;
 use crate::routes::serving_leader;
 use crate::topology::{Address, Location, Machine, NODES_MAX, NodeId, Site, Topology};
 
@@ -44,8 +43,6 @@ pub enum ChangeRefused {
         "site {0} would have fewer than {REPLICAS_PER_SITE} machines: add one first, or replace this one"
     )]
     TooFewLeft(Site),
-    #[error("a declaration of loss is undecided: see `meridian status`, and settle that first")]
-    LossUndecided,
 }
 
 impl Change {
@@ -66,9 +63,6 @@ impl Change {
 
     /// The next version.
     pub(crate) fn apply(&self, cluster: &Cluster) -> Result<Topology, ChangeRefused> {
-        if pledge::is_undecided(cluster) {
-            return Err(ChangeRefused::LossUndecided);
-        }
         let mut next = cluster.topology.successor();
         let (node, machine) = match self.clone() {
             Self::Replace { name, since, address } => {

@@ -28,7 +28,8 @@ pub struct Members {
     /// The voters with which the log began, whoever holds it now.
     pub first_voters: NodeSet,
     pub moving: Option<Move>,
-    /// How far the log had committed when the members last changed.
+    /// How far the log had committed when a move or a recovery last changed the group. A shorter log may name
+    /// voters that have gone, so it can neither lead nor tell a restarted member whom to ask.
     pub changed_at: Position,
 }
 

@@ -11,7 +11,6 @@
 use crate::cluster::Cluster;
 use crate::members::{Members, Move};
 use crate::overview::is_level;
-use crate::pledge;
 use crate::routes::serving_leader;
 use crate::topology::{GroupId, Location, NodeId, Site, Topology};
 use crate::voters::NodeSet;
@@ -19,7 +18,7 @@ use crate::voters::NodeSet;
 /// The next version, if there is a step to take.
 pub fn next(cluster: &Cluster) -> Option<Topology> {
     // The founders' placement is as even as it need be.
-    if cluster.topology.version == 0 || pledge::is_undecided(cluster) {
+    if cluster.topology.version == 0 {
         return None;
     }
     finish(cluster)

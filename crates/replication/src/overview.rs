@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::admission;
 use crate::cluster::Cluster;
 use crate::duty::Duty;
 use crate::moves;
-use crate::pledge;
 use crate::report::{Backlog, Report};
 use crate::routes::{is_shut_out, newest_leader, serving_leader};
 use crate::topology::{GroupId, Location, NodeId, Site};
@@ -37,8 +37,6 @@ pub struct Overview {
     pub moving: bool,
     /// Each completes the sentence "The cluster is waiting for ...".
     pub waiting_for: Vec<String>,
-    /// Those named in the newest declaration of loss, once that is on this node's disk.
-    pub declared_lost: Vec<NodeId>,
     pub nodes: Vec<NodeOverview>,
     pub groups: Vec<GroupOverview>,
 }
@@ -80,21 +78,17 @@ fn lagging(cluster: &Cluster, node: NodeId) -> impl Iterator<Item = GroupId> {
     cluster.topology.groups().filter(is_member).filter(move |&group| !is_level(cluster, node, group))
 }
 
-pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
+pub fn overview(cluster: &Cluster) -> Overview {
     let nodes: Vec<_> = cluster.topology.nodes().map(|node| node_overview(cluster, node)).collect();
     let groups: Vec<_> = cluster.topology.groups().map(|group| group_overview(cluster, group)).collect();
     let leaderless = groups.iter().any(|group| group.leader.is_none());
     let mode = if leaderless { Mode::Unavailable } else { serving_mode(cluster) };
-    let mut waiting_for: Vec<_> = pledge::errands(cluster).chain(obstacles(cluster)).collect();
+    let mut waiting_for = obstacles(cluster);
     waiting_for.extend(absentees(cluster, &nodes, mode));
     waiting_for.extend(cluster.orders.evicted.map(|site| eviction(cluster, site)));
     let moves = moves::errands(cluster);
     let moving = !moves.is_empty();
     waiting_for.extend(moves);
-    if cluster.fenced {
-        let me = cluster.topology.name(cluster.me);
-        waiting_for = vec![format!("an operator to empty the data folder of {me}, which was declared lost")];
-    }
     Overview {
         mode,
         grant: cluster.grant.holder(),
@@ -103,7 +97,6 @@ pub fn overview(cluster: &Cluster, declared_lost: NodeSet) -> Overview {
         draining: cluster.is_draining(),
         moving,
         waiting_for,
-        declared_lost: declared_lost.those(|node| cluster.topology.machine(node).is_some()).iter().collect(),
         nodes,
         groups,
     }
@@ -209,7 +202,7 @@ fn obstacle(cluster: &Cluster, group: GroupId) -> String {
     };
     let (mute, replaying) =
         (those(|report| !report.admitted), those(|report| report.backlog != Backlog::Small));
-    let silent = newest.possible_voters - cluster.alive;
+    let silent = admission::awaited(cluster, group, newest) - cluster.alive;
     let electable =
         cluster.data_reports(group).any(|(node, report)| cluster.could_commit(group, node, report));
     // The witness hears of an entry only once it is on disk, so it remembers what those disks have lost.
@@ -236,7 +229,7 @@ fn lost_logs(cluster: &Cluster, group: GroupId) -> String {
     let keepers = cluster.grant.holder().map_or(members.data(), |holder| members.site(holder));
     format!(
         "a lost log: the witness knows of entries that no node in contact has. Give {} their newest disks \
-         back, or stop them and declare them lost",
+         back, or give those entries up with `meridian recover`",
         cluster.topology.names(keepers)
     )
 }
@@ -258,12 +251,10 @@ fn absentees(cluster: &Cluster, nodes: &[NodeOverview], mode: Mode) -> Vec<Strin
         nodes.iter().filter(|node| test(node)).map(|node| node.node).collect::<NodeSet>()
     };
     let down = those(&|node| !node.up);
-    let lost = down & cluster.declaration.lost;
     let hung = those(&|node| node.up && cluster.disk_of(node.node).hung);
     let lagging = those(&|node| node.up && !node.ready && mode != Mode::Unavailable) - hung;
     let errands = [
-        (down - lost, "to come back"),
-        (lost, "to rejoin with an empty data folder"),
+        (down, "to come back"),
         (hung, "to finish a write: the disk does not answer"),
         (lagging, "to catch up"),
     ];

@@ -11,8 +11,6 @@ use crate::causes::Causes;
 use crate::duty::Duty;
 use crate::facts::{Control, Position};
 use crate::grant::Grant;
-use crate::loss::Declaration;
-use crate::pledge::Attempt;
 use crate::report::Report;
 use crate::topology::{GroupId, Topology};
 use crate::writer::DiskHealth;
@@ -28,7 +26,6 @@ pub struct Packet {
     /// The version of the sender's topology, and the one that brought the sender in.
     pub(crate) version: u64,
     pub(crate) since: u64,
-    pub(crate) declaration: Declaration,
     pub(crate) grant: Grant,
     pub(crate) body: Body,
 }
@@ -56,10 +53,6 @@ pub struct Ping {
     pub reports: Arc<[Option<Report>]>,
     /// The committed markers that admit the receiver's boot.
     pub markers: Vec<(GroupId, Position)>,
-    pub causes: Causes,
-    /// The sender's own attempt at a declaration of loss, and the receiver's once the sender's pledge is durable.
-    pub attempt: Option<Attempt>,
-    pub pledge: Option<Attempt>,
     /// If the receiver may not have it yet.
     pub topology: Option<Arc<Topology>>,
 }

@@ -12,7 +12,8 @@ use crate::voters::{NodeSet, Voters};
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Report {
     pub admitted: bool,
-    /// Whether this disk helped to create the cluster, or has been written to by a leader since.
+    /// Whether this disk helped to create the cluster, or has been written to by a leader since, and its log
+    /// reaches `Members::changed_at`.
     pub founded: bool,
     pub term: u64,
     pub leads: bool,
@@ -30,8 +31,6 @@ pub struct Report {
     /// Whether it can acknowledge nothing until it has fetched one.
     pub stranded: bool,
 
-    /// Whether its voters are those of a declaration of loss that its log has yet to commit.
-    pub refounding: bool,
     pub voters: Voters,
     pub possible_voters: NodeSet,
     /// The epoch of the newest `Close` in its log, and of the newest that is committed.

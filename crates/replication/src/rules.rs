@@ -38,14 +38,12 @@ pub enum Rule {
     FreshMarker,
     /// What a replica said before it left does not count when it returns.
     EarlierStay,
-    /// After a declaration of loss, a group waits to hear from every survivor.
-    HearSurvivors,
-    /// A declaration of loss is made only once every survivor has pledged not to hear the lost.
-    Pledge,
+    /// A site that serves alone reaches the witness after a start.
+    ReachWitness,
 }
 
 impl Rule {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 17] = [
         Self::Gate,
         Self::Grant,
         Self::WitnessFilter,
@@ -62,8 +60,7 @@ impl Rule {
         Self::Vacate,
         Self::FreshMarker,
         Self::EarlierStay,
-        Self::HearSurvivors,
-        Self::Pledge,
+        Self::ReachWitness,
     ];
 }
 

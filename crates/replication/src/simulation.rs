@@ -4,11 +4,10 @@ use bytes::Bytes;
 use raft::StateRole;
 
 pub use crate::grant::Grant;
-use crate::loss::Declaration;
 use crate::packet::{Body, Message};
 pub use crate::rules::Rule;
 use crate::writer::{NodeState, decode};
-use crate::{GroupId, LossRefused, NodeId, Packet, Position, Replicator};
+use crate::{GroupId, NodeId, Packet, Position, Replicator};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum PacketKind {
@@ -49,10 +48,6 @@ impl Packet {
         self.version
     }
 
-    pub fn declarations(&self) -> u64 {
-        self.declaration.number
-    }
-
     pub fn payload_bytes(&self) -> usize {
         let Body::Group { message: Message::Append(append), .. } = &self.body else { return 0 };
         append.entries.iter().map(|entry| entry.payload.len()).sum()
@@ -84,20 +79,6 @@ pub struct Inspection {
 impl Replicator {
     pub fn grant(&self) -> Grant {
         self.cluster.grant
-    }
-
-    pub fn is_declaring(&self) -> bool {
-        self.cluster.attempt.is_some()
-    }
-
-    pub fn pledges(&self) -> usize {
-        self.cluster.pledges.len()
-    }
-
-    /// Makes a declaration with nobody's pledge, to try the rules that stand behind the pledges.
-    pub fn declare_unpledged(&mut self, nodes: &[NodeId]) -> Result<(), LossRefused> {
-        self.learn_declaration(Declaration::next(&self.cluster, nodes)?);
-        Ok(())
     }
 
     /// Campaigns out of turn, unless a safety rule forbids it.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::members::{Members, Move, REPLICAS_PER_SITE};
 use crate::voters::NodeSet;
 
-pub(crate) const NODES_MAX: usize = 63;
+pub const NODES_MAX: usize = 63;
 
 /// A node's place in the cluster's list, counted from 1. It is also its Raft ID. A replacement inherits it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
@@ -206,16 +206,16 @@ impl Topology {
         self.members(group).moving
     }
 
-    pub(crate) fn members(&self, group: GroupId) -> &Members {
+    pub fn members(&self, group: GroupId) -> &Members {
         &self.groups[usize::from(group.0)]
     }
 
-    pub(crate) fn at(&self, location: Location) -> NodeSet {
+    pub fn at(&self, location: Location) -> NodeSet {
         self.nodes().filter(|&node| self.location(node) == location).collect()
     }
 
     /// For people: "a1, a2".
-    pub(crate) fn names(&self, nodes: NodeSet) -> String {
+    pub fn names(&self, nodes: NodeSet) -> String {
         nodes.iter().map(|node| self.name(node)).collect::<Vec<_>>().join(", ")
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A Raft voter uses its log only to refuse candidates that are behind it, and for that the last
 //! position is enough. So a term, a vote and a position are all that it keeps, and it cannot lead.
-//! Invariant: only an operator's override lowers the position. What it may be told is for the gate to say.
+//! Invariant: the position never falls. What it may be told is for the gate to say.
 
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ impl Witness {
         let seat = |group| {
             let stored = log.groups.iter().find(|stored| stored.group == group);
             let ballot = decode(stored.map(|stored| &stored.state[..]));
-            Seat::new(group, ballot, ballot)
+            Seat::new(group, ballot)
         };
         let seats = cluster.topology.groups().map(seat).collect();
         Self { seats, admitted_at: None, last_held_at: None, found: cluster.grant }
@@ -60,22 +60,6 @@ impl Witness {
         {
             let flapping = self.last_held_at.is_some_and(|at| cluster.now < at + cluster.tuning.calm);
             cluster.grant = grant::decide(cluster, flapping);
-        }
-    }
-
-    pub fn is_blank(&self) -> bool {
-        self.seats.iter().all(|seat| seat.ballot == Ballot::default())
-    }
-
-    /// Goes mute after a declaration of loss, and gives up its positions: they may be of lost entries.
-    pub fn refound(&mut self) {
-        self.admitted_at = None;
-        for seat in &mut self.seats {
-            *seat = Seat::new(
-                seat.group,
-                Ballot::default(),
-                Ballot { position: Position::default(), ..seat.ballot },
-            );
         }
     }
 
@@ -113,9 +97,9 @@ pub struct Seat {
 }
 
 impl Seat {
-    fn new(group: GroupId, written: Ballot, ballot: Ballot) -> Self {
+    fn new(group: GroupId, ballot: Ballot) -> Self {
         let (admission, promises) = (Admission::mute(group), Promises::default());
-        Self { group, admission, ballot, written, durable: written.position, promises }
+        Self { group, admission, ballot, written: ballot, durable: ballot.position, promises }
     }
 
     pub fn report(&self) -> Report {

@@ -10,9 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Time;
 use crate::cluster::Cluster;
 use crate::grant::Grant;
-use crate::loss::Declaration;
 use crate::packet::Message;
-use crate::pledge::Pledges;
 use crate::topology::{GroupId, NodeId, Topology};
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -30,9 +28,6 @@ pub fn decode<State: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> State 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct NodeState {
     pub grant: Grant,
-    pub declaration: Declaration,
-    pub pledges: Pledges,
-    pub fenced: bool,
     /// `None` until the first write.
     pub topology: Option<Arc<Topology>>,
 }

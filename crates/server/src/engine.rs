@@ -26,6 +26,7 @@ use crate::inspector::Inspector;
 use crate::link::{self, Link};
 use crate::peers::Peers;
 use crate::replayers::Replayers;
+use crate::up_to_date::UpToDate;
 
 /// A transfer meets about six turns, and waits half of this for each.
 const BEAT: Time = Time::from_micros(300);
@@ -98,6 +99,7 @@ impl Engine {
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
         let mut beat = Beat::new(BEAT);
+        let mut up_to_date = UpToDate::start(self.store.clone());
         let mut write_gap = link::write_gap(self.links.topology.nodes().count());
         while !self.node.has_stopped() {
             beat.rest();
@@ -110,6 +112,7 @@ impl Engine {
                 );
             }
             let instant = Instant::now();
+            up_to_date.follow(instant, gap > STANDSTILL, &self.node);
             let now = instant - self.started;
             self.links.each(|peer, link| match readable.next() {
                 Some(true) => {
@@ -120,9 +123,6 @@ impl Engine {
             self.inbox.take(&mut arrivals);
             arrivals.drain(..).try_for_each(|arrival| self.take(arrival, now))?;
             self.turn(now, &mut effects);
-            if self.node.replicator().is_fenced() {
-                self.store.disown();
-            }
             self.links.each(|_, link| link.flush(instant, write_gap));
             if self.node.replicator().topology().version() != self.links.topology.version() {
                 self.follow_topology()?;
@@ -177,7 +177,7 @@ impl Engine {
                 return Err(error).context("stopping, as the disk can no longer be trusted");
             }
             Arrival::SnapshotWanted(partition, reply) => {
-                let ledger = self.node.ledger(partition).filter(|_| !self.node.replicator().is_fenced());
+                let ledger = self.node.ledger(partition);
                 let snapshot = ledger.and_then(|ledger| ledger.snapshot().cloned());
                 snapshot.into_iter().for_each(|snapshot| drop(reply.send(snapshot)));
             }

@@ -87,7 +87,9 @@ impl Hello {
         }
         let [purpose] = read(stream)?;
         if read(stream)? != self.cluster {
-            return refuse("it belongs to another cluster, which this one was restored from or into");
+            return refuse(
+                "it belongs to another cluster, which this one was recovered or restored from or into",
+            );
         }
         if read(stream)? != self.layout {
             return refuse("its cluster file has other partitions than this node's");

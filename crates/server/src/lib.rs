@@ -28,6 +28,8 @@ mod replayers;
 mod seedbed;
 mod setup;
 mod signals;
+mod survivor;
+mod up_to_date;
 
 use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
@@ -50,6 +52,7 @@ use crate::inspector::Inspector;
 use crate::peers::Peers;
 pub use crate::seedbed::Seedbed;
 use crate::setup::Charter;
+pub use crate::survivor::{Service, Survivor, adopt, roster};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -97,7 +100,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let (placement, tuning) = (charter.placement, Tuning::default());
     assert!(tuning.replication.keeps_every_rule(), "only a simulated node may lack a safety rule");
     let id = peers.0.directory.place_in(&topology)?;
-    let config = Config { me: id, placement, tuning };
+    let config = Config { me: id, ledger_id: cluster.id.as_u128(), placement, tuning };
     config.partitions_held(&topology).try_for_each(|partition| store.hold(partition))?;
     let store = Arc::new(store);
     stop_on_panic();

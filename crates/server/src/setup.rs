@@ -40,13 +40,16 @@ impl Charter {
     }
 }
 
-/// The topology with which the file's nodes would found a cluster.
-pub(crate) fn founders(cluster: &Cluster) -> Result<Topology> {
-    let location = |site| match site {
+pub(crate) fn location(site: Site) -> Location {
+    match site {
         Site::A => Location::Site(replication::Site::A),
         Site::B => Location::Site(replication::Site::B),
         Site::Witness => Location::Witness,
-    };
+    }
+}
+
+/// The topology with which the file's nodes would found a cluster.
+pub(crate) fn founders(cluster: &Cluster) -> Result<Topology> {
     let nodes = cluster.nodes.iter().map(|node| (node.name.clone(), location(node.site))).collect();
     Ok(Topology::new(nodes, cluster.partitions.get())?)
 }

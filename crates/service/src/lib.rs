@@ -3,7 +3,6 @@
 //! The front, the client, the gateway and the history all speak these types. Their wire forms live
 //! in `api`, so that either can change without the other.
 
-mod loss;
 mod machines;
 mod pages;
 mod status;
@@ -18,7 +17,6 @@ use ledger::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use loss::{Loss, LossAnswer};
 pub use machines::MachineChange;
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
 pub use status::{CatchUp, Duty, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
@@ -60,8 +58,6 @@ pub enum Call {
     /// For operators. Safe to repeat.
     OpenAccounts(Vec<Opening>, Signature),
     Status,
-    /// For operators.
-    DeclareLost(Loss),
     /// For operators. Safe to repeat.
     ChangeMachines(Box<MachineChange>),
     /// For operators: a cut-off or a change. Safe to repeat.
@@ -114,7 +110,6 @@ pub enum Reply {
     /// One result for each opening, in order.
     Opened(Vec<OpeningResult>),
     Status(Box<Status>),
-    Loss(Box<LossAnswer>),
     /// The change is made, and this status shows it.
     MachinesChanged(Box<Status>),
     /// Why not, and what to do.
@@ -148,8 +143,6 @@ pub enum RetryReason {
     OutcomeUnknown,
     /// The witness holds no accounts.
     Witness,
-    /// An operator has declared this node lost, so its data may be no part of the ledger.
-    DeclaredLost,
     /// The caller is over its limit, or over its share of a busy node. The call was not started.
     RateLimited,
     /// The node is starting, stopping or drained, or its site is evicted. The call was not started.
@@ -172,7 +165,6 @@ impl RetryReason {
             Self::RateLimited => {
                 "you are over your rate limit, or your share of a busy node; wait, and send the same request again"
             }
-            Self::DeclaredLost => "this node was declared lost; send the same request to another",
             Self::Draining => {
                 "this node is starting, stopping or out of service; send the same request to another"
             }

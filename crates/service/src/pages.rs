@@ -48,6 +48,6 @@ pub struct StatementPage {
 pub enum BadCursor {
     /// This ledger did not give it out for this query.
     Invalid,
-    /// It follows a posting that an override or a restore has since given up.
+    /// It follows a posting that a recovery or a restore has since given up.
     Lost,
 }

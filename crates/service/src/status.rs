@@ -23,8 +23,6 @@ pub struct Status {
     pub moving: bool,
     /// What stands between the cluster and normal service, in plain words.
     pub waiting_for: Vec<String>,
-    /// The nodes named in the newest declaration of loss. They may since have rejoined, with empty disks.
-    pub declared_lost: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub partitions: Vec<PartitionStatus>,
 }

@@ -23,7 +23,6 @@ mod ending;
 mod failure;
 mod faults;
 mod ghost;
-mod loss;
 mod machine;
 mod network;
 mod nodes;

@@ -36,10 +36,6 @@ impl Envelope {
         self.packet().map(Packet::kind)
     }
 
-    pub fn group(&self) -> Option<replication::GroupId> {
-        self.packet()?.group()
-    }
-
     pub fn partition(&self) -> Option<PartitionId> {
         Some(PartitionId(self.packet()?.group()?.0))
     }
@@ -51,11 +47,6 @@ impl Envelope {
     /// Of the sender's topology.
     pub fn version(&self) -> u64 {
         self.packet().map_or(0, Packet::version)
-    }
-
-    /// How many the sender knows of.
-    pub fn declarations(&self) -> u64 {
-        self.packet().map_or(0, Packet::declarations)
     }
 
     /// Of the grant that the packet carries.

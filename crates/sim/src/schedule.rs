@@ -14,7 +14,6 @@ use strum::{EnumIter, IntoEnumIterator};
 use crate::clients::Sent;
 use crate::dice::{ms, us};
 use crate::disk::Task;
-use crate::faults::BadDisk;
 use crate::network::Link;
 use crate::nodes::{A, ALL, B, DATA, Nodes, W};
 use crate::trace::say;
@@ -106,9 +105,6 @@ pub fn random_faults(world: &mut World, cuts: bool, changes: bool) {
             world.wait(0..=longest);
         }
     }
-    if world.dice.percent(15) {
-        give_up_on_some(world);
-    }
     if world.dice.percent(25) {
         lose_a_site_after_healing(world);
     }
@@ -131,32 +127,6 @@ fn lose_a_site_after_healing(world: &mut World) {
         let is_new = |sent: &Sent| matches!(sent.reply, Some((_, Reply::Decided { replayed: false, .. })));
         world.clients.calls[first..].iter().any(is_new)
     });
-}
-
-/// Some machines never return as they were. An operator says so, whatever that may cost.
-fn give_up_on_some(world: &mut World) {
-    let Aim { node, site, .. } = aim(world);
-    // It is the holder of the grant that has commits which nobody else has.
-    let site =
-        world.view(W.id()).grant.holder().filter(|_| world.dice.percent(80)).map_or(site, Nodes::of_site);
-    let lost = world.dice.pick(&[node.into(), site, site | node.into(), site | W]) & world.setup.nodes;
-    world.kill(lost);
-    if !(world.bad_disks() | world.doomed).is_empty() {
-        return;
-    }
-    world.heal_but_for(lost);
-    world.wait(300..=400);
-    // The machines here follow the newest topology, which must not be among what is given up.
-    let has_heard = |node| world.replicator(node).topology().version() == world.topology.version();
-    let earlier = world.running().iter().map(|node| world.replicator(node).declarations()).max().unwrap_or(0);
-    if world.running().iter().any(has_heard) && world.declare_lost(lost).is_ok() {
-        let knows = |world: &World, node| world.replicator(node).declarations() > earlier;
-        world.await_that("the survivors serve", |world| {
-            world.running().iter().all(|node| knows(world, node) && world.serves(node))
-        });
-        // One that was on its way out may be gone by now.
-        (lost & world.setup.nodes).iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
-    }
 }
 
 fn aim(world: &mut World) -> Aim {

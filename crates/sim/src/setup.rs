@@ -69,7 +69,7 @@ impl Setup {
     }
 
     pub fn config(&self, me: NodeId) -> Config {
-        Config { me, placement: self.placement, tuning: self.tuning.clone() }
+        Config { me, ledger_id: 0, placement: self.placement, tuning: self.tuning.clone() }
     }
 
     pub fn empty_ledger(&self, partition: PartitionId) -> Partition {

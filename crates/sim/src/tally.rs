@@ -71,8 +71,6 @@ pub enum Seen {
     DamagedCheckpoint,
     EarlierVolume,
     VolumeMountedAgain,
-    Override,
-    OverrideGaveUpCommits,
     MachineReplaced,
     MachineAdded,
     MachineRemoved,

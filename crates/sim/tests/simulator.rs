@@ -75,8 +75,7 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
         Rule::Vacate => &["replica_that_has_vacated_has_the_third_copy"],
         Rule::FreshMarker => &["replica_returns_to_a_marker_from_its_earlier_stay"],
         Rule::EarlierStay => &["acknowledgement_from_an_earlier_stay_arrives_late"],
-        Rule::HearSurvivors => &["one_survivor_knows_that_a_move_has_ended"],
-        Rule::Pledge => &["named_site_returns_before_a_declaration_that_nobody_heard"],
+        Rule::ReachWitness => &["three_voters_restart_without_the_witness"],
         Rule::ReadQuorum => &["read_at_a_leader_that_slept"],
     }
 }

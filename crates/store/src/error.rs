@@ -16,6 +16,15 @@ pub enum Error {
     #[error("{0} already holds a node's data; a new cluster needs an empty folder")]
     Occupied(PathBuf),
     #[error(
+        "the data folder {0} is sealed for a recovery that has not finished; run `meridian recover` again"
+    )]
+    Sealed(PathBuf),
+    #[error(
+        "the data folder {dir} is damaged ({cause}); empty it, or name this machine as lost, and run the \
+         command again"
+    )]
+    Damaged { dir: PathBuf, cause: io::Error },
+    #[error(
         "the data folder {dir} belongs to {found}, but this is {expected}; use this node's own folder, or an empty one"
     )]
     WrongOwner { dir: PathBuf, found: String, expected: String },

@@ -3,7 +3,7 @@
 //! The log's sync queues behind whatever else the disk is doing. So large files reach the disk in
 //! small steps and leave it in small steps.
 
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -25,6 +25,25 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
     create_dir(parent)?;
     fs_err::create_dir_all(dir)?;
     sync_dir(parent)
+}
+
+/// Replaces a small file atomically and durably, by way of NAME.draft.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let (dir, mut draft) = (path.parent().unwrap_or(path), File::create(path.with_extension("draft"))?);
+    draft.write_all(bytes)?;
+    give_to_owner_of(dir, draft.path())?;
+    draft.sync_all()?;
+    fs_err::rename(draft.path(), path)?;
+    sync_dir(dir)
+}
+
+/// A recovery runs as root, and the node that starts afterwards must be able to use the files that it made.
+pub fn give_to_owner_of(dir: &Path, path: &Path) -> io::Result<()> {
+    let (owner, made) = (fs_err::metadata(dir)?, fs_err::metadata(path)?);
+    if made.uid() == 0 && owner.uid() != 0 {
+        std::os::unix::fs::chown(path, Some(owner.uid()), Some(owner.gid()))?;
+    }
+    Ok(())
 }
 
 /// Syncs a growing file if a write to this range has completed a step, so that no sync has much to do.

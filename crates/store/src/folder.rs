@@ -1,7 +1,9 @@
 //! The data folder: whose it is, who is using it, and where things are in it.
 //!
 //! ```text
-//! identity                 the format, the cluster, the node and the layout, as text
+//! identity                 the format, the cluster, the node, the layout and any seal, as text
+//! recovery                 the plan of the last recovery that converted this folder
+//! up-to-date               when this node last knew that it had every acknowledged transfer
 //! log/                     every group's log
 //! checkpoints/PARTITION    the newest whole checkpoint, and in PARTITION.N the changes since
 //! archive/PARTITION/       the segments
@@ -13,7 +15,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::fs::TryLockError;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use fs_err::File;
@@ -21,13 +23,14 @@ use ledger::PartitionId;
 use service::Versions;
 
 use crate::Error;
-use crate::files::{create_dir, sync_dir};
+use crate::files::{create_dir, replace, sync_dir};
 
 /// Of all that is in the folder. Its identity names the newest that may have been written there.
-const FORMAT: Versions = Versions::only(9);
+const FORMAT: Versions = Versions::only(10);
 const ARCHIVES: &str = "archive";
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.draft";
+const SEALED: &str = "sealed";
 
 /// Whose data a folder holds.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -49,7 +52,7 @@ pub struct Folder {
     pub dir: PathBuf,
     /// Whether it was missing or empty.
     pub is_new: bool,
-    _lock: std::fs::File,
+    _lock: Option<std::fs::File>,
 }
 
 impl Folder {
@@ -60,16 +63,51 @@ impl Folder {
         let lock = lock(&dir)?;
         let is_new = is_empty(&dir).map_err(disk)?;
         if is_new {
-            write_identity(&dir, identity, FORMAT.writes).map_err(disk)?;
+            write_identity(&dir, identity, FORMAT.writes, false).map_err(disk)?;
         }
         take_over(&dir, identity, FORMAT)?;
-        Ok(Self { dir, is_new, _lock: lock })
+        Ok(Self { dir, is_new, _lock: Some(lock) })
     }
 
     /// Claims any node's folder, and changes nothing in it.
     pub fn visit(dir: &Path) -> Result<(Self, Identity), Error> {
-        let folder = Self { dir: dir.to_owned(), is_new: false, _lock: lock(dir)? };
-        Ok((folder, read_identity(dir, FORMAT)?.0))
+        let folder = Self { dir: dir.to_owned(), is_new: false, _lock: Some(lock(dir)?) };
+        Ok((folder, read_identity(dir, FORMAT)?.identity))
+    }
+
+    /// Like `visit`, for a folder that may be missing or empty.
+    pub fn claim_for_recovery(dir: &Path) -> Result<Self, Error> {
+        create_dir(dir).map_err(|cause| Error::disk(dir, cause))?;
+        Ok(Self { _lock: Some(lock(dir)?), ..Self::unlocked(dir) })
+    }
+
+    /// For reading a folder that a node may be using.
+    pub fn unlocked(dir: &Path) -> Self {
+        Self { dir: dir.to_owned(), is_new: false, _lock: None }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        matches!(lock(&self.dir), Err(Error::InUse(_)))
+    }
+
+    /// Whose the folder is, and whether it is sealed. `None` if it is missing or empty.
+    pub fn identity(&self) -> Result<Option<(Identity, bool)>, Error> {
+        if !self.dir.exists() || is_empty(&self.dir).map_err(|cause| Error::disk(&self.dir, cause))? {
+            return Ok(None);
+        }
+        read_identity(&self.dir, FORMAT).map(|found| Some((found.identity, found.sealed)))
+    }
+
+    pub fn set_identity(&self, identity: &Identity, sealed: bool) -> io::Result<()> {
+        write_identity(&self.dir, identity, FORMAT.writes, sealed)
+    }
+
+    pub fn recovery(&self) -> PathBuf {
+        self.dir.join("recovery")
+    }
+
+    pub fn up_to_date(&self) -> PathBuf {
+        self.dir.join("up-to-date")
     }
 
     /// Those that have an archive or a checkpoint here.
@@ -148,24 +186,27 @@ fn is_empty(dir: &Path) -> io::Result<bool> {
     Ok(entries.iter().all(|entry| entry.file_name() == "lost+found" || entry.file_name() == IDENTITY_DRAFT))
 }
 
-fn write_identity(dir: &Path, Identity { cluster, node, layout }: &Identity, format: u8) -> io::Result<()> {
-    let mut draft = File::create(dir.join(IDENTITY_DRAFT))?;
-    write!(draft, "meridian-format {format}\ncluster {cluster}\nnode {node}\nlayout {layout}\n")?;
-    draft.sync_all()?;
-    fs_err::rename(draft.path(), dir.join(IDENTITY))?;
-    sync_dir(dir)
+fn write_identity(dir: &Path, identity: &Identity, format: u8, sealed: bool) -> io::Result<()> {
+    let (Identity { cluster, node, layout }, seal) = (identity, if sealed { SEALED } else { "" });
+    let text = format!("meridian-format {format}\ncluster {cluster}\nnode {node}\nlayout {layout}\n{seal}");
+    replace(&dir.join(IDENTITY), text.as_bytes())
 }
 
 /// Raises the folder's format before anything is written in a newer one, so that older releases keep out.
 fn take_over(dir: &Path, identity: &Identity, ours: Versions) -> Result<(), Error> {
     if check_identity(dir, identity, ours)? < ours.writes {
-        write_identity(dir, identity, ours.writes).map_err(|cause| Error::disk(dir, cause))?;
+        write_identity(dir, identity, ours.writes, false).map_err(|cause| Error::disk(dir, cause))?;
     }
     Ok(())
 }
 
-/// With the folder's format.
-fn read_identity(dir: &Path, ours: Versions) -> Result<(Identity, u8), Error> {
+struct IdentityFile {
+    identity: Identity,
+    format: u8,
+    sealed: bool,
+}
+
+fn read_identity(dir: &Path, ours: Versions) -> Result<IdentityFile, Error> {
     let text = match fs_err::read(dir.join(IDENTITY)) {
         Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => String::new(),
@@ -179,13 +220,16 @@ fn read_identity(dir: &Path, ours: Versions) -> Result<(Identity, u8), Error> {
     let Some(format) = found.parse().ok().filter(|&format| ours.reads(format)) else {
         return Err(Error::Format { dir: dir.to_owned(), found, ours });
     };
-    let found = Identity { cluster: field("cluster ")?, node: field("node ")?, layout: field("layout ")? };
-    Ok((found, format))
+    let identity = Identity { cluster: field("cluster ")?, node: field("node ")?, layout: field("layout ")? };
+    Ok(IdentityFile { identity, format, sealed: text.lines().any(|line| line == SEALED) })
 }
 
 /// Returns the folder's format.
 fn check_identity(dir: &Path, expected: &Identity, ours: Versions) -> Result<u8, Error> {
-    let (found, format) = read_identity(dir, ours)?;
+    let IdentityFile { identity: found, format, sealed } = read_identity(dir, ours)?;
+    if sealed {
+        return Err(Error::Sealed(dir.to_owned()));
+    }
     if (&found.cluster, &found.node) != (&expected.cluster, &expected.node) {
         return Err(Error::WrongOwner {
             dir: dir.to_owned(),
@@ -212,7 +256,7 @@ mod tests {
         let (folder, old) = (tempfile::tempdir().unwrap(), Versions::only(1));
         let (learner, writer) = (Versions { reads_to: 2, ..old }, Versions { writes: 2, reads_to: 2, ..old });
         let identity = Identity { cluster: "ours".into(), node: "a1".into(), layout: "usual".into() };
-        write_identity(folder.path(), &identity, old.writes).unwrap();
+        write_identity(folder.path(), &identity, old.writes, false).unwrap();
         let opens = |release| take_over(folder.path(), &identity, release).is_ok();
 
         assert!(!opens(Versions::only(2)));

@@ -12,6 +12,7 @@
 //! | `shipping` | copying from a peer, to catch up or to repair |
 //! | `inspect` | reading it all back, for `meridian verify` |
 //! | `seedbed` | filling a new folder from a backup |
+//! | `offline` | reading, sealing and converting a folder, for `meridian recover` |
 //! | `moving` | partitions that come or go while the node runs |
 //! | `workers`, `upkeep` | the threads |
 
@@ -25,6 +26,7 @@ mod frame;
 mod inspect;
 mod log;
 mod moving;
+pub mod offline;
 mod seedbed;
 mod shelves;
 mod shipping;
@@ -35,7 +37,6 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use ledger::{ArchivePosition, PartitionId, Proof};
@@ -125,14 +126,14 @@ impl Store {
         inspect::running(&self.shelves, proof, bytes_per_second, on_step)
     }
 
-    /// From now on it gives nothing to a peer or a backup. For a node that was declared lost.
-    pub fn disown(&self) {
-        self.shelves.is_disowned.store(true, Ordering::Relaxed);
+    /// Records a Unix time before which this node has stored every acknowledged transfer. It may block.
+    pub fn note_up_to_date(&self, seconds: u64) -> io::Result<()> {
+        offline::note_up_to_date(&self.shelves.folder, seconds)
     }
 
     /// A step of sound records, for a backup. `None` unless the partition is here, and has some of them.
     pub fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>> {
-        let archive = &self.shelves.on_offer(partition)?.archive;
+        let archive = &self.shelves.get(partition)?.archive;
         let end = Some(wanted.end.min(archive.confirmed()))
             .filter(|&end| wanted.start < end || wanted.is_empty())?;
         archive.read_sound(wanted.start, end).ok().map(|batch| batch.bytes)

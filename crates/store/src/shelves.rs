@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ScopedJoinHandle};
 use std::{io, iter};
 
@@ -28,7 +27,7 @@ use crate::log::Log;
 const FILTER_BYTES_MAX: u64 = 512 << 20;
 /// Filling fresh memory on more threads stalls whatever shares the machine, and saves about a second.
 const LOADERS: usize = 2;
-const LOG_FILE_LEN: u64 = 64 << 20;
+pub const LOG_FILE_LEN: u64 = 64 << 20;
 /// The witness logs no payloads, and its folder should stay small.
 pub const WITNESS_LOG_FILE_LEN: u64 = 256 << 10;
 
@@ -43,8 +42,6 @@ pub struct Shelves {
     pub peers: Box<dyn Peers>,
     pub log: Log,
     by_partition: RwLock<BTreeMap<PartitionId, Arc<Shelf>>>,
-    /// Whether all that is here may be of a history that was given up.
-    pub is_disowned: AtomicBool,
     /// For each shelf.
     filter_bytes_max: u64,
     reaper: Reaper,
@@ -74,7 +71,7 @@ impl Shelves {
         let (log, by_partition, stored) = match start.load() {
             Err(error) if is_damage(&error) => {
                 // The log goes first: checkpoints without a log are what a fetch leaves on an empty disk.
-                let place = folder.set_aside(&[folder.log(), folder.checkpoints()])?;
+                let place = folder.set_aside(&[folder.up_to_date(), folder.log(), folder.checkpoints()])?;
                 tracing::error!(
                     "the data folder is damaged ({error}). This node starts as from an empty disk, and will \
                      catch up from its peers. Its old files are in {}; delete them once it has caught up",
@@ -86,20 +83,12 @@ impl Shelves {
         };
         control.check()?;
         log.remove_forgotten_files()?;
-        let (by_partition, is_disowned) = (by_partition.into(), false.into());
-        Ok((
-            Self { control, peers, log, by_partition, is_disowned, filter_bytes_max, reaper, folder },
-            stored,
-        ))
+        let by_partition = by_partition.into();
+        Ok((Self { control, peers, log, by_partition, filter_bytes_max, reaper, folder }, stored))
     }
 
     pub fn get(&self, partition: PartitionId) -> Option<Arc<Shelf>> {
         self.by_partition.read().get(&partition).cloned()
-    }
-
-    /// The shelf, if others may copy from it.
-    pub fn on_offer(&self, partition: PartitionId) -> Option<Arc<Shelf>> {
-        self.get(partition).filter(|_| !self.is_disowned.load(Ordering::Relaxed))
     }
 
     pub fn of(&self, partition: PartitionId) -> Arc<Shelf> {
@@ -170,15 +159,7 @@ impl Start<'_> {
     fn load_log(&self, checkpoint_indexes: &BTreeMap<GroupId, Option<u64>>) -> io::Result<(Log, StoredLog)> {
         let file_len = if self.partitions.is_empty() { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
         let log = Log::open(&self.folder.log(), file_len, self.control.clone(), self.reaper.clone())?;
-        if let Some((group, _)) =
-            checkpoint_indexes.iter().find(|&(&group, &index)| !log.follows_on(group, index))
-        {
-            return Err(damage(format!(
-                "partition {} has a gap between its checkpoint and its log",
-                group.0
-            )));
-        }
-        let stored = log.load(|group| checkpoint_indexes.get(&group).copied().flatten())?;
+        let stored = log.load(checkpoint_indexes)?;
         Ok((log, stored))
     }
 
@@ -197,6 +178,6 @@ impl Start<'_> {
 }
 
 /// The log's engine answers some damage with a panic.
-fn join<T>(thread: ScopedJoinHandle<io::Result<T>>) -> io::Result<T> {
+pub fn join<T>(thread: ScopedJoinHandle<io::Result<T>>) -> io::Result<T> {
     thread.join().unwrap_or_else(|_| Err(damage("a file cannot be parsed")))
 }

@@ -26,8 +26,8 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use cluster::PolicyFile;
 use ledger::Invalid;
-use serde_json::{Value, json};
-use service::{Call, LossAnswer, Reply, Status};
+use serde_json::Value;
+use service::{Call, Reply, Status};
 
 use self::request::Order;
 pub use self::response::{AccountJson, TransferResult};
@@ -58,7 +58,6 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .route("/v1/accounts", post(open_accounts))
         .route("/v1/accounts/{account}", get(account))
         .route("/v1/status", get(|session| async { status(session).await.map(Json) }))
-        .route("/v1/losses", post(declare_lost))
         .route("/v1/machines", post(change_machines))
         .merge(office::routes())
         .merge(backup::routes())
@@ -113,21 +112,6 @@ async fn open_accounts(session: Caller, request: Request) -> Result<Json<Value>,
     match session.call(call).await {
         Reply::Opened(results) => Ok(Json(response::opened(results))),
         other => Err(refusal(other)),
-    }
-}
-
-async fn declare_lost(session: Caller, request: Request) -> Result<Json<Value>, Problem> {
-    let loss = request::loss(&request::body(request, SMALL_BYTES_MAX).await?)?;
-    let answer = match session.call(Call::DeclareLost(loss)).await {
-        Reply::Loss(answer) => *answer,
-        other => return Err(refusal(other)),
-    };
-    match answer {
-        LossAnswer::Assessed { stakes, grant_epoch } => {
-            Ok(Json(json!({ "declared": false, "stakes": stakes, "grant_epoch": grant_epoch })))
-        }
-        LossAnswer::Declared => Ok(Json(json!({ "declared": true }))),
-        LossAnswer::Refused(why) => Err(Problem::loss_refused(why)),
     }
 }
 

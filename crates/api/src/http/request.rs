@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use ledger::{Opening, Transfer};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use service::{Call, Loss};
+use service::Call;
 
 use crate::problem::Class;
 use crate::{BATCH_MAX, Problem, text, wire};
@@ -146,16 +146,6 @@ fn opening(json: &RawValue) -> Result<Opening, Problem> {
         string("opening_balance", fields.opening_balance, text::balance)?,
         string("overdraft_limit", fields.overdraft_limit, text::limit)?,
     )?)
-}
-
-pub(super) fn loss(json: &[u8]) -> Result<Loss, Problem> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Fields {
-        nodes: Vec<String>,
-        confirmed_epoch: Option<u64>,
-    }
-    object(json).map(|Fields { nodes, confirmed_epoch }| Loss { nodes, confirmed_epoch })
 }
 
 pub(super) fn object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {

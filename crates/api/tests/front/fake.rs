@@ -187,7 +187,6 @@ impl State {
             waiting_for: Vec::new(),
             evicted: None,
             draining: false,
-            declared_lost: Vec::new(),
             topology_version: 0,
             moving: false,
             nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],

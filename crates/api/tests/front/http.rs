@@ -98,7 +98,6 @@ async fn a_member_reads_its_own_accounts_and_does_nothing_that_is_for_operators(
     assert_eq!(bank.get("/v1/accounts/2").await.0, 403);
     let opening = json!({ "account": "50", "member": 7, "opening_balance": "999", "overdraft_limit": "0" });
     assert_eq!(bank.post("/v1/accounts", json!({ "accounts": [opening] })).await.0, 403);
-    assert_eq!(bank.post("/v1/losses", json!({ "nodes": ["b1"], "confirmed_epoch": 0 })).await.0, 403);
 }
 
 #[tokio::test]

@@ -1,9 +1,9 @@
 //! Reading one partition's archive back, and what that costs.
 
 use meridian_ledger::{
-    Action, ArchivePosition, Balance, Command, CutTag, Epoch, Excerpt, FeedPlace, FeedRequest, Life,
-    Movement, Opening, Order, Origin, Partition, PartitionId, Period, Placement, Prior, Reading, Record,
-    Request, Rest, Revival, StatementExcerpt, StatementRequest, TransferId,
+    Action, ArchivePosition, Balance, Command, CutTag, Epoch, Excerpt, FeedPlace, FeedRequest, Movement,
+    Opening, Order, Origin, Partition, PartitionId, Period, Placement, Prior, Reading, Record, Request, Rest,
+    Revival, StatementRequest, TransferId,
 };
 
 use crate::bank::transfer;
@@ -47,8 +47,7 @@ impl Shelf {
         self.partition.apply(Command::Cut(CutTag(1)), &mut Vec::new());
         let mut revival = Revival::new((**self.partition.snapshot().unwrap()).clone());
         revival.read(&self.archive).unwrap();
-        let mut partition = revival.finish().unwrap();
-        partition.begin_life(Life(1.try_into().unwrap()));
+        let partition = revival.finish().unwrap();
         Self { partition, archive: self.archive.clone() }
     }
 
@@ -150,21 +149,6 @@ fn after_a_restore_a_place_within_the_cut_goes_on_and_one_beyond_it_is_lost() {
         new.pay([id], 1, 2);
     }
     assert_eq!(ids(&new.turn_page(2, &mut within, 10).0), [7, 8, 9]);
-}
-
-#[test]
-fn a_statement_that_was_begun_before_a_restore_must_be_begun_again() {
-    let mut old = Shelf::new();
-    old.pay([1, 2, 3], 1, 2);
-    let page = |shelf: &Shelf, from| {
-        let request =
-            StatementRequest { account: 2.try_into().unwrap(), period: Period::default(), from, limit: 1 };
-        shelf.run(Reading::Statement(shelf.partition.plan_statement(request).unwrap())).0
-    };
-    let Excerpt::Statement(StatementExcerpt { rest: Rest::From(place), .. }) = page(&old, None) else {
-        panic!()
-    };
-    assert!(matches!(page(&old.restored(), Some(place)), Excerpt::PlaceLost));
 }
 
 #[test]

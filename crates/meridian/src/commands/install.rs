@@ -199,7 +199,7 @@ fn hand_to(owner: Option<&str>, path: &Path) -> Result<()> {
     owner.map_or(Ok(()), |user| obey(Command::new("chown").arg("-R").arg(format!("{user}:")).arg(path)))
 }
 
-fn obey(command: &mut Command) -> Result<()> {
+pub(super) fn obey(command: &mut Command) -> Result<()> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(())

@@ -10,7 +10,6 @@ mod check;
 mod completions;
 mod console;
 mod cutoff;
-mod declare_lost;
 mod demo;
 mod drain;
 mod drill;
@@ -24,6 +23,7 @@ mod machines;
 mod members;
 mod node;
 mod pack;
+mod recover;
 mod restore;
 mod simulate;
 mod statement;
@@ -59,9 +59,11 @@ pub enum Command {
     Drain(drain::DrainArgs),
     Evict(drain::EvictArgs),
     Machines(machines::Args),
-    DeclareLost(declare_lost::Args),
     Backup(backup::Args),
     Restore(restore::Args),
+    Recover(recover::Args),
+    #[command(hide = true)]
+    RecoverStep(recover::StepArgs),
     Lab(lab::Args),
     Bench(bench::Args),
     Drill(drill::Args),
@@ -96,8 +98,9 @@ impl Command {
             Self::Drain(args) => drain::drain(args),
             Self::Evict(args) => drain::evict(args),
             Self::Machines(args) => machines::run(args),
-            Self::DeclareLost(args) => declare_lost::run(args),
             Self::Backup(args) => backup::run(args),
+            Self::Recover(args) => recover::run(args),
+            Self::RecoverStep(args) => recover::run_step(args),
             Self::Restore(args) => restore::run(args),
             Self::Lab(args) => lab::run(args),
             Self::Bench(args) => bench::run(args),

@@ -29,9 +29,6 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let answered = !status.seen_by.is_empty();
     let mut lines = vec![headline(&status)];
     lines.extend(status.waiting_for.iter().map(|what| format!("  waiting for {what}")));
-    if !status.declared_lost.is_empty() {
-        lines.push(format!("  last declared lost: {}", status.declared_lost.join(", ")));
-    }
     if answered {
         lines.push(String::new());
         lines.extend(table(&status));

@@ -12,7 +12,7 @@ use prost::Message;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rustls::{ClientConnection, StreamOwned};
-use service::{Call, Caller, Cursor, FeedQuery, Loss};
+use service::{Call, Caller, Cursor, FeedQuery};
 
 use crate::document::{Document, Example};
 use crate::harness::{PATIENCE, Room, member};
@@ -158,7 +158,6 @@ fn calls() -> Vec<Call> {
         Call::Feed(FeedQuery { member: bank, after: Cursor(String::new()), limit: 5 }),
         Call::Statement(wire::statement_query(payer, [1, 2], String::new(), 5).unwrap().into()),
         Call::open_accounts(vec![Opening::new(new, bank, Balance(9), 3.try_into().unwrap()).unwrap()]),
-        Call::DeclareLost(Loss { nodes: vec!["b1".into()], confirmed_epoch: Some(1) }),
         Call::Status,
         order(2, Action::CutOff),
         order(3, Action::Change(Change::Fund(payer, amount))),

@@ -15,7 +15,6 @@ mod mistakes;
 mod monitoring;
 mod office;
 mod openapi;
-mod overrides;
 mod payments;
 mod reading;
 mod scale;

@@ -24,8 +24,7 @@ pub fn furnished_room() -> (Room, Document) {
             status = document.send(&operator, &example).status;
             status != 503
         });
-        // No node is out of contact, so none can be declared lost.
-        assert_eq!(status, if example.path == "/v1/losses" { 409 } else { 200 }, "{example:?}");
+        assert_eq!(status, 200, "{example:?}");
     }
     (room, document)
 }

@@ -83,7 +83,7 @@ impl Gateway {
     }
 
     pub fn call(&mut self, id: CallId, caller: Caller, call: Call, config: &Config, mail: &mut Mail) {
-        let reply = match Task::new(call, caller, &config.placement) {
+        let reply = match Task::new(call, caller, config) {
             Ok(task) if self.held < config.tuning.calls_max => {
                 let weight = task.weight();
                 self.held += weight;
@@ -134,7 +134,7 @@ impl Gateway {
 
     pub fn answer(&mut self, origin: Origin, answer: Answer, mail: &mut Mail) {
         if let Some(pending) = self.calls.get(origin).filter(|pending| pending.task.is_early(&answer)) {
-            pending.early = Some(Box::new(Message::Answer(mail.era, origin, answer)));
+            pending.early = Some(Box::new(Message::Answer(origin, answer)));
             return;
         }
         if let Answer::Ruled(ruling) = answer {

@@ -6,12 +6,13 @@
 //! Both are asked at once, since either replica may be on another machine; the answers are heard in order.
 
 use ledger::{
-    AccountId, MemberId, Opening, OpeningResult, Origin, PartitionId, Placement, Prior, Request, Signature,
-    Transfer, TransferId,
+    AccountId, MemberId, Opening, OpeningResult, Origin, PartitionId, Prior, Request, Signature, Transfer,
+    TransferId,
 };
 use service::{Call, Caller, Reply};
 
 use super::queries::{Feed, Lookup, Query, Statement};
+use crate::Config;
 use crate::mail::Mail;
 use crate::message::{Answer, Question, Work};
 use crate::office::Errand;
@@ -57,7 +58,8 @@ pub(super) enum Step {
 
 impl Task {
     /// Fails with the reply, if the call needs no work.
-    pub fn new(call: Call, caller: Caller, placement: &Placement) -> Result<Self, Reply> {
+    pub fn new(call: Call, caller: Caller, config: &Config) -> Result<Self, Reply> {
+        let placement = &config.placement;
         match call {
             Call::Transfer(transfer) => Ok(Self::Transfer {
                 transfer,
@@ -69,7 +71,7 @@ impl Task {
             Call::Balance(account) => Ok(Self::Balance { account, partition: placement.of_account(account) }),
             Call::Lookup(id) => Ok(Self::Query(Box::new(Lookup::new(id, caller, *placement)))),
             Call::Feed(query) => Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?))),
-            Call::Statement(query) => Ok(Self::Query(Box::new(Statement::new(*query, caller, *placement)?))),
+            Call::Statement(query) => Ok(Self::Query(Box::new(Statement::new(*query, caller, config)?))),
             Call::OpenAccounts(..) | Call::Order(_) | Call::Audit { .. } if caller != Caller::Operator => {
                 Err(Reply::Forbidden)
             }
@@ -92,7 +94,7 @@ impl Task {
             Call::Order(order) => Ok(Self::Office(Errand::order(order, placement))),
             Call::Cutoff(number) => Ok(Self::Office(Errand::cutoff(number, caller))),
             Call::Audit { after, limit } => Ok(Self::Office(Errand::audit(after, limit))),
-            Call::Status | Call::DeclareLost(_) | Call::ChangeMachines(_) => {
+            Call::Status | Call::ChangeMachines(_) => {
                 unreachable!("the node answers these itself")
             }
         }

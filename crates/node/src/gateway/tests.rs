@@ -20,7 +20,8 @@ impl Door {
         let me = NodeId(0);
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
         let tuning = Tuning { window_min: 1, ..Tuning::default() };
-        let (config, mut mail) = (Config { me, placement, tuning }, Mail::new(me, 1, Time::ZERO));
+        let (config, mut mail) =
+            (Config { me, ledger_id: 0, placement, tuning }, Mail::new(me, 1, Time::ZERO));
         mail.routes[0] = route;
         let mut gateway = Gateway::new(me, 1);
         for id in 0..count {

@@ -5,15 +5,14 @@ use service::{Call, Caller, Reply, RetryReason};
 
 use super::{CallId, Effect, Node, held};
 use crate::disk::{Checkpoint, Done};
-use crate::{Message, group, loss};
+use crate::{Message, group};
 
 impl Node {
     pub(super) fn call(&mut self, id: CallId, caller: Caller, call: Call) {
         let reply = match call {
             Call::Status => Reply::Status(Box::new(self.status())),
-            Call::DeclareLost(_) | Call::ChangeMachines(_) if caller != Caller::Operator => Reply::Forbidden,
-            Call::DeclareLost(loss) => Reply::Loss(Box::new(loss::answer(&loss, &mut self.replicator))),
-            _ if self.replicator.is_fenced() => Reply::Retry(RetryReason::DeclaredLost),
+            Call::ChangeMachines(_) if caller != Caller::Operator => Reply::Forbidden,
+            _ if self.replicator.is_retired() => Reply::Retry(RetryReason::Draining),
             Call::ChangeMachines(change) => self.change_machines(*change),
             _ if self.replicator.topology().location(self.config.me) == Location::Witness => {
                 Reply::Retry(RetryReason::Witness)
@@ -28,7 +27,7 @@ impl Node {
         let Self { replicator, replicas, config, mail, .. } = self;
         match message {
             Message::Replication(packet) => replicator.receive(mail.now, from, packet),
-            _ if replicator.is_fenced() => {}
+            _ if replicator.is_retired() => {}
             // The witness is in less trusted hands, and has no business with the ledger.
             _ if replicator.topology().location(from) == Location::Witness => {}
             Message::Ask(partition, origin, question) => {
@@ -36,14 +35,13 @@ impl Node {
                     replica.ask(origin, question, mail);
                 }
             }
-            Message::Work(era, ..) | Message::Answer(era, ..) if era != mail.era => {}
-            Message::Work(_, partition, work) => {
+            Message::Work(partition, work) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.follow_role(replicator, config, mail);
                     replica.work(work, replicator, config, mail);
                 }
             }
-            Message::Answer(_, origin, answer) => self.gateway.answer(origin, answer, mail),
+            Message::Answer(origin, answer) => self.gateway.answer(origin, answer, mail),
             Message::Copying(progress) => self.copies.heard(from, progress, mail.now),
         }
     }

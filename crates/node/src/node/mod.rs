@@ -111,7 +111,6 @@ impl Node {
     /// Call [`Self::poll`] after any number of these.
     pub fn step(&mut self, now: Time, input: Input) {
         self.mail.now = now;
-        self.follow_era();
         match input {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),

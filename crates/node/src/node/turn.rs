@@ -6,16 +6,14 @@ use ledger::PartitionId;
 
 use super::{Effect, Node, held};
 use crate::disk::Job;
-use crate::message::Era;
 use crate::replica::Replica;
-use crate::{Message, Time, group, loss};
+use crate::{Message, Time, group};
 
 impl Node {
     /// Runs one turn, and yields all that it and the steps before it have caused.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         self.mail.now = now;
         self.unfinished = false;
-        self.follow_era();
         self.replicate();
         self.follow_topology();
         self.apply();
@@ -42,9 +40,6 @@ impl Node {
             self.mail.disk(Job::LookUp(lookups));
         }
         self.begin_readings();
-        if self.replicator.is_fenced() {
-            loss::withhold_answers(&mut self.mail.effects);
-        }
         effects.append(&mut self.mail.effects);
     }
 
@@ -94,13 +89,6 @@ impl Node {
             replica.lend(&mut self.replicator, &self.config, &mut self.mail);
             // A new leader is ready once it has applied the entry that opened its term.
             self.unfinished |= replica.is_due_to_lead(&self.replicator);
-        }
-    }
-
-    pub(super) fn follow_era(&mut self) {
-        let era = Era(self.replicator.declarations());
-        if mem::replace(&mut self.mail.era, era) != era {
-            self.replicas.values_mut().for_each(Replica::drop_early_work);
         }
     }
 

@@ -122,9 +122,8 @@ impl Replica {
             Work::Expect(account) => leader.expect(account, ledger),
             Work::ClaimAgain(request) => self.look_up(request.transfer.id, Asker::Claim(request), mail),
             Work::Deliver(delivery, cause) => {
-                if replicator.rely_on(cause) {
-                    leader.take(delivery, ledger, config, mail);
-                }
+                replicator.rely_on(cause);
+                leader.take(delivery, ledger, config, mail);
             }
             Work::Open(origin, openings, signature) => leader.log(Command::Open(origin, openings, signature)),
             Work::Cut(tag) => leader.log(Command::Cut(tag)),
@@ -155,10 +154,6 @@ impl Replica {
         self.at_desk(mail, |desk, ledger, mail| {
             matters.into_iter().for_each(|(origin, matter)| desk.consult(origin, matter, ledger, mail));
         });
-    }
-
-    pub fn drop_early_work(&mut self) {
-        self.early.clear();
     }
 
     /// As leader, applies what has committed, and tells `ruled` of each ruling. Returns whether more may wait.

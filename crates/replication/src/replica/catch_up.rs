@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use super::{Replica, consensus, refound};
+use super::{Replica, consensus};
 use crate::Effect;
 use crate::clock::Time;
 use crate::cluster::Cluster;
@@ -132,7 +132,7 @@ impl Replica {
         if position.index <= self.committed_here() || self.log().holds(position) {
             return false;
         }
-        self.facts = refound::overrule(applied.facts, cluster, self.group);
+        self.facts = applied.facts;
         let log = Log::after(applied);
         let state = self.group_state().fitted_to(&log);
         self.raft = consensus::start(self.me, &self.members, self.facts.voters, log, state);

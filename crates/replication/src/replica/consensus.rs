@@ -69,17 +69,6 @@ fn park(progress: &mut Progress) {
     progress.become_snapshot(u64::MAX / 2);
 }
 
-/// Replaces the voters without the log's say.
-pub fn force_voters(raft: &mut Raft<Log>, present: Voters, wanted: NodeSet) {
-    if present.is_joint() {
-        change_voters(raft, Voters::simple(present.incoming));
-    }
-    if wanted != present.incoming {
-        change_voters(raft, Voters { incoming: wanted, outgoing: present.incoming });
-        change_voters(raft, Voters::simple(wanted));
-    }
-}
-
 impl Replica {
     pub(super) fn step(&mut self, cluster: &mut Cluster, message: eraftpb::Message) {
         self.raft.step(message).expect("raft-rs refuses only proposals");
@@ -138,15 +127,9 @@ impl Replica {
     }
 
     fn take_control(&mut self, cluster: &Cluster, position: Position, control: Control) {
-        let ends_refounding =
-            matches!(control, Control::Declared { number, .. } if number == cluster.declaration.number);
-        if self.is_refounding(cluster) && !ends_refounding {
-            return;
-        }
-        let before = self.facts.voters;
         self.facts.note(position.index, &control);
         // Or an idle group would wake from a power loss still waiting for its former voters.
-        self.storage.commit_matters |= matches!(control, Control::Settled | Control::Declared { .. });
+        self.storage.commit_matters |= matches!(control, Control::Settled);
         self.has_news = true;
         match control {
             Control::Marker { node, boot } => drop(self.markers.insert(node, (boot, position))),
@@ -155,11 +138,6 @@ impl Replica {
                 introduce(&mut self.raft, voters);
                 change_voters(&mut self.raft, self.facts.voters);
                 introduce(&mut self.raft, self.members.all());
-            }
-            // Those that stood in for them follow from the present members, which may have changed since.
-            Control::Declared { voters, .. } => {
-                introduce(&mut self.raft, voters | self.members.all());
-                force_voters(&mut self.raft, before, voters);
             }
             Control::Settled if self.leader.is_some() => {
                 tracing::info!(

@@ -41,10 +41,6 @@ impl Replica {
             Message::Canvass { last, .. } if last < self.admission.floor() => {}
             Message::Canvass { trial, last, committed } => {
                 let request = voting(if trial { MsgRequestPreVote } else { MsgRequestVote }, committed);
-                // raft-rs compares with the whole log, part of which may not count.
-                let standing = self.standing(cluster);
-                let last =
-                    if standing < self.storage.durable && standing < last { self.log().last() } else { last };
                 self.step(cluster, eraftpb::Message { index: last.index, log_term: last.term, ..request });
             }
             Message::Vote { trial, granted, committed } => {
@@ -52,7 +48,7 @@ impl Replica {
                     voting(if trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }, committed);
                 self.step(cluster, eraftpb::Message { reject: !granted, ..answer });
             }
-            Message::TakeOver if self.standing(cluster) >= self.admission.floor() => {
+            Message::TakeOver if self.storage.durable >= self.admission.floor() => {
                 self.step(cluster, blank(MsgTimeoutNow))
             }
             Message::Confirm { round } => {

@@ -164,7 +164,6 @@ impl Replica {
         if self.is_handing_over(cluster) {
             return;
         }
-        self.log_declaration(cluster);
         self.mark_newcomers(cluster);
         if !self.open_epoch(cluster) && !self.hand_over(cluster) {
             self.reshape(cluster);

@@ -14,10 +14,9 @@ mod handover;
 mod inbox;
 mod leader;
 mod reads;
-mod refound;
 mod reseat;
 mod reshape;
-mod storage;
+pub mod storage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,7 +32,7 @@ pub use self::storage::clearing;
 use crate::admission::Admission;
 use crate::cluster::Cluster;
 use crate::disk::StoredGroup;
-use crate::facts::{Applied, Control, Facts, Position};
+use crate::facts::{Applied, Facts, Position};
 use crate::log::Log;
 use crate::members::Members;
 use crate::report::{Backlog, Report};
@@ -80,16 +79,15 @@ impl Replica {
     ) -> Self {
         let members = *cluster.topology.members(group);
         let applied = checkpoint.unwrap_or_else(|| Applied::origin(&members));
-        let (facts, catch_up) =
-            (refound::overrule(applied.facts, cluster, group), CatchUp::new(applied.index));
-        let (log, state, storage) = storage::recover(cluster, applied, stored);
+        let (facts, catch_up) = (applied.facts, CatchUp::new(applied.index));
+        let (log, state, storage) = storage::recover(&mut cluster.causes, applied, stored);
         let mut replica = Self {
             group,
             me: cluster.me,
             site: members.site_of(cluster.me).expect("a replica is in a site"),
             members,
             newcomers: BTreeMap::new(),
-            founding: founding && members.changed_at == Position::default(),
+            founding,
             raft: consensus::start(cluster.me, &members, facts.voters, log, state),
             facts,
             markers: BTreeMap::new(),
@@ -151,28 +149,22 @@ impl Replica {
     }
 
     pub fn report(&self, cluster: &Cluster) -> Report {
-        let uncommitted = self.log().controls_after(self.committed_here());
-        let possible_voters =
-            uncommitted.fold(self.facts.possible_voters, |possible, control| match control {
-                (_, Control::Voters(voters)) if !self.is_refounding(cluster) => possible | voters,
-                _ => possible,
-            });
         Report {
             admitted: self.admission.is_admitted(),
-            founded: self.founding || self.storage.durable > Position::ORIGIN,
+            founded: (self.founding || self.storage.durable > Position::ORIGIN)
+                && self.storage.durable >= self.members.changed_at,
             term: self.raft.term,
             leads: self.raft.state == StateRole::Leader,
             serves: self.leading().is_some(),
-            durable: self.standing(cluster),
+            durable: self.storage.durable,
             committed: self.committed_position(),
             applied: self.log().applied().index,
             checkpoint: self.catch_up.checkpoint,
             backlog: self.backlog(),
             fetching: self.catch_up.fetching.unwrap_or(0),
             stranded: self.catch_up.needs.is_some(),
-            refounding: self.is_refounding(cluster),
             voters: self.facts.voters,
-            possible_voters,
+            possible_voters: self.log().possible_voters(self.committed_here()),
             closing: self.logged_facts().closed,
             closed: self.facts.closed,
             vacated: self.facts.vacated,
@@ -193,7 +185,7 @@ impl Replica {
 
     /// Takes the next step that the reports call for. Any replica can take up where another left off.
     pub fn steer(&mut self, cluster: &mut Cluster) {
-        if let Some(term) = self.admission.review(cluster, self.standing(cluster)) {
+        if let Some(term) = self.admission.review(cluster, self.storage.durable) {
             self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
             // The witness is never a candidate, so a vote for it is a spent vote.
             self.raft.vote = self.members.witness.0.into();

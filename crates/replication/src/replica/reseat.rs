@@ -73,9 +73,5 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.reseat(&members, self.raft.store());
         }
-        // The survivors of a loss work out their voters from the members, and must all get the same.
-        if self.is_refounding(cluster) {
-            self.refound(cluster);
-        }
     }
 }

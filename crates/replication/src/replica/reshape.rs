@@ -95,7 +95,8 @@ impl Replica {
         let drawback = |node| {
             (node != self.me, !fit.has(node), gone.has(node), self.duty(cluster, node), !trusted.has(node))
         };
-        let among = self.members.all() - (cluster.declaration.lost - voters - fit - heirs) - self.vacated();
+        // Any other member that is down stays without a vote. After a power loss the group would wait for it.
+        let among = (self.members.all() & (voters | fit | heirs)) - self.vacated();
         self.members.choose_voters(among, alone.then_some(self.site), fit, drawback)
     }
 

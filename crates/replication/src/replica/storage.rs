@@ -61,13 +61,14 @@ impl Storage {
 /// Keeps the stored entries only if they continue the checkpoint. They may not, after a crash between
 /// fetching a checkpoint and clearing the log.
 pub fn recover(
-    cluster: &mut Cluster,
+    causes: &mut Causes,
     applied: Applied,
     stored: Option<StoredGroup>,
 ) -> (Log, GroupState, Storage) {
-    let (state, causes): (GroupState, Causes) = decode(stored.as_ref().map(|stored| &stored.state[..]));
-    cluster.causes.merge(&causes);
-    cluster.causes.merge(&applied.causes);
+    let (state, stored_causes): (GroupState, Causes) =
+        decode(stored.as_ref().map(|stored| &stored.state[..]));
+    causes.merge(&stored_causes);
+    causes.merge(&applied.causes);
     let mut log = Log::after(applied);
     let mut entries = stored.into_iter().flat_map(|stored| stored.entries).peekable();
     entries.next_if(|entry| Position::of(entry) == log.base());

@@ -1,4 +1,4 @@
-//! Which packets count: those between the newest boots of two nodes that hold the same declaration.
+//! Which packets count: those between the newest boots of two nodes.
 //! `seating` says what they must know of the topology.
 
 use super::{Replicator, seats};
@@ -6,7 +6,6 @@ use crate::clock::Time;
 use crate::cluster::Cluster;
 use crate::grant::Grant;
 use crate::packet::{Body, Packet, Stamp};
-use crate::pledge;
 use crate::rules::Rule;
 use crate::topology::NodeId;
 
@@ -19,16 +18,7 @@ impl Replicator {
                 !it.cluster.tuning.keeps(Rule::Retire) && it.cluster.topology.machine(from).is_some();
             it.cluster.topology.has(from, packet.since) || is_unchecked
         };
-        if from == self.cluster.me
-            || pledge::shunned(&self.cluster).has(from)
-            || !is_news(self) && !is_known(self)
-        {
-            return;
-        }
-        if packet.declaration.prevails(&self.cluster, from) {
-            self.learn_declaration(packet.declaration);
-        }
-        if packet.declaration != self.cluster.declaration || self.cluster.fenced {
+        if from == self.cluster.me || self.cluster.is_retired() || !is_news(self) && !is_known(self) {
             return;
         }
         if let Body::Ping(ping) = &packet.body
@@ -36,7 +26,7 @@ impl Replicator {
         {
             self.learn_topology(topology.clone());
         }
-        if is_news(self) || !is_known(self) || !self.writer.has_stored(packet.since) || self.cluster.fenced {
+        if is_news(self) || !is_known(self) || !self.writer.has_stored(packet.since) || self.is_retired() {
             return;
         }
         self.cluster.peer_mut(from).version = packet.version;
@@ -113,7 +103,7 @@ impl Replicator {
     fn learn_grant(&mut self, heard: Grant) {
         let cluster = &mut self.cluster;
         if !cluster.tuning.keeps(Rule::Grant) {
-            let own = |site| Grant { epoch: 1, released: false, site, flaps: 0 };
+            let own = |site| Grant { epoch: 1, released: false, site, ..Grant::default() };
             cluster.grant = cluster.site_of(cluster.me).map(own).unwrap_or_default();
         } else if heard > cluster.grant {
             cluster.grant =

@@ -3,7 +3,6 @@
 //! The caller reports what has happened, in any order, and then calls `poll` for what to do about it.
 
 mod inbound;
-mod overrule;
 mod seating;
 mod turn;
 
@@ -12,11 +11,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use self::seating::Remains;
+use crate::causes::Cause;
 use crate::clock::{Clock, Time};
 use crate::cluster::Cluster;
 use crate::disk::{Entry, LogRead, LogWrite, StoredLog};
 use crate::duty::{Duty, Orders};
-use crate::facts::Applied;
+use crate::facts::{Applied, Position};
 use crate::overview::{self, Overview};
 use crate::packet::Packet;
 use crate::replica::Replica;
@@ -212,6 +212,17 @@ impl Replicator {
         Applied { causes: self.cluster.causes.clone(), ..applied }
     }
 
+    /// To be sent with every message by which this group's applied state is to change another group.
+    pub fn cause(&self, group: GroupId) -> Cause {
+        let applied = |replica: &Replica| replica.log().applied().position();
+        Cause { group, position: self.replicas.get(group).map_or(Position::ORIGIN, applied) }
+    }
+
+    /// Call this before proposing such a message.
+    pub fn rely_on(&mut self, cause: Cause) {
+        self.cluster.causes.note(cause.group, cause.position);
+    }
+
     /// Cheap: it is asked for every group on every turn.
     pub fn route(&self, group: GroupId) -> Route {
         self.routes.get(group)
@@ -220,6 +231,12 @@ impl Replicator {
     /// Whether `node` completes round trips with this one, and is admitted and level in the group.
     pub fn is_level(&self, node: NodeId, group: GroupId) -> bool {
         overview::is_level(&self.cluster, node, group)
+    }
+
+    /// Whether every group has a leader that can commit, and this node keeps up with those of its own groups.
+    pub fn is_up_to_date(&self) -> bool {
+        let is_led = |group| matches!(self.route(group), Route::Leader { .. });
+        self.cluster.topology.groups().all(is_led) && overview::is_ready(&self.cluster, self.cluster.me)
     }
 
     /// They replace the ones before, and are not stored: the caller gives them again after each start.
@@ -247,6 +264,6 @@ impl Replicator {
     }
 
     pub fn overview(&self) -> Overview {
-        overview::overview(&self.cluster, self.writer.durable.declaration.lost)
+        overview::overview(&self.cluster)
     }
 }

@@ -78,7 +78,6 @@ impl Replicator {
         tell(&before, &next);
         (self.should_steer, self.should_ping) = (true, true);
         if self.cluster.is_retired() {
-            self.cluster.fenced = true;
             return self.cluster.forget_reports();
         }
         for (&node, _) in before.machines.iter().filter(|&(&node, machine)| !next.has(node, machine.since)) {
@@ -106,7 +105,7 @@ impl Replicator {
             self.learn_topology(decided);
         }
         let cluster = &mut self.cluster;
-        if cluster.fenced || !self.writer.has_stored(cluster.topology.version()) {
+        if cluster.is_retired() || !self.writer.has_stored(cluster.topology.version()) {
             return;
         }
         for (group, place) in cluster.topology.groups().zip(&self.replicas.0) {

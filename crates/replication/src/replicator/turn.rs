@@ -56,7 +56,6 @@ impl Replicator {
         let cluster = &mut self.cluster;
         cluster.disk = self.writer.health(cluster.now, cluster.tuning.hung_disk);
         cluster.detect_failures();
-        self.follow_attempts();
         self.renew_reports();
         self.replicas.iter_mut().for_each(|replica| replica.steer(&mut self.cluster));
         self.witness.iter_mut().for_each(|witness| witness.steer(&mut self.cluster));
@@ -103,8 +102,7 @@ impl Replicator {
 
     fn ping(&mut self) {
         let urgent = take(&mut self.should_ping);
-        // The others take a report under a declaration as a promise never to go back on it.
-        if self.cluster.fenced || self.cluster.declaration != self.writer.durable.declaration {
+        if self.cluster.is_retired() {
             return;
         }
         if urgent || self.cluster.now >= self.next_ping {
@@ -112,7 +110,7 @@ impl Replicator {
             let marker = |replica: &Replica, node, boot| Some((replica.group, replica.marker(node, boot)?));
             let markers =
                 |node, boot| self.replicas.iter().filter_map(|replica| marker(replica, node, boot)).collect();
-            self.cluster.ping_all(urgent, &self.writer.durable.pledges, markers);
+            self.cluster.ping_all(urgent, markers);
         }
     }
 

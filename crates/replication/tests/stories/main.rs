@@ -1,7 +1,6 @@
 //! What a cluster of replicators does when things fail. Times are simulated, so they never vary.
 
 mod awaited;
-mod overrides;
 mod world;
 
 use std::time::Duration;

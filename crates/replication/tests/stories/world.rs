@@ -163,16 +163,6 @@ impl World {
         self.cuts.clear();
     }
 
-    /// Stops expecting anyone to remember more than these nodes have applied.
-    pub fn give_up_all_but(&mut self, nodes: &[u8]) {
-        ALL.iter().for_each(|node| self.machine(*node).disk.given_up = !nodes.contains(node));
-        for (group, ledger) in &mut self.ledgers {
-            ledger.truncate(
-                nodes.iter().map(|&node| self.machines[usize::from(node) - 1].applied[group]).max().unwrap(),
-            );
-        }
-    }
-
     /// Returns the longest time for which some group committed nothing.
     pub fn run(&mut self, time: Duration) -> Duration {
         let start = self.now;

@@ -30,7 +30,6 @@ use crate::network::Envelope;
 use crate::nodes::{Nodes, W, name};
 use crate::setup::Setup;
 use crate::tally::Seen;
-use crate::trace::say;
 use crate::world::World;
 
 pub struct Audit {
@@ -94,33 +93,6 @@ impl Audit {
 }
 
 impl World<'_> {
-    /// An override gives up what only the lost nodes knew: terms that they won, and perhaps commits.
-    /// The books must add up even so.
-    pub fn audit_override(&mut self, lost: Nodes) {
-        self.audit.declared_lost = lost;
-        for partition in self.partitions() {
-            let truth = self.audit.truth(partition);
-            let survives = |index| {
-                let holds =
-                    |node, term| self.machine(node).disk.contents.holds(group(partition), index, term);
-                let survivors = self.holders(partition) - lost;
-                truth.entry(index).is_none_or(|entry| survivors.iter().any(|node| holds(node, entry.term)))
-            };
-            let kept = (0..=truth.last_index()).rfind(|&index| survives(index)).unwrap_or(0);
-            let (last, known_term) = (truth.last_index(), truth.entry(kept).map_or(0, |entry| entry.term));
-            let is_known = |of, term| of != partition || term <= known_term;
-            self.audit.leaders.retain(|&(of, term), leader| is_known(of, term) || !lost.has(*leader));
-            if kept < last {
-                say!(self, Story, "p{}: the entries after {kept} are given up", partition.0);
-                self.trace.tally.note_if(!self.audit.gave_up_commits, Seen::OverrideGaveUpCommits);
-                self.audit.gave_up_commits = true;
-                self.audit.truths.iter_mut().for_each(Truth::withdraw_foretold);
-                self.audit.truths[partition.index()].rewind(self.setup.empty_ledger(partition), kept);
-                self.audit.images.retain(|&(of, index), _| of != partition || index <= kept);
-            }
-        }
-    }
-
     /// The witness learns nothing of accounts or amounts.
     pub fn audit_message(&self, Envelope { from, to, message }: &Envelope) {
         match message {

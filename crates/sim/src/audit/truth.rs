@@ -2,7 +2,6 @@
 //! ledger and archive that follow from them. Replicas are compared with this, and so with each other.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::mem;
 use std::sync::Arc;
 
 use ledger::{
@@ -131,13 +130,6 @@ impl Truth {
         }
     }
 
-    /// Forgets the entries above an index.
-    pub fn rewind(&mut self, empty: Partition, index: u64) {
-        let entries = mem::replace(self, Self::new(empty)).entries;
-        let kept = entries.into_iter().take_while(|(entry, _)| entry.index <= index);
-        kept.for_each(|(entry, in_term)| self.commit(entry, in_term));
-    }
-
     pub fn ruling(&self, id: TransferId) -> Option<(u64, Decision)> {
         self.rulings.get(&id).copied()
     }
@@ -154,11 +146,6 @@ impl Truth {
     pub fn foretell(&mut self, decision: Decision) {
         let earlier = self.foretold.insert(decision.transfer.id, decision).unwrap_or(decision);
         check!(earlier == decision, "P2: both {earlier:?} and {decision:?} are acknowledged");
-    }
-
-    /// Only an override that gives up commits may take an acknowledgement back.
-    pub fn withdraw_foretold(&mut self) {
-        self.foretold.clear();
     }
 
     pub fn has_kept_its_word(&self) -> bool {

@@ -239,10 +239,14 @@ fn power_fails_in_the_only_site_and_at_the_witness(world: &mut World) {
     world.expect_service();
 }
 
+/// Site A cannot tell a witness that is down from one that an operator has moved to a recovered ledger. It
+/// must refuse while the witness is away, and serve as soon as the witness is back, even with B still down.
 fn three_voters_restart_without_the_witness(world: &mut World) {
     lose_site_b(world);
     world.kill(ALL);
     world.start(A);
+    world.expect_refusal_at(A);
+    world.start(W);
     world.expect_service();
 }
 

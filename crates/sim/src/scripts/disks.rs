@@ -79,11 +79,14 @@ fn witness_forgets_the_grant_of_a_dead_holder(world: &mut World) {
     world.expect_refusal_at(B);
 }
 
+/// The site must refuse until it has reached the witness, and must then serve although B is still down.
 fn three_voters_restart_and_one_has_a_bad_disk(world: &mut World) {
     lose_site_b(world);
     world.kill(ALL);
     world.restart_on_bad_disk(A1);
     world.start(A);
+    world.expect_refusal_at(A);
+    world.start(W);
     expect_recovery(world);
 }
 

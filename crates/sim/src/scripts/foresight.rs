@@ -28,8 +28,7 @@ pub(super) fn answer_a_credit_and_lose_its_leader(
     world.level_out();
     let [sender, leader] = [from, to].map(|partition| Nodes::from_iter(world.leader(partition)));
     let votes = move |packet: &Envelope| {
-        packet.goes(sender, ALL)
-            && matches!(packet.message, Message::Work(_, partition, _) if partition == to)
+        packet.goes(sender, ALL) && matches!(packet.message, Message::Work(partition, _) if partition == to)
     };
     let appends = move |packet: &Envelope| append(packet, leader, ALL);
     world.hold(votes);
@@ -90,7 +89,7 @@ fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) 
     world.hold(move |packet| {
         delivery(packet, P2, P0)
             || append(packet, A1, ALL)
-            || matches!(packet.message, Message::Work(_, _, Work::Consult(..)))
+            || matches!(packet.message, Message::Work(_, Work::Consult(..)))
     });
     world.release(|packet| delivery(packet, P1, P0));
     let query = StatementQuery {

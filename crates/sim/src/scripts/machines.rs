@@ -22,8 +22,6 @@ scripts![
     machine_that_a_partition_waits_for_is_not_replaced,
     two_operators_replace_one_machine_at_two_leaders,
     whole_site_is_replaced_while_the_other_serves_alone,
-    site_is_declared_lost_in_the_middle_of_a_move,
-    site_is_declared_lost_as_the_end_of_a_move_is_logged,
     site_fails_in_the_middle_of_a_move,
     link_is_cut_in_the_middle_of_a_move,
     power_fails_at_every_step_of_a_move,
@@ -124,37 +122,6 @@ fn whole_site_is_replaced_while_the_other_serves_alone(world: &mut World) {
     world.await_that("the new site votes", World::is_normal);
     world.kill(A);
     world.expect_service();
-}
-
-fn site_is_declared_lost_in_the_middle_of_a_move(world: &mut World) {
-    begin_moves(world);
-    lose_b_and_the_witness(world);
-}
-
-/// The override makes a voter of the replica that had stood down, so the entry that would take it away is void.
-fn site_is_declared_lost_as_the_end_of_a_move_is_logged(world: &mut World) {
-    add_a4_and_remove_a1(world);
-    let moving =
-        |world: &World| world.partitions().skip(1).find(|&it| world.topology.moving(group(it)).is_some());
-    world.reach("another partition than the first is to move", |world| moving(world).is_some());
-    let (partition, version) = (moving(world).expect("it is"), world.topology.version());
-    world.hold(|packet| append(packet, A, B | W) && packet.partition() == Some(P0));
-    let leaver = world.topology.moving(group(partition)).expect("it is").from;
-    world.reach("it no longer votes", |world| world.voters(partition).is_some_and(|it| !it.has(leaver)));
-    world.wait(100..=120);
-    world.require("the move has not ended", world.topology.version() == version);
-    lose_b_and_the_witness(world);
-}
-
-fn lose_b_and_the_witness(world: &mut World) {
-    world.kill(B | W);
-    world.settle();
-    let declared = world.declare_lost(B | W);
-    world.require(&format!("the loss is declared: {declared:?}"), declared.is_ok());
-    world.mend();
-    world.expect_service();
-    [W, B1, B2, B3].into_iter().for_each(|node| replace(world, node));
-    expect_removal(world);
 }
 
 fn site_fails_in_the_middle_of_a_move(world: &mut World) {

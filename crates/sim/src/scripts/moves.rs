@@ -9,16 +9,14 @@ use replication::simulation::PacketKind;
 use service::{Call, Caller};
 
 use super::machines::{A4, insist, make};
-use super::overrides::declare;
 use super::races::depose_a1_and_wake_it_to_a_read;
 use super::scripts;
 use super::stage::{P0, P2, append};
 use crate::audit::group;
 use crate::failure::{check, fail};
-use crate::faults::{BadDisk, FOR_EVER};
+use crate::faults::FOR_EVER;
 use crate::network::Envelope;
-use crate::nodes::{A, A1, A2, A3, ALL, B, B1, B2, B3, Nodes, W};
-use crate::schedule::random_faults;
+use crate::nodes::{A1, A2, A3, ALL, B1, B2, B3, Nodes, W};
 use crate::world::World;
 
 scripts![
@@ -27,12 +25,8 @@ scripts![
     replica_returns_to_a_marker_from_its_earlier_stay,
     acknowledgement_from_an_earlier_stay_arrives_late,
     question_about_a_read_from_an_earlier_stay_arrives_late,
-    one_survivor_knows_that_a_move_has_ended,
-    declaration_is_replayed_after_a_move,
-    random_faults_and_changes_follow_an_override,
     spare_dies_for_good_as_it_is_to_relieve_a_voter,
     one_of_two_stopped_machines_is_removed,
-    dead_machine_is_removed_beside_one_that_was_declared_lost,
     leader_that_announces_its_own_move_hands_over_at_the_first_try,
 ];
 
@@ -138,76 +132,6 @@ fn question_about_a_read_from_an_earlier_stay_arrives_late(world: &mut World) {
     depose_a1_and_wake_it_to_a_read(world);
 }
 
-/// a1 and a3 take themselves for the voters, and a4 knows that a1 is to delete its files.
-/// Its pledge would tell them, so none is asked for: a move can also end after the pledges.
-fn one_survivor_knows_that_a_move_has_ended(world: &mut World) {
-    add_a4(world);
-    await_move(world, P0, A1);
-    let announced = world.topology.version();
-    world.hold(move |packet| packet.version() > announced);
-    world.reach("a2 ends the move", |world| world.replicator(A2.id()).topology().version() > announced);
-    let lost = A2 | B | W;
-    world.kill(lost);
-    world.settle();
-    world.release(|packet| packet.goes(A2, A4));
-    world.wait(1..=2);
-    let declared = world.declare_unpledged(A3.id(), lost);
-    world.require(&format!("the loss is declared: {declared:?}"), declared.is_ok());
-    world.wait(300..=400);
-    world.require("a1 has not heard", world.replica(A1.id(), P0).is_some());
-    world.mend();
-    world.reach("a1 has deleted p0", |world| !world.disk(A1).shelves.contains_key(&P0));
-    audit_copies(world, P0);
-    world.expect_service();
-    (lost & world.setup.nodes).iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
-}
-
-/// b1 starts from a checkpoint before the override, and works out voters from members that have changed since.
-/// If it kept those, a4 would make it a majority on one side of a cut, while the grant goes to the other.
-fn declaration_is_replayed_after_a_move(world: &mut World) {
-    world.level_out();
-    world.kill(A1);
-    world.settle();
-    declare(world, A1);
-    world.settle();
-    add_a4(world);
-    world.drain(A4);
-    make(world, &world.removal_of(A1));
-    world.reach("a1 is removed", |world| !world.setup.nodes.has(A1.id()) && world.is_normal());
-    world.restart(B1);
-    world.reach("b1 is back", World::is_normal);
-    world.campaign(B1, P0);
-    world.reach("b1 leads, and a4 has no vote", |world| {
-        world.member(B1).leads && world.voters(P0) == Some(A2 | A3 | B1 | B2 | W)
-    });
-    world.wait(10..=20);
-    world.cut(B | A4, A2 | A3 | W);
-    world.pay(B1);
-    world.pay_until_settled(A2);
-    world.resume();
-}
-
-/// A random run has its override at the end. Here it comes first, and no checkpoint hides it from a replay.
-fn random_faults_and_changes_follow_an_override(world: &mut World) {
-    world.setup.tuning.checkpoint_after_bytes = node::Tuning::default().checkpoint_after_bytes;
-    world.restart(ALL);
-    world.reach("the cluster is back to normal", World::is_normal);
-    let lost = world.dice.pick(&[A1, A2 | B1, A1 | W, A | W, B, B | A1]) & world.setup.nodes;
-    world.kill(lost);
-    world.settle();
-    declare(world, lost);
-    world.expect_service();
-    lost.iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
-    world.start(lost);
-    world.reach("the cluster is back to normal", World::is_normal);
-    // The operator is told never to put back a disk from before a declaration of loss.
-    world.machines.iter_mut().for_each(|machine| machine.volumes.clear());
-    world.back_up();
-    let addition = world.addition().expect("there is room");
-    make(world, &addition);
-    random_faults(world, false, true);
-}
-
 /// a1 must keep its vote, so its move cannot end. That must not keep a3's replicas from moving.
 fn spare_dies_for_good_as_it_is_to_relieve_a_voter(world: &mut World) {
     add_a4(world);
@@ -226,17 +150,6 @@ fn one_of_two_stopped_machines_is_removed(world: &mut World) {
         world.settle();
     }
     remove_a1_which_votes(world);
-}
-
-fn dead_machine_is_removed_beside_one_that_was_declared_lost(world: &mut World) {
-    world.kill(A3);
-    world.settle();
-    declare(world, A3);
-    world.settle();
-    world.kill(A1);
-    world.settle();
-    remove_a1_which_votes(world);
-    world.spoil_disk(A3.id(), BadDisk::Empty);
 }
 
 fn remove_a1_which_votes(world: &mut World) {

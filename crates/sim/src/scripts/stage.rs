@@ -199,5 +199,5 @@ pub fn append(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
 
 /// Messages on the channel from one partition to another.
 pub fn delivery(packet: &Envelope, from: PartitionId, to: PartitionId) -> bool {
-    matches!(&packet.message, Message::Work(_, partition, Work::Deliver(it, _)) if (it.from(), *partition) == (from, to))
+    matches!(&packet.message, Message::Work(partition, Work::Deliver(it, _)) if (it.from(), *partition) == (from, to))
 }

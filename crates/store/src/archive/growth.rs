@@ -1,8 +1,8 @@
 //! How an archive grows, by the node's batches and by a peer's, and how it is cut back.
 //!
 //! The node's own batches are the cluster's history, and confirm what they cover. A peer's are
-//! confirmed only by the checkpoint that follows them: until then the peer may be declared lost, and
-//! its history given up. So unconfirmed bytes give way to whatever differs from them.
+//! confirmed only by the checkpoint that follows them: until then the peer may be lost, and a recovery
+//! may give up its history. So unconfirmed bytes give way to whatever differs from them.
 //! Invariant: a confirmed byte never changes, and the index knows nothing of bytes that were cut off.
 
 use std::io;
@@ -125,8 +125,7 @@ impl Archive {
     pub fn other_history(&self) -> io::Error {
         let partition = self.partition.0;
         io::Error::other(format!(
-            "the archive of partition {partition} is not of the cluster's history; if this node was \
-             declared lost, empty its data folder"
+            "the archive of partition {partition} is not of the cluster's history; empty this node's data folder"
         ))
     }
 }

@@ -4,7 +4,7 @@
 //! Invariant: the segments are durable as far as the stored checkpoint and the stored index reach. A
 //! start trusts that much, and keeps as much more as it can verify, which is how a fetch resumes.
 //!
-//! What it keeps could be from a history that an operator has since declared lost. So lookups and
+//! What it keeps could be from a history that a recovery has since given up. So lookups and
 //! peers get only the part that a checkpoint or the node has confirmed. The rest is compared first,
 //! and gives way where it differs.
 

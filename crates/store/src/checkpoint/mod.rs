@@ -37,6 +37,19 @@ pub enum Author {
 pub struct Stack(Vec<Arc<CheckpointFile>>);
 
 impl Stack {
+    /// Reads only the headers, and changes nothing.
+    pub fn open(dir: &Path, partition: PartitionId, reaper: &Reaper) -> io::Result<Option<Self>> {
+        let mut files: Vec<Arc<CheckpointFile>> = Vec::new();
+        while let path = path(dir, partition, files.len())
+            && path.try_exists()?
+            && let file = CheckpointFile::open(&path, reaper.clone())?
+            && files.last().is_none_or(|below| file.header.follows(&below.header))
+        {
+            files.push(file.into());
+        }
+        Ok((!files.is_empty()).then_some(Self(files)))
+    }
+
     pub fn header(&self) -> &Header {
         &self.0.last().expect("a stack has a file").header
     }
@@ -96,15 +109,7 @@ impl Checkpoints {
         for author in [Author::ThisNode, Author::Peer] {
             checkpoints.remove_draft(author)?;
         }
-        let mut files: Vec<Arc<CheckpointFile>> = Vec::new();
-        while let path = checkpoints.path(files.len())
-            && path.try_exists()?
-            && let file = CheckpointFile::open(&path, checkpoints.reaper.clone())?
-            && files.last().is_none_or(|below| file.header.follows(&below.header))
-        {
-            files.push(file.into());
-        }
-        *checkpoints.newest.lock() = (!files.is_empty()).then_some(Stack(files));
+        *checkpoints.newest.lock() = Stack::open(dir, partition, &checkpoints.reaper)?;
         Ok(checkpoints)
     }
 

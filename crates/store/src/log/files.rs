@@ -26,12 +26,15 @@ const PAGE_LEN: usize = 4096;
 pub struct LogFiles {
     pub control: Arc<Control>,
     pub reaper: Reaper,
+    /// If so, the engine is told that its writes succeed, and none is made. See [`super::Log::read_only`].
+    pub read_only: bool,
 }
 
 impl LogFiles {
     fn open_file(&self, path: &Path, create: bool) -> io::Result<LogFile> {
-        let file = File::options().read(true).write(true).create(create).open(path)?;
-        Ok(LogFile { reused_len: file.metadata()?.len().into(), file, control: self.control.clone() })
+        let file = File::options().read(true).write(create || !self.read_only).create(create).open(path)?;
+        let (control, read_only) = (self.control.clone(), self.read_only);
+        Ok(LogFile { reused_len: file.metadata()?.len().into(), file, control, read_only })
     }
 }
 
@@ -82,6 +85,7 @@ pub struct LogFile {
     /// How much of it was there when it was opened, and still is.
     reused_len: AtomicU64,
     control: Arc<Control>,
+    read_only: bool,
 }
 
 impl LogFile {
@@ -102,7 +106,7 @@ impl LogFile {
 impl Handle for LogFile {
     fn truncate(&self, len: usize) -> io::Result<()> {
         self.reused_len.fetch_min(len as u64, Relaxed);
-        self.file.set_len(len as u64)
+        if self.read_only { Ok(()) } else { self.file.set_len(len as u64) }
     }
 
     fn file_size(&self) -> io::Result<usize> {
@@ -131,6 +135,9 @@ impl Write for Cursor {
     /// A file grows a page at a time. Linux caches a file in pieces as large as the writes that first
     /// filled it, and once the file is reused, each small write would have to dirty a whole piece.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.log.read_only {
+            return Ok(bytes.len());
+        }
         let is_reused = self.offset < self.log.reused_len.load(Relaxed);
         let room = if is_reused { bytes.len() } else { PAGE_LEN - self.offset as usize % PAGE_LEN };
         self.log
@@ -162,6 +169,9 @@ impl WriteExt for Cursor {
     }
 
     fn allocate(&mut self, offset: usize, len: usize) -> io::Result<()> {
+        if self.log.read_only {
+            return Ok(());
+        }
         Ok(fallocate(&self.log.file, FallocateFlags::empty(), offset as u64, len as u64)?)
     }
 }

@@ -7,7 +7,7 @@
 mod chunks;
 mod files;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -23,6 +23,7 @@ use replication::{GroupId, Position};
 use crate::control::Control;
 use crate::error::{damage, is_damage};
 use crate::files::{Reaper, create_dir, sync_dir};
+use crate::shelves::WITNESS_LOG_FILE_LEN;
 use chunks::{Chunk, Chunks};
 use files::LogFiles;
 
@@ -61,6 +62,22 @@ pub struct Log {
 impl Log {
     /// Cuts off a torn tail. Damage anywhere else is an error.
     pub fn open(dir: &Path, file_len: u64, control: Arc<Control>, reaper: Reaper) -> io::Result<Self> {
+        Self::open_with(dir, file_len, LogFiles { control, reaper, read_only: false })
+    }
+
+    /// Reads the log as a start would find it, and changes no file, even while its node runs. The engine locks
+    /// the folder that it is given, so it is given `scratch`, filled with links to the real files.
+    pub fn read_only(dir: &Path, scratch: &Path, control: Arc<Control>, reaper: Reaper) -> io::Result<Self> {
+        for entry in dir.exists().then(|| fs_err::read_dir(dir)).transpose()?.into_iter().flatten() {
+            let entry = entry?;
+            if entry.file_name().to_str().and_then(FileId::parse_file_name).is_some() {
+                fs_err::os::unix::fs::symlink(entry.path(), scratch.join(entry.file_name()))?;
+            }
+        }
+        Self::open_with(scratch, WITNESS_LOG_FILE_LEN, LogFiles { control, reaper, read_only: true })
+    }
+
+    fn open_with(dir: &Path, file_len: u64, files: LogFiles) -> io::Result<Self> {
         create_dir(dir)?;
         let config = Config {
             dir: dir.to_str().ok_or_else(|| io::Error::other("its path is not UTF-8"))?.to_owned(),
@@ -70,8 +87,7 @@ impl Log {
             purge_threshold: ReadableSize(file_len * FILES_KEPT),
             ..Config::default()
         };
-        let files = Arc::new(LogFiles { control, reaper });
-        let engine = Engine::open_with_file_system(config, files).map_err(to_io)?;
+        let engine = Engine::open_with_file_system(config, files.into()).map_err(to_io)?;
         sync_dir(dir)?;
         // The engine counts one file more than its threshold does: that of the copied entries.
         let kept_len = (file_len * (FILES_KEPT + 1)) as usize;
@@ -149,7 +165,15 @@ impl Log {
         Ok(())
     }
 
-    pub fn load(&self, checkpoint_index: impl Fn(GroupId) -> Option<u64>) -> io::Result<StoredLog> {
+    /// Returns the entries that follow the checkpoints. A group that has none is listed with `None`.
+    pub fn load(&self, checkpoints: &BTreeMap<GroupId, Option<u64>>) -> io::Result<StoredLog> {
+        if let Some((group, _)) = checkpoints.iter().find(|&(&group, &index)| !self.follows_on(group, index))
+        {
+            return Err(damage(format!(
+                "partition {} has a gap between its checkpoint and its log",
+                group.0
+            )));
+        }
         let mut groups = Vec::new();
         for number in self.engine.raft_groups() {
             let (Ok(group), Some(state)) = (number.try_into().map(GroupId), self.engine.get(number, STATE))
@@ -158,7 +182,7 @@ impl Log {
             };
             let mut entries = Vec::new();
             let span = self.span(group).unwrap_or_default();
-            let from = checkpoint_index(group).unwrap_or(0).max(span.start);
+            let from = checkpoints.get(&group).copied().flatten().unwrap_or(0).max(span.start);
             for chunk in self.chunks.lock().of(group).into_iter().filter(|&it| it >= Chunk::of(group, from)) {
                 let start = self.span_of(chunk).map_or(from, |span| span.start.max(from));
                 self.read_into(&mut entries, group, start..span.end, None)?;
@@ -171,7 +195,7 @@ impl Log {
     }
 
     /// Whether the log takes up where this checkpoint leaves off. If not, a file has been lost.
-    pub fn follows_on(&self, group: GroupId, checkpoint_index: Option<u64>) -> bool {
+    fn follows_on(&self, group: GroupId, checkpoint_index: Option<u64>) -> bool {
         let compacted_below = self.engine.get(group.0.into(), COMPACTED_BELOW);
         let compacted_below = compacted_below.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes);
         let first = self.span(group).map(|span| span.start).max(compacted_below);

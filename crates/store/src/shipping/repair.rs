@@ -1,6 +1,6 @@
 //! Replaces damaged records of an archive with a peer's.
 //!
-//! A peer that was declared lost may have another history, with sound records in the same places. So its
+//! A peer whose files were mixed with those of an earlier ledger may have another history, with sound records in the same places. So its
 //! word is taken only if it changes none of our sound ones.
 
 use std::io;

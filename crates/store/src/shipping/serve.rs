@@ -14,8 +14,7 @@ use crate::shelves::Shelves;
 
 pub fn serve(shelves: &Shelves, mut stream: impl Read + Write) -> io::Result<()> {
     let mut pacer = Pacer::new(&shelves.control, BYTES_PER_SECOND);
-    let shelf =
-        |partition| shelves.on_offer(partition).ok_or_else(|| io::Error::other("no such partition here"));
+    let shelf = |partition| shelves.get(partition).ok_or_else(|| io::Error::other("no such partition here"));
     loop {
         match frame::read_value(&mut stream)? {
             Request::Offer(partition) => {

@@ -1,4 +1,4 @@
-//! A history that an operator has declared lost gives way, unless this node has vouched for it.
+//! A history that a recovery has given up gives way, unless this node has vouched for it.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -141,13 +141,4 @@ fn a_repair_does_not_bring_it_back() {
     survivor.connect_to(&sound);
     survivor.expect_to_recall(&decisions);
     wait_until("it is repaired", || survivor.archive_bytes() == true_bytes);
-}
-
-#[test]
-fn a_node_that_knows_itself_lost_gives_it_to_no_peer_and_no_backup() {
-    let (lost, books, _) = Machine::with_history(100);
-    let records = || lost.store().records(PARTITION, Default::default()..books.ledger.archive_end());
-    assert!(records().is_some() && newcomer_at(&lost).fetch().is_some());
-    lost.store().disown();
-    assert!(records().is_none() && newcomer_at(&lost).fetch().is_none());
 }

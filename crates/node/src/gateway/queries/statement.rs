@@ -3,22 +3,23 @@
 //! It begins with a balance read. That shows whose the account is, and it ends only once the account's
 //! acknowledged debits are posted. The leader then waits for the credits, so the statement holds them all.
 //!
-//! A cursor ends with its era, as the position in it does. This node may be behind, or be of a restored cluster
-//! that counts eras anew. So it calls a cursor lost only once that read has shown its own era to be current.
+//! A cursor holds a position in the archive. After a recovery or a restore that position may hold another record,
+//! so a cursor is valid only under the ledger ID for which it was made.
 
-use ledger::{Excerpt, Origin, PartitionId, Placement, Rest, StatementExcerpt, StatementRequest};
+use ledger::{Excerpt, Origin, PartitionId, Rest, StatementExcerpt, StatementRequest};
 use service::{BadCursor, Caller, Reply, StatementPage, StatementQuery};
 
 use super::Query;
 use super::cursor::Seal;
+use crate::Config;
 use crate::desk::{Fact, Matter};
 use crate::mail::Mail;
-use crate::message::{Answer, Era, Work};
+use crate::message::{Answer, Work};
 
 pub(in crate::gateway) struct Statement {
     request: StatementRequest,
-    /// That of the cursor, if there is one.
-    era: Option<Era>,
+    /// The random half of the ledger ID.
+    ledger: u64,
     partition: PartitionId,
     caller: Caller,
     seal: Seal,
@@ -26,22 +27,21 @@ pub(in crate::gateway) struct Statement {
 }
 
 impl Statement {
-    pub fn new(query: StatementQuery, caller: Caller, placement: Placement) -> Result<Self, Reply> {
+    pub fn new(query: StatementQuery, caller: Caller, config: &Config) -> Result<Self, Reply> {
+        let (placement, ledger) = (config.placement, config.ledger_id as u64);
         let StatementQuery { account, period, cursor, limit } = query;
-        let seal = Seal::new(placement, "statement 3", (account, period));
-        let (era, from) = seal.open(&cursor)?.unzip();
+        let seal = Seal::new(placement, "statement 4", (account, period));
+        let (made_for, from): (Option<u64>, _) = seal.open(&cursor)?.unzip();
+        if made_for.is_some_and(|it| it != ledger) {
+            return Err(Reply::BadCursor(BadCursor::Lost));
+        }
         let request = StatementRequest { account, period, from, limit };
-        Ok(Self { request, era, partition: placement.of_account(account), caller, seal, permitted: false })
+        Ok(Self { request, ledger, partition: placement.of_account(account), caller, seal, permitted: false })
     }
 
-    /// The era may change during the call.
-    fn may_consult(&self, era: Era) -> bool {
-        self.permitted && self.era.is_none_or(|ours| ours == era)
-    }
-
-    fn page(&self, StatementExcerpt { movements, rest }: StatementExcerpt, era: Era) -> Reply {
+    fn page(&self, StatementExcerpt { movements, rest }: StatementExcerpt) -> Reply {
         let rest = match rest {
-            Rest::From(place) => Rest::From(self.seal.close(&(era, place))),
+            Rest::From(place) => Rest::From(self.seal.close(&(self.ledger, place))),
             Rest::OpeningBalance(balance) => Rest::OpeningBalance(balance),
         };
         Reply::Statement(Box::new(StatementPage { postings: movements, rest }))
@@ -54,7 +54,7 @@ impl Query for Statement {
     }
 
     fn start(&self, origin: Origin, mail: &mut Mail) {
-        let work = if self.may_consult(mail.era) {
+        let work = if self.permitted {
             Work::Consult(origin, Matter::Statement(Box::new(self.request)))
         } else {
             Work::Read(origin, self.request.account)
@@ -64,24 +64,52 @@ impl Query for Statement {
 
     fn hear(&mut self, answer: Answer, origin: Origin, mail: &mut Mail) -> Option<Reply> {
         match answer {
-            Answer::Account(_) if self.may_consult(mail.era) => None,
+            Answer::Account(_) if self.permitted => None,
             Answer::Account(None) => Some(Reply::UnknownAccount),
             Answer::Account(Some(account)) if !self.caller.acts_for(account.member) => Some(Reply::Forbidden),
-            Answer::Account(Some(_)) if self.era.is_some_and(|era| era != mail.era) => {
-                Some(Reply::BadCursor(BadCursor::Lost))
-            }
             Answer::Account(Some(_)) => {
                 self.permitted = true;
                 self.start(origin, mail);
                 None
             }
             Answer::Fact(fact) => match *fact {
-                Fact::Excerpt(Excerpt::Statement(excerpt)) => Some(self.page(excerpt, mail.era)),
-                Fact::Excerpt(Excerpt::PlaceLost) => Some(Reply::BadCursor(BadCursor::Lost)),
+                Fact::Excerpt(Excerpt::Statement(excerpt)) => Some(self.page(excerpt)),
                 Fact::UnknownCutoff => Some(Reply::UnknownCutoff),
                 _ => None,
             },
             _ => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{ArchivePosition, Placement, StatementPlace};
+    use replication::NodeId;
+    use service::Cursor;
+
+    use super::*;
+
+    #[test]
+    fn a_statement_that_was_begun_before_a_recovery_or_a_restore_must_be_begun_again() {
+        let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
+        let begin = |ledger_id, cursor| {
+            let config = Config { me: NodeId(1), ledger_id, placement, tuning: Default::default() };
+            let query = StatementQuery {
+                account: 2.try_into().unwrap(),
+                period: Default::default(),
+                cursor,
+                limit: 1,
+            };
+            Statement::new(query, Caller::Operator, &config)
+        };
+        let listing_from_zero = postcard::to_stdvec(&(ArchivePosition(0), 1_u8, 0_i64)).unwrap();
+        let place: StatementPlace = postcard::from_bytes(&listing_from_zero).unwrap();
+        let excerpt = StatementExcerpt { movements: Vec::new(), rest: Rest::From(place) };
+        let Reply::Statement(page) = begin(1, Cursor::default()).unwrap().page(excerpt) else { panic!() };
+        let Rest::From(cursor) = page.rest else { panic!() };
+
+        assert_eq!(begin(1, cursor.clone()).unwrap().request.from, Some(place));
+        assert_eq!(begin(2, cursor).err(), Some(Reply::BadCursor(BadCursor::Lost)));
     }
 }

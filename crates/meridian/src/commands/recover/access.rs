@@ -1,0 +1,173 @@
+//! How `meridian recover` reaches the survivors' data folders: directly in a lab, and through a shell elsewhere.
+//!
+//! No step goes through a node's own ports, so no message to a node can change which ledger it belongs to.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::thread;
+
+use anyhow::{Context, Result, bail, ensure};
+use cluster::{Cluster, Node};
+use lab::{Lab, Target};
+use recovery::{Folder, Folders, Step};
+use serde::{Deserialize, Serialize};
+use server::{Service, Survivor};
+
+use crate::report::Report;
+
+pub struct Access {
+    way: Way,
+    is_untouched: bool,
+}
+
+enum Way {
+    Lab(Lab),
+    Shell(String),
+}
+
+/// What `meridian recover-step` reads from its standard input.
+#[derive(Deserialize, Serialize)]
+struct Request {
+    release: String,
+    /// The machine that the step is meant for, and the authority of its cluster, which tells it from another's.
+    name: String,
+    authority: String,
+    step: Step,
+}
+
+impl Access {
+    pub fn new(cluster: &Cluster, shell: Option<String>) -> Result<Self> {
+        let way = match shell {
+            Some(shell) => Way::Shell(shell),
+            None => Way::Lab(Lab::open(cluster.folder(), &std::env::current_exe()?).ok().context(
+                "a recovery works on the survivors' data folders; say how to reach them, as in --shell 'ssh {name} sudo'",
+            )?),
+        };
+        Ok(Self { way, is_untouched: true })
+    }
+
+    /// Whether the machines have only been inspected.
+    pub fn is_untouched(&self) -> bool {
+        self.is_untouched
+    }
+
+    /// Works on all the machines at once, and waits for every one of them even if some fail.
+    pub fn perform(&mut self, cluster: &Cluster, names: &[String], step: &Step) -> Result<Folders> {
+        self.is_untouched &= matches!(step, Step::Inspect);
+        if !names.is_empty() {
+            eprintln!("{} {}", describe(step), names.join(", "));
+        }
+        let way = &self.way;
+        let perform = |name: &String| {
+            let node = cluster.node(name)?;
+            let folder = match way {
+                Way::Lab(lab) => in_lab(lab, cluster, node, step),
+                Way::Shell(shell) => through_shell(shell, cluster, node, step),
+            };
+            Ok((name.clone(), folder.with_context(|| format!("on {name}"))?))
+        };
+        thread::scope(|scope| {
+            let workers: Vec<_> = names.iter().map(|name| scope.spawn(|| perform(name))).collect();
+            workers.into_iter().map(|worker| worker.join().expect("a step does not panic")).collect()
+        })
+    }
+}
+
+fn describe(step: &Step) -> &'static str {
+    match step {
+        Step::Inspect => "reading the logs of",
+        Step::Seal { .. } => "stopping and sealing",
+        Step::Adopt(_) => "writing the new ledger ID to",
+        Step::Convert(_) => "converting",
+        Step::Start => "starting",
+    }
+}
+
+fn in_lab(lab: &Lab, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
+    let service = &LabProcess(lab, node.name.parse()?);
+    Survivor { cluster, owns_cluster_file: false, name: &node.name, data: &node.data, service }.perform(step)
+}
+
+struct LabProcess<'a>(&'a Lab, Target);
+
+impl Service for LabProcess<'_> {
+    fn stop(&self) -> Result<()> {
+        self.0.kill(self.1)
+    }
+
+    fn start(&self) -> Result<()> {
+        self.0.start(self.1)
+    }
+}
+
+fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
+    let host = node.api.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+    let line = shell.replace("{name}", &node.name).replace("{host}", host) + " meridian recover-step --json";
+    let (name, release) = (node.name.clone(), service::RELEASE.to_owned());
+    let request = Request { release, name, authority: authority(cluster)?, step: step.clone() };
+    let mut command = Command::new("sh");
+    command.args(["-c", &line]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().with_context(|| format!("cannot run `{line}`"))?;
+    // If the other end fails before it has read this, its own message says more than a broken pipe would.
+    let _ = child.stdin.take().expect("it is piped").write_all(&serde_json::to_vec(&request)?);
+    let output = child.wait_with_output()?;
+    if !output.status.success() {
+        let message = String::from_utf8_lossy(&output.stderr);
+        bail!("`{line}` failed: {}", message.trim().trim_start_matches("error: "));
+    }
+    // A login script may print lines of its own first.
+    let answer = output.stdout.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+    serde_json::from_slice(answer).with_context(|| format!("`{line}` did not describe a data folder"))
+}
+
+fn authority(cluster: &Cluster) -> Result<String> {
+    std::fs::read_to_string(&cluster.ca).with_context(|| format!("cannot read {}", cluster.ca.display()))
+}
+
+/// Carry out one step of a recovery on this machine. `meridian recover` runs this, and gives it the step
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  meridian recover --lost a --shell 'ssh {name} sudo'")]
+pub struct StepArgs {
+    /// The cluster file with which this machine's node starts
+    #[arg(long, env = "MERIDIAN_NODE_CLUSTER", default_value = "/etc/meridian/cluster.json")]
+    cluster: PathBuf,
+    /// Its data folder
+    #[arg(long, env = "MERIDIAN_NODE_DATA", default_value = "/var/lib/meridian")]
+    data: PathBuf,
+    /// The program that is run as `PROGRAM stop meridian` and `PROGRAM start meridian`
+    #[arg(long, env = "MERIDIAN_NODE_SYSTEMCTL", default_value = "systemctl")]
+    systemctl: PathBuf,
+}
+
+pub fn run_step(args: StepArgs) -> Result<Report> {
+    let request: Request = serde_json::from_reader(io::stdin().lock())
+        .context("the request is incomplete, or is of another release; run the same release everywhere")?;
+    let (cluster, name) = (&Cluster::load(&args.cluster)?, &request.name);
+    ensure!(
+        request.release == service::RELEASE,
+        "this machine has release {}, and the command has {}",
+        service::RELEASE,
+        request.release
+    );
+    ensure!(authority(cluster)? == request.authority, "this machine belongs to another cluster");
+    ensure!(cluster.node(name)?.key.exists(), "this machine is not {name}; check the --shell command");
+    let survivor = Survivor { cluster, owns_cluster_file: true, name, data: &args.data, service: &args };
+    Ok(Report::new(&survivor.perform(&request.step)?, ""))
+}
+
+impl StepArgs {
+    fn systemctl(&self, action: &str) -> Result<()> {
+        super::super::install::obey(Command::new(&self.systemctl).args([action, "meridian"]))
+    }
+}
+
+impl Service for StepArgs {
+    fn stop(&self) -> Result<()> {
+        self.systemctl("stop")
+    }
+
+    fn start(&self) -> Result<()> {
+        self.systemctl("start")
+    }
+}

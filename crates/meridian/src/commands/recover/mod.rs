@@ -1,0 +1,304 @@
+//! `meridian recover`: the checks before a recovery, the dialogue with the operator, and the wait for service.
+
+mod access;
+
+use std::fs::File;
+use std::io;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use client::Endpoint;
+use cluster::{Cluster, Loss, Node, Site};
+use futures_util::future::join_all;
+use recovery::{Folders, Machines, Outcome, Plan, Step, Stop};
+use serde_json::{Value, json};
+use service::{Call, Caller, Mode, Reply, Status};
+use uuid::Uuid;
+
+use self::access::Access;
+pub use self::access::{StepArgs, run_step};
+use super::block_on;
+use crate::arguments::ClusterArgs;
+use crate::progress::Progress;
+use crate::report::Report;
+
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+const POLL_EVERY: Duration = Duration::from_millis(200);
+
+const AFTER_HELP: &str = "\
+Examples:
+  meridian recover --lost a --dry-run --cluster prod/cluster.json --shell 'ssh {name} sudo'
+  meridian recover --lost a,witness --cluster prod/cluster.json --shell 'ssh {name} sudo'
+  meridian recover --lost a1 --cluster my-lab/lab.json
+
+Exit status: 0 the ledger serves, or a dry run found a plan; 1 refused or not confirmed; 2 could not finish.
+docs/recovery.md has the whole procedure.";
+
+/// Disaster recovery: found a new ledger on the surviving machines, without those that will never come back
+///
+/// The cluster survives the loss of a machine, a site or the witness by itself. It waits only where absent nodes
+/// may know something that the others do not, and `meridian status` then names them. Bringing them back loses
+/// nothing. This command gives them up instead. It first says whether an acknowledged transfer can be lost, and
+/// asks. It then stops the survivors, converts their data folders to a new ledger ID, and starts them.
+///
+/// If it is interrupted, run it again. The lost machines can never rejoin with their present data.
+#[derive(clap::Args)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// The machines that will not come back; a or b stands for a whole site. All others must be reachable
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    lost: Vec<String>,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// How to run a program as root on a survivor, with {name} or {host} for the machine. A lab needs none
+    #[arg(long, value_name = "COMMAND", env = "MERIDIAN_SHELL")]
+    shell: Option<String>,
+    /// Only say what would be lost, and change nothing
+    #[arg(long, conflicts_with = "yes")]
+    dry_run: bool,
+    /// Do not ask for confirmation, even if acknowledged transfers may be lost
+    #[arg(long)]
+    yes: bool,
+    /// How long to wait for service to return
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    timeout: u32,
+}
+
+pub fn run(args: Args) -> Result<Report> {
+    let cluster = args.cluster.load()?;
+    let _only_run = (!args.dry_run).then(|| lock(&cluster)).transpose()?;
+    let (lost, survivors) = split(&cluster, &args.lost)?;
+    let access = Access::new(&cluster, args.shell.clone())?;
+
+    let roster = server::roster(&cluster);
+    let mut operator = Operator { args: &args, cluster, access, lost, any_sealed: false, objection: None };
+    match recovery::recover(&mut operator, roster, &survivors) {
+        Ok(Outcome::Recovered(plan)) => operator.await_service(&plan),
+        Ok(Outcome::Declined(plan)) => {
+            Ok(operator.objection.take().unwrap_or_else(|| operator.declined(&plan)))
+        }
+        Err(Stop::Refused(why)) => {
+            Ok(operator.object()?.unwrap_or_else(|| operator.refused(&why.to_string())))
+        }
+        Err(Stop::Failed(error)) if operator.access.is_untouched() => {
+            Err(error.context("nothing has changed"))
+        }
+        Err(Stop::Failed(error)) => Err(error.context("the recovery is not finished; run the command again")),
+    }
+}
+
+/// Two runs at once could each convert some of the survivors, to different ledgers.
+fn lock(cluster: &Cluster) -> Result<File> {
+    let lock = File::create(cluster.file.with_extension("recovery.lock"))?;
+    lock.try_lock().context("another `meridian recover` is running with this cluster file")?;
+    Ok(lock)
+}
+
+/// The names of the lost machines, and of the survivors.
+fn split(cluster: &Cluster, targets: &[String]) -> Result<(Vec<String>, Vec<String>)> {
+    for name in targets.iter().filter(|target| target.parse::<Site>().is_err()) {
+        cluster.node(name)?;
+    }
+    let is_lost = |node: &&Node| targets.iter().any(|it| *it == node.name || it == node.site.name());
+    let (lost, survivors): (Vec<_>, Vec<_>) = cluster.nodes.iter().partition(is_lost);
+    let names = |nodes: Vec<&Node>| nodes.iter().map(|node| node.name.clone()).collect();
+    Ok((names(lost), names(survivors)))
+}
+
+/// The status of each node that answers as part of the cluster file's ledger.
+async fn views(cluster: &Cluster) -> Result<Vec<(String, Status)>> {
+    let endpoints = cluster.nodes.iter().map(|node| Endpoint::new(cluster, node, Caller::Operator));
+    let view = async |endpoint: Endpoint| match endpoint.ask(Call::Status, STATUS_PATIENCE).await {
+        Ok(Reply::Status(view)) => Some((endpoint.name, *view)),
+        _ => None,
+    };
+    let asked = endpoints.collect::<Result<Vec<_>, _>>()?.into_iter().map(view);
+    Ok(join_all(asked).await.into_iter().flatten().collect())
+}
+
+fn serves(view: &Status) -> bool {
+    view.mode != Mode::Unavailable
+}
+
+struct Operator<'a> {
+    args: &'a Args,
+    cluster: Cluster,
+    access: Access,
+    lost: Vec<String>,
+    any_sealed: bool,
+    /// Why the operator was not asked to confirm.
+    objection: Option<Report>,
+}
+
+impl Machines for Operator<'_> {
+    type Error = anyhow::Error;
+
+    fn perform(&mut self, names: &[String], step: &Step) -> Result<Folders> {
+        let folders = self.access.perform(&self.cluster, names, step)?;
+        self.any_sealed = folders.values().any(|folder| folder.sealed);
+        Ok(folders)
+    }
+
+    fn new_ledger_id(&mut self, after: Uuid) -> Uuid {
+        cluster::new_ledger_id(Some(after))
+    }
+
+    fn confirm(&mut self, plan: &Plan) -> Result<bool> {
+        self.objection = self.object()?;
+        if self.objection.is_some() || self.args.dry_run {
+            return Ok(false);
+        }
+        eprintln!("{}\n\n{}", verdict(plan), self.consequences(plan));
+        Ok(self.args.yes || asked_to_go_on())
+    }
+
+    /// The operator has confirmed this plan before, and it can no longer be withdrawn.
+    fn confirm_resuming(&mut self, plan: &Plan) -> Result<bool> {
+        if !self.args.dry_run {
+            eprintln!("Finishing the interrupted recovery to ledger {}.\n{}", plan.ledger, verdict(plan));
+        }
+        Ok(!self.args.dry_run)
+    }
+
+    fn record(&mut self, plan: &Plan) -> Result<()> {
+        // A lab's file also holds process IDs, which may have changed since it was loaded.
+        let mut file = Cluster::load(&self.cluster.file)?;
+        if file.id != plan.ledger {
+            Cluster { file: file.file_of_earlier_ledger(file.id), ..file.clone() }.save()?;
+        }
+        server::adopt(&mut file, plan);
+        server::adopt(&mut self.cluster, plan);
+        Ok(file.save()?)
+    }
+}
+
+impl Operator<'_> {
+    /// The report to end with, if what the nodes say shows that a recovery is needless or unsafe.
+    fn object(&self) -> Result<Option<Report>> {
+        let views = block_on(views(&self.cluster))??;
+        if !self.any_sealed && views.iter().any(|(name, view)| !self.lost.contains(name) && serves(view)) {
+            return Ok(Some(self.nothing_to_recover()));
+        }
+        // The survivors cannot tell a dead machine from one that is cut off and still serving, and this desk may.
+        let alive = views.iter().find(|(name, _)| self.lost.contains(name));
+        Ok(alive.map(|(name, _)| {
+            self.refused(&format!("{name} still answers; stop it, or do not name it as lost"))
+        }))
+    }
+
+    fn consequences(&self, plan: &Plan) -> String {
+        let survivors = plan.survivors.keys().cloned().collect::<Vec<_>>().join(", ");
+        let service = match plan.start.grant.holder() {
+            Some(site) => format!("Site {site} will serve alone"),
+            None => "Both sites will serve".to_owned(),
+        };
+        let mut text = format!(
+            "This assumes that no survivor's disk has been replaced by an earlier copy of itself.\n\
+             The recovery stops {survivors}, and converts them to a new ledger. {service}. It cannot be undone."
+        );
+        if !self.lost.is_empty() {
+            let lost = self.lost.join(", ");
+            text += &format!("\nMake sure that {lost} stay switched off, or that no member can reach them.");
+        }
+        text
+    }
+
+    fn declined(&self, plan: &Plan) -> Report {
+        let mut json = self.summary(plan);
+        if self.args.dry_run {
+            json["dry_run"] = true.into();
+            return Report::new(&json, format!("{}\n\n{}", verdict(plan), self.consequences(plan)));
+        }
+        let text = format!("Not confirmed. {} A script confirms with --yes.", self.state());
+        (json["reason"], json["message"]) = ("not_confirmed".into(), text.as_str().into());
+        Report::new(&json, text).answer(false)
+    }
+
+    fn refused(&self, why: &str) -> Report {
+        let json = json!({ "reason": "recovery_refused", "message": why, "sealed": self.any_sealed });
+        Report::new(&json, format!("Refused: {why}.\n{}", self.state())).answer(false)
+    }
+
+    fn state(&self) -> &'static str {
+        if self.any_sealed {
+            "Some survivors are sealed, and serve again only after a recovery; run this command again."
+        } else {
+            "Nothing has changed."
+        }
+    }
+
+    fn nothing_to_recover(&self) -> Report {
+        let text = format!(
+            "Ledger {} is serving, so there is nothing to recover. To give up a dead machine, use \
+             `meridian machines replace`.",
+            self.cluster.id
+        );
+        Report::new(&json!({ "recovered": false, "ledger": self.cluster.id, "message": text }), text)
+    }
+
+    fn summary(&self, plan: &Plan) -> Value {
+        json!({
+            "recovered": false,
+            "old_ledger": plan.old_ledger,
+            "lost": self.lost,
+            "survivors": plan.survivors.keys().collect::<Vec<_>>(),
+            "may_lose_transfers": plan.risk.is_some(),
+            "resend_since": resend_since(plan),
+            "verdict": verdict(plan),
+            "grant": plan.start.grant.holder().map(|site| site.to_string()),
+        })
+    }
+
+    fn await_service(&self, plan: &Plan) -> Result<Report> {
+        let (progress, started) = (Progress::start(), Instant::now());
+        let mut survivors = self.cluster.clone();
+        survivors.nodes.retain(|node| !self.lost.contains(&node.name));
+        let mode = loop {
+            let views = block_on(views(&survivors))??;
+            if let Some((_, view)) = views.iter().find(|(_, view)| serves(view)) {
+                break view.mode;
+            }
+            let awaited = views
+                .first()
+                .map_or("the nodes to read their disks".into(), |it| it.1.waiting_for.join("; "));
+            ensure!(
+                started.elapsed().as_secs() < self.args.timeout.into(),
+                "the survivors now belong to ledger {}, which is still waiting for {awaited}; see `meridian status`",
+                plan.ledger
+            );
+            progress.show(&format!("waiting for {awaited}"));
+            std::thread::sleep(POLL_EVERY);
+        };
+        let mut json = self.summary(plan);
+        (json["recovered"], json["ledger"], json["mode"]) = (true.into(), json!(plan.ledger), json!(mode));
+        let text = format!(
+            "The ledger serves again, with the new ID {}.\n{}\n\n\
+             1. Tell every member the new ID and the line above. docs/integration.md says what they must do.\n\
+             2. Give every operator the changed {}.\n\
+             3. Run `meridian verify`, and take a backup.\n\
+             4. Bring the lost machines back with empty data folders, or replace them: see docs/recovery.md.",
+            plan.ledger,
+            verdict(plan),
+            self.cluster.file.display()
+        );
+        Ok(Report::new(&json, text))
+    }
+}
+
+/// The one line that says what is at stake.
+fn verdict(plan: &Plan) -> String {
+    let Some(risk) = &plan.risk else { return "No acknowledged transfer can be lost.".to_owned() };
+    match resend_since(plan) {
+        Some(time) => format!("Transfers acknowledged since {time} may be LOST, because {}.", risk.reason),
+        None => format!("Acknowledged transfers of any age may be LOST, because {}.", risk.reason),
+    }
+}
+
+fn resend_since(plan: &Plan) -> Option<String> {
+    Loss::Since(plan.risk.as_ref()?.since?).resend_since()
+}
+
+fn asked_to_go_on() -> bool {
+    eprint!("Type \"recover\" to go on: ");
+    io::stdin().lines().next().is_some_and(|line| line.is_ok_and(|line| line.trim() == "recover"))
+}

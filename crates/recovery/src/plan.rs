@@ -1,0 +1,238 @@
+//! Works out the new ledger from the survivors' folders alone: the logs that are kept, the voters and the grant.
+//!
+//! The plan reads no payload. All that it knows about the ledger is `Causes`: the commits of other partitions on
+//! which a node's entries may depend.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use replication::offline::{DiskSummary, Grant, GroupStart, LogSummary, NewStart, NodeSet};
+use replication::{GroupId, Machine, NODES_MAX, NodeId, Position, Site, Topology};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{Folder, Folders, Risk};
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Plan {
+    pub ledger: Uuid,
+    pub old_ledger: Uuid,
+    /// `None` if no acknowledged transfer can be lost.
+    pub risk: Option<Risk>,
+    /// The disks that the plan was made from, by the name of the machine.
+    pub survivors: BTreeMap<String, DiskSummary>,
+    pub start: NewStart,
+}
+
+/// What the operator's cluster file says.
+#[derive(Clone, Debug)]
+pub struct Roster {
+    pub ledger: Uuid,
+    /// The version of the topology that `machines` shows.
+    pub version: u64,
+    pub machines: Vec<Machine>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("no survivor has any data; restore a backup instead")]
+    NoData,
+    #[error(
+        "the data folder of {name} belongs to ledger {found}, and ledger {ledger} has replaced that one; empty \
+         the folder, or name {name} as lost"
+    )]
+    OtherLedger { name: String, found: Uuid, ledger: Uuid },
+    #[error("the cluster file is out of date about {0}; run `meridian machines refresh`, and try again")]
+    StaleClusterFile(String),
+    #[error(
+        "no survivor has a copy of partition {0}; bring back a machine that has one, or restore a backup"
+    )]
+    NoCopy(u16),
+    #[error(
+        "the survivors are too few to keep transfers safe: every partition needs three replicas across both \
+         sites, or two in one and the same site. Install a machine with an empty data folder under the name of a \
+         lost one, and do not name it as lost"
+    )]
+    TooFewMachines,
+    #[error(
+        "{name} was still catching up: it holds the effects of transfers that no surviving copy of partition \
+         {partition} has, so money would not add up. Bring back a lost machine, or restore a backup"
+    )]
+    WouldNotAddUp { name: String, partition: u16 },
+    #[error("the survivors disagree about what partition {0} has committed; restore a backup")]
+    Diverged(u16),
+}
+
+impl Plan {
+    /// `ledger` is the new ID, which must be later than any in `roster` and `folders`.
+    pub fn new(roster: &Roster, folders: &Folders, ledger: Uuid) -> Result<Self, Refusal> {
+        let old_ledger = ledger_to_recover(roster, folders)?;
+        let survivors = Survivors::new(roster, folders)?;
+        let groups = || survivors.topology.groups();
+        let kept: Vec<_> = groups().map(|group| survivors.longest_log(group)).collect::<Result<_, _>>()?;
+        survivors.check_causes(&kept)?;
+        let holder = survivors.choose_holder()?;
+
+        let logs = || survivors.folders().flat_map(|folder| folder.disk.logs.values());
+        let grant = Grant {
+            epoch: 1 + logs().map(|log| log.epoch).fold(survivors.grant().epoch, u64::max),
+            released: holder.is_none(),
+            site: holder.unwrap_or(Site::A),
+            flaps: 0,
+            witnessed: survivors.has_witness(),
+        };
+        let term = 1 + logs().map(|log| log.term).fold(Position::ORIGIN.term, u64::max);
+        let version = logs().map(|log| log.topology).fold(survivors.topology.version(), u64::max);
+        let start = |(group, log): (GroupId, &&LogSummary)| GroupStart {
+            after: log.last,
+            old_voters: log.voters,
+            voters: survivors.choose_voters(group, holder),
+        };
+        let topology = (&*survivors.topology, survivors.machines.clone(), 1 + version.max(roster.version));
+        Ok(Self {
+            ledger,
+            old_ledger,
+            risk: Risk::assess(&survivors, &kept),
+            survivors: folders.iter().map(|(name, folder)| (name.clone(), folder.disk.clone())).collect(),
+            start: NewStart::new(grant, term, groups().zip(&kept).map(start).collect(), topology),
+        })
+    }
+}
+
+/// All the folders with data must be of the newest ledger known. Recovering an earlier one would give up,
+/// without any warning, all that its successor has settled.
+fn ledger_to_recover(roster: &Roster, folders: &Folders) -> Result<Uuid, Refusal> {
+    let with_data = || folders.iter().filter(|(_, folder)| !folder.is_blank());
+    let ledger = with_data().filter_map(|(_, it)| it.ledger).max().ok_or(Refusal::NoData)?.max(roster.ledger);
+    match with_data().find_map(|(name, it)| Some((name, it.ledger.filter(|&found| found != ledger)?))) {
+        Some((name, found)) => Err(Refusal::OtherLedger { name: name.clone(), found, ledger }),
+        None => Ok(ledger),
+    }
+}
+
+pub(crate) struct Survivors<'a> {
+    /// The newest that any of them has stored.
+    pub topology: Arc<Topology>,
+    /// Those of the new ledger.
+    machines: BTreeMap<NodeId, Machine>,
+    folders: BTreeMap<NodeId, &'a Folder>,
+}
+
+impl<'a> Survivors<'a> {
+    fn new(roster: &Roster, folders: &'a Folders) -> Result<Self, Refusal> {
+        // A blank folder may have been given its topology by a recovery that was abandoned.
+        let topologies =
+            folders.values().filter(|it| !it.is_blank()).filter_map(|it| it.disk.topology.clone());
+        let topology = topologies.max_by_key(|topology| topology.version()).ok_or(Refusal::NoData)?;
+        let machines = reconcile(&topology, roster)?;
+        let folder_of = |(&node, machine): (&NodeId, &Machine)| Some((node, folders.get(&machine.name)?));
+        let folders = machines.iter().filter_map(folder_of).collect();
+        Ok(Self { topology, machines, folders })
+    }
+
+    pub fn folders(&self) -> impl Iterator<Item = &'a Folder> {
+        self.folders.values().copied()
+    }
+
+    pub fn those(&self, test: impl Fn(&Folder) -> bool) -> NodeSet {
+        self.folders.iter().filter(|(_, folder)| test(folder)).map(|(&node, _)| node).collect()
+    }
+
+    /// The survivors that are replicas of the group, other than those that have nothing of it.
+    pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (&'a LogSummary, &'a Folder)> {
+        self.topology.members(group).data().iter().filter_map(move |node| {
+            let (log, &folder) = (self.log(node, group)?, self.folders.get(&node)?);
+            (log.last > Position::ORIGIN || folder.disk.founding).then_some((log, folder))
+        })
+    }
+
+    pub fn log(&self, node: NodeId, group: GroupId) -> Option<&'a LogSummary> {
+        self.folders.get(&node)?.disk.logs.get(&group)
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.folders().map(|folder| folder.disk.grant).max().unwrap_or_default()
+    }
+
+    fn has_witness(&self) -> bool {
+        self.folders.contains_key(&self.topology.members(GroupId(0)).witness)
+    }
+
+    /// Raft's order of logs finds one with every committed entry only among a quorum. Among fewer, a deposed
+    /// leader's tail can outrank a log with more commits, so a log must also hold what any survivor has committed.
+    fn longest_log(&self, group: GroupId) -> Result<&'a LogSummary, Refusal> {
+        let logs = || self.replicas(group).map(|(log, _)| log);
+        logs().next().ok_or(Refusal::NoCopy(group.0))?;
+        let complete = logs().filter(|log| logs().all(|other| log.holds(other.committed)));
+        complete.max_by_key(|log| (log.last, log.committed)).ok_or(Refusal::Diverged(group.0))
+    }
+
+    /// A credit whose debit is lost would create money.
+    fn check_causes(&self, kept: &[&LogSummary]) -> Result<(), Refusal> {
+        for (node, folder) in &self.folders {
+            for (group, log) in self.topology.groups().zip(kept) {
+                if !log.holds(folder.disk.causes.of(group)) {
+                    let name = self.machines[node].name.clone();
+                    return Err(Refusal::WouldNotAddUp { name, partition: group.0 });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The site that is to serve alone, or `None` if both serve. Either way every commit is on as many disks
+    /// as P1 promises.
+    fn choose_holder(&self) -> Result<Option<Site>, Refusal> {
+        let all = self.those(|_| true);
+        let in_every_group = |test: &dyn Fn([u32; 2]) -> bool| {
+            let left = |group| Site::BOTH.map(|site| (self.topology.members(group).site(site) & all).len());
+            self.topology.groups().all(|group| test(left(group)))
+        };
+        let can_serve_alone = |&site: &Site| in_every_group(&|left| left[site as usize] >= 2);
+        // Without the witness, a majority of fewer than two voters in each site would be only two disks.
+        let both_can_serve =
+            in_every_group(&|[a, b]| a.min(b) >= if self.has_witness() { 1 } else { 2 } && a + b >= 3);
+        // The site without the grant may be hours behind, and service should not wait for it.
+        match self.grant().holder().filter(can_serve_alone) {
+            Some(holder) => Ok(Some(holder)),
+            None if both_can_serve => Ok(None),
+            None => Site::BOTH.into_iter().find(can_serve_alone).map(Some).ok_or(Refusal::TooFewMachines),
+        }
+    }
+
+    /// Only survivors vote, because a group that has just started waits for all its voters.
+    fn choose_voters(&self, group: GroupId, holder: Option<Site>) -> NodeSet {
+        let members = self.topology.members(group);
+        let among = members.all() & self.those(|_| true);
+        let has_data = |node| self.log(node, group).is_some_and(|log| log.last > Position::ORIGIN);
+        members.choose_voters(among, holder, among.those(has_data), |node| !has_data(node))
+    }
+}
+
+/// The machines of the new ledger. The cluster file may show changes of machines that only the lost nodes
+/// knew of. Those changes are made again, because the machines exist and the members have been told of them.
+fn reconcile(topology: &Topology, roster: &Roster) -> Result<BTreeMap<NodeId, Machine>, Refusal> {
+    let listed = |name: &str| roster.machines.iter().find(|listed| listed.name == name);
+    let mut machines = BTreeMap::new();
+    let mut differences = Vec::new();
+    for (node, known) in topology.nodes().filter_map(|node| Some((node, topology.machine(node)?.clone()))) {
+        let machine = match listed(&known.name) {
+            Some(listed) if listed.since == known.since => known.clone(),
+            Some(listed) if listed.location == known.location => listed.clone(),
+            Some(_) => return Err(Refusal::StaleClusterFile(known.name)),
+            None => Machine { leaving: true, ..known.clone() },
+        };
+        differences.extend((machine != known).then_some(known.name));
+        machines.insert(node, machine);
+    }
+    for added in roster.machines.iter().filter(|listed| topology.find(&listed.name).is_none()) {
+        let free = (1..=NODES_MAX as u8).map(NodeId).find(|node| !machines.contains_key(node));
+        machines.insert(free.ok_or_else(|| Refusal::StaleClusterFile(added.name.clone()))?, added.clone());
+        differences.push(added.name.clone());
+    }
+    if differences.is_empty() || roster.version > topology.version() {
+        Ok(machines)
+    } else {
+        Err(Refusal::StaleClusterFile(differences.join(", ")))
+    }
+}

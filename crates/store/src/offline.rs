@@ -1,0 +1,156 @@
+//! Reads, seals and converts a data folder for a disaster recovery.
+//!
+//! Nothing here reads an archive or the body of a checkpoint, so the time does not grow with the history. Nothing
+//! is deleted either: a conversion adds one write to the log, and then changes the folder's identity.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
+use raft_engine::LogBatch;
+use replication::disk::{LogWrite, StoredLog};
+use replication::{Applied, GroupId};
+
+use crate::checkpoint::Stack;
+use crate::control::Control;
+use crate::error::is_damage;
+use crate::files::{Reaper, give_to_owner_of, replace};
+use crate::folder::Folder;
+use crate::log::Log;
+use crate::shelves::{LOG_FILE_LEN, WITNESS_LOG_FILE_LEN};
+use crate::{Error, Identity};
+
+/// A running node may replace a checkpoint and compact its log between our reading of the one and the other.
+const READINGS_MAX: usize = 5;
+
+/// What a start would find, but for the accounts and the archives.
+#[derive(Debug, Default)]
+pub struct Contents {
+    /// `None` if the folder is missing or empty.
+    pub identity: Option<Identity>,
+    pub sealed: bool,
+    pub in_use: bool,
+    /// What [`Claim::store_plan`] was last given.
+    pub plan: Option<Vec<u8>>,
+    pub up_to_date_at: Option<u64>,
+    pub log: StoredLog,
+    pub checkpoints: Vec<(GroupId, Applied)>,
+}
+
+/// Changes nothing, and works while a node is using the folder.
+pub fn read(dir: &Path) -> Result<Contents, Error> {
+    let folder = Folder::unlocked(dir);
+    let in_use = folder.is_in_use();
+    let mut readings = std::iter::repeat_with(|| read_folder(&folder));
+    let early = readings.by_ref().take(if in_use { READINGS_MAX - 1 } else { 0 }).find(Result::is_ok);
+    early.unwrap_or_else(|| read_folder(&folder)).map(|contents| Contents { in_use, ..contents })
+}
+
+fn read_folder(folder: &Folder) -> Result<Contents, Error> {
+    let Some((identity, sealed)) = folder.identity()? else { return Ok(Contents::default()) };
+    let read = || {
+        // This comes before the log, so that it never speaks for entries that the reading lacks.
+        let up_to_date_at = read_if_present(&folder.up_to_date())?.and_then(|bytes| parse_time(&bytes));
+        let (reaper, scratch) = (Reaper::start()?, tempfile::tempdir()?);
+        let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
+        for partition in folder.partitions()? {
+            let stack = Stack::open(&folder.checkpoints(), partition, &reaper)?;
+            let (group, applied) = (GroupId(partition.0), stack.map(|it| it.header().applied.clone()));
+            indexes.insert(group, applied.as_ref().map(|applied| applied.index));
+            checkpoints.extend(applied.map(|applied| (group, applied)));
+        }
+        let control = Control::new(folder.dir.clone(), drop, drop);
+        let log = Log::read_only(&std::path::absolute(folder.log())?, scratch.path(), control, reaper)?;
+        let (log, plan) = (log.load(&indexes)?, read_if_present(&folder.recovery())?);
+        Ok(Contents {
+            identity: Some(identity),
+            sealed,
+            in_use: false,
+            plan,
+            up_to_date_at,
+            log,
+            checkpoints,
+        })
+    };
+    on_its_own_thread(read).map_err(|cause| match is_damage(&cause) {
+        true => Error::Damaged { dir: folder.dir.clone(), cause },
+        false => Error::disk(&folder.dir, cause),
+    })
+}
+
+/// The right to change a folder. No node can start on it while this lives.
+pub struct Claim(Folder);
+
+impl Claim {
+    /// Fails if a node is using the folder. A missing folder is created.
+    pub fn new(dir: &Path) -> Result<Self, Error> {
+        Folder::claim_for_recovery(dir).map(Self)
+    }
+
+    pub fn read(&self) -> Result<Contents, Error> {
+        read_folder(&self.0)
+    }
+
+    /// From now on no node starts on this folder, until [`Self::unseal_as`].
+    pub fn seal(&self, identity: &Identity) -> Result<(), Error> {
+        self.0.set_identity(identity, true).map_err(|cause| self.error(cause))
+    }
+
+    pub fn store_plan(&self, plan: &[u8]) -> Result<(), Error> {
+        replace(&self.0.recovery(), plan).map_err(|cause| self.error(cause))
+    }
+
+    pub fn write_log(&self, write: LogWrite, is_witness: bool) -> Result<(), Error> {
+        let (failed, failure) = std::sync::mpsc::channel();
+        let control = Control::new(self.0.dir.clone(), drop, move |error| drop(failed.send(error)));
+        let file_len = if is_witness { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
+        let write = || {
+            Log::open(&self.0.log(), file_len, control, Reaper::start()?)?
+                .write(write, &mut LogBatch::default())
+        };
+        on_its_own_thread(write).map_err(|cause| self.error(cause))?;
+        failure.try_recv().map_or(Ok(()), Err)
+    }
+
+    /// Gives the folder to another ledger and removes the seal, in one atomic step.
+    pub fn unseal_as(&self, identity: &Identity) -> Result<(), Error> {
+        let unseal = || {
+            let (dir, log) = (&self.0.dir, self.0.log());
+            give_to_owner_of(dir, &log)?;
+            fs_err::read_dir(&log)?.try_for_each(|entry| give_to_owner_of(dir, &entry?.path()))?;
+            self.0.set_identity(identity, false)
+        };
+        unseal().map_err(|cause| self.error(cause))
+    }
+
+    fn error(&self, cause: io::Error) -> Error {
+        Error::disk(&self.0.dir, cause)
+    }
+}
+
+/// The time is overwritten in place and never synced. If a power loss leaves an earlier one, or none, a recovery
+/// only overstates what may be lost.
+pub(crate) fn note_up_to_date(folder: &Folder, seconds: u64) -> io::Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).open(folder.up_to_date())?;
+    file.write_all_at(time_line(seconds).as_bytes(), 0)
+}
+
+fn time_line(seconds: u64) -> String {
+    format!("{seconds:020} {:08x}\n", crc32fast::hash(&seconds.to_le_bytes()))
+}
+
+fn parse_time(bytes: &[u8]) -> Option<u64> {
+    let seconds = str::from_utf8(bytes).ok()?.split_once(' ')?.0.parse().ok()?;
+    (bytes == time_line(seconds).as_bytes()).then_some(seconds)
+}
+
+fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    path.try_exists()?.then(|| fs_err::read(path)).transpose()
+}
+
+/// A thread may read from only one log in its life, and the log's engine answers some damage with a panic.
+fn on_its_own_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+    std::thread::scope(|scope| crate::shelves::join(scope.spawn(work)))
+}
