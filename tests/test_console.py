@@ -186,14 +186,29 @@ def test_a_node_serves_the_console_itself_to_operators_alone_even_at_the_refusin
 
 
 def status_of(link, method, path, body=None, key=None):
+    return answer_to(link, method, path, body, key).status
+
+
+def answer_to(link, method, path, body=None, key=None):
     headers = {"content-type": "application/json", "meridian-node": "a1", "authorization": f"Bearer {key}"}
     request = urllib.request.Request(
         link[1] + path, body and json.dumps(body).encode(), headers, method=method
     )
     try:
-        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).status
+        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
     except urllib.error.HTTPError as refusal:
-        return refusal.code
+        return refusal
+
+
+def test_the_door_names_its_ledger_and_shows_no_other(lab, tmp_path):
+    lab.run("up", "--sample", "10")
+    with door_to(lab) as link:
+        for path in ["/console/views", "/v1/accounts/1", "/nowhere"]:
+            assert answer_to(link, "GET", path, key=link[2]).headers["meridian-ledger"] == lab.cluster["id"]
+        lab.operate("backup", "take", "--to", tmp_path / "backups")
+        lab.run("restore", "--from", tmp_path / "backups")
+        refusal = answer_to(link, "GET", "/v1/accounts/1", key=link[2])
+        assert (refusal.status, refusal.headers["meridian-ledger"]) == (412, lab.cluster["id"])
 
 
 def test_without_the_key_there_is_nothing_and_with_it_no_money_moves(browser, lab):

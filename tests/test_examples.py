@@ -162,3 +162,22 @@ def test_a_rate_limit_and_a_change_of_certificate_cost_only_time(lab, start, tmp
     lab.operate("certs", "rotate", "--member", PAYER)
     lab.operate("certs", "revoke", "--member", PAYER, "--superseded")
     assert outcomes + finish(payer) == [f"{payment.id} {payment.outcome}" for payment in payments]
+
+
+def test_a_bank_that_stored_the_old_ledger_id_is_told_of_a_restore(lab, start, tmp_path, monkeypatch, capfd):
+    payments, file = open_for_business(lab, tmp_path, 10)
+    old = lab.cluster["id"]
+    lab.operate("backup", "take", "--to", tmp_path / "backups")
+    lab.run("restore", "--from", tmp_path / "backups")
+    new, day = lab.cluster["id"], lab.cluster["predecessor"]["loss"]["since"][:10]
+    capfd.readouterr()
+
+    monkeypatch.setenv("MERIDIAN_LEDGER", old)
+    payer = start(PAYER, "pay", file)
+    assert (payer.stdout.read(), payer.wait()) == ("", 1)
+    report = f"{old} has been recovered or restored as ledger {new}, and transfers acknowledged since {day}"
+    assert report in capfd.readouterr().err
+    assert all(lab.ask("a", "GET", f"/v1/accounts/{account}")["balance"] == "7" for account in PAID)
+
+    monkeypatch.setenv("MERIDIAN_LEDGER", new)
+    assert finish(start(PAYER, "pay", file)) == [f"{payment.id} {payment.outcome}" for payment in payments]

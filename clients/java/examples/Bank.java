@@ -27,7 +27,8 @@ public class Bank {
           reconcile MEMBER N    follows the feed until cut-off N, and checks the position
 
       All read MERIDIAN_HOME and MERIDIAN_OTHER (each site's host:port, with commas between), and
-      MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files).\
+      MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files). With MERIDIAN_LEDGER, the ledger ID
+      that the bank has stored, they fail if the ledger has been recovered or restored since.\
       """;
 
   static boolean pay(Client client, Path file) throws IOException {
@@ -149,7 +150,9 @@ public class Bank {
         new Credentials(Path.of(setting("CA")), Path.of(setting("CERT")), Path.of(setting("KEY")));
     var home = List.of(setting("HOME").split(","));
     var other = List.of(setting("OTHER").split(","));
-    try (var client = Client.create(home, other, credentials)) {
+    String stored = System.getenv("MERIDIAN_LEDGER");
+    UUID ledger = stored == null ? null : UUID.fromString(stored);
+    try (var client = Client.create(home, other, credentials, ledger)) {
       System.exit(run(client.withTimeout(Duration.ofMinutes(1)), words) ? 0 : 1);
     }
   }

@@ -6,7 +6,8 @@
     reconcile MEMBER N    follows the feed until cut-off N, and checks the position
 
 All read MERIDIAN_HOME and MERIDIAN_OTHER (each site's host:port, with commas between), and
-MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files).
+MERIDIAN_CA, MERIDIAN_CERT and MERIDIAN_KEY (PEM files). With MERIDIAN_LEDGER, the ledger ID that the
+bank has stored, they fail if the ledger has been recovered or restored since.
 """
 
 import asyncio
@@ -88,6 +89,7 @@ async def main() -> bool:
         cert=environ["MERIDIAN_CERT"],
         key=environ["MERIDIAN_KEY"],
         timeout=60,
+        ledger=UUID(environ["MERIDIAN_LEDGER"]) if "MERIDIAN_LEDGER" in environ else None,
     ) as client:
         match sys.argv[1:]:
             case ["pay", path]:

@@ -4,13 +4,14 @@ import asyncio
 import os
 import time
 from collections.abc import AsyncIterator
+from datetime import UTC, datetime
 from uuid import UUID
 
 import grpc
 import pytest
 
 import meridian
-from meridian import Client, Settled, Transfer, Unknown
+from meridian import Client, LedgerChanged, Loss, Settled, Transfer, Unknown
 from meridian.v1 import ledger_pb2 as wire
 from meridian.v1 import ledger_pb2_grpc as services
 
@@ -18,6 +19,7 @@ pytestmark = pytest.mark.anyio
 PAYMENT = Transfer(
     id=UUID("975835de-1c97-46ce-8000-0a0000000001"), debit=2**64 - 1, credit=2, amount=2**63 - 1
 )
+OLD, NEW = UUID(int=1 << 124), UUID(int=9 << 124)
 SETTLED = wire.Reply(settled=wire.Settled())
 
 
@@ -26,9 +28,12 @@ class Node(services.LedgerServicer):
 
     def __init__(self):
         self.script = lambda call: SETTLED
+        self.ledger, self.loss = OLD, "unknown"
         self.calls, self.batch_max, self.streams = [], 0, 0
         self.awake, self.pinged = asyncio.Event(), asyncio.Event()
+        self.greeting = asyncio.Event()  # A stream gets no headers until this is set.
         self.awake.set()
+        self.greeting.set()
 
     def says(self, *replies):
         queue = iter(replies)
@@ -36,6 +41,13 @@ class Node(services.LedgerServicer):
 
     async def Exchange(self, batches, context):
         self.streams += 1
+        own = ("meridian-ledger", str(self.ledger))
+        named = UUID(dict(context.invocation_metadata()).get(*own))
+        if named != self.ledger:
+            loss = [("meridian-loss", self.loss)] if named < self.ledger else []
+            await context.abort(grpc.StatusCode.FAILED_PRECONDITION, "ledger_changed", (own, *loss))
+        await self.greeting.wait()
+        await context.send_initial_metadata((own,))
         async for batch in batches:
             await self.awake.wait()
             self.calls += batch.calls
@@ -67,7 +79,12 @@ def other():
 
 
 @pytest.fixture
-async def client(home, other, monkeypatch) -> AsyncIterator[Client]:
+def stored_ledger():
+    return None
+
+
+@pytest.fixture
+async def client(home, other, stored_ledger, monkeypatch) -> AsyncIterator[Client]:
     """The home site has three addresses, all of them `home`. No clock moves a call unless a test sets it."""
     monkeypatch.setattr(
         grpc.aio, "secure_channel", lambda to, _, options: grpc.aio.insecure_channel(to, options)
@@ -81,7 +98,7 @@ async def client(home, other, monkeypatch) -> AsyncIterator[Client]:
         sites.append([f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"] * 3)
         await server.start()
     files = dict.fromkeys(["ca", "cert", "key"], os.devnull)
-    async with Client(home=sites[0], other=sites[1], timeout=60, **files) as client:
+    async with Client(home=sites[0], other=sites[1], timeout=60, ledger=stored_ledger, **files) as client:
         yield client
     await asyncio.gather(*(server.stop(None) for server in servers))
 
@@ -256,3 +273,109 @@ async def test_a_statement_goes_on_past_an_empty_page(client, home):
 def test_money_is_a_whole_number(amount):
     with pytest.raises(ValueError, match="amount"):
         Transfer(id=PAYMENT.id, debit=1, credit=2, amount=amount)
+
+
+async def meet_the_new_ledger(client, home, other):
+    """Leaves a stream open to `home`, which serves the old ledger and is ready to go on."""
+    other.ledger = NEW
+    assert await client.transfer(PAYMENT) == Settled(False)
+    assert client.ledger == OLD
+    home.script = lambda call: retry("NO_QUORUM")
+    with pytest.raises(LedgerChanged) as raised:
+        await client.transfer(PAYMENT)
+    home.script = lambda call: SETTLED
+    return raised.value
+
+
+@pytest.mark.parametrize(
+    ("header", "loss", "since"),
+    [
+        ("nothing", Loss.NOTHING, None),
+        ("2026-01-01T00:00:00Z", Loss.SINCE, datetime(2026, 1, 1, tzinfo=UTC)),
+        ("unknown", Loss.UNKNOWN, None),
+    ],
+)
+async def test_a_newer_ledger_fails_every_call_until_it_is_accepted(client, home, other, header, loss, since):
+    other.loss = header
+    change = await meet_the_new_ledger(client, home, other)
+    assert (change.old, change.new, change.loss, change.resend_since) == (OLD, NEW, loss, since)
+    for call in [client.transfer(PAYMENT), client.account(1), anext(client.feed(7))]:
+        with pytest.raises(LedgerChanged):
+            await call
+    assert (client.ledger, other.calls) == (OLD, [])
+    client.accept_ledger(NEW)
+    assert await client.transfer(PAYMENT) == Settled(False)
+    assert (client.ledger, len(other.calls)) == (NEW, 1)
+
+
+async def test_it_never_goes_back_to_an_older_ledger_even_on_an_open_stream(client, home, other):
+    await meet_the_new_ledger(client, home, other)
+    client.accept_ledger(NEW)
+    client.accept_ledger(OLD)
+    other.script, home.calls = lambda call: retry("NO_QUORUM"), []
+    assert isinstance(await client.with_timeout(1.5).transfer(PAYMENT), Unknown)
+    assert (client.ledger, home.calls) == (NEW, [])
+
+
+@pytest.mark.parametrize("stored_ledger", [NEW])
+async def test_a_stored_ledger_id_keeps_a_restarted_program_from_old_machines(client, home, other):
+    other.ledger = NEW
+    assert await client.transfer(PAYMENT) == Settled(False)
+    assert (len(home.calls), len(other.calls)) == (0, 1)
+
+
+async def test_a_late_reply_of_the_old_ledger_is_dropped_and_its_call_is_not_sent_again(client, home, other):
+    other.ledger = NEW
+    await client.transfer(PAYMENT)
+    home.awake.clear()
+    late = asyncio.create_task(client.transfer(PAYMENT))
+    await asyncio.sleep(0.05)
+    client.accept_ledger(NEW)
+    home.awake.set()
+    with pytest.raises(LedgerChanged):
+        await late
+    assert other.calls == []
+
+
+async def test_a_feed_and_a_run_of_transfers_end_with_the_ledger_in_which_they_began(client, home, other):
+    other.ledger = NEW
+    home.script = other.script = lambda call: feed(1, more=True) if call.HasField("feed") else SETTLED
+    runs = [client.feed(7), client.transfer_all([PAYMENT] * 3, window=1)]
+    for run in runs:
+        await anext(run)
+    client.accept_ledger(NEW)
+    for run in runs:
+        with pytest.raises(LedgerChanged):
+            await anext(run)
+    assert other.calls == []
+
+
+async def test_accepting_a_ledger_does_not_hide_a_still_newer_one(client, home, other):
+    await meet_the_new_ledger(client, home, other)
+    between = UUID(int=OLD.int + 1)
+    client.accept_ledger(between)
+    with pytest.raises(LedgerChanged) as raised:
+        await client.transfer(PAYMENT)
+    assert (raised.value.old, raised.value.new) == (between, NEW)
+
+
+@pytest.mark.parametrize(("first", "second"), [(OLD, NEW), (NEW, OLD)])
+async def test_first_connections_to_two_ledgers_get_a_call_to_only_one(
+    client, home, other, monkeypatch, first, second
+):
+    """Both streams are opened before either node has named its ledger, so neither request names one."""
+    monkeypatch.setattr("meridian._router.PATIENCE_SECONDS", 0.05)
+    home.ledger, other.ledger = first, second
+    home.greeting.clear()
+    other.greeting.clear()
+    home.script = lambda call: None
+    payment = asyncio.create_task(client.with_timeout(60 if second == NEW else 3).transfer(PAYMENT))
+    while not (home.streams and other.streams):
+        await asyncio.sleep(0.01)
+    home.greeting.set()
+    while not home.calls:
+        await asyncio.sleep(0.01)
+    other.greeting.set()
+    [result] = await asyncio.gather(payment, return_exceptions=True)
+    assert isinstance(result, LedgerChanged if second == NEW else Unknown)
+    assert (client.ledger, other.calls) == (first, [])

@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::http::{Request, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
+use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::rt::bounds::Http2ServerConnExec;
@@ -22,7 +23,7 @@ use tracing::debug;
 use crate::backend::Session;
 use crate::clerk::Clerk;
 use crate::problem::Class;
-use crate::{CONNECTION_WINDOW, Problem, grpc, http, port};
+use crate::{CONNECTION_WINDOW, Problem, ServedLedger, grpc, http, port};
 
 const REQUESTS_MAX: u32 = 128;
 /// A request's line and its headers together.
@@ -35,13 +36,25 @@ pub(crate) async fn converse(
     session: Session,
     router: axum::Router,
     clerk: Clerk,
+    ledger: ServedLedger,
 ) {
     let grpc = grpc::service(session.clone());
+    let ledger = &ledger;
     let answer = move |mut request: Request<Incoming>| {
         if is_head_too_large(&request) {
             let (status, problem) = (StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, http::head_too_large());
             let refusal = (status, [(CONNECTION, "close")], Json(problem)).into_response();
-            return std::future::ready(Ok(refusal)).left_future();
+            return std::future::ready(Ok(refusal)).boxed().left_future();
+        }
+        if let Err(mismatch) = ledger.check(request.headers()) {
+            let refusal = async {
+                Ok(if is_grpc(&request) {
+                    mismatch.into_grpc()
+                } else {
+                    http::refuse_mismatch(request.map(Body::new), mismatch).await
+                })
+            };
+            return refusal.boxed().left_future();
         }
         let served = if is_grpc(&request) {
             grpc.clone().oneshot(request).map_ok(|response| response.map(Body::new)).left_future()
@@ -51,13 +64,13 @@ pub(crate) async fn converse(
         };
         served.right_future()
     };
-    if speak(&mut stream, clerk, answer).await.is_err_and(|error| error.is_parse()) {
+    if speak(&mut stream, clerk, ledger, answer).await.is_err_and(|error| error.is_parse()) {
         let _ = port::turn_away(stream, b"").await;
     }
 }
 
 /// Answers every request with the problem. A failed handshake would leave the caller guessing.
-pub(crate) async fn refuse(stream: &mut TlsStream<TcpStream>, problem: Problem) {
+pub(crate) async fn refuse(stream: &mut TlsStream<TcpStream>, problem: Problem, ledger: &ServedLedger) {
     let code = match problem.class {
         Class::RateLimited => tonic::Code::ResourceExhausted,
         _ => tonic::Code::Unauthenticated,
@@ -69,14 +82,20 @@ pub(crate) async fn refuse(stream: &mut TlsStream<TcpStream>, problem: Problem) 
             ([(CONNECTION, "close")], problem.clone()).into_response()
         }))
     };
-    let _ = speak(stream, TokioExecutor::new(), answer).await;
+    let _ = speak(stream, TokioExecutor::new(), ledger, answer).await;
 }
 
+/// Every answer passes through here, which is how each comes to name the ledger.
 async fn speak<F: Future<Output = Result<Response, Infallible>> + Send + 'static>(
     stream: &mut TlsStream<TcpStream>,
-    executor: impl Http2ServerConnExec<F, Body>,
+    executor: impl Http2ServerConnExec<BoxFuture<'static, Result<Response, Infallible>>, Body>,
+    ledger: &ServedLedger,
     answer: impl Fn(Request<Incoming>) -> F,
 ) -> hyper::Result<()> {
+    let answer = |request| {
+        let ledger = ledger.clone();
+        answer(request).map_ok(move |response| ledger.label(response)).boxed()
+    };
     let ended = if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
         http2::Builder::new(executor)
             .timer(TokioTimer::new())
@@ -91,7 +110,7 @@ async fn speak<F: Future<Output = Result<Response, Infallible>> + Send + 'static
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE)
             .max_buf_size(HEAD_BYTES_MAX)
-            .serve_connection(TokioIo::new(http::Explaining::new(stream)), service_fn(answer))
+            .serve_connection(TokioIo::new(http::Explaining::new(stream, ledger.id())), service_fn(answer))
             .await
     };
     ended.inspect_err(|error| debug!(%error, "a connection broke"))

@@ -15,6 +15,7 @@ mod machines;
 pub mod office_json;
 mod port;
 mod problem;
+mod served_ledger;
 mod share;
 pub mod text;
 pub mod wire;
@@ -25,6 +26,7 @@ pub use http::postings::{CSV_HEADER, DecisionJson, FeedJson, StatementJson, csv_
 pub use http::{AccountJson, TransferResult};
 pub use port::serve;
 pub use problem::Problem;
+pub use served_ledger::ServedLedger;
 
 /// The types and stubs that are generated from `proto/meridian/v1/ledger.proto`.
 pub mod proto {

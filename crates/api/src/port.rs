@@ -24,7 +24,7 @@ use tracing::{debug, warn};
 use crate::backend::Session;
 use crate::callers::{Callers, Seat};
 use crate::clerk::Staff;
-use crate::{Backend, Problem, connection, http};
+use crate::{Backend, Problem, ServedLedger, connection, http};
 
 const HANDSHAKES_MAX: usize = 1_024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,6 +39,7 @@ pub async fn serve(
     listener: TcpListener,
     tls: Arc<ServerConfig>,
     policy: Arc<PolicyFile>,
+    ledger: ServedLedger,
     backend: Arc<dyn Backend>,
 ) -> Infallible {
     let router = http::router(policy.clone());
@@ -48,13 +49,14 @@ pub async fn serve(
     loop {
         tokio::select! {
             socket = make_room(&mut latest).then(|()| accept(&listener)) => {
-                let greeting = greet(socket, tls.clone().into(), callers.clone());
+                let greeting = greet(socket, tls.clone().into(), callers.clone(), ledger.clone());
                 latest.push_back((Instant::now(), handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, greeting))));
             }
             Some(finished) = handshakes.join_next() => {
                 let Ok(Ok(Some((seat, stream)))) = finished else { continue };
                 let (session, clerk) = (Session::new(&seat, backend.clone()), staff.next_for(seat.caller));
-                clerk.execute(seat.keep_during(connection::converse(stream, session, router.clone(), clerk.clone())));
+                let conversation = connection::converse(stream, session, router.clone(), clerk.clone(), ledger.clone());
+                clerk.execute(seat.keep_during(conversation));
             }
             _ = amendments.changed() => callers.follow_policy(),
         }
@@ -88,20 +90,25 @@ async fn greet(
     socket: TcpStream,
     acceptor: TlsAcceptor,
     callers: Arc<Callers>,
+    ledger: ServedLedger,
 ) -> Option<(Seat, TlsStream<TcpStream>)> {
-    let mut stream = handshake(socket, acceptor).await?;
+    let mut stream = handshake(socket, acceptor, &ledger).await?;
     let certificate = Certificate::of_peer(stream.get_ref().1)?;
     match callers.seat(&certificate) {
         Ok(seat) => Some((seat, stream)),
         Err(problem) => {
             debug!(%certificate.identity, problem.reason, "refused a connection");
-            connection::refuse(&mut stream, problem).await;
+            connection::refuse(&mut stream, problem, &ledger).await;
             turn_away(stream, b"").await.ok().and(None)
         }
     }
 }
 
-async fn handshake(socket: TcpStream, acceptor: TlsAcceptor) -> Option<TlsStream<TcpStream>> {
+async fn handshake(
+    socket: TcpStream,
+    acceptor: TlsAcceptor,
+    ledger: &ServedLedger,
+) -> Option<TlsStream<TcpStream>> {
     let address = socket.peer_addr().ok()?;
     socket.set_nodelay(true).ok()?;
     rustix::net::sockopt::set_tcp_user_timeout(&socket, SEND_TIMEOUT.as_millis() as u32).ok()?;
@@ -109,7 +116,7 @@ async fn handshake(socket: TcpStream, acceptor: TlsAcceptor) -> Option<TlsStream
     if socket.peek(&mut first).await.is_ok() && first[0].is_ascii_uppercase() {
         let problem =
             Problem::invalid("tls_required", "use https, with a member's or an operator's certificate");
-        return turn_away(socket, &http::last_words(400, &problem)).await.ok().and(None);
+        return turn_away(socket, &http::last_words(400, &problem, ledger.id())).await.ok().and(None);
     }
     match acceptor.accept(socket).into_fallible().await {
         Ok(stream) => Some(stream),

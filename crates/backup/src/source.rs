@@ -50,6 +50,8 @@ impl Source {
                     first = Some(cut);
                     continue;
                 }
+                // Waiting does not cure a cluster file that names an old ledger.
+                (Err(trouble), _) if trouble.is::<cluster::Error>() => return Err(trouble),
                 (Err(trouble), _) => trouble,
             };
             ensure!(
@@ -119,6 +121,9 @@ impl Source {
                     Ok(answer) => return Ok(answer),
                     Err(trouble) => troubles.insert(self.current, format!("{}: {trouble}", line.node.name)),
                 };
+                if let Some(change) = line.node.ledger.change() {
+                    bail!(cluster::Error::LedgerChanged(change));
+                }
                 self.current += 1;
             }
             if started.elapsed() >= patience {

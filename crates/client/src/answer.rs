@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cluster::LedgerChanged;
 use ledger::{Account, DeclineReason, Outcome};
 use service::Reply;
 
@@ -24,6 +25,27 @@ pub enum BalanceAnswer {
     Account(Account),
     UnknownAccount,
     Forbidden,
+}
+
+/// Why a call has no final answer.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CallError {
+    #[error(transparent)]
+    NoAnswer(#[from] NoAnswer),
+    /// Every call fails so until the new ledger is accepted. An earlier attempt of this call may have taken effect
+    /// in the old ledger, and the new one may have kept it.
+    #[error(transparent)]
+    LedgerChanged(#[from] LedgerChanged),
+}
+
+impl CallError {
+    /// For the error types that have a variant for each of these.
+    pub(crate) fn widen<E: From<NoAnswer> + From<LedgerChanged>>(self) -> E {
+        match self {
+            Self::NoAnswer(no_answer) => no_answer.into(),
+            Self::LedgerChanged(change) => change.into(),
+        }
+    }
 }
 
 /// The deadline passed. This is not a refusal: a transfer may have settled, or may settle yet.

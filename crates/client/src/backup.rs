@@ -49,7 +49,7 @@ impl BackupLine {
                 None => self.node.speak_http2().await?.0,
             };
             let url = format!("https://{}/v1/backup/{path}", self.node.address);
-            let answer = exchange(&mut requests, method, url, body.into()).await;
+            let answer = exchange(&mut requests, &self.node.ledger, method, url, body.into()).await;
             if answer.as_ref().err().is_none_or(|failure| failure.status.is_some()) {
                 self.requests = Some(requests);
             }

@@ -11,10 +11,11 @@ use ledger::{AccountId, Transfer};
 use service::{Call, Caller, RETRY_AFTER, Reply, RetryReason};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Instant, timeout_at};
+use uuid::Uuid;
 
 use crate::link::{News, Waiter, silent};
 use crate::routes::{AFTER_A_FAILURE, Route, Routes, WHEN_SERVED};
-use crate::{BalanceAnswer, Broken, Endpoint, NoAnswer, TransferAnswer};
+use crate::{BalanceAnswer, Broken, CallError, Endpoint, KnownLedger, NoAnswer, TransferAnswer};
 
 const SHUNNING: Duration = Duration::from_secs(1);
 const BACK_OFF_FIRST: Duration = Duration::from_millis(2);
@@ -41,25 +42,54 @@ pub struct Client {
     /// How many of the routes it passes over before its first choice.
     rotation: usize,
     pub(crate) deadline: Duration,
+    /// If set, its calls fail once this ledger is replaced, even if the new one has been accepted.
+    pinned: Option<Uuid>,
 }
 
 impl Client {
     /// Connects to each node when it is first needed. Calls must run on one Tokio runtime.
+    ///
+    /// It begins with the ledger that the cluster file names.
     pub fn new(cluster: &Cluster, caller: Caller, options: Options) -> Result<Self, cluster::Error> {
-        let routes = Routes::new(cluster, caller, options.site)?.into();
-        Ok(Self { routes, rotation: 0, deadline: options.deadline })
+        Self::with_ledger(cluster, caller, options, KnownLedger::new(cluster.id))
     }
 
-    pub async fn transfer(&self, transfer: Transfer) -> Result<TransferAnswer, NoAnswer> {
+    /// Begins with the ledger that the caller has stored. If the cluster file names a newer one, calls report that
+    /// change, so that installing a new file cannot hide a recovery from the program.
+    pub fn with_ledger(
+        cluster: &Cluster,
+        caller: Caller,
+        options: Options,
+        ledger: KnownLedger,
+    ) -> Result<Self, cluster::Error> {
+        let routes = Routes::new(cluster, caller, options.site, ledger)?.into();
+        Ok(Self { routes, rotation: 0, deadline: options.deadline, pinned: None })
+    }
+
+    /// Tells which ledger it uses, and takes the caller's acceptance of a new one.
+    pub fn ledger(&self) -> &KnownLedger {
+        &self.routes.ledger
+    }
+
+    /// The same client, for work of many calls that must not be spread over two ledgers.
+    pub(crate) fn pinned(&self) -> Self {
+        Self { pinned: Some(self.ledger_of_calls()), ..self.clone() }
+    }
+
+    pub(crate) fn ledger_of_calls(&self) -> Uuid {
+        self.pinned.unwrap_or_else(|| self.ledger().id())
+    }
+
+    pub async fn transfer(&self, transfer: Transfer) -> Result<TransferAnswer, CallError> {
         self.persist(Call::Transfer(transfer), TransferAnswer::of).await
     }
 
-    pub async fn balance(&self, account: AccountId) -> Result<BalanceAnswer, NoAnswer> {
+    pub async fn balance(&self, account: AccountId) -> Result<BalanceAnswer, CallError> {
         self.persist(Call::Balance(account), BalanceAnswer::of).await
     }
 
     /// Any call. The reply is never [`Reply::Retry`].
-    pub async fn call(&self, call: Call) -> Result<Reply, NoAnswer> {
+    pub async fn call(&self, call: Call) -> Result<Reply, CallError> {
         self.persist(call, Some).await
     }
 
@@ -78,14 +108,28 @@ impl Client {
         &self,
         call: Call,
         accept: impl Fn(Reply) -> Option<T>,
-    ) -> Result<T, NoAnswer> {
+    ) -> Result<T, CallError> {
+        let ledger = self.ledger_of_calls();
+        let result = self.persist_in(ledger, call, accept).await;
+        // Another call may have learnt of a newer ledger while this one's answer was waiting to be read.
+        self.ledger().check(ledger)?;
+        result
+    }
+
+    async fn persist_in<T>(
+        &self,
+        ledger: Uuid,
+        call: Call,
+        accept: impl Fn(Reply) -> Option<T>,
+    ) -> Result<T, CallError> {
         let deadline = Instant::now() + self.deadline;
         let (sender, mut news) = mpsc::unbounded_channel();
         let mut failed_at = None;
         let mut attempt = 0;
         loop {
+            self.ledger().check(ledger)?;
             let route = self.choose(failed_at);
-            route.link.send(call.clone(), Waiter { attempt, news: sender.clone() });
+            route.link.send(call.clone(), Waiter { attempt, ledger, news: sender.clone() });
             let patience = deadline.min(Instant::now() + patience(&call));
             let failure = match listen(&mut news, Some(attempt), patience, &accept).await {
                 Ok(answer) => return Ok(answer),
@@ -95,7 +139,9 @@ impl Client {
             let next = deadline.min(Instant::now() + failure.pause(attempt));
             match listen(&mut news, None, next, &accept).await {
                 Ok(answer) => return Ok(answer),
-                Err(_) if next == deadline => return Err(failure.at(&route.link.endpoint, self.deadline)),
+                Err(_) if next == deadline => {
+                    return Err(failure.at(&route.link.endpoint, self.deadline).into());
+                }
                 Err(_) => attempt += 1,
             }
         }

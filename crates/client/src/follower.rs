@@ -27,21 +27,26 @@ pub struct Follower {
 
 impl Client {
     /// Connects when the first page is asked for.
+    ///
+    /// A follower ends with the ledger in which it was begun. Once a new ledger is accepted, begin another from the
+    /// stored cursor. That way the code that reads the feed always hears of the change itself.
     pub fn follow(&self, query: FeedQuery) -> Follower {
-        Follower { client: self.clone(), query, stream: None }
+        Follower { client: self.pinned(), query, stream: None }
     }
 }
 
 impl Follower {
-    /// The next page, which is empty if a second passes without a posting. After an error that is no
-    /// refusal, it may be called again.
+    /// The next page, which is empty if a second passes without a posting. After
+    /// [`ReadError::NoAnswer`], it may be called again.
     pub async fn next(&mut self) -> Result<FeedPage, ReadError> {
         let deadline = Instant::now() + self.client.deadline;
-        let mut failed_at = None;
+        let (ledger, mut failed_at) = (self.client.ledger_of_calls(), None);
         for attempt in 0.. {
+            self.client.ledger().check(ledger)?;
             let route = self.stream.as_ref().map_or_else(|| self.client.choose(failed_at), |it| it.0.clone());
             let heard = timeout(SILENCES_MAX * SIGN_OF_LIFE, self.hear(&route)).await;
             let heard = heard.unwrap_or_else(|_| Err(silent()));
+            self.client.ledger().check(ledger)?;
             if let Ok(Reply::Feed(page)) = heard {
                 self.query.after = page.next.clone();
                 return Ok(*page);
@@ -64,7 +69,10 @@ impl Follower {
     async fn hear(&mut self, route: &Arc<Route>) -> Result<Reply, Broken> {
         let (_, pages) = match &mut self.stream {
             Some(open) => open,
-            closed => closed.insert((route.clone(), route.endpoint().follow(&self.query).await?)),
+            closed => {
+                let pages = route.endpoint().follow(self.client.ledger_of_calls(), &self.query).await?;
+                closed.insert((route.clone(), pages))
+            }
         };
         let reply = pages.message().await.map_err(Broken::because)?.ok_or_else(silent)?;
         wire::decode_reply(reply.kind).ok_or_else(unreadable)

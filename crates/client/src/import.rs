@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use ledger::{AccountId, Opening, OpeningResult};
 use service::{Call, OPENINGS_MAX, Reply};
 
-use crate::{BadFile, Client, NoAnswer};
+use crate::{BadFile, CallError, Client, LedgerChanged, NoAnswer};
 
 const BATCHES_IN_FLIGHT: usize = 12;
 /// A long import should outlast a failover, whatever deadline suits the client's transfers.
@@ -31,7 +31,9 @@ pub enum ImportError {
     #[error("only an operator may open accounts")]
     Forbidden,
     #[error("the import stopped part of the way; run it again to finish ({})", .0.last)]
-    Interrupted(NoAnswer),
+    Interrupted(#[from] NoAnswer),
+    #[error(transparent)]
+    LedgerChanged(#[from] LedgerChanged),
     #[error(transparent)]
     BadFile(#[from] BadFile),
 }
@@ -42,6 +44,7 @@ pub async fn import(
     openings: impl IntoIterator<Item = Opening>,
     mut progress: impl FnMut(&Tally),
 ) -> Result<Tally, ImportError> {
+    let client = client.pinned();
     let mut openings = openings.into_iter().fuse();
     let batches = std::iter::from_fn(|| {
         Some(openings.by_ref().take(OPENINGS_MAX).collect::<Vec<_>>()).filter(|batch| !batch.is_empty())
@@ -67,8 +70,10 @@ async fn open(
         Reply::Forbidden => Some(Err(ImportError::Forbidden)),
         _ => None,
     };
-    let results =
-        client.persist(Call::open_accounts(batch), accept).await.map_err(ImportError::Interrupted)??;
+    let results = client
+        .persist(Call::open_accounts(batch), accept)
+        .await
+        .map_err(CallError::widen::<ImportError>)??;
     Ok(accounts.into_iter().zip(results).collect())
 }
 

@@ -10,8 +10,8 @@ use hyper::{Method, Request, StatusCode};
 use serde::de::DeserializeOwned;
 
 use crate::link::silent;
-use crate::stream::REPLIES_BYTES_MAX;
-use crate::{Broken, Endpoint};
+use crate::stream::{REPLIES_BYTES_MAX, send_in_ledger};
+use crate::{Broken, Endpoint, KnownLedger};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -39,8 +39,14 @@ impl Endpoint {
     ) -> Result<(T, Serial), Failure> {
         let call = async {
             let (mut requests, serial) = self.speak_http2().await?;
-            let json =
-                exchange(&mut requests, method, format!("https://{}{path}", self.address), body).await?;
+            let json = exchange(
+                &mut requests,
+                &self.ledger,
+                method,
+                format!("https://{}{path}", self.address),
+                body,
+            )
+            .await?;
             Ok((serde_json::from_slice(&json).map_err(Broken::because)?, serial))
         };
         tokio::time::timeout(TIMEOUT, call).await.map_err(|_| silent())?
@@ -50,13 +56,14 @@ impl Endpoint {
 /// One request on an open connection, and the body of its answer.
 pub(crate) async fn exchange(
     requests: &mut Requests,
+    ledger: &KnownLedger,
     method: Method,
     url: String,
     body: Vec<u8>,
 ) -> Result<Bytes, Failure> {
     let request = Request::builder().method(method).uri(url).body(Full::new(Bytes::from(body)));
-    let answer = requests.send_request(request.map_err(Broken::because)?).await;
-    let (head, body) = answer.map_err(Broken::because)?.into_parts();
+    let answer = send_in_ledger(requests, request.map_err(Broken::because)?, ledger.id(), ledger).await;
+    let (head, body) = answer?.into_parts();
     let body = Limited::new(body, REPLIES_BYTES_MAX).collect().await;
     let body = body.map_err(|error| Broken(error.to_string()))?.to_bytes();
     if !head.status.is_success() {

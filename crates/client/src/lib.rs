@@ -22,6 +22,9 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! After a recovery or a restore, every call fails with [`CallError::LedgerChanged`] until the caller has passed the
+//! new ID to [`KnownLedger::accept`] on [`Client::ledger`]. `docs/integration.md` says what to send again then.
 
 mod accounts_file;
 mod answer;
@@ -30,6 +33,7 @@ mod client;
 mod follower;
 mod import;
 mod json;
+mod known_ledger;
 mod link;
 pub mod machines;
 mod office;
@@ -41,11 +45,13 @@ mod stream;
 mod verification;
 
 pub use accounts_file::{AccountsFile, BadFile};
-pub use answer::{BalanceAnswer, NoAnswer, TransferAnswer};
+pub use answer::{BalanceAnswer, CallError, NoAnswer, TransferAnswer};
 pub use backup::BackupLine;
 pub use client::{Client, Options};
+pub use cluster::{LedgerChanged, Loss};
 pub use follower::Follower;
 pub use import::{ImportError, Tally, import};
+pub use known_ledger::KnownLedger;
 pub use office::{ChangeAnswer, OfficeError};
 pub use past::ReadError;
 pub use policy::{NodePolicy, policies};

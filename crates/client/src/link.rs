@@ -12,6 +12,7 @@ use std::time::Duration;
 use service::{Call, Reply};
 use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedSender};
 use tokio::time::{MissedTickBehavior, interval, timeout};
+use uuid::Uuid;
 
 use crate::{Broken, Endpoint, NotSent};
 
@@ -29,6 +30,8 @@ pub(crate) type News = (u32, Result<Reply, Broken>);
 /// Whoever waits for an attempt.
 pub(crate) struct Waiter {
     pub attempt: u32,
+    /// The only ledger that the call may be sent to.
+    pub ledger: Uuid,
     pub news: UnboundedSender<News>,
 }
 
@@ -101,6 +104,12 @@ impl Keeper {
             tokio::select! {
                 queued = self.queue.recv() => {
                     let Some((call, waiter)) = queued else { return Ok(()) };
+                    // The ledger has changed since the call was begun, or since the stream was opened.
+                    if waiter.ledger != replies.ledger() {
+                        waiter.tell(Err(Broken("the ledger has changed".into())));
+                        replies.check_ledger()?;
+                        continue;
+                    }
                     tag += 1;
                     match calls.send(tag, call) {
                         Ok(()) => drop(waiting.insert(tag, waiter)),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use cluster::{Amendment, CERTIFICATE_DAYS, Certificate, Cluster, Identity, NodePlan, Site};
 use service::{Call, Caller, MachineChange, Mode, NodeStatus, Reply, Status};
 
-use crate::{Client, NoAnswer, Options, policies, status};
+use crate::{CallError, Client, LedgerChanged, NoAnswer, Options, policies, status};
 
 const GLANCE: Duration = Duration::from_millis(250);
 const FAILOVER: Duration = Duration::from_secs(2);
@@ -24,6 +24,12 @@ pub enum MachinesError {
     NobodyAnswers(String),
     #[error(transparent)]
     Files(#[from] cluster::Error),
+}
+
+impl From<LedgerChanged> for MachinesError {
+    fn from(change: LedgerChanged) -> Self {
+        Self::Files(change.into())
+    }
 }
 
 /// Puts a new machine in the place of the dead one of that name, and issues its certificate.
@@ -79,11 +85,31 @@ pub async fn remove(
 
 /// Brings `cluster` up to date, without saving it. Any caller may.
 pub async fn survey(cluster: &mut Cluster, caller: Caller) -> Result<Status, MachinesError> {
+    let view = living_status(cluster, caller).await?;
+    Ok(cluster.follow(&view).map(|()| view)?)
+}
+
+/// Like [`survey`], but if the ledger has been recovered or restored, it adopts the new one and returns the change.
+pub async fn refresh(cluster: &mut Cluster, caller: Caller) -> Result<Option<LedgerChanged>, MachinesError> {
+    let change = match survey(cluster, caller).await {
+        Err(MachinesError::Files(cluster::Error::LedgerChanged(change))) => change,
+        surveyed => return surveyed.map(|_| None),
+    };
+    let view = living_status(&Cluster { id: change.new, ..cluster.clone() }, caller).await?;
+    cluster.adopt(change, &view).map_err(|error| {
+        let why =
+            format!("{change}. This file cannot describe its machines ({error}), so get the operator's");
+        MachinesError::Refused(why.into())
+    })?;
+    Ok(Some(change))
+}
+
+async fn living_status(cluster: &Cluster, caller: Caller) -> Result<Status, MachinesError> {
     let view = status(cluster, caller).await?;
     if view.seen_by.is_empty() {
         return Err(MachinesError::NobodyAnswers(view.waiting_for.join("; ")));
     }
-    Ok(cluster.follow(&view).map(|()| view)?)
+    Ok(view)
 }
 
 /// A machine that was stopped a moment ago has yet to be missed, and its partitions may have no leader.
@@ -106,7 +132,10 @@ async fn change(cluster: &mut Cluster, change: MachineChange) -> Result<Status, 
         Reply::MachinesRefused(why) => Some(Err(why)),
         _ => None,
     };
-    let answer = client.persist(Call::ChangeMachines(change.into()), answer).await?;
+    let answer = client
+        .persist(Call::ChangeMachines(change.into()), answer)
+        .await
+        .map_err(CallError::widen::<MachinesError>)?;
     let status = answer.map_err(MachinesError::Refused)?;
     Ok(cluster.follow(&status).map(|()| status)?)
 }

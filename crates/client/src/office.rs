@@ -5,7 +5,7 @@
 use ledger::{Action, AuditEntry, Change, Cutoff, Epoch, Order, OrderId, Refusal};
 use service::{AUDIT_PAGE_MAX, Call, Reply};
 
-use crate::{Client, NoAnswer};
+use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
 /// `replayed` says that an earlier attempt had brought the outcome about, perhaps one of this very call.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -29,6 +29,14 @@ pub enum OfficeError {
     Conflict,
     #[error(transparent)]
     NoAnswer(#[from] NoAnswer),
+    #[error(transparent)]
+    LedgerChanged(#[from] LedgerChanged),
+}
+
+impl From<CallError> for OfficeError {
+    fn from(error: CallError) -> Self {
+        error.widen()
+    }
 }
 
 impl Client {
@@ -39,7 +47,7 @@ impl Client {
     }
 
     /// With no number, the latest; `None` if it has not been taken. A member is shown only its own position.
-    pub async fn cutoff(&self, number: Option<Epoch>) -> Result<Option<Cutoff>, NoAnswer> {
+    pub async fn cutoff(&self, number: Option<Epoch>) -> Result<Option<Cutoff>, CallError> {
         let accept = |reply| match reply {
             Reply::Cutoff(cutoff) => Some(Some(*cutoff)),
             Reply::UnknownCutoff => Some(None),

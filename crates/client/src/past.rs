@@ -3,16 +3,18 @@
 use ledger::{Decision, TransferId};
 use service::{Call, FeedPage, FeedQuery, Reply, StatementPage, StatementQuery};
 
-use crate::{Client, NoAnswer};
+use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
 /// Why there is nothing to show.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ReadError {
-    /// A final answer. Asking again in the same way is of no use, unless the ledger changes.
+    /// A final answer. Asking again in the same way is of no use, unless the ledger's contents change.
     #[error(transparent)]
     Refused(#[from] api::Problem),
     #[error("no node could answer within {:?} ({})", .0.deadline, .0.last)]
     NoAnswer(#[from] NoAnswer),
+    #[error(transparent)]
+    LedgerChanged(#[from] LedgerChanged),
 }
 
 impl Client {
@@ -24,7 +26,7 @@ impl Client {
             Reply::UnknownTransfer => Some(Ok(None)),
             other => refusal(&other).map(Err),
         };
-        self.persist(Call::Lookup(id), accept).await?
+        self.persist(Call::Lookup(id), accept).await.map_err(CallError::widen::<ReadError>)?
     }
 
     /// To follow a feed as it grows, see [`Self::follow`].
@@ -33,7 +35,7 @@ impl Client {
             Reply::Feed(page) => Some(Ok(*page)),
             other => refusal(&other).map(Err),
         };
-        self.persist(Call::Feed(query), accept).await?
+        self.persist(Call::Feed(query), accept).await.map_err(CallError::widen::<ReadError>)?
     }
 
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, ReadError> {
@@ -41,7 +43,7 @@ impl Client {
             Reply::Statement(page) => Some(Ok(*page)),
             other => refusal(&other).map(Err),
         };
-        self.persist(Call::Statement(Box::new(query)), accept).await?
+        self.persist(Call::Statement(Box::new(query)), accept).await.map_err(CallError::widen::<ReadError>)?
     }
 }
 

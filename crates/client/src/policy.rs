@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use hyper::Method;
 use service::Caller;
 
-use crate::{Broken, Endpoint};
+use crate::{Broken, Endpoint, KnownLedger};
 
 /// One node's answer.
 #[derive(Clone, Debug)]
@@ -23,11 +23,15 @@ pub async fn policies(
     amendment: Option<&Amendment>,
 ) -> Result<Vec<(String, Result<NodePolicy, Broken>)>, cluster::Error> {
     let endpoints = cluster.nodes.iter().map(|node| Endpoint::new(cluster, node, Caller::Operator));
-    let answer = async |endpoint: Endpoint| {
+    let ledger = KnownLedger::new(cluster.id);
+    let answer = async |mut endpoint: Endpoint| {
+        endpoint.ledger = ledger.clone();
         let answer = ask(&endpoint, amendment).await;
         (endpoint.name, answer)
     };
-    Ok(join_all(endpoints.collect::<Result<Vec<_>, _>>()?.into_iter().map(answer)).await)
+    let answers = join_all(endpoints.collect::<Result<Vec<_>, _>>()?.into_iter().map(answer)).await;
+    ledger.check(cluster.id)?;
+    Ok(answers)
 }
 
 async fn ask(endpoint: &Endpoint, amendment: Option<&Amendment>) -> Result<NodePolicy, Broken> {

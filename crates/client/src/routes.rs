@@ -6,13 +6,14 @@
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
 
-use cluster::{Cluster, Site};
+use cluster::{Cluster, LedgerChanged, Site};
 use rand::seq::SliceRandom;
 use service::{Call, Caller, Reply, Status};
 use tokio::time::Instant;
+use uuid::Uuid;
 
-use crate::Endpoint;
 use crate::link::Link;
+use crate::{Endpoint, KnownLedger};
 
 /// The least time between two surveys.
 pub(crate) const WHEN_SERVED: Duration = Duration::from_secs(60);
@@ -30,6 +31,7 @@ impl Route {
 }
 
 pub(crate) struct Routes {
+    pub ledger: KnownLedger,
     caller: Caller,
     site: Option<Site>,
     /// The preferred site first, and otherwise shuffled, so that clients spread over the nodes.
@@ -39,9 +41,21 @@ pub(crate) struct Routes {
 }
 
 impl Routes {
-    pub fn new(cluster: &Cluster, caller: Caller, site: Option<Site>) -> Result<Self, cluster::Error> {
-        let list = arrange(Endpoint::all(cluster, caller)?, site, &[]).into();
-        Ok(Self { caller, site, list, cluster: cluster.clone().into(), surveyed: Instant::now().into() })
+    pub fn new(
+        cluster: &Cluster,
+        caller: Caller,
+        site: Option<Site>,
+        ledger: KnownLedger,
+    ) -> Result<Self, cluster::Error> {
+        let list = arrange(Endpoint::all_with_ledger(cluster, caller, &ledger)?, site, &[]).into();
+        Ok(Self {
+            ledger,
+            caller,
+            site,
+            list,
+            cluster: cluster.clone().into(),
+            surveyed: Instant::now().into(),
+        })
     }
 
     pub fn all(&self) -> Arc<[Arc<Route>]> {
@@ -55,20 +69,31 @@ impl Routes {
             *surveyed = Instant::now();
             let (routes, informant) = (self.clone(), informant.clone());
             tokio::spawn(async move {
-                if let Ok(Reply::Status(status)) = informant.ask(Call::Status, AFTER_A_FAILURE).await {
+                let ledger = routes.ledger.id();
+                if let Ok(Reply::Status(status)) = informant.ask(Call::Status, AFTER_A_FAILURE).await
+                    && routes.ledger.check(ledger).is_ok()
+                {
                     // The old routes are no worse than they were.
-                    let _ = routes.follow(&status);
+                    let _ = routes.follow(ledger, &status);
                 }
             });
         }
     }
 
-    fn follow(&self, status: &Status) -> Result<(), cluster::Error> {
+    fn follow(&self, ledger: Uuid, status: &Status) -> Result<(), cluster::Error> {
         let mut cluster = self.cluster.lock().unwrap_or_else(PoisonError::into_inner);
         let before = cluster.nodes.clone();
+        if ledger > cluster.id {
+            let change = LedgerChanged::between(cluster.id, ledger, None);
+            cluster.adopt(change, status)?;
+        }
         cluster.follow(status)?;
         if cluster.nodes != before {
-            let list = arrange(Endpoint::all(&cluster, self.caller)?, self.site, &self.all());
+            let list = arrange(
+                Endpoint::all_with_ledger(&cluster, self.caller, &self.ledger)?,
+                self.site,
+                &self.all(),
+            );
             *self.list.write().unwrap_or_else(PoisonError::into_inner) = list;
         }
         Ok(())

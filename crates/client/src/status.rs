@@ -19,7 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// Once a node that serves has answered, the others have little to add.
 const BETTER_VIEW_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// If no node answers, the mode is `unavailable` and `seen_by` is empty.
+/// If no node answers, the mode is `unavailable` and `seen_by` is empty. It fails if any node serves a
+/// newer ledger than the cluster file's.
 pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, cluster::Error> {
     let (views, troubles) = ask_all(cluster, caller).await?;
     Ok(views.into_iter().max_by_key(knowledge).unwrap_or_else(|| nobody_answers(cluster, troubles)))
@@ -50,6 +51,7 @@ async fn ask_all(cluster: &Cluster, caller: Caller) -> Result<(Vec<Status>, Vec<
             Err(trouble) => troubles[place] = trouble,
         }
     }
+    endpoints[0].ledger.check(cluster.id)?;
     Ok((views, troubles))
 }
 

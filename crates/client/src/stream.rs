@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use api::proto::ledger_client::LedgerClient;
 use api::{BATCH_MAX, proto, wire};
-use cluster::{Certificate, Cluster, Node, Serial, Site};
+use cluster::{Certificate, Cluster, LEDGER_HEADER, Node, Serial, Site};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use hyper::Uri;
@@ -26,7 +26,9 @@ use tokio_rustls::TlsConnector;
 use tonic::Streaming;
 use tonic::body::Body;
 use tonic::client::GrpcService;
+use uuid::Uuid;
 
+use crate::KnownLedger;
 use crate::link::silent;
 
 /// How many calls may wait to be written.
@@ -39,6 +41,8 @@ pub struct Endpoint {
     pub name: String,
     pub site: Site,
     pub address: String,
+    /// Every request names this ledger, and no answer is taken from any other.
+    pub ledger: KnownLedger,
     server_name: ServerName<'static>,
     tls: Arc<ClientConfig>,
 }
@@ -48,7 +52,12 @@ pub struct Endpoint {
 pub struct Calls(mpsc::Sender<Outgoing>);
 
 /// The receiving half of a stream.
-pub struct Replies(BoxStream<'static, Result<proto::Replies, Broken>>);
+pub struct Replies {
+    batches: BoxStream<'static, Result<proto::Replies, Broken>>,
+    /// The ledger that was named when the stream was opened.
+    named: Uuid,
+    known: KnownLedger,
+}
 
 /// The stream is gone, and the outcome of its unanswered calls is unknown.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -73,18 +82,27 @@ enum Outgoing {
 
 impl Endpoint {
     pub fn new(cluster: &Cluster, node: &Node, caller: Caller) -> Result<Self, cluster::Error> {
-        Ok(Self::with_tls(node, cluster.api_client_tls(caller)?))
+        Ok(Self::with_tls(node, cluster.api_client_tls(caller)?, KnownLedger::new(cluster.id)))
     }
 
-    /// One for each node of the two sites, in the cluster's order.
+    /// One for each node of the two sites, in the cluster's order. They share one [`KnownLedger`].
     pub fn all(cluster: &Cluster, caller: Caller) -> Result<Vec<Self>, cluster::Error> {
-        let tls = cluster.api_client_tls(caller)?;
-        Ok(cluster.data_nodes().map(|node| Self::with_tls(node, tls.clone())).collect())
+        Self::all_with_ledger(cluster, caller, &KnownLedger::new(cluster.id))
     }
 
-    fn with_tls(node: &Node, tls: Arc<ClientConfig>) -> Self {
+    pub fn all_with_ledger(
+        cluster: &Cluster,
+        caller: Caller,
+        ledger: &KnownLedger,
+    ) -> Result<Vec<Self>, cluster::Error> {
+        ledger.learn_from_file(cluster);
+        let tls = cluster.api_client_tls(caller)?;
+        Ok(cluster.data_nodes().map(|node| Self::with_tls(node, tls.clone(), ledger.clone())).collect())
+    }
+
+    fn with_tls(node: &Node, tls: Arc<ClientConfig>, ledger: KnownLedger) -> Self {
         let (name, address) = (node.name.clone(), node.api.clone());
-        Self { name, site: node.site, address, server_name: node.server_name(), tls }
+        Self { name, site: node.site, address, ledger, server_name: node.server_name(), tls }
     }
 
     /// Returns once the node has accepted the stream. A paused node keeps it waiting.
@@ -106,9 +124,9 @@ impl Endpoint {
     /// Returns at once. The connection is made while the first replies are awaited.
     pub(crate) fn open(&self) -> (Calls, Replies) {
         let (sender, outgoing) = mpsc::channel(UNSENT_MAX);
-        let replies = self.clone().dial(outgoing).map_ok(|replies| replies.map_err(Broken::because));
-        let replies = replies.try_flatten_stream();
-        (Calls(sender), Replies(replies.boxed()))
+        let (named, known) = (self.ledger.id(), self.ledger.clone());
+        let replies = self.clone().dial(named, outgoing).map_ok(|replies| replies.map_err(Broken::because));
+        (Calls(sender), Replies { batches: replies.try_flatten_stream().boxed(), named, known })
     }
 
     /// A new connection, and the serial number of the node's certificate.
@@ -135,28 +153,53 @@ impl Endpoint {
         Ok((requests, node.serial))
     }
 
-    async fn dial(self, outgoing: mpsc::Receiver<Outgoing>) -> Result<Streaming<proto::Replies>, Broken> {
+    async fn dial(
+        self,
+        ledger: Uuid,
+        outgoing: mpsc::Receiver<Outgoing>,
+    ) -> Result<Streaming<proto::Replies>, Broken> {
         let messages = Messages { outgoing, due: Vec::new(), packed: VecDeque::new() };
-        Ok(self.stub().await?.exchange(messages).await.map_err(Broken::because)?.into_inner())
+        Ok(self.stub(ledger).await?.exchange(messages).await.map_err(Broken::because)?.into_inner())
     }
 
     /// A live feed, on a connection of its own.
-    pub(crate) async fn follow(&self, query: &FeedQuery) -> Result<Streaming<proto::Reply>, Broken> {
-        let pages = self.clone().stub().await?.follow_feed(proto::FeedQuery::from(query)).await;
+    pub(crate) async fn follow(
+        &self,
+        ledger: Uuid,
+        query: &FeedQuery,
+    ) -> Result<Streaming<proto::Reply>, Broken> {
+        let pages = self.clone().stub(ledger).await?.follow_feed(proto::FeedQuery::from(query)).await;
         Ok(pages.map_err(Broken::because)?.into_inner())
     }
 
     async fn stub(
         self,
+        ledger: Uuid,
     ) -> Result<
-        LedgerClient<impl GrpcService<Body, ResponseBody = Incoming, Error = hyper::Error, Future: Send>>,
+        LedgerClient<impl GrpcService<Body, ResponseBody = Incoming, Error = Broken, Future: Send>>,
         Broken,
     > {
-        let (mut requests, _) = self.speak_http2().await?;
-        let transport = tower::service_fn(move |request| requests.send_request(request));
+        let (requests, _) = self.speak_http2().await?;
+        let known = self.ledger;
+        let transport = tower::service_fn(move |request| {
+            let (mut requests, known) = (requests.clone(), known.clone());
+            async move { send_in_ledger(&mut requests, request, ledger, &known).await }
+        });
         let origin = Uri::try_from(format!("https://{}", self.address)).map_err(Broken::because)?;
         Ok(LedgerClient::with_origin(transport, origin).max_decoding_message_size(REPLIES_BYTES_MAX))
     }
+}
+
+/// Every request goes through here. It names `ledger`, and fails if the answer is from another or is obsolete.
+pub(crate) async fn send_in_ledger<B: hyper::body::Body + 'static>(
+    requests: &mut http2::SendRequest<B>,
+    mut request: hyper::Request<B>,
+    ledger: Uuid,
+    known: &KnownLedger,
+) -> Result<hyper::Response<Incoming>, Broken> {
+    request.headers_mut().insert(LEDGER_HEADER, ledger.to_string().try_into().expect("a UUID is ASCII"));
+    let answer = requests.send_request(request).await.map_err(Broken::because)?;
+    known.judge(ledger, answer.headers()).map(|()| answer)
 }
 
 /// Sends whatever is due, and never lingers for more.
@@ -219,11 +262,23 @@ impl Calls {
 
 impl Replies {
     /// The next replies, in any order. Cancelling the wait loses none.
+    ///
+    /// It fails once a newer ledger is known, since an old machine goes on answering on a stream that is open.
     pub async fn next(&mut self) -> Result<Vec<(u64, Reply)>, Broken> {
-        let batch = self.0.next().await.unwrap_or_else(|| Err(Broken("the stream has ended".into())))?;
+        let batch =
+            self.batches.next().await.unwrap_or_else(|| Err(Broken("the stream has ended".into())))?;
+        self.check_ledger()?;
         let decode = |reply: proto::Reply| Some((reply.tag, wire::decode_reply(reply.kind)?));
         let replies = batch.replies.into_iter().map(decode).collect::<Option<_>>();
         replies.ok_or_else(|| Broken("the node sent a reply that this version cannot read".into()))
+    }
+
+    pub(crate) fn ledger(&self) -> Uuid {
+        self.named
+    }
+
+    pub(crate) fn check_ledger(&self) -> Result<(), Broken> {
+        Ok(self.known.check(self.named)?)
     }
 }
 

@@ -45,6 +45,7 @@ pub async fn verify(
     let id = InspectionId(rand::random_range(1..1 << 53));
     let order = VerificationOrder { id, begin: false, mb_per_s: options.mb_per_s };
     let firsts = join_all(endpoints.iter().map(|endpoint| ask(endpoint, order))).await;
+    endpoints[0].ledger.check(cluster.id).map_err(cluster::Error::from)?;
     for (endpoint, first) in endpoints.iter().zip(&firsts) {
         if let Err(Failure { status: Some(StatusCode::CONFLICT), why }) = first {
             return Err(VerifyError::Busy(endpoint.name.clone(), why.clone()));

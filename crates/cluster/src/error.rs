@@ -7,6 +7,11 @@ use ledger::MemberId;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error(
+        "{0}. This cluster file is the old ledger's. Get the new one from the operator, or adopt the new ledger \
+         with `meridian machines refresh`"
+    )]
+    LedgerChanged(#[from] crate::LedgerChanged),
     #[error("cannot {action} {}: {problem}", path.display())]
     File { action: &'static str, path: PathBuf, problem: String },
     #[error("{} already exists, and a cluster is created only once; choose an empty folder", .0.display())]

@@ -9,6 +9,11 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use uuid::{Builder, Uuid};
 
+/// The HTTP header, or gRPC metadata, in which every answer names its ledger and a request may name one.
+pub const LEDGER_HEADER: &str = "meridian-ledger";
+/// Carries the [`Loss`] in the refusal of a request that names an older ledger.
+pub const LOSS_HEADER: &str = "meridian-loss";
+
 /// A UUIDv7 begins with a timestamp of this many bits, in milliseconds.
 const TIMESTAMP_BITS: u32 = 48;
 
@@ -41,10 +46,49 @@ pub enum Loss {
     Unknown,
 }
 
+/// The ledger that a caller was using has been replaced by a newer one.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("ledger {old} has been recovered or restored as ledger {new}, and {loss}")]
+pub struct LedgerChanged {
+    pub old: Uuid,
+    pub new: Uuid,
+    pub loss: Loss,
+}
+
+impl LedgerChanged {
+    /// `predecessor` is that of `new`. Its loss holds only for a caller that was using that very ledger: one that
+    /// has missed an earlier recovery may have lost more.
+    pub fn between(old: Uuid, new: Uuid, predecessor: Option<Predecessor>) -> Self {
+        let loss = predecessor.filter(|it| it.ledger == old).map_or(Loss::Unknown, |it| it.loss);
+        Self { old, new, loss }
+    }
+}
+
 impl Loss {
     /// Rounds the time down, so that the loss is never understated.
     pub fn since(time: SystemTime) -> Self {
         Self::Since(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Nothing => "nothing",
+            Self::Since(_) => "since",
+            Self::Unknown => "unknown",
+        }
+    }
+
+    /// The value of [`LOSS_HEADER`], which is `nothing`, `unknown` or a time.
+    pub fn to_header(self) -> String {
+        self.resend_since().unwrap_or_else(|| self.name().into())
+    }
+
+    /// A value that cannot be read is taken for the worst case.
+    pub fn from_header(text: &str) -> Self {
+        match text {
+            "nothing" => Self::Nothing,
+            _ => humantime::parse_rfc3339(text).map_or(Self::Unknown, Self::since),
+        }
     }
 
     /// The time of [`Self::Since`], as RFC 3339 text.

@@ -32,7 +32,7 @@ pub use exit::exit;
 pub use explain::explain;
 pub use file::{Cluster, Credentials};
 pub use identity::Identity;
-pub use ledger_id::{Loss, Predecessor, new_ledger_id};
+pub use ledger_id::{LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor, new_ledger_id};
 pub use node::{Node, Site, check_address, check_name, server_name};
 pub use policy::{Amendment, Decree, Eviction, Limit, LimitSet, Limited, Policy, Stamp};
 pub use policy_file::PolicyFile;

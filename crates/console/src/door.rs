@@ -13,12 +13,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use axum::extract::{Path, Request, State};
 use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE};
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, put};
 use axum::{Json, Router};
-use cluster::Cluster;
+use cluster::{Cluster, LEDGER_HEADER};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -53,6 +53,7 @@ pub struct Door {
 
 struct Hall {
     key: String,
+    ledger: HeaderValue,
     lines: Vec<Line>,
     switches: Option<Arc<dyn Switches>>,
 }
@@ -61,13 +62,17 @@ impl Door {
     /// With port 0, any free one is taken.
     pub fn open(cluster: &Cluster, port: u16, switches: Option<Arc<dyn Switches>>) -> Result<Self> {
         let tls = cluster.api_client_tls(Caller::Operator)?;
-        let lines = cluster.nodes.iter().map(|node| Line::new(node.clone(), tls.clone())).collect();
+        let ledger = HeaderValue::try_from(cluster.id.to_string())?;
+        let lines =
+            cluster.nodes.iter().map(|node| Line::new(node.clone(), ledger.clone(), tls.clone())).collect();
         let key = format!("{:032x}", rand::random::<u128>());
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, port)));
         let listener = listener.with_context(|| format!("cannot listen on port {port}; choose another"))?;
         let link = format!("http://{}/console/#{key}", listener.local_addr()?);
-        runtime.spawn(axum::serve(listener, router(Arc::new(Hall { key, lines, switches }))).into_future());
+        runtime.spawn(
+            axum::serve(listener, router(Arc::new(Hall { key, ledger, lines, switches }))).into_future(),
+        );
         Ok(Self { link, _runtime: runtime })
     }
 
@@ -90,7 +95,14 @@ fn router(hall: Arc<Hall>) -> Router {
         .route_layer(middleware::from_fn_with_state(hall.clone(), check_key))
         .merge(crate::page())
         .route("/", get(Redirect::to("/console/")))
+        .layer(middleware::map_response_with_state(hall.clone(), name_ledger))
         .with_state(hall)
+}
+
+/// An answer that is relayed from a node keeps the ledger that the node named.
+async fn name_ledger(State(hall): State<Arc<Hall>>, mut response: Response) -> Response {
+    response.headers_mut().entry(LEDGER_HEADER).or_insert(hall.ledger.clone());
+    response
 }
 
 async fn check_key(State(hall): State<Arc<Hall>>, request: Request, next: Next) -> Response {
@@ -128,8 +140,8 @@ async fn view(line: &Line, path: &str) -> Result<Box<RawValue>> {
     struct Own {
         views: (Box<RawValue>,),
     }
-    let (status, body) = line.get(path, VIEW_PATIENCE).await?;
-    if !status.is_success() {
+    let (head, body) = line.get(path, VIEW_PATIENCE).await?.into_parts();
+    if !head.status.is_success() {
         bail!("{}", serde_json::from_slice::<Value>(&body)?["message"].as_str().unwrap_or("it refuses"));
     }
     Ok(serde_json::from_slice::<Own>(&body)?.views.0)
@@ -141,7 +153,11 @@ async fn read(State(hall): State<Arc<Hall>>, headers: HeaderMap, uri: Uri) -> Re
         return problem(StatusCode::BAD_REQUEST, "unknown_node", "there is no node to ask");
     };
     match line.get(uri.path(), READ_PATIENCE).await {
-        Ok((status, body)) => (status, [(CONTENT_TYPE, "application/json")], body).into_response(),
+        Ok(answer) => {
+            let ledger = answer.headers().get(LEDGER_HEADER).map(|id| [(LEDGER_HEADER, id.clone())]);
+            (answer.status(), ledger, [(CONTENT_TYPE, "application/json")], answer.into_body())
+                .into_response()
+        }
         Err(error) => {
             problem(StatusCode::BAD_GATEWAY, "no_answer", &format!("{}: {error:#}", line.node.name))
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use axum::body::{Body, Bytes, to_bytes};
-use axum::http::{Request, StatusCode};
-use cluster::Node;
+use axum::http::{HeaderValue, Request, Response};
+use cluster::{LEDGER_HEADER, Node};
 use hyper::client::conn::http2::{self, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::ClientConfig;
@@ -19,31 +19,34 @@ const ANSWER_BYTES_MAX: usize = 8 << 20;
 
 pub(crate) struct Line {
     pub node: Node,
+    /// Every request names it, so that a machine of another ledger refuses.
+    ledger: HeaderValue,
     tls: TlsConnector,
     idle: Mutex<Option<SendRequest<Body>>>,
 }
 
 impl Line {
-    pub fn new(node: Node, tls: Arc<ClientConfig>) -> Self {
-        Self { node, tls: tls.into(), idle: Mutex::new(None) }
+    pub fn new(node: Node, ledger: HeaderValue, tls: Arc<ClientConfig>) -> Self {
+        Self { node, ledger, tls: tls.into(), idle: Mutex::new(None) }
     }
 
     /// There is no other method, so nothing that comes through the door can change the ledger.
-    pub async fn get(&self, path: &str, patience: Duration) -> Result<(StatusCode, Bytes)> {
+    pub async fn get(&self, path: &str, patience: Duration) -> Result<Response<Bytes>> {
         timeout(patience, self.exchange(path)).await.map_err(|_| anyhow!("it does not answer"))?
     }
 
-    async fn exchange(&self, path: &str) -> Result<(StatusCode, Bytes)> {
+    async fn exchange(&self, path: &str) -> Result<Response<Bytes>> {
         let idle = self.idle.lock().await.take();
         let mut connection = match idle.filter(|connection| !connection.is_closed()) {
             Some(connection) => connection,
             None => self.connect().await?,
         };
-        let request = Request::get(format!("https://{}{path}", self.node.api)).body(Body::empty())?;
+        let request = Request::get(format!("https://{}{path}", self.node.api));
+        let request = request.header(LEDGER_HEADER, &self.ledger).body(Body::empty())?;
         let (head, body) = connection.send_request(request).await?.into_parts();
         let body = to_bytes(Body::new(body), ANSWER_BYTES_MAX).await?;
         *self.idle.lock().await = Some(connection);
-        Ok((head.status, body))
+        Ok(Response::from_parts(head, body))
     }
 
     async fn connect(&self) -> Result<SendRequest<Body>> {

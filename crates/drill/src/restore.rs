@@ -105,6 +105,7 @@ fn destroy_and_restore(
     figures.in_flight_at_the_cut = checked.contents.finished_after_the_cut;
     lab.restore_backup(checked, &trial.stage.progress)?;
     trial.stage.load.trust_answers();
+    trial.stage.load.accept_ledger(lab.cluster()?.id);
     trial.mend("started the restored cluster")?;
     trial.see_normal()?;
     figures.restore_s = seconds(trial.now() - lost_at);

@@ -114,6 +114,10 @@ async fn follow(endpoint: Endpoint, view: View) {
             }
         }
         show(None);
+        // The watch holds nothing that a recovery could lose, so it follows the newest ledger by itself.
+        if let Some(change) = endpoint.ledger.change() {
+            endpoint.ledger.accept(change.new);
+        }
         sleep(INTERVAL).await;
     }
 }

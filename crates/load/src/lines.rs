@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use client::{Calls, Endpoint};
+use client::{Calls, Endpoint, KnownLedger};
 use cluster::Cluster;
 use history::Site;
 use service::{Call, Caller, Reply};
@@ -33,6 +33,8 @@ const LINES_PER_DESK: usize = 2;
 pub(crate) struct Directory {
     pub callers: Vec<Caller>,
     pub sites: Vec<Site>,
+    /// All the clients of a run share it, so that none uses an old ledger once any has met a newer one.
+    pub ledger: KnownLedger,
     /// By node, then by caller.
     endpoints: Vec<Vec<Endpoint>>,
     share: Share,
@@ -47,11 +49,12 @@ impl Directory {
         let site = |node: &cluster::Node| if node.site == cluster::Site::A { Site::A } else { Site::B };
         let sites: Vec<_> = cluster.data_nodes().map(site).collect();
         let mut endpoints = vec![Vec::new(); sites.len()];
+        let ledger = KnownLedger::new(cluster.id);
         for &caller in &callers {
-            let of_caller = Endpoint::all(cluster, caller)?;
+            let of_caller = Endpoint::all_with_ledger(cluster, caller, &ledger)?;
             endpoints.iter_mut().zip(of_caller).for_each(|(of_node, endpoint)| of_node.push(endpoint));
         }
-        Ok(Self { callers, sites, endpoints, share })
+        Ok(Self { callers, sites, ledger, endpoints, share })
     }
 
     pub fn operator(&self) -> usize {

@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use client::{Client, Options};
+use client::{CallError, Client, Options};
 use cluster::Cluster;
 use history::{OfficeAttempt, OfficeRequest};
 use ledger::{AccountId, Action, Change, Deed, Opening, OrderId, Refusal, TransferId};
@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::pace::OUTAGE_PATIENCE;
 use crate::population::THIN_BALANCE;
+use crate::run::await_acceptance;
 use crate::{Load, Population, Stream, Workload};
 
 /// The longest pause between two changes.
@@ -67,7 +68,7 @@ impl Operator {
         if duties.is_alone {
             load.note_whole_ledger();
         }
-        let client = |caller| Client::new(cluster, caller, Options { site: None, deadline: OUTAGE_PATIENCE });
+        let client = |caller| load.client(cluster, caller, Options { site: None, deadline: OUTAGE_PATIENCE });
         let member = Caller::Member(Population::members().next().expect("there are members"));
         let (operator, member) = (client(Caller::Operator)?, (member, client(member)?));
         let ((stop, stopped), start) = (watch::channel(false), stream.start());
@@ -196,7 +197,12 @@ impl Desk {
     /// The client's retries are recorded as one long attempt, which claims less and so is sound.
     async fn call(&self, caller: Caller, client: &Client, call: Call) -> Result<Reply> {
         let sent = self.load.clock.now();
-        let reply = client.call(call.clone()).await;
+        let mut reply = client.call(call.clone()).await;
+        while matches!(reply, Err(CallError::LedgerChanged(_)))
+            && await_acceptance(client.ledger()).await.is_ok()
+        {
+            reply = client.call(call.clone()).await;
+        }
         let answer = reply.as_ref().ok().map(|reply| (self.load.clock.now(), reply));
         self.load.record_office(OfficeAttempt::of(caller, &call, sent, answer).expect("it is the office's"));
         Ok(reply?)

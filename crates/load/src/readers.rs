@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use client::{Client, Follower, Options, ReadError};
+use client::{Client, Options, ReadError};
 use cluster::{Cluster, Site};
 use history::{Event, Found, Lookup, Page, Request};
 use ledger::{MemberId, Transfer};
@@ -18,7 +18,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
-use crate::run::Clock;
+use crate::run::{Clock, await_acceptance};
 use crate::{Job, Load, Population, Stream};
 
 const LOOKUP_GAP: Duration = Duration::from_millis(5);
@@ -50,7 +50,7 @@ impl Readers {
     pub fn connect(cluster: &Cluster, load: &Load) -> Result<Self> {
         let client = |(bank, &caller): (usize, _)| {
             let options = Options { site: Some([Site::A, Site::B][bank % 2]), ..Options::default() };
-            Ok((caller, Client::new(cluster, caller, options)?))
+            Ok((caller, load.client(cluster, caller, options)?))
         };
         let clients = load.directory.callers.iter().enumerate().map(client).collect::<Result<_>>()?;
         let (events, mut to_record) = mpsc::channel(EVENTS_MAX);
@@ -67,9 +67,10 @@ impl Readers {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (mut followers, (behind, mut caught_up)) = (JoinSet::new(), mpsc::channel(1));
         for (member, (_, client)) in Population::members().zip(desks.clients.iter()) {
-            let follower = client.follow(FeedQuery { member, after: Cursor::default(), limit: PAGE_MAX });
-            followers
-                .spawn_on(desks.clone().follow(member, follower, Some(behind.clone())), runtime.handle());
+            followers.spawn_on(
+                desks.clone().follow(member, client.clone(), Some(behind.clone())),
+                runtime.handle(),
+            );
         }
         drop(behind);
         runtime
@@ -99,17 +100,26 @@ impl Desks {
     async fn follow(
         self,
         member: MemberId,
-        mut follower: Follower,
+        client: Client,
         mut behind: Option<mpsc::Sender<()>>,
     ) -> Result<()> {
-        let mut quiet_pages = 0;
+        let follow =
+            |after: &Cursor| client.follow(FeedQuery { member, after: after.clone(), limit: PAGE_MAX });
+        let (mut quiet_pages, mut cursor) = (0, Cursor::default());
+        let mut follower = follow(&cursor);
         for number in 0.. {
             let was_at_rest = self.at_rest.load(Relaxed);
             let mut page = match follower.next().await {
                 Ok(page) => page,
                 Err(ReadError::NoAnswer(_)) => continue,
+                Err(ReadError::LedgerChanged(_)) => {
+                    await_acceptance(client.ledger()).await?;
+                    follower = follow(&cursor);
+                    continue;
+                }
                 Err(refusal) => bail!("member {member} was refused its feed: {refusal}"),
             };
+            cursor.clone_from(&page.next);
             behind.take_if(|_| !page.more);
             // An empty page follows a second of quiet, but the first may have begun before the rest did.
             quiet_pages = if was_at_rest && page.postings.is_empty() { quiet_pages + 1 } else { 0 };

@@ -74,7 +74,7 @@ impl Load {
         let ids = self.with_book(|book| book.sample().chain(book.rollback.latest.iter().copied()).collect());
         let ids: Arc<[TransferId]> = ids.context("nothing was recorded")?;
         let client =
-            Client::new(cluster, Caller::Operator, Options { site: None, deadline: OUTAGE_PATIENCE })?;
+            self.client(cluster, Caller::Operator, Options { site: None, deadline: OUTAGE_PATIENCE })?;
         let client = Arc::new(client);
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let share = |first| self.clone().look_up(client.clone(), ids.clone(), first);

@@ -4,14 +4,18 @@ use std::fs::File;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use client::{Client, KnownLedger, Options};
 use cluster::Cluster;
 use history::{Attempt, Event, Fault, OfficeAttempt, Time, Verdict};
 use ledger::Placement;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use service::Caller;
+use uuid::Uuid;
 
 use crate::book::Book;
 use crate::lines::Directory;
+use crate::pace::OUTAGE_PATIENCE;
 use crate::{Latencies, Pace, Population, Share, Stream};
 
 /// The one clock of a history.
@@ -78,6 +82,19 @@ impl Load {
         })
     }
 
+    /// Goes on in the ledger that a recovery or a restore has made.
+    ///
+    /// From now on no answer is taken from an older ledger, even on a connection that is open, and whatever has no
+    /// final answer is sent to the new one. Without this call, the load stops taking answers as soon as it meets a
+    /// newer ledger. It is for the caller to send again the transfers that may have been lost.
+    pub fn accept_ledger(&self, id: Uuid) {
+        self.directory.ledger.accept(id);
+    }
+
+    pub(crate) fn client(&self, cluster: &Cluster, caller: Caller, options: Options) -> Result<Client> {
+        Ok(Client::with_ledger(cluster, caller, options, self.directory.ledger.clone())?)
+    }
+
     pub(crate) fn record(&self, attempts: Vec<Attempt>) {
         if let Some(kept) = &self.to_hand_in {
             lock(kept).extend(attempts);
@@ -131,6 +148,16 @@ impl Load {
     pub fn verdict(self) -> Result<Verdict> {
         lock(&self.book).take().context("nothing was recorded")?.close()
     }
+}
+
+/// Waits for [`Load::accept_ledger`], and fails if the change is not one that the run was going to make.
+pub(crate) async fn await_acceptance(ledger: &KnownLedger) -> Result<()> {
+    let deadline = Instant::now() + OUTAGE_PATIENCE;
+    while let Some(change) = ledger.change() {
+        ensure!(Instant::now() < deadline, change);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    Ok(())
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -47,9 +47,7 @@ fn main() {
         .print_and_exit(true),
         Ok(CommandLine { json, command }) => {
             let report = command.run();
-            report
-                .unwrap_or_else(|error| Report::failure("could_not_run", format!("{error:#}")))
-                .print_and_exit(json)
+            report.unwrap_or_else(Report::of_error).print_and_exit(json)
         }
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
             Report::failure("usage", error.to_string().trim_start_matches("error: ").trim_end())

@@ -53,6 +53,7 @@ impl OrderArgs {
 pub fn came_to_nothing(error: &OfficeError) -> Report {
     let problem = match error {
         OfficeError::Forbidden => Problem::forbidden(),
+        OfficeError::LedgerChanged(change) => return Report::ledger_changed(*change),
         OfficeError::Conflict => Problem::conflict(),
         OfficeError::NoAnswer(no_answer) => {
             return Report::failure("unavailable", format!("no node could answer ({})", no_answer.last));

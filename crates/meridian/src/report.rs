@@ -6,6 +6,7 @@
 use std::any::Any;
 use std::io::{self, Write};
 
+use cluster::LedgerChanged;
 use serde::Serialize;
 use serde_json::json;
 
@@ -48,6 +49,24 @@ impl Report {
     pub fn failure(reason: &str, message: impl Into<String>) -> Self {
         let message = message.into();
         Self::new(&json!({ "reason": reason, "message": message }), message).could_not_run()
+    }
+
+    /// The cluster file names a ledger that has been replaced.
+    pub fn ledger_changed(change: LedgerChanged) -> Self {
+        let message = cluster::Error::LedgerChanged(change).to_string();
+        let (ledger, loss, resend_since) = (change.new, change.loss.name(), change.loss.resend_since());
+        let json = json!({
+            "reason": "ledger_changed", "message": message, "ledger": ledger, "loss": loss, "resend_since": resend_since,
+        });
+        Self::new(&json, message).could_not_run()
+    }
+
+    /// For the error with which a command ended.
+    pub fn of_error(error: anyhow::Error) -> Self {
+        match error.downcast_ref() {
+            Some(&cluster::Error::LedgerChanged(change)) => Self::ledger_changed(change),
+            _ => Self::failure("could_not_run", format!("{error:#}")),
+        }
     }
 
     pub fn print_and_exit(self, json: bool) -> ! {

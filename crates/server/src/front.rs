@@ -31,6 +31,7 @@ pub(crate) fn start(
     port: TcpListener,
     tls: Arc<rustls::ServerConfig>,
     policy: Arc<cluster::PolicyFile>,
+    ledger: api::ServedLedger,
     backend: Backend,
 ) -> Result<(Runtime, Replies)> {
     let workers = std::thread::available_parallelism().map_or(1, usize::from).min(WORKERS_MAX);
@@ -43,7 +44,7 @@ pub(crate) fn start(
         .build()?;
     port.set_nonblocking(true)?;
     let port = runtime.block_on(async { tokio::net::TcpListener::from_std(port) })?;
-    runtime.spawn(api::serve(port, tls, policy, Arc::new(backend)));
+    runtime.spawn(api::serve(port, tls, policy, ledger, Arc::new(backend)));
 
     let (replies, mut turns): (Replies, _) = mpsc::unbounded_channel();
     runtime.spawn(async move {

@@ -111,7 +111,8 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let peer_port = listen(&me.peer, options.listen, "peers")?;
     let inspector = Inspector::start(store.clone());
     let backend = Backend { inbox: inbox.clone(), store: store.clone(), inspector: inspector.clone() };
-    let (_workers, replies) = front::start(api_port, api_tls, policy, backend)?;
+    let (_workers, replies) =
+        front::start(api_port, api_tls, policy, api::ServedLedger::of(cluster), backend)?;
     peers.follow(id, topology.clone().into());
     peers.start(peer_port, store.clone());
     let certificate = me.cert.clone();

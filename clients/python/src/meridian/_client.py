@@ -13,6 +13,7 @@ import grpc
 
 from meridian import _decode as decode
 from meridian import _model as model
+from meridian._ledger import Ledger
 from meridian._router import Router
 from meridian.v1 import ledger_pb2 as wire
 
@@ -26,6 +27,8 @@ class Client:
     `home` and `other` are the `host:port` of each node in the two sites; `home` is used whenever it serves.
     The three PEM files are read again for each new connection, so a certificate can be replaced in place.
     Each call keeps trying for `timeout` seconds.
+
+    `ledger` is the ledger ID that you stored. Without it, the client takes the first that a node names.
     """
 
     def __init__(
@@ -37,6 +40,7 @@ class Client:
         cert: File,
         key: File,
         timeout: float = 10,
+        ledger: UUID | None = None,
     ) -> None:
         if isinstance(home, str) or isinstance(other, str) or not home:
             raise ValueError("home and other must be lists of host:port, and home needs at least one")
@@ -49,8 +53,21 @@ class Client:
             return grpc.aio.secure_channel(address, credentials(), [("grpc.use_local_subchannel_pool", 1)])
 
         credentials()  # A missing file should fail now.
-        self._router = Router([home, other], dial)
+        self._router = Router([home, other], dial, Ledger(ledger))
         self._timeout = timeout
+        self._pinned_to: Ledger | None = None
+
+    @property
+    def ledger(self) -> UUID | None:
+        """The ID of the ledger in use, once one is known. Store it, and pass it in after a restart."""
+        return self._router.ledger.id
+
+    def accept_ledger(self, id: UUID) -> None:
+        """Sends later calls to the ledger that a `LedgerChanged` named. An older ID is ignored.
+
+        Calls, feeds and runs of transfers that were begun earlier still raise `LedgerChanged`.
+        """
+        self._router.ledger = self._router.ledger.successor(id)
 
     def with_timeout(self, seconds: float) -> Self:
         """The same connections, with another deadline for each call."""
@@ -64,7 +81,7 @@ class Client:
             id=transfer.id.bytes, debit=transfer.debit, credit=transfer.credit, amount=transfer.amount
         )
         try:
-            return decode.outcome(await self._router.call(wire.Call(transfer=message), self._timeout))
+            return decode.outcome(await self._call(wire.Call(transfer=message)))
         except model.NoAnswer as error:
             return model.Unknown(str(error))
 
@@ -76,9 +93,10 @@ class Client:
         If the iteration ends early, those that were taken and not yet reported have an unknown outcome.
         """
         under_way: deque[tuple[model.Transfer, asyncio.Task[model.Outcome]]] = deque()
+        pinned = self._pinned()
         try:
             for transfer in transfers:
-                under_way.append((transfer, asyncio.create_task(self.transfer(transfer))))
+                under_way.append((transfer, asyncio.create_task(pinned.transfer(transfer))))
                 if len(under_way) >= window:
                     oldest, outcome = under_way.popleft()
                     yield oldest, await outcome
@@ -86,7 +104,8 @@ class Client:
                 yield oldest, await outcome
         finally:
             for _, outcome in under_way:
-                outcome.cancel()
+                if not outcome.cancel() and not outcome.cancelled():
+                    outcome.exception()  # Otherwise asyncio would log each `LedgerChanged` but the first.
 
     async def account(self, number: int) -> model.Account:
         """Reflects every transfer that was acknowledged before this was called."""
@@ -106,9 +125,9 @@ class Client:
 
         A page without postings is given only if it completes another cut-off.
         """
-        complete_through = 0
+        pinned, complete_through = self._pinned(), 0
         while True:
-            reply = await self._read(wire.Call(feed=wire.FeedQuery(member=member, after=after)), "feed")
+            reply = await pinned._read(wire.Call(feed=wire.FeedQuery(member=member, after=after)), "feed")
             page, after = reply.feed, reply.feed.next
             if page.postings or page.complete_through > complete_through:
                 # Another node may know less for a moment.
@@ -124,8 +143,9 @@ class Client:
     ) -> AsyncGenerator[model.StatementPage, None]:
         """One account's postings, newest first, between two cut-offs. 0 leaves that end open."""
         query = wire.StatementQuery(account=account, after_cutoff=after_cutoff, through_cutoff=through_cutoff)
+        pinned = self._pinned()
         while True:
-            page = (await self._read(wire.Call(statement=query), "statement")).statement
+            page = (await pinned._read(wire.Call(statement=query), "statement")).statement
             yield decode.statement_page(page)
             if not page.next:
                 return
@@ -148,8 +168,17 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    def _pinned(self) -> Self:
+        """The same client, for work of many calls that must not be spread over two ledgers."""
+        client = copy.copy(self)
+        client._pinned_to = self._router.ledger
+        return client
+
+    async def _call(self, call: wire.Call) -> wire.Reply:
+        return await self._router.call(call, self._timeout, self._pinned_to or self._router.ledger)
+
     async def _read(self, call: wire.Call, *kinds: str) -> wire.Reply:
-        reply = await self._router.call(call, self._timeout)
+        reply = await self._call(call)
         if reply.WhichOneof("kind") not in kinds:
             raise decode.failure(reply)
         return reply

@@ -10,9 +10,12 @@ import itertools
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import TypeAlias
 
 import grpc
 
+from meridian._ledger import LEDGER_HEADER, Ledger
+from meridian._model import LedgerChanged
 from meridian.v1 import ledger_pb2 as wire
 from meridian.v1.ledger_pb2_grpc import LedgerStub
 
@@ -29,11 +32,13 @@ SILENT = "it does not answer"
 
 Dial = Callable[[str], grpc.aio.Channel]
 Setback = wire.Retry | str
+Stream: TypeAlias = "grpc.aio.StreamStreamCall[wire.Calls, wire.Replies]"
 
 
 @dataclass(frozen=True, slots=True)
 class Attempt:
     call: wire.Call
+    ledger: Ledger  # The only one that the call may be sent to.
     answer: asyncio.Future[wire.Reply]  # Shared by all attempts of the call; the first final reply wins.
     setback: asyncio.Future[Setback]
 
@@ -49,10 +54,11 @@ class Attempt:
 
 
 class Link:
-    def __init__(self, address: str, dial: Dial) -> None:
+    def __init__(self, address: str, dial: Dial, ledger: Callable[[], Ledger]) -> None:
         self.address = address
         self.is_down = False  # From a break or a silence until the node is heard again.
         self._dial = dial
+        self._ledger = ledger
         self._tags = itertools.count(1)
         self._unanswered: dict[int, Attempt] = {}
         self._unsent: dict[int, Attempt] = {}
@@ -92,7 +98,7 @@ class Link:
         while not self._closed:  # A task group forgets a cancellation that comes with an error.
             try:
                 await self._converse()
-            except* (grpc.RpcError, OSError) as errors:
+            except* (grpc.RpcError, OSError, LedgerChanged) as errors:
                 error = errors.exceptions[0]
                 self._break(str(error.details() if isinstance(error, grpc.aio.AioRpcError) else error))
             await asyncio.sleep(RECONNECT_SECONDS)
@@ -100,24 +106,45 @@ class Link:
     async def _converse(self) -> None:
         """The life of one stream. It has a channel of its own, which has no memory of failures."""
         self._broken, self._quiet_ticks = None, 0
+        ledger = self._ledger()
         async with self._dial(self.address) as channel, asyncio.TaskGroup() as tasks:
-            stream = LedgerStub(channel).Exchange()
-            tasks.create_task(self._write(stream))
+            stream = LedgerStub(channel).Exchange(metadata=ledger.metadata())
             tasks.create_task(self._watch())
-            async for batch in stream:
-                self.is_down, self._quiet_ticks = False, 0
-                for reply in batch.replies:
-                    if attempt := self._unanswered.pop(reply.tag, None):
-                        attempt.hear(reply)
-            raise ConnectionError("the stream has ended")
+            try:
+                # Nothing is sent until the node has named its ledger. A client that knows no ID yet could
+                # otherwise have its first calls carried out by two different ledgers.
+                headers = await stream.initial_metadata()
+                ledger.judge(headers)
+                if LEDGER_HEADER not in dict(tuple(headers or ())):
+                    await stream.read()  # A refusal has only trailers, which this raises.
+                    raise ConnectionError("it does not say which ledger it serves")
+                tasks.create_task(self._write(stream, ledger))
+                await self._read(stream, ledger)
+            except grpc.aio.AioRpcError as error:
+                ledger.judge(error.trailing_metadata())
+                raise
 
-    async def _write(self, stream: "grpc.aio.StreamStreamCall[wire.Calls, wire.Replies]") -> None:
+    async def _read(self, stream: Stream, ledger: Ledger) -> None:
+        while (batch := await stream.read()) is not grpc.aio.EOF:
+            ledger.check()
+            self.is_down, self._quiet_ticks = False, 0
+            for reply in batch.replies:
+                if attempt := self._unanswered.pop(reply.tag, None):
+                    attempt.hear(reply)
+        raise ConnectionError("the stream has ended")
+
+    async def _write(self, stream: Stream, ledger: Ledger) -> None:
         """Sends whatever is due, and never lingers for more. An empty batch is a ping."""
         with suppress(grpc.RpcError, asyncio.InvalidStateError):  # The reader learns why, and reports it.
             while await self._due.wait():
+                ledger.check()
                 batch = wire.Calls()
                 for tag in list(itertools.islice(self._unsent, BATCH_MAX)):
-                    batch.calls.append(self._unsent.pop(tag).call)
+                    attempt = self._unsent.pop(tag)
+                    if attempt.ledger is not ledger:
+                        attempt.fail("the ledger has changed")
+                        continue
+                    batch.calls.append(attempt.call)
                     batch.calls[-1].tag = tag
                 if not self._unsent:
                     self._due.clear()

@@ -146,7 +146,34 @@ class Cutoff:
 
 
 class MeridianError(Exception):
-    """A read has failed. A transfer never raises this: whatever becomes of it is an `Outcome`."""
+    """A call has failed. A transfer raises only `LedgerChanged`: all else is an `Outcome`."""
+
+
+class Loss(Enum):
+    """Which of the transfers that the old ledger acknowledged may be missing from the new one."""
+
+    NOTHING = "nothing"
+    SINCE = "since"  # Those acknowledged at or after `resend_since`.
+    UNKNOWN = "unknown"
+
+
+class LedgerChanged(MeridianError):
+    """The ledger has been recovered or restored. Every call raises this until `Client.accept_ledger(new)`.
+
+    A transfer that raises it has no outcome yet: an earlier attempt may have settled, and have been kept.
+    """
+
+    def __init__(self, old: UUID, new: UUID, loss: Loss, resend_since: datetime | None) -> None:
+        super().__init__(old, new, loss, resend_since)
+        self.old, self.new, self.loss, self.resend_since = old, new, loss, resend_since
+
+    def __str__(self) -> str:
+        loss = {
+            Loss.NOTHING: "no acknowledged transfer was lost",
+            Loss.SINCE: f"transfers acknowledged since {self.resend_since} may be missing",
+            Loss.UNKNOWN: "it is not known which acknowledged transfers are missing",
+        }[self.loss]
+        return f"ledger {self.old} has been recovered or restored as ledger {self.new}, and {loss}"
 
 
 class NoAnswer(MeridianError):

@@ -12,6 +12,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import Any
 
+from meridian._ledger import Ledger
 from meridian._link import SILENT, Attempt, Dial, Link, Setback
 from meridian._model import NoAnswer
 from meridian.v1 import ledger_pb2 as wire
@@ -30,16 +31,19 @@ class Route:
 
 
 class Router:
-    def __init__(self, sites: Sequence[Sequence[str]], dial: Dial) -> None:
+    def __init__(self, sites: Sequence[Sequence[str]], dial: Dial, ledger: Ledger) -> None:
+        self.ledger = ledger
         # Shuffled within each site, so that clients spread over its nodes.
         self._routes = [
-            Route(Link(address, dial), site)
+            Route(Link(address, dial, lambda: self.ledger), site)
             for site, addresses in enumerate(sites)
             for address in random.sample(addresses, len(addresses))
         ]
         self._closed = False
 
-    async def call(self, call: wire.Call, timeout: float) -> wire.Reply:
+    async def call(self, call: wire.Call, timeout: float, ledger: Ledger) -> wire.Reply:
+        """Raises `LedgerChanged` if `ledger` has been replaced, whether or not a reply has come."""
+        ledger.check()
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout
         answer: asyncio.Future[wire.Reply] = loop.create_future()
@@ -48,6 +52,7 @@ class Router:
             if not answer.done():
                 seconds = min(seconds, deadline - loop.time())
                 await asyncio.wait([answer, *others], timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+            ledger.check()
 
         failed_site = None
         with ExitStack() as attempts:
@@ -55,7 +60,7 @@ class Router:
                 if self._closed:
                     break
                 route = self._choose(failed_site, loop.time())
-                attempt = Attempt(call, answer, loop.create_future())
+                attempt = Attempt(call, ledger, answer, loop.create_future())
                 attempts.callback(route.link.forget, route.link.send(attempt))
                 await listen(PATIENCE_SECONDS, attempt.setback)
                 if answer.done():

@@ -20,8 +20,9 @@ use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
+use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use cluster::PolicyFile;
@@ -36,6 +37,7 @@ pub(crate) use self::unparsed::{Explaining, head_too_large, last_words};
 use crate::backend::Session;
 use crate::machines::machine_change;
 use crate::problem::Class;
+use crate::served_ledger::Mismatch;
 use crate::{Problem, text};
 
 const OPENAPI: &str = include_str!("../../../../proto/openapi.json");
@@ -74,9 +76,18 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
 }
 
 /// HTTP/1.1 can keep its connection only if the body is read.
-async fn refuse(request: Request, problem: Problem) -> Problem {
+async fn refuse<T>(request: Request, refusal: T) -> T {
     let _ = request::body(request, 0).await;
-    problem
+    refusal
+}
+
+/// A 400 for a transfer or a batch always has an `outcome`, whatever was wrong with it.
+pub(crate) async fn refuse_mismatch(request: Request, mismatch: Mismatch) -> Response {
+    let is_transfer = request.method() == Method::POST && request.uri().path().starts_with("/v1/transfers");
+    match refuse(request, mismatch).await {
+        Mismatch::Malformed(problem) if is_transfer => TransferResult::refused(None, problem).into_response(),
+        mismatch => mismatch.into_response(),
+    }
 }
 
 async fn transfer(session: Caller, request: Request) -> TransferResult {

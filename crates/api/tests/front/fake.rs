@@ -7,14 +7,14 @@ use std::net::TcpListener;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-use cluster::{Cluster, NodePlan, PolicyFile, Site};
+use cluster::{Cluster, Loss, NodePlan, PolicyFile, Predecessor, Site, new_ledger_id};
 use ledger::{
     Account, AccountId, AccountStatus, Balance, Decision, DeclineReason, Opening, OpeningResult, Outcome,
     Transfer, TransferId,
 };
 use service::{
-    Call, Caller, Mode, NodeStatus, OtherVerification, Reply, RetryReason, Status, Verification,
-    VerificationOrder,
+    Call, Caller, Cursor, FeedPage, Mode, NodeStatus, OtherVerification, Reply, RetryReason, Status,
+    Verification, VerificationOrder,
 };
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Handle};
@@ -23,10 +23,13 @@ use tokio::sync::oneshot;
 use super::api::{self, Backend, Responder};
 
 pub const CALLS_MAX: usize = 16_384;
+pub const LOSS: Loss = Loss::Since(1_767_225_600);
 
 /// Account 1 is member 7's and holds 1,000. Accounts 2 to 9 are member 8's, and empty.
 pub struct World {
     pub cluster: Cluster,
+    /// The file of a ledger that has replaced `cluster`. No node serves it unless a test says so.
+    pub successor: Cluster,
     pub nodes: Vec<FakeNode>,
     pub book: Arc<Mutex<Book>>,
     _folder: TempDir,
@@ -34,6 +37,15 @@ pub struct World {
 
 impl World {
     pub fn start() -> Self {
+        Self::build(None)
+    }
+
+    /// The nodes of `site` serve the successor, from a book of their own that has only the opening balances.
+    pub fn with_successor_at(site: Site) -> Self {
+        Self::build(Some(site))
+    }
+
+    fn build(successor_site: Option<Site>) -> Self {
         let folder = TempDir::new().unwrap();
         let ports: Vec<_> = (0..7).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
         let plan = |(number, (name, port)): (usize, (&str, &TcpListener))| NodePlan {
@@ -48,15 +60,25 @@ impl World {
             Cluster::create(&folder.path().join("c.json"), 6.try_into().unwrap(), plans).unwrap();
         cluster.issue_members([7, 8].map(|member| member.try_into().unwrap())).unwrap();
 
-        let mut book = Book::default();
-        book.open(opening(1, 7, 1_000));
-        for account in 2..10 {
-            book.open(opening(account, 8, 0));
-        }
-        let book = Arc::new(Mutex::new(book));
-        let nodes =
-            cluster.data_nodes().zip(ports).map(|(node, port)| FakeNode::start(&cluster, node, port, &book));
-        Self { nodes: nodes.collect(), cluster, book, _folder: folder }
+        let predecessor = Some(Predecessor { ledger: cluster.id, loss: LOSS });
+        let successor = Cluster { id: new_ledger_id(Some(cluster.id)), predecessor, ..cluster.clone() };
+
+        let [book, successor_book] = [(); 2].map(|()| {
+            let mut book = Book::default();
+            book.open(opening(1, 7, 1_000));
+            for account in 2..10 {
+                book.open(opening(account, 8, 0));
+            }
+            Arc::new(Mutex::new(book))
+        });
+        let nodes = cluster.data_nodes().zip(ports).map(|(node, port)| {
+            if Some(node.site) == successor_site {
+                FakeNode::start(&successor, node, port, &successor_book)
+            } else {
+                FakeNode::start(&cluster, node, port, &book)
+            }
+        });
+        Self { nodes: nodes.collect(), cluster, successor, book, _folder: folder }
     }
 
     pub fn balance(&self, number: u64) -> i64 {
@@ -101,7 +123,8 @@ impl FakeNode {
         let policy = Arc::new(PolicyFile::open(&node.data).unwrap());
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
         port.set_nonblocking(true).unwrap();
-        runtime.spawn(async { api::serve(port.try_into().unwrap(), tls, policy, backend).await });
+        let ledger = api::ServedLedger::of(cluster);
+        runtime.spawn(async { api::serve(port.try_into().unwrap(), tls, policy, ledger, backend).await });
         let (handle, (life, death)) = (runtime.handle().clone(), oneshot::channel());
         std::thread::spawn(move || runtime.block_on(death));
         Self { state, runtime: handle, life: Some(life) }
@@ -171,10 +194,17 @@ impl State {
             match (desk.behaviour, call) {
                 (behaviour, Call::Status) => responder.send(self.status(behaviour)),
                 (Behaviour::Refuse(reason), _) => responder.send(Reply::Retry(reason)),
+                (_, Call::Feed(_)) => responder.send(self.empty_page()),
                 (Behaviour::LoseReplies, call) => drop(self.book.lock().unwrap().answer(caller, call)),
                 (_, call) => responder.send(self.book.lock().unwrap().answer(caller, call)),
             }
         }
+    }
+
+    /// Its cursor is the node's name.
+    fn empty_page(&self) -> Reply {
+        let (next, complete_through) = (Cursor(self.name.clone()), ledger::Epoch(0));
+        Reply::Feed(Box::new(FeedPage { postings: Vec::new(), next, more: false, complete_through }))
     }
 
     fn status(&self, behaviour: Behaviour) -> Reply {

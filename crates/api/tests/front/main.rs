@@ -5,6 +5,7 @@ mod fairness;
 mod fake;
 mod grpc;
 mod http;
+mod ledger_id;
 
 use std::sync::Arc;
 

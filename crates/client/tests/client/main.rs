@@ -4,6 +4,7 @@ mod failover;
 #[path = "../../../api/tests/front/fake.rs"]
 mod fake;
 mod import;
+mod ledger_id;
 
 use std::time::Duration;
 

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::anyhow;
 use api::text;
-use client::{AccountsFile, Client, ImportError, Tally};
+use client::{AccountsFile, CallError, Client, ImportError, Tally};
 use ledger::{AccountId, Amount, Balance, Change, MemberId, Opening, OverdraftLimit};
 use serde_json::json;
 use service::Call;
@@ -141,7 +141,10 @@ fn import(file: &Path, client: &Client) -> anyhow::Result<Report> {
 fn open(client: &Client, import: impl Future<Output = Result<Tally, ImportError>>) -> anyhow::Result<Report> {
     let tally = block_on(async {
         // An import is patient with a failover. It need not be with a cluster that is not there.
-        client.call(Call::Status).await.map_err(|error| anyhow!("no node answers ({})", error.last))?;
+        client.call(Call::Status).await.map_err(|error| match error {
+            CallError::NoAnswer(no_answer) => anyhow!("no node answers ({})", no_answer.last),
+            CallError::LedgerChanged(change) => cluster::Error::LedgerChanged(change).into(),
+        })?;
         anyhow::Ok(import.await?)
     })??;
     Ok(report(&tally))

@@ -1,7 +1,7 @@
 //! `meridian balance`
 
 use api::{AccountJson, Problem, text};
-use client::BalanceAnswer;
+use client::{BalanceAnswer, CallError};
 use ledger::{Account, AccountId};
 
 use super::block_on;
@@ -25,7 +25,8 @@ pub fn run(Args { account, client }: Args) -> anyhow::Result<Report> {
         Ok(BalanceAnswer::Account(account)) => Report::new(&AccountJson::from(account), describe(account)),
         Ok(BalanceAnswer::UnknownAccount) => no(Problem::unknown_account()),
         Ok(BalanceAnswer::Forbidden) => no(Problem::forbidden()),
-        Err(no_answer) => {
+        Err(CallError::LedgerChanged(change)) => Report::ledger_changed(change),
+        Err(CallError::NoAnswer(no_answer)) => {
             Report::failure("unavailable", format!("no node could give the balance ({})", no_answer.last))
         }
     })

@@ -36,6 +36,7 @@ pub fn run(Args { id, client }: Args) -> anyhow::Result<Report> {
 pub(super) fn unread(error: ReadError) -> Report {
     match error {
         ReadError::Refused(problem) => Report::new(&problem, problem.to_string()).answer(false),
+        ReadError::LedgerChanged(change) => Report::ledger_changed(change),
         ReadError::NoAnswer(_) => Report::failure("unavailable", error.to_string()),
     }
 }

@@ -65,6 +65,8 @@ enum Action {
         cluster: ClusterArgs,
     },
     /// Rewrite the cluster file with the machines that the cluster has now; a member may do this too
+    ///
+    /// If the ledger has been recovered or restored, the file gets the new ledger's ID as well.
     #[command(after_help = EXAMPLE)]
     Refresh(Asker),
 }
@@ -92,6 +94,7 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Err(MachinesError::Refused(why)) => {
             Ok(Report::new(&json!({ "refused": why }), format!("Refused: {why}.")).answer(false))
         }
+        Err(MachinesError::Files(error)) => Err(error.into()),
         report => Ok(report?),
     }
 }
@@ -122,13 +125,23 @@ async fn act(action: Action) -> Result<Report, MachinesError> {
         }
         Action::Refresh(Asker { caller, cluster }) => {
             let mut cluster = cluster.load()?;
-            machines::survey(&mut cluster, caller.caller()).await?;
+            let change = machines::refresh(&mut cluster, caller.caller()).await?;
             cluster.save()?;
-            let json = json!({ "topology_version": cluster.topology_version, "nodes": cluster.nodes });
-            Ok(Report::new(
-                &json,
-                format!("{} lists the cluster's present machines.", cluster.file.display()),
-            ))
+            let mut json = json!({
+                "ledger": cluster.id, "topology_version": cluster.topology_version, "nodes": cluster.nodes,
+            });
+            let mut text = format!("{} lists the cluster's present machines.", cluster.file.display());
+            if let Some(change) = change {
+                json["loss"] = change.loss.name().into();
+                json["resend_since"] = change.loss.resend_since().into();
+                text = format!(
+                    "{} now names the new ledger: {change}.\n\
+                     docs/integration.md says what to send again. If a restore gave any machine another address, \
+                     use the operator's new file instead.",
+                    cluster.file.display()
+                );
+            }
+            Ok(Report::new(&json, text))
         }
     }
 }

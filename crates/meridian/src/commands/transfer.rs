@@ -1,6 +1,7 @@
 //! `meridian transfer`
 
 use api::{TransferResult, text};
+use client::CallError;
 use ledger::{AccountId, Amount, Transfer, TransferId};
 use service::{Call, Reply, RetryReason};
 
@@ -47,7 +48,8 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
             let result = TransferResult::new(Some(id), reply);
             Report::new(&result, describe(&result, transfer)).answer(result.outcome == "settled")
         }
-        Err(no_answer) => {
+        Err(CallError::LedgerChanged(change)) => Report::ledger_changed(change),
+        Err(CallError::NoAnswer(no_answer)) => {
             let message = format!("{no_answer}\nRepeat the command with --id {id}");
             let mut result = TransferResult::new(Some(id), Reply::Retry(RetryReason::OutcomeUnknown));
             result.message = Some(message.clone());

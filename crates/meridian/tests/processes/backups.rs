@@ -67,6 +67,33 @@ fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after
 }
 
 #[test]
+fn a_desk_with_the_old_cluster_file_is_told_of_the_restore_and_can_adopt_the_new_ledger() {
+    let room = three_banks();
+    let backup = room.succeed(TAKE);
+    cluster::Cluster { file: room.folder().join("desk.json"), ..room.cluster() }.save().unwrap();
+    room.succeed("lab restore --from backups --dir .");
+    let since = json!(format!("{}Z", &backup["begun_at"].as_str().unwrap()[..19]));
+
+    let payment = "transfer --debit 1 --credit 2 --amount 5";
+    let others = ["status", "balance 1", "feed 7", "cutoff take", "machines list", "limits show"];
+    for command in others.into_iter().chain([payment]) {
+        let (status, report) = room.spawn(&format!("{command} --cluster desk.json")).finish();
+        assert_eq!((status, &report["reason"]), (Some(2), &json!("ledger_changed")), "{command}: {report}");
+        assert_eq!((&report["ledger"], &report["resend_since"]), (&json!(room.cluster().id), &since));
+        assert!(report["message"].as_str().unwrap().contains("meridian machines refresh"));
+    }
+    for command in ["verify", "backup take --to backups"] {
+        room.refuse(&format!("{command} --cluster desk.json"), "has been recovered or restored");
+    }
+    assert_eq!(ask(&room, "balance 2")["balance"], "0");
+
+    assert_eq!(room.succeed("machines refresh --member 7 --cluster desk.json")["resend_since"], since);
+    let (desk, lab) = (cluster::Cluster::load(&room.folder().join("desk.json")).unwrap(), room.cluster());
+    assert_eq!((desk.id, desk.predecessor), (lab.id, lab.predecessor));
+    room.succeed(&format!("{payment} --cluster desk.json --timeout 60"));
+}
+
+#[test]
 fn after_a_restore_of_an_earlier_backup_the_next_builds_on_no_other_history() {
     let room = three_banks();
     room.succeed(TAKE);

@@ -113,6 +113,7 @@ impl Document {
         for (name, header) in response["headers"].as_object().into_iter().flatten() {
             assert!(header["required"] != true || answer.headers.contains_key(name), "no {name}: {context}");
         }
+        assert!(answer.headers.contains_key("meridian-ledger"), "it names no ledger: {context}");
         let media_type = answer.headers["content-type"].to_str().unwrap().split(';').next().unwrap();
         assert!(response["content"].get(media_type).is_some(), "an unlisted content type: {context}");
         if media_type == "application/json" {

@@ -19,7 +19,8 @@ use crate::harness::PATIENCE;
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
 
-pub struct Line(SendRequest<Full<Bytes>>);
+/// The text, if any, is sent as the header `Meridian-Ledger`.
+pub struct Line(SendRequest<Full<Bytes>>, Option<String>);
 
 #[derive(Debug)]
 pub struct Answer {
@@ -45,14 +46,19 @@ impl Line {
             let (requests, connection) =
                 http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await.unwrap();
             tokio::spawn(connection);
-            Self(requests)
+            Self(requests, None)
         })
+    }
+
+    pub fn naming_ledger(self, ledger: impl ToString) -> Self {
+        Self(self.0, Some(ledger.to_string()))
     }
 
     /// A path under `/meridian.` is sent as gRPC.
     pub fn send(&self, method: &str, url: &str, body: impl Into<Vec<u8>>) -> Answer {
         let media_type = if url.starts_with("/meridian.") { "application/grpc" } else { "application/json" };
         let request = Request::builder().method(&*method.to_uppercase()).uri(format!("https://node{url}"));
+        let request = self.1.iter().fold(request, |request, id| request.header("meridian-ledger", id));
         let request = request.header("content-type", media_type).body(body.into().into()).unwrap();
         let exchange = async {
             let (head, body) = self.0.clone().send_request(request).await.unwrap().into_parts();

@@ -61,6 +61,14 @@ fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
     });
     expect(&open(Caller::Operator, "witness"), 503, |_| ());
 
+    let (older, newer) = ("00000000-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff");
+    for (ledger, status) in [(older, 412), (newer, 412), ("latest", 400)] {
+        assert_eq!(
+            statuses(&document, &open(Caller::Operator, "b1").naming_ledger(ledger), |_| ()),
+            [status].into()
+        );
+    }
+
     room.succeed("limits set 7 --transfers 1 --reads 1 --cluster lab.json");
     (0..3).for_each(|_| expect(&owner, 429, |_| ()));
     room.succeed("certs revoke --member 8 --cluster lab.json");

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import meridian.client.MeridianException.LedgerChanged;
 import meridian.v1.Wire;
 import meridian.v1.Wire.Reply.KindCase;
 
@@ -33,8 +34,16 @@ public final class Client implements AutoCloseable {
   private final Router router;
   private final Duration timeout;
 
+  /** If not null, calls fail once this ledger is replaced, even if the new one is accepted. */
+  private final Ledger pinnedTo;
+
   Client(Router router, Duration timeout) {
+    this(router, timeout, null);
+  }
+
+  private Client(Router router, Duration timeout, Ledger pinnedTo) {
     this.router = router;
+    this.pinnedTo = pinnedTo;
     this.timeout = Objects.requireNonNull(timeout, "timeout");
   }
 
@@ -47,12 +56,23 @@ public final class Client implements AutoCloseable {
    */
   public static Client create(List<String> home, List<String> other, Credentials credentials)
       throws IOException {
+    return create(home, other, credentials, null);
+  }
+
+  /**
+   * As above, for a program that has stored its {@link #ledger}.
+   *
+   * @param ledger the stored ledger ID, or null to take the first that a node names
+   */
+  public static Client create(
+      List<String> home, List<String> other, Credentials credentials, UUID ledger)
+      throws IOException {
     if (home.isEmpty()) {
       throw new IllegalArgumentException("home needs at least one host:port");
     }
     credentials.load();
     Link.Dial dial = address -> Grpc.newChannelBuilder(address, credentials.load()).build();
-    return new Client(new Router(List.of(home, other), dial), Duration.ofSeconds(10));
+    return new Client(new Router(List.of(home, other), dial, ledger), Duration.ofSeconds(10));
   }
 
   /** The same connections, with another deadline for each call. */
@@ -60,27 +80,45 @@ public final class Client implements AutoCloseable {
     return new Client(router, timeout);
   }
 
+  /** The ID of the ledger in use, once one is known. Store it, and pass it in after a restart. */
+  public Optional<UUID> ledger() {
+    return router.ledger().id();
+  }
+
+  /**
+   * Sends later calls to the ledger that a {@link LedgerChanged} named. An older ID is ignored.
+   * Calls, feeds and runs of transfers that were begun earlier still fail.
+   */
+  public void acceptLedger(UUID id) {
+    router.acceptLedger(Objects.requireNonNull(id, "id"));
+  }
+
   /**
    * Sends it until it has a final answer, or time is up. Cancelling does not call the money back.
+   * The future fails only with {@link LedgerChanged}.
    */
   public CompletableFuture<Outcome> transfer(Transfer transfer) {
-    return router
-        .call(Wire.Call.newBuilder().setTransfer(Codec.encode(transfer)).build(), timeout)
+    return call(Wire.Call.newBuilder().setTransfer(Codec.encode(transfer)))
         .handleAsync(
-            (reply, error) ->
-                error == null ? Codec.outcome(reply) : new Outcome.Unknown(error.getMessage()),
+            (reply, error) -> {
+              if (error instanceof LedgerChanged) {
+                throw new CompletionException(error);
+              }
+              return error == null ? Codec.outcome(reply) : new Outcome.Unknown(error.getMessage());
+            },
             CALLBACKS);
   }
 
   /**
    * Keeps 256 transfers under way. They take effect in any order, and are reported in yours, on
-   * this thread. If your code throws, those that were taken and not yet reported have an unknown
-   * outcome.
+   * this thread. If your code throws, or this throws {@link LedgerChanged}, those that were taken
+   * and not yet reported have an unknown outcome.
    */
   public void transferAll(Iterable<Transfer> transfers, BiConsumer<Transfer, Outcome> report) {
     var underWay = new ArrayDeque<Runnable>();
+    Client pinned = pinned();
     for (Transfer transfer : transfers) {
-      var outcome = transfer(transfer);
+      var outcome = pinned.transfer(transfer);
       underWay.add(() -> report.accept(transfer, await(outcome)));
       if (underWay.size() == WINDOW) {
         underWay.remove().run();
@@ -129,10 +167,11 @@ public final class Client implements AutoCloseable {
   public Stream<StatementPage> statement(long account, long afterCutoff, long throughCutoff) {
     var query = Wire.StatementQuery.newBuilder().setAccount(account);
     query.setAfterCutoff(afterCutoff).setThroughCutoff(throughCutoff);
+    Client pinned = pinned();
     Function<String, Wire.StatementPage> fetch =
         cursor -> {
           var call = Wire.Call.newBuilder().setStatement(query.setCursor(cursor));
-          return await(read(call, KindCase.STATEMENT)).getStatement();
+          return await(pinned.read(call, KindCase.STATEMENT)).getStatement();
         };
     return Stream.iterate(
             fetch.apply(""),
@@ -160,17 +199,26 @@ public final class Client implements AutoCloseable {
 
   private Stream<FeedPage> feed(int member, String after, boolean follow) {
     var query = Wire.FeedQuery.newBuilder().setMember(member);
+    Client pinned = pinned();
     Function<String, Wire.FeedPage> fetch =
         cursor -> {
           var call = Wire.Call.newBuilder().setFeed(query.setAfter(cursor));
-          return await(read(call, KindCase.FEED)).getFeed();
+          return await(pinned.read(call, KindCase.FEED)).getFeed();
         };
     return StreamSupport.stream(new Feed(fetch, after, follow), false);
   }
 
+  /** The same client, for work of many calls that must not be spread over two ledgers. */
+  private Client pinned() {
+    return new Client(router, timeout, router.ledger());
+  }
+
+  private CompletableFuture<Wire.Reply> call(Wire.Call.Builder call) {
+    return router.call(call.build(), timeout, pinnedTo == null ? router.ledger() : pinnedTo);
+  }
+
   private CompletableFuture<Wire.Reply> read(Wire.Call.Builder call, KindCase... kinds) {
-    return router
-        .call(call.build(), timeout)
+    return call(call)
         .handleAsync(
             (reply, error) -> {
               if (error == null && List.of(kinds).contains(reply.getKindCase())) {

@@ -2,9 +2,11 @@ package meridian.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
-import io.grpc.stub.ClientCallStreamObserver;
-import io.grpc.stub.ClientResponseObserver;
+import io.grpc.Metadata;
+import io.grpc.Status;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import meridian.v1.LedgerGrpc;
 import meridian.v1.Wire;
 
@@ -29,9 +32,15 @@ final class Link {
     ManagedChannel open(String address) throws IOException;
   }
 
-  /** All attempts of a call share its {@code answer}, and the first final reply wins. */
+  /**
+   * All attempts of a call share its {@code answer}, and the first final reply wins. The call may
+   * be sent only to {@code ledger}.
+   */
   record Attempt(
-      Wire.Call call, CompletableFuture<Wire.Reply> answer, CompletableFuture<Setback> setback) {}
+      Wire.Call call,
+      Ledger ledger,
+      CompletableFuture<Wire.Reply> answer,
+      CompletableFuture<Setback> setback) {}
 
   /** Silence is counted in ticks, so that a stall of our own is not blamed on the node. */
   static final long TICK_MILLIS = 25;
@@ -45,6 +54,7 @@ final class Link {
 
   final String address;
   private final Dial dial;
+  private final Supplier<Ledger> currentLedger;
   private final ScheduledExecutorService loop;
   private final Map<Long, Attempt> unanswered = new HashMap<>();
   private final Map<Long, Attempt> unsent = new LinkedHashMap<>();
@@ -54,9 +64,10 @@ final class Link {
   private Stream stream;
   private Setback broken;
 
-  Link(String address, Dial dial, ScheduledExecutorService loop) {
+  Link(String address, Dial dial, Supplier<Ledger> currentLedger, ScheduledExecutorService loop) {
     this.address = address;
     this.dial = dial;
+    this.currentLedger = currentLedger;
     this.loop = loop;
   }
 
@@ -68,6 +79,9 @@ final class Link {
   void send(Attempt attempt) {
     if (stream == null && broken == null) {
       connect();
+    }
+    if (stream != null && stream.ledger != attempt.ledger()) {
+      reconnect(Setback.of("the ledger has changed"));
     }
     if (broken != null || unanswered.size() >= UNANSWERED_MAX) {
       attempt
@@ -87,7 +101,7 @@ final class Link {
   void tick() {
     quietTicks = stream != null && (down || !unanswered.isEmpty()) ? quietTicks + 1 : 0;
     if (quietTicks == PING_TICKS) {
-      stream.calls.onNext(Wire.Calls.getDefaultInstance());
+      stream.calls.sendMessage(Wire.Calls.getDefaultInstance());
     } else if (quietTicks == HANG_UP_TICKS) {
       reconnect(Setback.SILENCE);
     } else if (quietTicks > 0 && quietTicks % SILENT_TICKS == 0) {
@@ -116,8 +130,8 @@ final class Link {
     broken = null;
     quietTicks = 0;
     try {
-      stream = new Stream(dial.open(address));
-      LedgerGrpc.newStub(stream.channel).withExecutor(loop).exchange(stream);
+      stream = new Stream(dial.open(address), currentLedger.get());
+      stream.start();
     } catch (IOException | RuntimeException error) {
       reconnect(Setback.of(error));
     }
@@ -130,7 +144,7 @@ final class Link {
 
   /** Sends whatever is due, and never lingers for more. */
   private void write() {
-    while (!unsent.isEmpty() && stream.calls.isReady()) {
+    while (!unsent.isEmpty() && stream.isAdmitted && stream.calls.isReady()) {
       var batch = Wire.Calls.newBuilder();
       var due = unsent.entrySet().iterator();
       while (due.hasNext() && batch.getCallsCount() < BATCH_MAX) {
@@ -138,7 +152,7 @@ final class Link {
         batch.addCalls(entry.getValue().call().toBuilder().setTag(entry.getKey()));
         due.remove();
       }
-      stream.calls.onNext(batch.build());
+      stream.calls.sendMessage(batch.build());
     }
   }
 
@@ -161,37 +175,61 @@ final class Link {
   }
 
   /** One stream's events. Once it has been replaced, they are ignored. */
-  private final class Stream implements ClientResponseObserver<Wire.Calls, Wire.Replies> {
+  private final class Stream extends ClientCall.Listener<Wire.Replies> {
     final ManagedChannel channel;
-    ClientCallStreamObserver<Wire.Calls> calls;
+    final Ledger ledger;
+    final ClientCall<Wire.Calls, Wire.Replies> calls;
 
-    Stream(ManagedChannel channel) {
+    /**
+     * No call is sent until the node has named the right ledger. A client that knows no ID yet
+     * could otherwise have its first calls carried out by two different ledgers.
+     */
+    boolean isAdmitted;
+
+    Stream(ManagedChannel channel, Ledger ledger) {
       this.channel = channel;
+      this.ledger = ledger;
+      calls =
+          channel.newCall(LedgerGrpc.getExchangeMethod(), CallOptions.DEFAULT.withExecutor(loop));
+    }
+
+    void start() {
+      var headers = new Metadata();
+      ledger.id().ifPresent(id -> headers.put(Ledger.HEADER, id.toString()));
+      calls.start(this, headers);
+      calls.request(1);
     }
 
     @Override
-    public void beforeStart(ClientCallStreamObserver<Wire.Calls> calls) {
-      this.calls = calls;
-      calls.setOnReadyHandler(Link.this::write);
-    }
-
-    @Override
-    public void onNext(Wire.Replies batch) {
+    public void onHeaders(Metadata headers) {
       if (stream == this) {
-        hear(batch);
+        ledger.judge(headers).ifPresentOrElse(Link.this::reconnect, () -> isAdmitted = true);
+        write();
       }
     }
 
     @Override
-    public void onError(Throwable error) {
-      if (stream == this) {
-        reconnect(Setback.of(error));
-      }
+    public void onReady() {
+      write();
     }
 
     @Override
-    public void onCompleted() {
-      onError(new IOException("the stream has ended"));
+    public void onMessage(Wire.Replies batch) {
+      if (stream == this) {
+        calls.request(1);
+        ledger.change().map(Setback::of).ifPresentOrElse(Link.this::reconnect, () -> hear(batch));
+      }
+    }
+
+    /** A node that refuses the stream names its ledger in the trailers. */
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (stream == this) {
+        var ended =
+            status.isOk() ? Setback.of("the stream has ended") : Setback.of(status.asException());
+        reconnect(
+            trailers.containsKey(Ledger.HEADER) ? ledger.judge(trailers).orElse(ended) : ended);
+      }
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -40,15 +41,17 @@ final class Router {
       new ScheduledThreadPoolExecutor(1, Router::daemon, new ThreadPoolExecutor.DiscardPolicy());
   private final List<Route> routes = new ArrayList<>();
   private final Set<Errand> errands = ConcurrentHashMap.newKeySet();
+  private volatile Ledger ledger;
   private boolean closed;
 
-  Router(List<List<String>> sites, Link.Dial dial) {
+  Router(List<List<String>> sites, Link.Dial dial, UUID storedLedger) {
+    ledger = new Ledger(storedLedger);
     for (int site = 0; site < sites.size(); site++) {
       // Shuffled within each site, so that clients spread over its nodes.
       var addresses = new ArrayList<>(sites.get(site));
       Collections.shuffle(addresses);
       for (String address : addresses) {
-        routes.add(new Route(new Link(address, dial, loop), site));
+        routes.add(new Route(new Link(address, dial, this::ledger, loop), site));
       }
     }
     loop.setRemoveOnCancelPolicy(true);
@@ -56,11 +59,20 @@ final class Router {
     loop.scheduleWithFixedDelay(tick, Link.TICK_MILLIS, Link.TICK_MILLIS, MILLISECONDS);
   }
 
-  synchronized CompletableFuture<Wire.Reply> call(Wire.Call call, Duration timeout) {
+  Ledger ledger() {
+    return ledger;
+  }
+
+  synchronized void acceptLedger(UUID id) {
+    ledger = ledger.successor(id);
+  }
+
+  /** It fails with {@code LedgerChanged} if {@code ledger} is replaced before it has a reply. */
+  synchronized CompletableFuture<Wire.Reply> call(Wire.Call call, Duration timeout, Ledger ledger) {
     if (closed) {
       return CompletableFuture.failedFuture(new NoAnswer(Setback.CLOSED.why()));
     }
-    var errand = new Errand(call, timeout);
+    var errand = new Errand(call, timeout, ledger);
     errands.add(errand);
     loop.execute(errand::start);
     return errand.answer;
@@ -124,14 +136,16 @@ final class Router {
     final CompletableFuture<Wire.Reply> answer = new CompletableFuture<>();
     private final Wire.Call call;
     private final Duration timeout;
+    private final Ledger ledger;
     private int attempts;
     private Route failed;
     private String lastTrouble = "no node has replied";
     private Future<?> nextStep;
 
-    Errand(Wire.Call call, Duration timeout) {
+    Errand(Wire.Call call, Duration timeout, Ledger ledger) {
       this.call = call;
       this.timeout = timeout;
+      this.ledger = ledger;
     }
 
     void start() {
@@ -142,23 +156,30 @@ final class Router {
       answer.whenComplete(
           (reply, error) -> {
             deadline.cancel(false);
-            nextStep.cancel(false);
+            if (nextStep != null) {
+              nextStep.cancel(false);
+            }
             errands.remove(this);
           });
     }
 
     void abandon(String why) {
+      ledger.change().ifPresent(answer::completeExceptionally);
       answer.completeExceptionally(new NoAnswer(why));
     }
 
     private void attempt() {
+      ledger.change().ifPresent(answer::completeExceptionally);
+      if (answer.isDone()) {
+        return;
+      }
       Route route = choose(failed);
       var setback = new CompletableFuture<Setback>();
       attempts++;
       nextStep =
           loop.schedule(() -> setback.complete(Setback.SILENCE), PATIENCE.toNanos(), NANOSECONDS);
       setback.thenAccept(why -> retry(route, why));
-      route.link.send(new Link.Attempt(call, answer, setback));
+      route.link.send(new Link.Attempt(call, ledger, answer, setback));
     }
 
     private void retry(Route route, Setback setback) {

@@ -1,5 +1,7 @@
 package meridian.client;
 
+import static meridian.client.ScriptedNode.NEW;
+import static meridian.client.ScriptedNode.OLD;
 import static meridian.client.ScriptedNode.SETTLED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -12,6 +14,7 @@ import io.grpc.inprocess.InProcessChannelBuilder;
 import io.grpc.inprocess.InProcessServerBuilder;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import meridian.client.MeridianException.LedgerChanged;
+import meridian.client.MeridianException.Loss;
 import meridian.client.Outcome.DeclineReason;
 import meridian.v1.Wire;
 import org.junit.jupiter.api.AfterEach;
@@ -46,14 +51,20 @@ class ClientTest {
 
   @BeforeEach
   void start() throws IOException {
-    servers.add(
-        InProcessServerBuilder.forName("home").directExecutor().addService(home).build().start());
-    servers.add(
-        InProcessServerBuilder.forName("other").directExecutor().addService(other).build().start());
+    serve("home", home);
+    serve("other", other);
+    connect(null);
+  }
+
+  void serve(String name, ScriptedNode node) throws IOException {
+    var server = InProcessServerBuilder.forName(name).directExecutor();
+    servers.add(server.addService(node).intercept(node).build().start());
+  }
+
+  void connect(UUID storedLedger) {
     Link.Dial dial = name -> InProcessChannelBuilder.forName(name).directExecutor().build();
-    client =
-        new Client(
-            new Router(List.of(List.of("home"), List.of("other")), dial), Duration.ofMinutes(1));
+    var sites = List.of(List.of("home"), List.of("other"));
+    client = new Client(new Router(sites, dial, storedLedger), Duration.ofMinutes(1));
   }
 
   @AfterEach
@@ -256,5 +267,114 @@ class ClientTest {
     var openings = client.statement(1, 0, 3).map(StatementPage::openingBalance);
     assertEquals(List.of(OptionalLong.empty(), OptionalLong.of(0)), openings.toList());
     assertEquals("b", home.calls.get(1).getStatement().getCursor());
+  }
+
+  /** Leaves a stream open to {@code home}, which serves the old ledger and is ready to go on. */
+  LedgerChanged meetTheNewLedger() {
+    other.ledger = NEW;
+    assertEquals(FRESHLY_SETTLED, pay());
+    assertEquals(Optional.of(OLD), client.ledger());
+    home.script = call -> reply("retry { reason: REASON_NO_QUORUM }");
+    var change = assertInstanceOf(LedgerChanged.class, failureOf(client.transfer(PAYMENT)));
+    home.script = call -> SETTLED;
+    return change;
+  }
+
+  @Test
+  void aNewerLedgerFailsEveryCallUntilItIsAccepted() {
+    other.loss = "2026-01-01T00:00:00Z";
+    var change = meetTheNewLedger();
+    assertEquals(
+        List.of(OLD, NEW, Loss.SINCE, Optional.of(Instant.parse(other.loss))),
+        List.of(change.oldLedger(), change.newLedger(), change.loss(), change.resendSince()));
+    assertInstanceOf(LedgerChanged.class, failureOf(client.transfer(PAYMENT)));
+    assertInstanceOf(LedgerChanged.class, failureOf(client.account(1)));
+    assertThrows(LedgerChanged.class, () -> client.feed(7, "").toList());
+    assertEquals(List.of(), other.calls);
+    client.acceptLedger(NEW);
+    assertEquals(FRESHLY_SETTLED, pay());
+    assertEquals(List.of(Optional.of(NEW), 1), List.of(client.ledger(), other.calls.size()));
+  }
+
+  @Test
+  void itNeverGoesBackToAnOlderLedgerEvenOnAnOpenStream() {
+    other.loss = "nothing";
+    assertEquals(Loss.NOTHING, meetTheNewLedger().loss());
+    client.acceptLedger(NEW);
+    client.acceptLedger(OLD);
+    home.calls.clear();
+    other.script = call -> reply("retry { reason: REASON_NO_QUORUM }");
+    var outcome = client.withTimeout(Duration.ofMillis(1500)).transfer(PAYMENT).join();
+    assertInstanceOf(Outcome.Unknown.class, outcome);
+    assertEquals(List.of(Optional.of(NEW), List.of()), List.of(client.ledger(), home.calls));
+  }
+
+  @Test
+  void aStoredLedgerIdKeepsARestartedProgramFromOldMachines() {
+    other.ledger = NEW;
+    client.close();
+    connect(NEW);
+    assertEquals(FRESHLY_SETTLED, pay());
+    assertEquals(List.of(0, 1), callCounts());
+  }
+
+  @Test
+  void aLateReplyOfTheOldLedgerIsDroppedAndItsCallIsNotSentAgain() {
+    other.ledger = NEW;
+    home.script =
+        call -> {
+          client.acceptLedger(NEW);
+          return SETTLED;
+        };
+    assertInstanceOf(LedgerChanged.class, failureOf(client.transfer(PAYMENT)));
+    assertEquals(List.of(1, 0), callCounts());
+  }
+
+  @Test
+  void aFeedAndARunOfTransfersEndWithTheLedgerInWhichTheyBegan() {
+    other.ledger = NEW;
+    var page = reply("feed { complete_through: 1 more: true }");
+    home.script = other.script = call -> call.hasFeed() ? page : SETTLED;
+    var pages = client.follow(7, "").iterator();
+    pages.next();
+    var acceptedMidway = Stream.of(PAYMENT).peek(transfer -> client.acceptLedger(NEW));
+    assertThrows(
+        LedgerChanged.class, () -> client.transferAll(acceptedMidway::iterator, (it, end) -> {}));
+    assertThrows(LedgerChanged.class, pages::next);
+    assertEquals(List.of(), other.calls);
+  }
+
+  /** Both streams are opened before either node has named its ledger, so neither names one. */
+  CompletableFuture<Outcome> raceToTwoLedgers(UUID first, UUID second, Duration timeout)
+      throws InterruptedException {
+    home.ledger = first;
+    other.ledger = second;
+    home.greeting = new CompletableFuture<>();
+    other.greeting = new CompletableFuture<>();
+    home.script = call -> null;
+    var payment = client.withTimeout(timeout).transfer(PAYMENT);
+    while (home.streams == 0 || other.streams == 0) {
+      Thread.sleep(10);
+    }
+    home.greeting.complete(null);
+    while (client.ledger().isEmpty()) {
+      Thread.sleep(10);
+    }
+    other.greeting.complete(null);
+    return payment;
+  }
+
+  @Test
+  void aFirstConnectionThatReachesANewerLedgerIsReportedAndGetsNoCall() throws Exception {
+    var payment = raceToTwoLedgers(OLD, NEW, Duration.ofMinutes(1));
+    assertInstanceOf(LedgerChanged.class, failureOf(payment));
+    assertEquals(List.of(), other.calls);
+  }
+
+  @Test
+  void aFirstConnectionThatReachesAnOlderLedgerGetsNoCall() throws Exception {
+    var payment = raceToTwoLedgers(NEW, OLD, Duration.ofSeconds(3));
+    assertInstanceOf(Outcome.Unknown.class, payment.join());
+    assertEquals(List.of(), other.calls);
   }
 }

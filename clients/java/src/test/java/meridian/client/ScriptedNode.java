@@ -1,10 +1,17 @@
 package meridian.client;
 
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import meridian.v1.LedgerGrpc;
@@ -14,12 +21,23 @@ import meridian.v1.Wire;
  * Replies to each call with what its script returns. Null is no reply, and an exception breaks the
  * stream.
  */
-final class ScriptedNode extends LedgerGrpc.LedgerImplBase {
+final class ScriptedNode extends LedgerGrpc.LedgerImplBase implements ServerInterceptor {
+  static final UUID OLD = UUID.fromString("10000000-0000-7000-8000-000000000000");
+
+  /** It is negative as a signed number, and must still count as newer. */
+  static final UUID NEW = UUID.fromString("90000000-0000-7000-8000-000000000000");
+
   static final Wire.Reply SETTLED =
       Wire.Reply.newBuilder().setSettled(Wire.Settled.getDefaultInstance()).build();
 
   final List<Wire.Call> calls = new CopyOnWriteArrayList<>();
   volatile Function<Wire.Call, Wire.Reply> script = call -> SETTLED;
+  volatile UUID ledger = OLD;
+  volatile String loss = "unknown";
+
+  /** A stream gets no headers until this is complete. */
+  volatile CompletableFuture<Void> greeting = CompletableFuture.completedFuture(null);
+
   volatile int streams;
   volatile int batchMax;
   private final Queue<Runnable> backlog = new ArrayDeque<>();
@@ -33,6 +51,36 @@ final class ScriptedNode extends LedgerGrpc.LedgerImplBase {
   synchronized void setPaused(boolean paused) {
     this.paused = paused;
     work();
+  }
+
+  /** Names its ledger, and refuses a stream that names another, as a real node does. */
+  @Override
+  public <Q, A> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, A> call, Metadata request, ServerCallHandler<Q, A> next) {
+    String named = request.get(Ledger.HEADER);
+    var own = new Metadata();
+    own.put(Ledger.HEADER, ledger.toString());
+    if (named != null && !named.equals(ledger.toString())) {
+      if (named.compareTo(ledger.toString()) < 0) {
+        own.put(Ledger.LOSS_HEADER, loss);
+      }
+      call.close(Status.FAILED_PRECONDITION, own);
+      return new ServerCall.Listener<>() {};
+    }
+    var greeted = greeting.thenRun(() -> call.sendHeaders(own));
+    var withoutMoreHeaders =
+        new SimpleForwardingServerCall<>(call) {
+          @Override
+          public void sendHeaders(Metadata headers) {}
+
+          @Override
+          public void sendMessage(A message) {
+            if (greeted.isDone()) {
+              super.sendMessage(message);
+            }
+          }
+        };
+    return next.startCall(withoutMoreHeaders, request);
   }
 
   @Override

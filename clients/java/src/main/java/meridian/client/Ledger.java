@@ -1,0 +1,102 @@
+package meridian.client;
+
+import io.grpc.Metadata;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Optional;
+import java.util.UUID;
+import meridian.client.MeridianException.LedgerChanged;
+import meridian.client.MeridianException.Loss;
+
+/**
+ * Remembers which ledger the caller is using, and whether a node has named a newer one.
+ *
+ * <p>Each call, feed and stream holds on to the {@code Ledger} that was current when it began.
+ * Accepting a new ledger makes a new object and leaves the old one marked as replaced. So nothing
+ * that was begun in one history is ever retried into another, and no reply is taken from an old
+ * machine, even on a stream that was already open.
+ */
+final class Ledger {
+  static final Metadata.Key<String> HEADER =
+      Metadata.Key.of("meridian-ledger", Metadata.ASCII_STRING_MARSHALLER);
+  static final Metadata.Key<String> LOSS_HEADER =
+      Metadata.Key.of("meridian-loss", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** Null until the first node has answered. */
+  private UUID id;
+
+  /** Set once this ledger is known to have been replaced. */
+  private UUID newest;
+
+  /** As a node of the newest ledger gave it, or null. */
+  private String loss;
+
+  Ledger(UUID id) {
+    this.id = id;
+  }
+
+  synchronized Optional<UUID> id() {
+    return Optional.ofNullable(id);
+  }
+
+  /** Present if this ledger has been replaced. */
+  synchronized Optional<LedgerChanged> change() {
+    if (newest == null) {
+      return Optional.empty();
+    }
+    Instant since = readTime(loss);
+    Loss kind = "nothing".equals(loss) ? Loss.NOTHING : since != null ? Loss.SINCE : Loss.UNKNOWN;
+    return Optional.of(new LedgerChanged(id, newest, kind, since));
+  }
+
+  /** Reads the headers or the trailers of a stream. Present if the stream must not be used. */
+  synchronized Optional<Setback> judge(Metadata metadata) {
+    UUID served;
+    try {
+      served = UUID.fromString(String.valueOf(metadata.get(HEADER)));
+    } catch (IllegalArgumentException error) {
+      return Optional.of(Setback.of("it does not say which ledger it serves"));
+    }
+    learn(served, metadata.get(LOSS_HEADER));
+    if (isNewer(id, served)) {
+      return Optional.of(
+          Setback.of("it serves ledger %s, which is older than %s".formatted(served, id)));
+    }
+    return change().map(Setback::of);
+  }
+
+  /** The ledger to use once {@code accepted} is accepted. It is this one unless that is newer. */
+  synchronized Ledger successor(UUID accepted) {
+    learn(accepted, null);
+    if (!isNewer(accepted, id)) {
+      return this;
+    }
+    var successor = new Ledger(accepted);
+    successor.learn(newest, null);
+    return successor;
+  }
+
+  private void learn(UUID served, String servedLoss) {
+    if (id == null) {
+      id = served;
+    } else if (isNewer(served, newest == null ? id : newest)) {
+      newest = served;
+      loss = servedLoss;
+    } else if (served.equals(newest) && servedLoss != null) {
+      loss = servedLoss;
+    }
+  }
+
+  /** {@link UUID#compareTo} is signed, and would put some newer IDs before older ones. */
+  private static boolean isNewer(UUID one, UUID other) {
+    return one.toString().compareTo(other.toString()) > 0;
+  }
+
+  private static Instant readTime(String text) {
+    try {
+      return text == null ? null : Instant.parse(text);
+    } catch (DateTimeParseException error) {
+      return null;
+    }
+  }
+}

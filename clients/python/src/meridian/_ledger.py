@@ -1,0 +1,70 @@
+"""Remembers which ledger the caller is using, and whether a node has named a newer one.
+
+Each call, feed and stream holds on to the `Ledger` that was current when it began. Accepting a new ledger
+makes a new object and leaves the old one marked as replaced. So nothing that was begun in one history is ever
+retried into another, and no reply is taken from an old machine, even on a stream that was already open.
+"""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from datetime import datetime
+from uuid import UUID
+
+from meridian._model import LedgerChanged, Loss
+
+LEDGER_HEADER = "meridian-ledger"
+LOSS_HEADER = "meridian-loss"
+
+Metadata = Iterable[tuple[str, str | bytes]]
+
+
+class Ledger:
+    def __init__(self, id: UUID | None) -> None:
+        if not isinstance(id, UUID | None):
+            raise TypeError(f"a ledger ID must be a UUID, not {id!r}")
+        self.id = id  # None until the first node has answered.
+        self._newest: UUID | None = None  # Set once this ledger is known to have been replaced.
+        self._loss = ""  # As a node of the newest ledger gave it.
+
+    def metadata(self) -> tuple[tuple[str, str], ...]:
+        return ((LEDGER_HEADER, str(self.id)),) if self.id else ()
+
+    def check(self) -> None:
+        """Raises `LedgerChanged` if this ledger has been replaced."""
+        if self.id and self._newest:
+            raise LedgerChanged(self.id, self._newest, *_read_loss(self._loss))
+
+    def judge(self, metadata: Metadata | None) -> None:
+        """Reads the headers or the trailers of a stream. It raises if they name another ledger."""
+        fields = dict(tuple(metadata or ()))
+        try:
+            served = UUID(str(fields.get(LEDGER_HEADER)))
+        except ValueError:
+            return
+        self._learn(served, str(fields.get(LOSS_HEADER, "")))
+        if self.id and served < self.id:
+            raise ConnectionError(f"it serves ledger {served}, which is older than {self.id}")
+        self.check()
+
+    def successor(self, id: UUID) -> "Ledger":
+        """The ledger to use once `id` is accepted. It is this one unless `id` is newer."""
+        successor = Ledger(id)
+        self._learn(id)
+        if not self.id or id <= self.id:
+            return self
+        successor._learn(self._newest or id)
+        return successor
+
+    def _learn(self, served: UUID, loss: str = "") -> None:
+        self.id = self.id or served
+        if served > (self._newest or self.id):
+            self._newest, self._loss = served, loss
+        elif served == self._newest:
+            self._loss = loss or self._loss
+
+
+def _read_loss(text: str) -> tuple[Loss, datetime | None]:
+    """A value that cannot be read is taken for the worst case."""
+    with suppress(ValueError):
+        return (Loss.NOTHING, None) if text == "nothing" else (Loss.SINCE, datetime.fromisoformat(text))
+    return Loss.UNKNOWN, None
