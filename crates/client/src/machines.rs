@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use cluster::{Amendment, CERTIFICATE_DAYS, Certificate, Cluster, Identity, NodePlan, Site};
-use service::{Call, Caller, MachineChange, Mode, NodeStatus, Reply, Status};
+use service::{Call, Caller, MachineChange, NodeStatus, Reply, Status};
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer, Options, policies, status};
 
 const GLANCE: Duration = Duration::from_millis(250);
-const FAILOVER: Duration = Duration::from_secs(2);
+const FAILOVER: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum MachinesError {
@@ -46,8 +46,17 @@ pub async fn replace(
         api: api.clone(),
         peer: peer.clone(),
     })?;
-    await_silence(cluster, name).await?;
-    let status = change(cluster, MachineChange::Replace { name: name.to_owned(), since, api, peer }).await?;
+    let replacement = MachineChange::Replace { name: name.to_owned(), since, api, peer };
+    // The cluster refuses until it has missed the old machine, and during any election. Both soon pass.
+    let patient_until = Instant::now() + FAILOVER;
+    let status = loop {
+        match change(cluster, replacement.clone()).await {
+            Err(MachinesError::Refused(_)) if Instant::now() < patient_until => {
+                tokio::time::sleep(GLANCE).await
+            }
+            answer => break answer?,
+        }
+    };
     certify(cluster, name, &status).await
 }
 
@@ -110,19 +119,6 @@ async fn living_status(cluster: &Cluster, caller: Caller) -> Result<Status, Mach
         return Err(MachinesError::NobodyAnswers(view.waiting_for.join("; ")));
     }
     Ok(view)
-}
-
-/// A machine that was stopped a moment ago has yet to be missed, and its partitions may have no leader.
-async fn await_silence(cluster: &Cluster, name: &str) -> Result<(), MachinesError> {
-    let until = Instant::now() + FAILOVER;
-    loop {
-        tokio::time::sleep(GLANCE).await;
-        let view = status(cluster, Caller::Operator).await?;
-        let answers = view.nodes.iter().any(|node| node.name == name && node.up);
-        if !answers && view.mode != Mode::Unavailable || Instant::now() > until {
-            return Ok(());
-        }
-    }
 }
 
 async fn change(cluster: &mut Cluster, change: MachineChange) -> Result<Status, MachinesError> {
