@@ -11,9 +11,6 @@ use crate::mail::Mail;
 use crate::message::Work;
 use crate::{Config, Time};
 
-/// Votes also stay lone when the other partition is merely behind, and chasing them all would bury it.
-const CHASES_A_SWEEP_MAX: usize = 64;
-
 #[derive(Debug)]
 pub(crate) struct Chaser {
     /// In the order in which they are due. Most have met their partner long before that.
@@ -32,7 +29,7 @@ impl Chaser {
 
     pub fn sweep(&mut self, ledger: &Partition, Config { placement, tuning, .. }: &Config, mail: &mut Mail) {
         let (now, mut chases) = (mail.now, 0);
-        while chases < CHASES_A_SWEEP_MAX
+        while chases < tuning.bounds.chases_a_sweep
             && let Some((_, transfer)) = self.watched.pop_front_if(|(due, _)| *due <= now)
         {
             let (partition, work) = match ledger.missing_half(transfer) {

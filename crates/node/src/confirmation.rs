@@ -12,8 +12,6 @@ use crate::mail::Mail;
 use crate::message::Answer;
 use crate::office::Inquiry;
 
-const QUERIES_MAX: usize = 1 << 16;
-
 /// Any but a balance, which counts what is foreseen and so need not wait for it.
 #[derive(Debug)]
 pub(crate) enum Query {
@@ -43,9 +41,9 @@ pub(crate) struct Queries {
 }
 
 impl Queries {
-    pub fn has_room(&self) -> bool {
+    pub fn has_room(&self, queries_max: usize) -> bool {
         let balances = self.arrived.len() + self.reads.waiting() + self.withheld.len();
-        balances + self.unconfirmed.len() + self.behind.len() < QUERIES_MAX
+        balances + self.unconfirmed.len() + self.behind.len() < queries_max
     }
 
     pub fn push_balance(&mut self, round: u64, origin: Origin, account: AccountId) {

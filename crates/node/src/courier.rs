@@ -8,14 +8,15 @@ use replication::Cause;
 
 use crate::mail::Mail;
 use crate::message::Work;
-use crate::{Time, Tuning};
+use crate::{Config, Time, Tuning};
 
-const DELIVERY_MESSAGES_MAX: u64 = 512;
-const UNACKNOWLEDGED_MAX: u64 = 16 * DELIVERY_MESSAGES_MAX;
+/// How many full deliveries a channel may have unacknowledged.
+const DELIVERIES_IN_FLIGHT_MAX: u64 = 16;
 
 #[derive(Debug)]
 pub(crate) struct Courier {
     lanes: Vec<Lane>,
+    delivery_messages: u64,
     /// The state of the log from which the channels come.
     pub cause: Cause,
 }
@@ -35,7 +36,7 @@ struct Lane {
 }
 
 impl Courier {
-    pub fn new(ledger: &Partition, partitions: usize, cause: Cause, now: Time) -> Self {
+    pub fn new(ledger: &Partition, config: &Config, cause: Cause, now: Time) -> Self {
         let lane = |other| {
             let channel = ledger.channel(other);
             let acknowledged = channel.acknowledged();
@@ -48,17 +49,20 @@ impl Courier {
                 told: None,
             }
         };
-        Self { lanes: (0..partitions as u16).map(PartitionId).map(lane).collect(), cause }
+        let delivery_messages = config.tuning.bounds.delivery_messages;
+        Self { lanes: config.placement.all().map(lane).collect(), delivery_messages, cause }
     }
 
     /// Sends the messages that have been posted since the last call.
     pub fn send(&mut self, ledger: &Partition, mail: &mut Mail) {
         for lane in &mut self.lanes {
             let channel = ledger.channel(lane.other);
-            let end = channel.posted().min(channel.acknowledged() + UNACKNOWLEDGED_MAX);
+            let end = channel
+                .posted()
+                .min(channel.acknowledged() + DELIVERIES_IN_FLIGHT_MAX * self.delivery_messages);
             lane.sent = lane.sent.max(channel.acknowledged());
             while lane.sent < end && mail.leader(lane.other).is_some() {
-                lane.deliver(end.min(lane.sent + DELIVERY_MESSAGES_MAX), self.cause, ledger, mail);
+                lane.deliver(end.min(lane.sent + self.delivery_messages), self.cause, ledger, mail);
             }
         }
     }

@@ -6,18 +6,21 @@ use bytes::Bytes;
 use ledger::Command;
 
 const VERSION: u8 = 3;
-/// An entry this long takes no more commands, so that applying one never holds the node up for long.
-const FULL_LEN: usize = 32 << 10;
 
 /// Commands that wait to be proposed, packed into entries.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Backlog {
+    full_len: usize,
     full: VecDeque<Bytes>,
     open: Vec<u8>,
     bytes: usize,
 }
 
 impl Backlog {
+    pub fn new(full_len: usize) -> Self {
+        Self { full_len, full: VecDeque::new(), open: Vec::new(), bytes: 0 }
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes + self.open.len()
     }
@@ -27,7 +30,7 @@ impl Backlog {
             self.open.push(VERSION);
         }
         postcard::to_io(command, &mut self.open).expect("a vector takes any command");
-        if self.open.len() >= FULL_LEN {
+        if self.open.len() >= self.full_len {
             self.close();
         }
     }

@@ -10,7 +10,6 @@ use crate::Map;
 use crate::mail::Mail;
 use crate::message::Answer;
 
-const IDS_MAX: usize = 1 << 15;
 const CALLS_AN_ID_MAX: usize = 8;
 
 #[derive(Debug, Default)]
@@ -18,8 +17,8 @@ pub(crate) struct Latecomers(Map<TransferId, Vec<Origin>>);
 
 impl Latecomers {
     /// The ID must be claimed, so that it is sure to be ruled on.
-    pub fn add(&mut self, id: TransferId, origin: Origin) {
-        if self.0.len() < IDS_MAX {
+    pub fn add(&mut self, id: TransferId, origin: Origin, ids_max: usize) {
+        if self.0.len() < ids_max {
             let calls = self.0.entry(id).or_default();
             if calls.len() < CALLS_AN_ID_MAX && !calls.contains(&origin) {
                 calls.push(origin);

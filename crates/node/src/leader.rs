@@ -16,16 +16,12 @@ use crate::entry::Backlog;
 use crate::mail::Mail;
 use crate::message::{Answer, Work};
 use crate::office::Report;
-use crate::{Config, Time, group};
-
-/// New work is dropped beyond the first bound, and even work that finishes a transfer beyond the second.
-const BACKLOG_BYTES_FOR_NEW_WORK: usize = 2 << 20;
-const BACKLOG_BYTES_MAX: usize = 8 << 20;
-const RESERVES_REMEMBERED: usize = 1 << 13;
+use crate::{Bounds, Config, Time, group};
 
 #[derive(Debug)]
 pub(crate) struct Leader {
     pub term: u64,
+    bounds: Bounds,
     backlog: Backlog,
     next_entry_at: Time,
     courier: Courier,
@@ -41,16 +37,18 @@ pub(crate) struct Leader {
 
 impl Leader {
     pub fn new(term: u64, cause: Cause, ledger: &Partition, config: &Config, now: Time) -> Self {
-        let mut backlog = Backlog::default();
+        let bounds = config.tuning.bounds;
+        let mut backlog = Backlog::new(bounds.full_entry_bytes);
         backlog.push(&Command::Fence);
         Self {
             term,
+            bounds,
             backlog,
             foresight: Foresight::new(ledger),
             ageings_logged: ledger.expected().ageings(),
             next_ageing_at: now,
             next_entry_at: now,
-            courier: Courier::new(ledger, config.placement.all().count(), cause, now),
+            courier: Courier::new(ledger, config, cause, now),
             chaser: Chaser::at_once(ledger, now),
             queries: Queries::default(),
             reserves: Default::default(),
@@ -86,7 +84,7 @@ impl Leader {
     }
 
     pub fn takes_new_work(&self, ledger: &Partition, config: &Config) -> bool {
-        self.backlog.bytes() < BACKLOG_BYTES_FOR_NEW_WORK
+        self.backlog.bytes() < self.bounds.backlog_bytes_for_new_work
             && ledger.work_in_flight() < config.tuning.work_in_flight_max
     }
 
@@ -94,7 +92,7 @@ impl Leader {
     /// came after the ending it would hold funds, and delay reads, until it was chased.
     pub fn is_new_reserve(&mut self, transfer: Transfer) -> bool {
         let [newer, older] = &mut self.reserves;
-        if newer.len() >= RESERVES_REMEMBERED {
+        if newer.len() >= self.bounds.reserves_remembered {
             mem::swap(newer, older);
             newer.clear();
         }
@@ -102,14 +100,15 @@ impl Leader {
     }
 
     pub fn log(&mut self, command: Command) {
-        if self.backlog.bytes() < BACKLOG_BYTES_MAX {
+        if self.backlog.bytes() < self.bounds.backlog_bytes {
             self.backlog.push(&command);
         }
     }
 
     /// Logs what is new in a delivery, and at once tells what will come of it.
     pub fn take(&mut self, mut delivery: Delivery, ledger: &Partition, config: &Config, mail: &mut Mail) {
-        if self.backlog.bytes() < BACKLOG_BYTES_MAX && !delivery.is_ahead_of(ledger.channel(delivery.from()))
+        if self.backlog.bytes() < self.bounds.backlog_bytes
+            && !delivery.is_ahead_of(ledger.channel(delivery.from()))
         {
             let mut events = Vec::new();
             self.courier.take(&mut delivery);
@@ -169,7 +168,7 @@ impl Leader {
 
     /// The round that will confirm a query, if there is room for one.
     fn next_round(&self, partition: PartitionId, replicator: &mut Replicator) -> Option<u64> {
-        self.queries.has_room().then(|| replicator.confirm_read(group(partition)))?
+        self.queries.has_room(self.bounds.queries).then(|| replicator.confirm_read(group(partition)))?
     }
 
     pub fn begin_reads(&mut self, ledger: &Partition, replicator: &Replicator, mail: &mut Mail) {

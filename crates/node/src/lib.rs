@@ -33,7 +33,7 @@ pub use message::{Message, Work};
 pub use node::{CallId, Effect, Input, Node};
 pub use replay::Replay;
 pub use replication::Time;
-pub use tuning::Tuning;
+pub use tuning::{Bounds, Tuning};
 
 /// Its order of iteration does not depend on the hash's random seed, so a simulation replays exactly.
 type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;

@@ -33,6 +33,38 @@ pub struct Tuning {
     pub checkpoint_after_bytes: u64,
     /// See [`ledger::Partition::RECALL`]. It must be the same on all nodes.
     pub recall: usize,
+    pub bounds: Bounds,
+}
+
+/// The sizes of one replica's queues and batches. Whoever sent work that does not fit sends it again.
+///
+/// None of them changes what an entry does, so nodes need not agree on them.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    /// An entry this long takes no more commands, so that applying one never holds the node up for long.
+    pub full_entry_bytes: usize,
+    /// How much is applied at a time, so that a backlog or an import holds up nothing else for long.
+    pub apply_bytes: usize,
+    /// A leader drops new work while this much waits to be proposed.
+    pub backlog_bytes_for_new_work: usize,
+    /// Beyond this, it drops even the work that finishes a transfer.
+    pub backlog_bytes: usize,
+    /// How many of the latest debits a leader is sure to remember, so as not to log them again.
+    pub reserves_remembered: usize,
+    /// Votes also stay lone when the other partition is merely behind, and chasing them all would bury it.
+    pub chases_a_sweep: usize,
+    /// The most messages in one delivery to another partition.
+    pub delivery_messages: u64,
+    /// Reads that wait for the leader to be confirmed.
+    pub queries: usize,
+    /// Work that waits for a new leader to be ready.
+    pub early_work: usize,
+    /// Questions that wait while another thread applies the log to the ledger.
+    pub questions: usize,
+    /// Lookups that wait for the archive.
+    pub lookups: usize,
+    /// Claimed IDs for which further calls wait.
+    pub latecomer_ids: usize,
 }
 
 impl Tuning {
@@ -60,6 +92,26 @@ impl Default for Tuning {
             work_in_flight_max: 200_000,
             checkpoint_after_bytes: 64 << 20,
             recall: ledger::Partition::RECALL,
+            bounds: Bounds::default(),
+        }
+    }
+}
+
+impl Default for Bounds {
+    fn default() -> Self {
+        Self {
+            full_entry_bytes: 32 << 10,
+            apply_bytes: 64 << 10,
+            backlog_bytes_for_new_work: 2 << 20,
+            backlog_bytes: 8 << 20,
+            reserves_remembered: 1 << 13,
+            chases_a_sweep: 64,
+            delivery_messages: 512,
+            queries: 1 << 16,
+            early_work: 1 << 13,
+            questions: 1 << 15,
+            lookups: 1 << 15,
+            latecomer_ids: 1 << 15,
         }
     }
 }

@@ -5,6 +5,7 @@ use raft::StateRole;
 
 pub use crate::grant::Grant;
 use crate::packet::{Body, Message};
+use crate::report::Backlog;
 pub use crate::rules::Rule;
 use crate::writer::{NodeState, decode};
 use crate::{GroupId, NodeId, Packet, Position, Replicator};
@@ -67,6 +68,9 @@ pub struct Inspection {
     pub floor: Position,
     pub committed: u64,
     pub applied: u64,
+    /// Whether it reports a large backlog of entries to apply, and whether one so large that it is sent no more.
+    pub backlog_is_large: bool,
+    pub backlog_is_full: bool,
     /// Of both halves, if the configuration is joint.
     pub voters: Vec<NodeId>,
     pub joint: bool,
@@ -125,6 +129,8 @@ impl Replicator {
             floor: admission.floor(),
             committed: report.committed.index,
             applied: report.applied,
+            backlog_is_large: report.backlog != Backlog::Small,
+            backlog_is_full: report.backlog == Backlog::Full,
             voters: report.voters.all().iter().collect(),
             joint: report.voters.is_joint(),
             miscounts: self.replicas.get(group).is_some_and(|replica| {

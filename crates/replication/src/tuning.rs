@@ -33,6 +33,18 @@ pub struct Tuning {
     pub retain_bytes_max: u64,
     /// For each follower: how much faster than the log grows it may catch up.
     pub catch_up_bytes_per_s: u64,
+    /// The most entries' bytes in one append. A longer entry goes alone.
+    pub append_bytes_max: u64,
+    /// For each follower: the leader sends no more while this much is unanswered.
+    pub in_flight_bytes_max: u64,
+    /// Proposals stop while this much of the leader's log is not applied.
+    pub unapplied_bytes_max: u64,
+    /// A replica with this much to apply reports a large backlog.
+    pub large_backlog_bytes: u64,
+    /// A replica with this much to apply is sent no more.
+    pub full_backlog_bytes: u64,
+    /// How many rounds of confirming reads a leader waits for at a time.
+    pub read_rounds_max: usize,
 
     #[cfg(feature = "simulation")]
     pub removed: Option<crate::rules::Rule>,
@@ -54,6 +66,12 @@ impl Default for Tuning {
             retain_absent_bytes: 256 * MIB,
             retain_bytes_max: 1024 * MIB,
             catch_up_bytes_per_s: 10 * MIB,
+            append_bytes_max: MIB / 4,
+            in_flight_bytes_max: 4 * MIB,
+            unapplied_bytes_max: 16 * MIB,
+            large_backlog_bytes: 2 * MIB,
+            full_backlog_bytes: 64 * MIB,
+            read_rounds_max: 256,
             #[cfg(feature = "simulation")]
             removed: None,
         }

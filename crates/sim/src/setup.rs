@@ -7,7 +7,7 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use ledger::{Partition, PartitionId, Placement};
-use node::{Config, Tuning};
+use node::{Bounds, Config, Tuning};
 use replication::{NodeId, Topology};
 
 use crate::dice::{Dice, ms, us};
@@ -88,9 +88,9 @@ fn placement(partitions: u16, dice: &mut Dice) -> Placement {
 }
 
 fn tuning(dice: &mut Dice) -> Tuning {
-    let usual = Tuning::default();
+    let (usual, tiny_percent) = (Tuning::default(), dice.pick(&[0, 20, 50, 100]));
     Tuning {
-        replication: replication_tuning(dice),
+        replication: replication_tuning(dice, tiny_percent),
         entry_gap: dice.pick(&[Duration::ZERO, usual.entry_gap, ms(4)]),
         replay_gap: dice.pick(&[Duration::ZERO, usual.replay_gap]),
         sweep: dice.pick(&[usual.sweep, ms(25)]),
@@ -105,13 +105,40 @@ fn tuning(dice: &mut Dice) -> Tuning {
         work_in_flight_max: dice.pick(&[8, usual.work_in_flight_max, usual.work_in_flight_max]),
         checkpoint_after_bytes: dice.pick(&[500, 3000, 20_000, usual.checkpoint_after_bytes]),
         recall: dice.pick(&[2, 8, 64]),
+        bounds: bounds(dice, tiny_percent),
+    }
+}
+
+/// Draws one bound: a tiny value `percent` times in a hundred, and otherwise production's.
+fn bound<T: Copy>(dice: &mut Dice, percent: u32, tiny: &[T], usual: T) -> T {
+    if dice.percent(percent) { dice.pick(tiny) } else { usual }
+}
+
+fn bounds(dice: &mut Dice, percent: u32) -> Bounds {
+    let usual = Bounds::default();
+    let backlog_bytes = bound(dice, percent, &[300, 700], usual.backlog_bytes);
+    let for_new_work = bound(dice, percent, &[150, 400], usual.backlog_bytes_for_new_work);
+    Bounds {
+        full_entry_bytes: bound(dice, percent, &[1, 60, 200], usual.full_entry_bytes),
+        apply_bytes: bound(dice, percent, &[1, 100], usual.apply_bytes),
+        backlog_bytes_for_new_work: for_new_work.min(backlog_bytes),
+        backlog_bytes,
+        reserves_remembered: bound(dice, percent, &[1, 2], usual.reserves_remembered),
+        chases_a_sweep: bound(dice, percent, &[1, 2], usual.chases_a_sweep),
+        delivery_messages: bound(dice, percent, &[1, 2], usual.delivery_messages),
+        queries: bound(dice, percent, &[2, 6], usual.queries),
+        early_work: bound(dice, percent, &[1, 6], usual.early_work),
+        questions: bound(dice, percent, &[1, 6], usual.questions),
+        lookups: bound(dice, percent, &[2, 8], usual.lookups),
+        latecomer_ids: bound(dice, percent, &[1, 2], usual.latecomer_ids),
     }
 }
 
 /// Most of a run would otherwise be spent waiting for hold-downs to pass.
-fn replication_tuning(dice: &mut Dice) -> replication::Tuning {
+fn replication_tuning(dice: &mut Dice, percent: u32) -> replication::Tuning {
     let usual = replication::Tuning::default();
     let retain_absent_bytes = dice.pick(&[500, 5000, usual.retain_absent_bytes]);
+    let large_backlog_bytes = bound(dice, percent, &[100, 400, 1500], usual.large_backlog_bytes);
     replication::Tuning {
         ping_every: dice.pick(&[usual.ping_every, ms(30)]),
         detect: dice.pick(&[ms(130), usual.detect]),
@@ -125,6 +152,12 @@ fn replication_tuning(dice: &mut Dice) -> replication::Tuning {
         retain_absent_bytes,
         retain_bytes_max: retain_absent_bytes * dice.pick(&[1, 4]),
         catch_up_bytes_per_s: dice.pick(&[50_000, usual.catch_up_bytes_per_s]),
+        append_bytes_max: bound(dice, percent, &[100, 400], usual.append_bytes_max),
+        in_flight_bytes_max: bound(dice, percent, &[500, 3000], usual.in_flight_bytes_max),
+        unapplied_bytes_max: bound(dice, percent, &[500, 3000], usual.unapplied_bytes_max),
+        large_backlog_bytes,
+        full_backlog_bytes: bound(dice, percent, &[4 * large_backlog_bytes], usual.full_backlog_bytes),
+        read_rounds_max: bound(dice, percent, &[2, 4], usual.read_rounds_max),
         ..usual
     }
 }

@@ -225,14 +225,14 @@ impl<'run> World<'run> {
             }
             _ => None,
         };
-        let Self { machines, dice, audit, now, .. } = self;
+        let Self { machines, dice, audit, now, trace, .. } = self;
         let disk = &mut machines[nodes::index(node)].disk;
         match job {
             Job::WriteLog(write) => disk.write_log(*now, write, dice),
             Job::ReadLog(read) => disk.read_log(*now, read, dice),
             Job::Archive(partition, batch) => disk.archive(*now, partition, &batch, dice),
             Job::LookUp(lookups) => disk.look_up(*now, lookups, dice),
-            Job::ReadArchive(readings) => disk.read_archive(*now, readings, dice),
+            Job::ReadArchive(readings) => disk.read_archive(*now, readings, dice, &mut trace.tally),
             Job::Checkpoint { partition, applied, image } => {
                 disk.checkpoint(*now, partition, checkpoint_file(audit, partition, applied, image), dice)
             }

@@ -33,7 +33,7 @@ impl Node {
     pub(super) fn take_on(&mut self, partition: PartitionId) {
         if self.replicator.held(group(partition)) {
             let ledger = Partition::with_recall(partition, self.config.placement, self.config.tuning.recall);
-            self.replicas.insert(partition, Replica::new(ledger));
+            self.replicas.insert(partition, Replica::new(ledger, self.config.tuning.bounds));
         }
     }
 

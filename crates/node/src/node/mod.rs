@@ -20,7 +20,7 @@ use crate::mail::Mail;
 use crate::message::Work;
 use crate::replica::Replica;
 use crate::status::{self, Copies};
-use crate::{Config, Message, Replay, Time, group};
+use crate::{Config, Message, Replay, Time, Tuning, group};
 
 /// Chosen by whoever makes the call, to match its reply.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -84,11 +84,11 @@ impl Node {
             stored.checkpoints.iter().map(|it| (group(it.ledger.id()), it.applied.clone())).collect();
         let tuning = config.tuning.replication.clone();
         let replicator = Replicator::start(config.me, topology, tuning, boot, stored.log, applied, now);
-        let empty =
-            |id| (id, Replica::new(Partition::with_recall(id, config.placement, config.tuning.recall)));
+        let Tuning { recall, bounds, .. } = config.tuning;
+        let empty = |id| (id, Replica::new(Partition::with_recall(id, config.placement, recall), bounds));
         let mut replicas: BTreeMap<_, _> = config.partitions_held(replicator.topology()).map(empty).collect();
         for Checkpoint { ledger, .. } in stored.checkpoints {
-            replicas.entry(ledger.id()).and_modify(|replica| *replica = Replica::new(ledger));
+            replicas.entry(ledger.id()).and_modify(|replica| *replica = Replica::new(ledger, bounds));
         }
         Self {
             topology_followed: replicator.topology().version(),

@@ -7,14 +7,14 @@ use std::mem;
 use ledger::{Event, Origin, Partition, Ruling};
 use replication::Replicator;
 
-use super::{APPLY_BYTES_MAX, Replica};
+use super::Replica;
 use crate::mail::Mail;
 use crate::message::Question;
 use crate::{Config, Effect, Replay, Time};
 
 /// A loan lasts a turn or two however short it is, and a follower must be able to outrun its leader.
-const REPLAY_BYTES_MAX: usize = 4 * APPLY_BYTES_MAX;
-const QUESTIONS_MAX: usize = 1 << 15;
+/// So one replay takes this many times what a leader applies at a time.
+const REPLAY_FACTOR: usize = 4;
 
 /// What waits for the ledger to come back, and when it may go again.
 #[derive(Debug, Default)]
@@ -27,8 +27,8 @@ pub(super) struct Loan {
 }
 
 impl Loan {
-    pub fn keep(&mut self, origin: Origin, question: Question) {
-        if self.questions.len() < QUESTIONS_MAX {
+    pub fn keep(&mut self, origin: Origin, question: Question, questions_max: usize) {
+        if self.questions.len() < questions_max {
             self.questions.push((origin, question));
         }
     }
@@ -41,7 +41,7 @@ impl Replica {
         if self.leader.is_some() || is_led_elsewhere && mail.now < self.loan.next_at {
             return;
         }
-        let (entries, more) = self.take_committed(replicator, REPLAY_BYTES_MAX);
+        let (entries, more) = self.take_committed(replicator, REPLAY_FACTOR * self.bounds.apply_bytes);
         if let Some(ledger) = self.ledger.take_if(|_| !entries.is_empty()) {
             self.loan.next_at = if more { mail.now } else { mail.now + config.tuning.replay_gap };
             mail.effects.push(Effect::Replay(Replay { ledger, entries, events: Vec::new() }));

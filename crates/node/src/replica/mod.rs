@@ -19,15 +19,12 @@ use crate::latecomers::Latecomers;
 use crate::leader::Leader;
 use crate::mail::Mail;
 use crate::message::Work;
-use crate::{Config, Map, Time, group, replay};
-
-/// How much is applied at a time, so that a backlog or an import holds up nothing else for long.
-const APPLY_BYTES_MAX: usize = 64 << 10;
-const EARLY_WORK_MAX: usize = 1 << 13;
+use crate::{Bounds, Config, Map, Time, group, replay};
 
 #[derive(Debug)]
 pub(crate) struct Replica {
     pub id: PartitionId,
+    bounds: Bounds,
     /// `None` while it is lent out.
     ledger: Option<Box<Partition>>,
     leader: Option<Leader>,
@@ -45,9 +42,10 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(ledger: Partition) -> Self {
+    pub fn new(ledger: Partition, bounds: Bounds) -> Self {
         Self {
             id: ledger.id(),
+            bounds,
             leader: None,
             desk: Desk::default(),
             latecomers: Latecomers::default(),
@@ -104,7 +102,7 @@ impl Replica {
     pub fn work(&mut self, work: Work, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
         let Some((leader, ledger)) = self.leading().filter(|(it, ledger)| it.is_ready_for(&work, ledger))
         else {
-            if self.early.len() < EARLY_WORK_MAX {
+            if self.early.len() < self.bounds.early_work {
                 self.early.push_back((mail.now, work));
             }
             return;
@@ -167,7 +165,7 @@ impl Replica {
         if self.leader.is_none() {
             return false;
         }
-        let (entries, more) = self.take_committed(replicator, APPLY_BYTES_MAX);
+        let (entries, more) = self.take_committed(replicator, self.bounds.apply_bytes);
         if let Some((leader, ledger)) = self.leader.as_mut().zip(self.ledger.as_mut())
             && !entries.is_empty()
         {
@@ -175,7 +173,9 @@ impl Replica {
             replay::apply(ledger, &entries, &mut events);
             for event in &events {
                 match *event {
-                    Event::Late(request) => self.latecomers.add(request.transfer.id, request.origin),
+                    Event::Late(request) => {
+                        self.latecomers.add(request.transfer.id, request.origin, self.bounds.latecomer_ids)
+                    }
                     Event::Ruled { ruling, .. } => {
                         self.latecomers.tell(ruling, mail);
                         ruled(ruling, mail);

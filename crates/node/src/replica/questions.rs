@@ -11,8 +11,6 @@ use crate::disk::{Finding, Lookup};
 use crate::mail::Mail;
 use crate::message::{Answer, Question};
 
-const LOOKUPS_MAX: usize = 1 << 15;
-
 #[derive(Debug)]
 pub(super) enum Asker {
     Gateway(Origin),
@@ -33,7 +31,7 @@ impl Replica {
 
     pub fn ask(&mut self, origin: Origin, question: Question, mail: &mut Mail) {
         let Some(ledger) = &self.ledger else {
-            return self.loan.keep(origin, question);
+            return self.loan.keep(origin, question, self.bounds.questions);
         };
         match question {
             Question::Owner(account) => {
@@ -41,7 +39,7 @@ impl Replica {
             }
             Question::Decision(id) => match ledger.id_state(id) {
                 IdState::Claimed(holder) => {
-                    self.latecomers.add(id, origin);
+                    self.latecomers.add(id, origin, self.bounds.latecomer_ids);
                     mail.answer(origin, Answer::Claimed(holder));
                 }
                 IdState::Ruled(ruling) => mail.answer(origin, Answer::Ruled(ruling)),
@@ -54,7 +52,7 @@ impl Replica {
     }
 
     pub(super) fn look_up(&mut self, id: TransferId, asker: Asker, mail: &mut Mail) {
-        if self.lookups.len() < LOOKUPS_MAX {
+        if self.lookups.len() < self.bounds.lookups {
             self.next_lookup += 1;
             self.lookups.insert(self.next_lookup, asker);
             mail.lookups.push(Lookup { partition: self.id, id, token: self.next_lookup });

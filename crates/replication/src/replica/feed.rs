@@ -4,7 +4,7 @@
 //! So does the site without the grant. Other learners get one append a tick. What is already committed is
 //! catching up, and is rationed so that live traffic keeps its latency. The ration includes the log's growth,
 //! so catching up always ends.
-//! Invariant: a follower never has much more than `IN_FLIGHT_BYTES_MAX` unanswered.
+//! Invariant: a follower never has much more than `Tuning::in_flight_bytes_max` unanswered.
 
 use std::collections::VecDeque;
 
@@ -21,9 +21,6 @@ use crate::log::{Log, weight};
 use crate::packet::{Append, Message, WireEntry};
 use crate::report::Backlog;
 use crate::topology::{GroupId, NodeId};
-
-const APPEND_BYTES_MAX: u64 = 256 << 10;
-const IN_FLIGHT_BYTES_MAX: u64 = 4 << 20;
 
 pub struct Feed {
     pub node: NodeId,
@@ -86,11 +83,11 @@ impl Feed {
     }
 
     fn stream(&mut self, cluster: &mut Cluster, source: &Source, rationed: bool) {
-        let log = source.log;
-        while self.next <= log.last().index && self.in_flight_bytes < IN_FLIGHT_BYTES_MAX {
+        let (log, append_bytes_max) = (source.log, cluster.tuning.append_bytes_max);
+        while self.next <= log.last().index && self.in_flight_bytes < cluster.tuning.in_flight_bytes_max {
             let rationed = rationed && self.next <= source.committed;
             let allowance =
-                if rationed { APPEND_BYTES_MAX.min(self.ration.max(0) as u64) } else { APPEND_BYTES_MAX };
+                if rationed { append_bytes_max.min(self.ration.max(0) as u64) } else { append_bytes_max };
             let (entries, bytes) = if self.read.is_empty() && self.next >= log.window_start() {
                 batch(log.entries_from(self.next), allowance)
             } else {
@@ -112,7 +109,7 @@ impl Feed {
             && Some(self.next) > source.unreadable
         {
             // It reads on into the window. That moves meanwhile, so a read up to its start would never reach it.
-            let (to, bytes_max) = (log.applied().index + 1, APPEND_BYTES_MAX as usize);
+            let (to, bytes_max) = (log.applied().index + 1, append_bytes_max as usize);
             let read = LogRead { group: source.group, from: self.next, to, bytes_max };
             cluster.effects.push(Effect::ReadLog(read));
             self.reading = true;

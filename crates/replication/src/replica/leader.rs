@@ -18,9 +18,6 @@ use crate::report::Backlog;
 use crate::topology::NodeId;
 use crate::voters::NodeSet;
 
-/// Proposals stop while this much of the log is not applied.
-const UNAPPLIED_BYTES_MAX: u64 = 16 << 20;
-
 pub struct Leader {
     /// One for each of the other data replicas.
     pub feeds: Vec<Feed>,
@@ -124,7 +121,7 @@ impl Replica {
         self.leading().is_some()
             && self.raft.lead_transferee.is_none()
             && !cluster.grant.excludes(self.site)
-            && self.log().unapplied_bytes() < UNAPPLIED_BYTES_MAX
+            && self.log().unapplied_bytes() < cluster.tuning.unapplied_bytes_max
     }
 
     pub fn propose(&mut self, cluster: &mut Cluster, payload: Bytes) {

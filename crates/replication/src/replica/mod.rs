@@ -39,9 +39,6 @@ use crate::report::{Backlog, Report};
 use crate::topology::{GroupId, NodeId, Site, Topology};
 use crate::writer::Promises;
 
-const LARGE_BACKLOG_BYTES: u64 = 2 << 20;
-const FULL_BACKLOG_BYTES: u64 = 64 << 20;
-
 pub struct Replica {
     pub group: GroupId,
     me: NodeId,
@@ -160,7 +157,7 @@ impl Replica {
             committed: self.committed_position(),
             applied: self.log().applied().index,
             checkpoint: self.catch_up.checkpoint,
-            backlog: self.backlog(),
+            backlog: self.backlog(cluster),
             fetching: self.catch_up.fetching.unwrap_or(0),
             stranded: self.catch_up.needs.is_some(),
             voters: self.facts.voters,
@@ -174,12 +171,12 @@ impl Replica {
         }
     }
 
-    fn backlog(&self) -> Backlog {
+    fn backlog(&self, cluster: &Cluster) -> Backlog {
         match self.log().unapplied_bytes() {
             _ if self.log().applied().index == self.committed_here() => Backlog::Small,
-            ..LARGE_BACKLOG_BYTES => Backlog::Small,
-            LARGE_BACKLOG_BYTES..FULL_BACKLOG_BYTES => Backlog::Large,
-            FULL_BACKLOG_BYTES.. => Backlog::Full,
+            bytes if bytes < cluster.tuning.large_backlog_bytes => Backlog::Small,
+            bytes if bytes < cluster.tuning.full_backlog_bytes => Backlog::Large,
+            _ => Backlog::Full,
         }
     }
 

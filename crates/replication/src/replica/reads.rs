@@ -19,7 +19,6 @@ use crate::voters::NodeSet;
 
 /// The least time between two rounds.
 const ROUND_GAP: Duration = Duration::from_millis(1);
-const ROUNDS_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Reads {
@@ -81,7 +80,7 @@ impl Replica {
         let overdue = reads.rounds.front().is_some_and(|oldest| cluster.now >= oldest.began_at + TICK);
         cluster.read_round += 1;
         (reads.wanted, reads.began_at) = (false, cluster.now);
-        reads.rounds.truncate(ROUNDS_MAX - 1);
+        reads.rounds.truncate(cluster.tuning.read_rounds_max - 1);
         reads.rounds.push_back(Round {
             number: cluster.read_round,
             committed: self.raft.raft_log.committed,

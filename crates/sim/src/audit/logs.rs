@@ -115,7 +115,11 @@ impl World<'_> {
                         name(node)
                     )
                 }
-                (Some(entry), None) => truth.commit(entry.clone(), after.term),
+                (Some(entry), None) => {
+                    let is_full = entry.data.len() >= self.setup.tuning.bounds.full_entry_bytes;
+                    self.trace.tally.note_if(is_full, Seen::FullEntry);
+                    truth.commit(entry.clone(), after.term)
+                }
                 (None, _) if index <= known => {}
                 (None, _) => {
                     fail!(Unsafe, "p{p}: {} commits entry {index}, which its disk lacks", name(node))
@@ -150,6 +154,8 @@ impl World<'_> {
         after: &Inspection,
     ) {
         let (p, who) = (partition.0, name(node));
+        self.trace.tally.note_if(after.backlog_is_large && !before.backlog_is_large, Seen::LargeBacklog);
+        self.trace.tally.note_if(after.backlog_is_full && !before.backlog_is_full, Seen::FullBacklog);
         if after.admitted && !before.admitted {
             let (term, floor) = (after.term, after.floor.index);
             say!(self, Story, "p{p}: {who} is admitted in term {term}, and must catch up to entry {floor}");

@@ -7,7 +7,7 @@ mod contents;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ledger::{ArchiveBatch, ArchivePosition, PartitionId, Reading};
+use ledger::{ArchiveBatch, ArchivePosition, PartitionId, Reading, Record};
 use node::Time;
 use node::disk::{ArchiveRead, Done, Finding, Lookup};
 use replication::disk::{LogRead, LogWrite};
@@ -17,6 +17,7 @@ use self::archive::Archive;
 pub use self::contents::{CheckpointFile, Contents, bytes_of};
 use crate::dice::{Dice, ms};
 use crate::failure::check;
+use crate::tally::{Seen, Tally};
 
 /// Work in flight.
 pub enum Task {
@@ -103,10 +104,20 @@ impl Disk {
         }
     }
 
-    pub fn read_archive(&mut self, now: Time, readings: Vec<(ArchiveRead, Reading)>, dice: &mut Dice) {
+    pub fn read_archive(
+        &mut self,
+        now: Time,
+        readings: Vec<(ArchiveRead, Reading)>,
+        dice: &mut Dice,
+        tally: &mut Tally,
+    ) {
         for (read @ ArchiveRead { partition, .. }, reading) in readings {
             let archive = &self.contents.shelf(partition).archive;
-            let excerpt = reading.run(&mut |at| archive.record(at));
+            let excerpt = reading.run(&mut |at| {
+                let record = archive.record(at);
+                tally.note_if(matches!(record, Some(Record::Index(_))), Seen::FeedIndexRead);
+                record
+            });
             check!(excerpt.is_some(), "p{}: a reading strays from its records", partition.0);
             let excerpt = excerpt.filter(|_| !dice.percent(self.unreadable_percent));
             let takes = dice.up_to(self.sync + ms(10));
