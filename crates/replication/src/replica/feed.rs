@@ -33,6 +33,8 @@ pub struct Feed {
     in_flight_bytes: u64,
     /// How much of the committed log may be sent before the next tick.
     ration: i64,
+    /// The whole of the last tick's ration.
+    earned: u64,
     /// Entries from `next` on that came from the disk, and whether more have been asked for.
     read: VecDeque<Entry>,
     reading: bool,
@@ -62,6 +64,7 @@ impl Feed {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             ration: 0,
+            earned: 0,
             read: VecDeque::new(),
             reading: false,
             commit_sent: 0,
@@ -73,7 +76,8 @@ impl Feed {
     /// Gives a tick's ration. A debt carries over, and a saving does not.
     pub fn earn(&mut self, cluster: &Cluster, growth: u64) {
         let share = cluster.tuning.catch_up_bytes_per_s * TICK.as_millis() as u64 / 1000;
-        self.ration = self.ration.min(0) + (share + growth) as i64;
+        self.earned = share + growth;
+        self.ration = self.ration.min(0) + self.earned as i64;
     }
 
     fn probe_from(&mut self, next: u64) {
@@ -109,7 +113,10 @@ impl Feed {
             && Some(self.next) > source.unreadable
         {
             // It reads on into the window. That moves meanwhile, so a read up to its start would never reach it.
-            let (to, bytes_max) = (log.applied().index + 1, append_bytes_max as usize);
+            let to = log.applied().index + 1;
+            // A learner is sent one read a tick. If that were less than the log grows, it would never catch up.
+            let bytes_max =
+                self.earned.min(cluster.tuning.in_flight_bytes_max).max(append_bytes_max) as usize;
             let read = LogRead { group: source.group, from: self.next, to, bytes_max };
             cluster.effects.push(Effect::ReadLog(read));
             self.reading = true;

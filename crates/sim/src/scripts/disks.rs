@@ -24,6 +24,7 @@ scripts![
     node_crashes_while_it_copies_a_checkpoint,
     source_crashes_while_its_checkpoint_is_copied,
     logs_keep_nothing_that_every_checkpoint_holds,
+    spare_catches_up_from_a_log_that_grows_by_several_appends_a_tick,
     leaders_leave_a_slow_disk,
     leaders_leave_a_hung_disk,
     unreadable_archive_doubles_nothing,
@@ -151,6 +152,21 @@ fn logs_keep_nothing_that_every_checkpoint_holds(world: &mut World) {
     });
     world.restart(ALL);
     world.resume();
+}
+
+/// The spare is fed from the leader's disk once a tick, so one append's worth each time would not do.
+fn spare_catches_up_from_a_log_that_grows_by_several_appends_a_tick(world: &mut World) {
+    let tuning = &mut world.setup.tuning.replication;
+    (tuning.append_bytes_max, tuning.window_bytes, tuning.retain_absent_bytes) = (100, 0, u64::MAX);
+    world.setup.request_gap = ms(3);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.kill(A3);
+    world.settle();
+    let read_back = world.trace.tally.of(Seen::LogReadBack);
+    world.start(A3);
+    world.reach("a leader reads its log back", |world| world.trace.tally.of(Seen::LogReadBack) > read_back);
+    world.expect("a3 is level under the load", World::is_normal);
 }
 
 fn leaders_leave_a_slow_disk(world: &mut World) {
