@@ -11,26 +11,33 @@ use crate::mail::Mail;
 use crate::message::Work;
 use crate::{Config, Time};
 
+/// A vote is chased when it has been found lone once, twice, four times and so on, and at least this often.
+///
+/// Each chase puts another message on a channel. If that channel is slow, chases at a steady rate could add
+/// messages faster than it delivers them, and the vote that they ask for would never arrive.
+const LOOKS_BETWEEN_CHASES_MAX: u32 = 32;
+
 #[derive(Debug)]
 pub(crate) struct Chaser {
     /// In the order in which they are due. Most have met their partner long before that.
-    watched: VecDeque<(Time, Transfer)>,
+    /// Each comes with the number of times that it has been found lone.
+    watched: VecDeque<(Time, Transfer, u32)>,
 }
 
 impl Chaser {
     /// After a change of leaders, any half may have been lost.
     pub fn at_once(ledger: &Partition, now: Time) -> Self {
-        Self { watched: ledger.lone_votes().map(|transfer| (now, transfer)).collect() }
+        Self { watched: ledger.lone_votes().map(|transfer| (now, transfer, 0)).collect() }
     }
 
     pub fn watch(&mut self, transfer: Transfer, due: Time) {
-        self.watched.push_back((due, transfer));
+        self.watched.push_back((due, transfer, 0));
     }
 
     pub fn sweep(&mut self, ledger: &Partition, Config { placement, tuning, .. }: &Config, mail: &mut Mail) {
         let (now, mut chases) = (mail.now, 0);
         while chases < tuning.bounds.chases_a_sweep
-            && let Some((_, transfer)) = self.watched.pop_front_if(|(due, _)| *due <= now)
+            && let Some((_, transfer, looks)) = self.watched.pop_front_if(|(due, ..)| *due <= now)
         {
             let (partition, work) = match ledger.missing_half(transfer) {
                 None => continue,
@@ -41,9 +48,12 @@ impl Chaser {
                     (placement.of_account(transfer.debit), Work::ReserveAgain(request))
                 }
             };
-            mail.work(partition, work);
-            self.watch(transfer, now + tuning.chase_after);
-            chases += 1;
+            let looks = looks + 1;
+            self.watched.push_back((now + tuning.chase_after, transfer, looks));
+            if looks.is_power_of_two() || looks.is_multiple_of(LOOKS_BETWEEN_CHASES_MAX) {
+                mail.work(partition, work);
+                chases += 1;
+            }
         }
     }
 }

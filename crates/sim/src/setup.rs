@@ -153,7 +153,8 @@ fn replication_tuning(dice: &mut Dice, percent: u32) -> replication::Tuning {
         retain_bytes_max: retain_absent_bytes * dice.pick(&[1, 4]),
         catch_up_bytes_per_s: dice.pick(&[50_000, usual.catch_up_bytes_per_s]),
         append_bytes_max: bound(dice, percent, &[100, 400], usual.append_bytes_max),
-        in_flight_bytes_max: bound(dice, percent, &[500, 3000], usual.in_flight_bytes_max),
+        // A learner gets at most this much a tick, and the heaviest load logs nearly 600 bytes a tick.
+        in_flight_bytes_max: bound(dice, percent, &[1200, 3000], usual.in_flight_bytes_max),
         unapplied_bytes_max: bound(dice, percent, &[500, 3000], usual.unapplied_bytes_max),
         large_backlog_bytes,
         full_backlog_bytes: bound(dice, percent, &[4 * large_backlog_bytes], usual.full_backlog_bytes),

@@ -7,8 +7,10 @@ use service::{Call, Caller, Cursor, StatementQuery};
 
 use super::scripts;
 use super::stage::{P0, P1, P2, append, delivery};
+use crate::dice::ms;
 use crate::network::Envelope;
 use crate::nodes::*;
+use crate::tally::Seen;
 use crate::world::World;
 
 scripts![
@@ -17,6 +19,7 @@ scripts![
     deposed_leader_hears_the_end_of_a_later_debit,
     deposed_leader_hears_the_end_of_a_debit_that_it_logged,
     statement_follows_a_debit_whose_ending_a_lost_leader_held,
+    chases_do_not_outrun_a_slow_channel,
 ];
 
 /// The partition `to` gets a new leader, which the votes from the partition `from` do not reach.
@@ -145,4 +148,29 @@ fn let_the_ending_reach_a1(world: &mut World, transfer: Transfer) {
     world.wait(5..=10);
     world.require("a1 still thinks that it leads", world.member(A1).leads);
     world.resume();
+}
+
+/// Partition 0 takes only a few messages each time that they are sent again. Every chase of a lone vote adds
+/// one more behind them, so the channel drains only if the chases slow down.
+fn chases_do_not_outrun_a_slow_channel(world: &mut World) {
+    let tuning = &mut world.setup.tuning;
+    (tuning.chase_after, tuning.bounds.backlog_bytes, tuning.bounds.delivery_messages) = (ms(1), 300, 2);
+    (tuning.entry_gap, tuning.bounds.backlog_bytes_for_new_work) = (ms(4), 150);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.level_out();
+    world.hold(|packet| delivery(packet, P1, P0));
+    for _ in 0..15 {
+        // The second loses the ID to the first, and its home denies it anew whenever it is chased.
+        let first = world.clients.workload.probe_transfer(P1);
+        let mut second = world.clients.workload.probe_transfer_between(P2, P0);
+        second.id = first.id;
+        for transfer in [first, second] {
+            world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+        }
+        world.wait(100..=120);
+    }
+    world.require("votes are chased", world.trace.tally.of(Seen::ClaimChased) > 0);
+    world.hold(|_| false);
+    world.await_quiet();
 }
