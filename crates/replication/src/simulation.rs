@@ -5,8 +5,11 @@ use raft::StateRole;
 
 pub use crate::grant::Grant;
 use crate::packet::{Body, Message};
+use crate::replica::GroupState;
 use crate::report::Backlog;
 pub use crate::rules::Rule;
+use crate::voters::NodeSet;
+use crate::witness::Ballot;
 use crate::writer::{NodeState, decode};
 use crate::{GroupId, NodeId, Packet, Position, Replicator};
 
@@ -24,7 +27,35 @@ pub enum PacketKind {
     TakeOver,
 }
 
+/// What a packet asserts, in the term that it carries.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Assertion {
+    /// The sender has voted for itself.
+    Candidacy,
+    /// The sender has voted for the receiver.
+    Vote,
+    /// The sender has stored the leader's log through this index.
+    Acknowledgement(u64),
+    /// The witness may count the leader's log through this position.
+    Record(Position),
+    /// The sender knows of no later term.
+    Confirmation,
+}
+
 impl Packet {
+    pub fn assertion(&self) -> Option<(u64, Assertion)> {
+        let Body::Group { term, message, .. } = &self.body else { return None };
+        let assertion = match *message {
+            Message::Canvass { trial: false, .. } => Assertion::Candidacy,
+            Message::Vote { trial: false, granted: true, .. } => Assertion::Vote,
+            Message::Appended { index, .. } => Assertion::Acknowledgement(index),
+            Message::Record { position, .. } => Assertion::Record(position),
+            Message::Confirmed { .. } => Assertion::Confirmation,
+            _ => return None,
+        };
+        Some((*term, assertion))
+    }
+
     pub fn kind(&self) -> PacketKind {
         let Body::Group { message, .. } = &self.body else { return PacketKind::Ping };
         match message {
@@ -71,6 +102,10 @@ pub struct Inspection {
     /// Whether it reports a large backlog of entries to apply, and whether one so large that it is sent no more.
     pub backlog_is_large: bool,
     pub backlog_is_full: bool,
+    /// The commit index, including entries that are not on this disk yet.
+    pub known_committed: u64,
+    /// The members that it counts on for commits.
+    pub up: NodeSet,
     /// Of both halves, if the configuration is joint.
     pub voters: Vec<NodeId>,
     pub joint: bool,
@@ -131,6 +166,8 @@ impl Replicator {
             applied: report.applied,
             backlog_is_large: report.backlog != Backlog::Small,
             backlog_is_full: report.backlog == Backlog::Full,
+            known_committed: self.replicas.get(group).map_or(0, |replica| replica.raft.raft_log.committed),
+            up: report.up,
             voters: report.voters.all().iter().collect(),
             joint: report.voters.is_joint(),
             miscounts: self.replicas.get(group).is_some_and(|replica| {
@@ -140,6 +177,16 @@ impl Replicator {
             closed: report.closed,
         })
     }
+}
+
+/// The term, the vote and the witness's position in a `GroupWrite::state`.
+pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<NodeId>, Position) {
+    if of_witness {
+        let Ballot { term, vote, position } = decode(state);
+        return (term, vote, position);
+    }
+    let GroupState { term, vote, .. } = decode(state);
+    (term, Some(NodeId(vote as u8)).filter(|vote| vote.0 > 0), Position::default())
 }
 
 /// The grant in a `LogWrite::node_state`.

@@ -212,6 +212,7 @@ impl World<'_> {
                 check!(opened, "new accounts were answered with {results:?}");
                 openings.iter().for_each(|opening| self.audit_opening(opening.account));
             }
+            (&Call::Balance(account), Reply::Account(_)) => self.check_read(account, sent),
             (Call::Order(order), reply) => self.audit_order(order, reply),
             _ => {}
         }

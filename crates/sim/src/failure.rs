@@ -16,6 +16,8 @@ pub struct Failure {
 pub enum Kind {
     /// Something happened that never may.
     Unsafe,
+    /// An invariant of the design was broken, though nothing worse came of it in this run.
+    Breach,
     /// Something that must happen did not.
     Stuck,
     /// A script did not reach the state that it is about, so it proves nothing.
@@ -42,6 +44,7 @@ impl fmt::Display for Failure {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kind = match self.kind {
             Kind::Unsafe => "unsafe",
+            Kind::Breach => "broken invariant",
             Kind::Stuck => "stuck",
             Kind::MissedAim => "missed its aim",
             Kind::Panic => "panic",

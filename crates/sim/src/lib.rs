@@ -9,7 +9,7 @@
 //! | `world` | the event loop |
 //! | `machine`, `clock`, `network`, `disk` | the fakes, each as hostile as its contract allows |
 //! | `setup`, `workload`, `clients` | which cluster, and what the banks do |
-//! | `faults`, `volumes`, `schedule`, `scripts` | what can go wrong: at random, or aimed at one race |
+//! | `faults`, `volumes`, `schedule`, `triggers`, `scripts` | what can go wrong: at random, just after an event, or aimed at one race |
 //! | `audit`, `ending` | the checks, during a run and after it |
 //! | `run`, `soak`, `tally`, `trace` | running one seed or many, and telling of it |
 
@@ -36,6 +36,7 @@ mod soak;
 mod survey;
 mod tally;
 mod trace;
+mod triggers;
 mod upkeep;
 mod volumes;
 mod workload;

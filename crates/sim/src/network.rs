@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledger::PartitionId;
 use node::{Message, Time};
-use replication::simulation::PacketKind;
+use replication::simulation::{Assertion, PacketKind};
 use replication::{NodeId, Packet, Site};
 use slab::Slab;
 
@@ -34,6 +34,10 @@ impl Envelope {
 
     pub fn kind(&self) -> Option<PacketKind> {
         self.packet().map(Packet::kind)
+    }
+
+    pub fn assertion(&self) -> Option<Assertion> {
+        Some(self.packet()?.assertion()?.1)
     }
 
     pub fn partition(&self) -> Option<PartitionId> {
@@ -132,6 +136,19 @@ impl Network {
     pub fn arrive(&mut self) -> Option<Envelope> {
         let Reverse((.., place)) = self.arrivals.pop()?;
         Some(self.in_flight.remove(place)).filter(|envelope| !self.link(envelope.from, envelope.to).cut)
+    }
+
+    /// Holds back the packets that match and are already on their way.
+    pub fn hold_in_flight(&mut self, which: impl Fn(&Envelope) -> bool) {
+        for arrival @ Reverse((.., place)) in
+            std::mem::take(&mut self.arrivals).into_sorted_vec().into_iter().rev()
+        {
+            if which(&self.in_flight[place]) {
+                self.held.push(self.in_flight.remove(place));
+            } else {
+                self.arrivals.push(arrival);
+            }
+        }
     }
 
     /// Delivers the held packets that match, and returns how many there were.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use replication::simulation::Rule;
 
 use crate::dice::Dice;
-use crate::failure::Failure;
+use crate::failure::{Failure, Kind};
 use crate::schedule::random_faults;
 use crate::scripts::Script;
 use crate::setup::Setup;
@@ -60,12 +60,13 @@ impl Plan {
             world.end();
         }));
         let simulated = world.now;
-        Outcome {
-            failure: result.err().map(Failure::from_unwind),
-            simulated,
-            tally: trace.tally,
-            trace: trace.lines,
-        }
+        let breach =
+            world.audit.invariants.first_breach.map(|message| Failure { kind: Kind::Breach, message });
+        let failure = match result.err().map(Failure::from_unwind) {
+            Some(failure) if failure.kind != Kind::MissedAim => Some(failure),
+            failure => breach.or(failure),
+        };
+        Outcome { failure, simulated, tally: trace.tally, trace: trace.lines }
     }
 
     /// The command that shows one run again.

@@ -57,6 +57,7 @@ enum Move {
     Campaign,
     RetryStorm,
     AwaitDelicateMoment,
+    StrikeAfterEvents,
     StartAll,
     Mend,
     Heal,
@@ -77,6 +78,7 @@ pub fn random_faults(world: &mut World, cuts: bool, changes: bool) {
     let weigh = |kind| match kind {
         Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(1..=3), kind),
         Move::BackUp | Move::AwaitDelicateMoment => (world.dice.within(1..=2), kind),
+        Move::StrikeAfterEvents => (world.dice.pick(&[0, 0, 4, 30]), kind),
         _ if world.dice.percent(variety) => (world.dice.pick(&[1, 2, 6]), kind),
         _ => (0, kind),
     };
@@ -191,6 +193,7 @@ fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span 
         Move::Campaign => world.campaign(one, partition),
         Move::RetryStorm => world.retry_storm(40),
         Move::AwaitDelicateMoment => _ = world.run_until(span, is_delicate),
+        Move::StrikeAfterEvents => world.strike_after_events(),
         Move::StartAll => world.start(ALL),
         Move::Mend => world.mend(),
         Move::Heal => world.heal(),

@@ -22,6 +22,7 @@ use crate::readers::Readers;
 use crate::setup::Setup;
 use crate::tally::Seen;
 use crate::trace::{Trace, say, take_node_log};
+use crate::triggers::{Event, Trigger};
 
 /// How often `run_until` looks.
 const GLANCE: Duration = us(100);
@@ -42,6 +43,7 @@ pub struct World<'run> {
     pub clients: Clients,
     pub readers: Readers,
     pub audit: Audit,
+    pub trigger: Trigger,
     pub trace: &'run mut Trace,
     effects: Vec<Effect>,
 }
@@ -66,6 +68,7 @@ impl<'run> World<'run> {
             clients: Clients::new(&setup, &mut dice),
             readers: Readers::default(),
             audit: Audit::new(&setup),
+            trigger: Trigger::Idle,
             topology: setup.topology(),
             now: Time::ZERO,
             effects: Vec::new(),
@@ -211,6 +214,8 @@ impl<'run> World<'run> {
             _ => {}
         }
         self.audit_message(&envelope);
+        self.check_sent(&envelope);
+        self.note_sent(&envelope);
         if !self.divert(&envelope) {
             self.network.send(self.now, envelope, &mut self.dice);
         }
@@ -219,6 +224,11 @@ impl<'run> World<'run> {
     fn begin_disk_job(&mut self, node: NodeId, job: Job) {
         say!(self, Everything, "{} asks its disk: {job:?}", name(node));
         self.audit_disk_job(node, &job);
+        match job {
+            Job::WriteLog(_) => self.note_event(Event::Write, node, node, None),
+            Job::Fetch { partition, from } => self.note_event(Event::Fetch, node, from, Some(partition)),
+            _ => {}
+        }
         let offered = match job {
             Job::Fetch { partition, from } if self.serves_copies(from, node) => {
                 self.machine(from).disk.offer(partition)

@@ -27,6 +27,8 @@ use raft::{Raft, StateRole};
 use self::catch_up::CatchUp;
 use self::election::Election;
 use self::leader::Leader;
+#[cfg(feature = "simulation")]
+pub use self::storage::GroupState;
 use self::storage::Storage;
 pub use self::storage::clearing;
 use crate::admission::Admission;

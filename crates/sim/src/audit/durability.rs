@@ -7,6 +7,7 @@ use super::logs::group;
 use crate::failure::{check, fail};
 use crate::nodes::{DATA, Nodes, W};
 use crate::tally::Seen;
+use crate::triggers::Event;
 use crate::world::World;
 
 impl World<'_> {
@@ -21,6 +22,9 @@ impl World<'_> {
             (None, Some((claim, reserve))) => {
                 self.trace.tally.note(Seen::AcknowledgedAfterOneRound);
                 self.audit.truths[credit.index()].foretell(decision);
+                if let Some(leader) = self.leader(credit) {
+                    self.note_event(Event::EarlyAnswer, leader, leader, Some(credit));
+                }
                 self.audit_durable(home, claim) & self.audit_durable(debit, reserve)
             }
             (ruled, _) => {

@@ -6,10 +6,12 @@ use ledger::PartitionId;
 use replication::simulation::{Grant, Inspection};
 use replication::{GroupId, NodeId, Position};
 
+use super::invariants::Conduct;
 use crate::failure::{check, fail};
 use crate::nodes::{self, A, B, Nodes, W, name};
 use crate::tally::Seen;
 use crate::trace::say;
+use crate::triggers::Event;
 use crate::world::World;
 
 /// A node after its last turn. Everything is blank for one that is down.
@@ -18,6 +20,8 @@ pub struct View {
     pub grant: Grant,
     /// By partition, for those of which it is a member.
     pub replicas: Vec<Option<Inspection>>,
+    /// By partition.
+    pub(super) conduct: Vec<Conduct>,
 }
 
 impl View {
@@ -62,6 +66,9 @@ impl World<'_> {
     pub fn audit_turn(&mut self, node: NodeId) {
         let mut view = self.take_view(node);
         view.replicas.resize(self.partitions().count(), None);
+        if view.conduct.is_empty() {
+            view.conduct = self.partitions().map(|partition| self.new_conduct(partition)).collect();
+        }
         for partition in self.partitions() {
             let after = self.replicator(node).inspect(group(partition));
             let before = view.replicas[partition.index()].take().unwrap_or_default();
@@ -71,6 +78,7 @@ impl World<'_> {
             if after.leads && (before.leads, before.term) != (true, after.term) {
                 self.audit_election(node, partition, &after);
             }
+            self.check_member((node, partition), [&before, &after], &mut view.conduct[partition.index()]);
             self.tell_changes(node, partition, &before, &after);
             view.replicas[partition.index()] = Some(after);
         }
@@ -135,6 +143,7 @@ impl World<'_> {
         let (p, who, term) = (partition.0, name(node), leader.term);
         say!(self, Story, "p{p}: {who} leads term {term}, with the voters {}", voters(leader));
         self.trace.tally.note(Seen::Election);
+        self.note_event(Event::Election, node, node, Some(partition));
         self.trace.tally.note_if(!voters(leader).has(node), Seen::LearnerElected);
         check!(!W.has(node), "p{p}: the witness leads");
         if let Some(other) = self.audit.leaders.insert((partition, term), node) {
@@ -159,6 +168,7 @@ impl World<'_> {
         if after.admitted && !before.admitted {
             let (term, floor) = (after.term, after.floor.index);
             say!(self, Story, "p{p}: {who} is admitted in term {term}, and must catch up to entry {floor}");
+            self.note_event(Event::Admission, node, node, Some(partition));
         }
         if before.leads && !after.leads {
             say!(self, Story, "p{p}: {who} no longer leads");

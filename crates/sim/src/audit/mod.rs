@@ -4,12 +4,14 @@
 //! holds each acknowledgement against the disks (P1). `books` audits the archives at the end,
 //! `office` the cut-offs and the audit log, `cuts` what a backup would hold, and `inspections` what
 //! `meridian verify` would find.
+//! `invariants` checks the rules behind the promises, such as that a vote is on disk before it is sent.
 //! What clients can see for themselves (P2 to P6) is judged by the `history` crate.
 
 mod books;
 mod cuts;
 mod durability;
 mod inspections;
+mod invariants;
 mod logs;
 mod office;
 mod truth;
@@ -42,6 +44,7 @@ pub struct Audit {
     /// The sites to which the witness has ever given the grant.
     pub sites_granted: Vec<Site>,
     truths: Vec<Truth>,
+    pub invariants: invariants::Invariants,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// What each node looked like after its last turn.
     views: Vec<View>,
@@ -58,6 +61,7 @@ impl Audit {
             inspections: Default::default(),
             topologies: BTreeMap::new(),
             sites_granted: Vec::new(),
+            invariants: Default::default(),
             leaders: BTreeMap::new(),
             views: setup.room.iter().map(|_| View::default()).collect(),
             images: BTreeMap::new(),

@@ -148,6 +148,12 @@ impl Truth {
         check!(earlier == decision, "P2: both {earlier:?} and {decision:?} are acknowledged");
     }
 
+    /// An account with an acknowledged credit that is not applied yet, and that the ledger does not expect.
+    pub fn unlisted_foretold_credit(&self) -> Option<AccountId> {
+        let settled = self.foretold.values().filter(|decision| decision.outcome == ledger::Outcome::Settled);
+        settled.map(|decision| decision.transfer.credit).filter(|&it| !self.ledger.expected().lists(it)).min()
+    }
+
     pub fn has_kept_its_word(&self) -> bool {
         self.foretold.is_empty()
     }

@@ -154,6 +154,15 @@ impl Disk {
         self.begin(now + takes, Task::Fetch { partition, from, offer });
     }
 
+    /// Changes when the fetch in flight ends. A real one may take minutes, and does not hold up the log's writes.
+    pub fn end_fetch_at(&mut self, ends: Time) {
+        self.tasks.retain(|(_, task)| !matches!(task, Task::Report(Done::Fetching { .. })));
+        if let Some(place) = self.tasks.iter().position(|(_, task)| matches!(task, Task::Fetch { .. })) {
+            let (_, task) = self.tasks.remove(place);
+            self.begin(ends, task);
+        }
+    }
+
     pub fn hold(&mut self, now: Time, partition: PartitionId, dice: &mut Dice) {
         self.begin(now + dice.up_to(4 * self.sync), Task::Report(Done::Held(partition)));
     }
