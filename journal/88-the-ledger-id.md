@@ -21,7 +21,7 @@ danger, since the site that was given up may return with valid certificates and 
 
 The last cost matters only if a desk restores twice from the old cluster file, with a clock that went back in between. Passing the latest
 cluster file to `--succeeds` avoids it. A rehearsal that shares the production authority has a newer ID, and would stop a client that
-reached it, which is why `lab restore` into a new folder makes its own authority.
+reached it. `lab restore` into a new folder makes its own authority, so it cannot do that.
 
 ## Where the ID travels
 | Option | Cost for each transfer |
