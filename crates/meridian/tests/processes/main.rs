@@ -17,6 +17,8 @@ mod office;
 mod openapi;
 mod payments;
 mod reading;
+mod recovery;
+mod recovery_by_shell;
 mod scale;
 mod shapes;
 mod strangers;

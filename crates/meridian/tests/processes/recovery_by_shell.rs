@@ -1,0 +1,228 @@
+//! `meridian recover --shell`, on machines that were installed from parcels and each have their own cluster file.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use cluster::Cluster;
+use ledger::TransferId;
+use serde_json::{Value, json};
+
+use crate::harness::{Room, until};
+use crate::recovery::contents;
+
+const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
+const SITE_B: [&str; 3] = ["b1", "b2", "b3"];
+const SURVIVORS: [&str; 4] = ["b1", "b2", "b3", "witness"];
+const RECOVER: &str = "recover --lost a --yes --timeout 60 --shell=./{name}/ssh";
+
+/// It runs in the machine's root folder. The node's parent holds the lock on `running` until the node has ended.
+const SYSTEMCTL: &str = r#"#!/bin/sh
+exec 9>running
+case $1 in
+start)
+    flock -n 9 || exit 0
+    . etc/meridian/node.env
+    mkfifo started
+    (
+        "PROGRAM" $ROLE --cluster etc/meridian/cluster.json --data var/lib/meridian &
+        echo $! >started
+        wait
+    ) </dev/null >>log 2>&1 &
+    cat started >pid
+    rm started ;;
+stop)
+    flock -n 9 || { kill -9 "$(cat pid)"; flock 9; } ;;
+esac
+"#;
+
+/// The connection fails before or after a step if the machine has a file such as `fail-before-Seal`.
+const SSH: &str = r#"#!/bin/sh
+cd "$(dirname "$0")"
+request=$(cat)
+step=$(printf %s "$request" | sed -E 's/.*"step":\{?"([A-Za-z]+).*/\1/')
+fail() { if rm "fail-$1-$step" 2>/dev/null; then echo "connection lost" >&2; exit 255; fi; }
+export MERIDIAN_NODE_CLUSTER=etc/meridian/cluster.json MERIDIAN_NODE_DATA=var/lib/meridian
+export MERIDIAN_NODE_SYSTEMCTL=./systemctl
+echo "Welcome to this machine."
+fail before
+shift
+printf %s "$request" | "PROGRAM" "$@" || exit
+fail after
+"#;
+
+/// Seven machines, each in a folder of its own, and the operator's files in `prod`.
+struct Installation(Room);
+
+impl Installation {
+    /// Account 1 has 1,000. Site A held the grant, and has been lost.
+    fn after_the_loss_of_the_holder() -> Self {
+        let this = Self(Room::new());
+        let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+        let [a, b] =
+            [1, 4].map(|first| [0, 1, 2].map(|step| format!("{network}.{}", first + step)).join(","));
+        this.0.succeed(&format!("init --dir prod --site-a {a} --site-b {b} --witness {network}.7"));
+        this.succeed("pack");
+        for name in SITE_A.into_iter().chain(SURVIVORS) {
+            this.0.succeed(&format!("install prod/parcels/{name}.tar --root {name}"));
+            for (file, script) in [("systemctl", SYSTEMCTL), ("ssh", SSH)] {
+                let (draft, file) = (this.path(name, "draft"), this.path(name, file));
+                fs::write(&draft, script.replace("PROGRAM", env!("CARGO_BIN_EXE_meridian"))).unwrap();
+                fs::set_permissions(&draft, Permissions::from_mode(0o755)).unwrap();
+                // A file that this process has had open for writing may be "busy" in a child of another test.
+                assert!(Command::new("cp").arg(draft).arg(file).status().unwrap().success());
+            }
+            this.systemctl("start", &[name]);
+        }
+        until(|| this.run("status").1["mode"] == "normal");
+        let accounts = "account,member,opening_balance,overdraft_limit\n1,7,1000,0\n2,7,0,0\n";
+        fs::write(this.path(".", "accounts.csv"), accounts).unwrap();
+        this.succeed("accounts import accounts.csv");
+        this.succeed("verify --wait 60");
+
+        this.systemctl("stop", &SITE_B);
+        until(|| this.run("status").1["grant"] == "a");
+        assert_eq!(this.pay(0)["outcome"], "settled");
+        this.systemctl("stop", &SITE_A);
+        this
+    }
+
+    fn path(&self, machine: &str, file: &str) -> PathBuf {
+        self.0.folder().join(machine).join(file)
+    }
+
+    fn systemctl(&self, action: &str, machines: &[&str]) {
+        for machine in machines {
+            let _ =
+                Command::new("sh").args(["systemctl", action]).current_dir(self.path(machine, "")).status();
+        }
+    }
+
+    fn is_running(&self, machine: &str) -> bool {
+        fs::File::open(self.path(machine, "running")).unwrap().try_lock().is_err()
+    }
+
+    fn run(&self, words: &str) -> (Option<i32>, Value) {
+        self.0.spawn(&format!("{words} --cluster prod/cluster.json")).finish()
+    }
+
+    #[track_caller]
+    fn succeed(&self, words: &str) -> Value {
+        self.0.succeed(&format!("{words} --cluster prod/cluster.json"))
+    }
+
+    fn pay(&self, number: u128) -> Value {
+        let id = api::text::of_id(TransferId(number + 1));
+        self.succeed(&format!("transfer --debit 1 --credit 2 --amount 1 --id {id} --timeout 60"))
+    }
+
+    fn operators_file(&self) -> Cluster {
+        Cluster::load(&self.path("prod", "cluster.json")).unwrap()
+    }
+
+    /// Interrupts one recovery at `step` for each survivor, and one more just after that step. Each recovery is
+    /// finished by running the command again, and its ledger is the one that the next recovery begins with.
+    fn survives_failures_at(&self, step: &str) {
+        self.systemctl("start", &SITE_B);
+        let failures = SURVIVORS.map(|machine| (machine, "before")).into_iter().chain([("b2", "after")]);
+        for (round, (machine, when)) in (0..).zip(failures) {
+            let (old, case) = (self.operators_file().id, format!("{machine} failed {when} {step}"));
+            fs::write(self.path(machine, &format!("fail-{when}-{step}")), "").unwrap();
+            let (status, report) = self.run(RECOVER);
+            let message = report["message"].as_str().unwrap_or_default();
+            assert!(status == Some(2) && message.contains("connection lost"), "{case}: {report}");
+            assert!(message.contains(machine) && message.contains("run the command again"), "{message}");
+            // An operator is slower than the nodes that did start, so these have done what they can by the next run.
+            if step == "Start" {
+                self.run(&format!("balance 1 --timeout {}", if when == "after" { 60 } else { 2 }));
+            }
+
+            let report = self.succeed(RECOVER);
+            let new = self.operators_file();
+            assert_eq!(report["ledger"], json!(new.id), "{case}: {report}");
+            assert_eq!(new.predecessor.map(|it| it.ledger), Some(old), "{case}: one ledger is founded");
+            for survivor in SURVIVORS {
+                let own = Cluster::load(&self.path(survivor, "etc/meridian/cluster.json")).unwrap();
+                assert_eq!((own.id, own.predecessor), (new.id, new.predecessor), "{case}: {survivor}");
+                assert!(self.is_running(survivor), "{case}: {survivor} was left stopped: {report}");
+            }
+            // The first recovery gives up transfer 0, and no later one may give up anything.
+            assert_eq!(self.pay(round)["replayed"], false, "{case}");
+            assert_eq!(self.succeed("balance 2 --timeout 60")["balance"], (round + 1).to_string(), "{case}");
+            self.systemctl("stop", &SITE_B);
+        }
+    }
+}
+
+impl Drop for Installation {
+    fn drop(&mut self) {
+        for machine in SITE_A.into_iter().chain(SURVIVORS) {
+            self.systemctl("stop", &[machine]);
+            if std::thread::panicking() {
+                let log = fs::read_to_string(self.path(machine, "log")).unwrap_or_default();
+                println!("---- {machine} ----\n{log}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_recovery_that_cannot_read_every_survivor_changes_nothing() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    machines.systemctl("stop", &["witness"]);
+    let folders = |name| ["etc", "var"].map(|folder| contents(&machines.path(name, folder)));
+    let everything = || (SURVIVORS.map(folders), machines.operators_file());
+    let before = everything();
+    let fails = |words: &str, why: &str| {
+        let (status, report) = machines.run(words);
+        assert!(status == Some(2) && report["message"].as_str().unwrap().contains(why), "{report}");
+    };
+    for machine in SURVIVORS {
+        fs::write(machines.path(machine, "fail-before-Inspect"), "").unwrap();
+        fails(RECOVER, &format!("nothing has changed: on {machine}"));
+    }
+    fails("recover --lost a --yes", "--shell");
+    fails("recover --lost a --yes --shell=./b1/ssh", "this machine is not b2");
+    let dry_run = machines.succeed(&RECOVER.replace("--yes", "--dry-run"));
+    assert_eq!(dry_run["may_lose_transfers"], true);
+    assert_eq!(everything(), before);
+
+    // Another operator's copy of the cluster file is still the old one, and must not lead to a second recovery.
+    let stale = Cluster { file: machines.path("prod", "stale.json"), ..machines.operators_file() };
+    stale.save().unwrap();
+    let ledger = machines.succeed(RECOVER)["ledger"].clone();
+    assert_eq!(machines.pay(0)["replayed"], false);
+    assert_eq!(machines.0.succeed(&format!("{RECOVER} --cluster prod/stale.json"))["ledger"], ledger);
+    assert_eq!(machines.pay(0)["replayed"], true);
+
+    // A lost machine rejoins with an empty folder and the new cluster file.
+    for machine in SITE_A {
+        let (data, file) = (machines.path(machine, "var/lib/meridian"), "etc/meridian/cluster.json");
+        fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
+        fs::copy(machines.path("b1", file), machines.path(machine, file)).unwrap();
+    }
+    machines.systemctl("start", &SITE_A);
+    until(|| machines.run("status").1["mode"] == "normal");
+    assert_eq!(machines.succeed("verify --wait 60")["verdict"], "sound");
+}
+
+#[test]
+fn a_recovery_that_fails_while_it_seals_is_finished_by_the_next_run() {
+    Installation::after_the_loss_of_the_holder().survives_failures_at("Seal");
+}
+
+#[test]
+fn a_recovery_that_fails_while_it_writes_the_cluster_files_is_finished_by_the_next_run() {
+    Installation::after_the_loss_of_the_holder().survives_failures_at("Adopt");
+}
+
+#[test]
+fn a_recovery_that_fails_while_it_converts_is_finished_by_the_next_run() {
+    Installation::after_the_loss_of_the_holder().survives_failures_at("Convert");
+}
+
+#[test]
+fn a_recovery_that_fails_while_it_starts_the_nodes_is_finished_by_the_next_run() {
+    Installation::after_the_loss_of_the_holder().survives_failures_at("Start");
+}
