@@ -23,6 +23,8 @@ use crate::progress::Progress;
 use crate::report::Report;
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
+/// A node reports service until it has missed the heartbeats of a machine that has died. That takes less than this.
+const STATUS_STALE_MAX: Duration = Duration::from_secs(2);
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
 const AFTER_HELP: &str = "\
@@ -175,10 +177,18 @@ impl Machines for Operator<'_> {
 impl Operator<'_> {
     /// The report to end with, if what the nodes say shows that a recovery is needless or unsafe.
     fn object(&self) -> Result<Option<Report>> {
-        let views = block_on(views(&self.cluster))??;
-        if !self.any_sealed && views.iter().any(|(name, view)| !self.lost.contains(name) && serves(view)) {
-            return Ok(Some(self.nothing_to_recover()));
-        }
+        let began = Instant::now();
+        let views = loop {
+            let is_current = began.elapsed() >= STATUS_STALE_MAX;
+            let views = block_on(views(&self.cluster))??;
+            if self.any_sealed || !views.iter().any(|(name, view)| !self.lost.contains(name) && serves(view))
+            {
+                break views;
+            } else if is_current {
+                return Ok(Some(self.nothing_to_recover()));
+            }
+            std::thread::sleep(POLL_EVERY);
+        };
         // The survivors cannot tell a dead machine from one that is cut off and still serving, and this desk may.
         let alive = views.iter().find(|(name, _)| self.lost.contains(name));
         Ok(alive.map(|(name, _)| {
