@@ -12,7 +12,7 @@ use crate::figures::{ms, seconds};
 use crate::overload::{self, Surge};
 use crate::stage::GLANCE;
 use crate::trial::Trial;
-use crate::{Figures, LATENCY_LIMIT, Stage, chaos, machines, restore, rolling};
+use crate::{Disaster, Figures, LATENCY_LIMIT, Stage, chaos, machines, recover, restore, rolling};
 
 const STORM: Duration = Duration::from_secs(5);
 /// By then a failover is over, and what is left of the cluster must carry the whole load.
@@ -50,6 +50,8 @@ pub enum Drill {
     RollingRestart,
     /// Back up twice, lose every disk, and restore. No outcome from before the last backup is lost
     Restore,
+    /// Lose machines that the cluster must wait for, and run `meridian recover`. Service within 60 s of the command
+    Recover,
     /// Kill a leader and then the witness, and replace each at a new address. At most 350 ms without service
     ReplaceMachine,
     /// Add a machine to --site, and remove another once partitions have moved. At most 100 ms without service
@@ -66,6 +68,8 @@ pub struct DrillOptions {
     pub behind: u64,
     /// The highest rate that the cluster carries, in transfers a second.
     pub highest: u64,
+    /// The only disaster to recover from. With `None`, a power loss is followed by the loss of a holder.
+    pub disaster: Option<Disaster>,
 }
 
 impl Drill {
@@ -80,6 +84,9 @@ impl Drill {
         })?;
         if self == Self::Restore {
             return restore::run(stage);
+        }
+        if self == Self::Recover {
+            return recover::run(stage, options.disaster);
         }
         if self == Self::Rejoin {
             build_backlog(&mut stage, options)?;
@@ -124,7 +131,7 @@ impl Drill {
             Self::OldDisk => spoil_disks(trial),
             Self::PowerLoss => lose_power(trial),
             Self::RollingRestart => rolling::run(trial),
-            Self::Restore => unreachable!("it runs a trial of its own"),
+            Self::Restore | Self::Recover => unreachable!("it runs a trial of its own"),
             Self::ReplaceMachine => leader(trial).and_then(|leader| machines::replace(trial, leader)),
             Self::AddAndRemove => machines::add_and_remove(trial, options.site),
             Self::Chaos => chaos::run(trial),
@@ -235,12 +242,18 @@ fn build_backlog(stage: &mut Stage, DrillOptions { site, behind, .. }: DrillOpti
 /// Waits for the fault's `effect` to show, and leaves the fault in place for the rest of the run's span.
 fn hold(trial: &mut Trial, effect: &str, shows: impl Fn(&Status) -> bool) -> Result<()> {
     let struck = trial.now();
+    await_status(trial, effect, shows)?;
+    trial.wait_until(trial.stage.settings.span.max(struck + 2 * FAILOVER).max(trial.now() + NOTICE));
+    trial.require_pace(struck + FAILOVER..trial.now());
+    Ok(())
+}
+
+pub(crate) fn await_status(trial: &mut Trial, effect: &str, shows: impl Fn(&Status) -> bool) -> Result<()> {
+    let struck = trial.now();
     while !trial.status().is_ok_and(|status| shows(&status)) {
         ensure!(trial.now() < struck + EFFECT_PATIENCE, "status never showed {effect}");
         trial.wait(GLANCE);
     }
-    trial.wait_until(trial.stage.settings.span.max(struck + 2 * FAILOVER).max(trial.now() + NOTICE));
-    trial.require_pace(struck + FAILOVER..trial.now());
     Ok(())
 }
 
@@ -258,7 +271,7 @@ fn run_out(trial: &mut Trial, fault_at: Duration) {
 }
 
 /// The leader of a partition that the seed picks.
-fn leader(trial: &Trial) -> Result<Machine> {
+pub(crate) fn leader(trial: &Trial) -> Result<Machine> {
     let leaders: Vec<_> = trial.status()?.partitions.into_iter().filter_map(|each| each.leader).collect();
     let pick = (trial.stage.settings.seed as usize)
         .checked_rem(leaders.len())

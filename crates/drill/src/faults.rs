@@ -53,13 +53,22 @@ impl Trial {
         self.lab()?.cut_one_way(link)
     }
 
+    pub fn heal_sites(&mut self) -> Result<()> {
+        self.note_sites_healed();
+        self.lab()?.heal(Link::BETWEEN_SITES)
+    }
+
+    fn note_sites_healed(&mut self) {
+        if std::mem::take(&mut self.sites_are_cut) {
+            self.stage.load.note(Fault::LinkHealed);
+        }
+    }
+
     /// Heals, resumes and starts everything.
     pub fn mend(&mut self, words: impl Into<String>) -> Result<()> {
         self.stage.look_now();
         self.mark(words);
-        if std::mem::take(&mut self.sites_are_cut) {
-            self.stage.load.note(Fault::LinkHealed);
-        }
+        self.note_sites_healed();
         self.lab()?.restore()?;
         self.stage.expected = self.lab()?.roster()?.all().collect();
         Ok(())

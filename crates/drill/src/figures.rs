@@ -9,6 +9,7 @@ use serde::{Serialize, Serializer};
 
 use crate::overload::SurgeFigures;
 use crate::plot::Plot;
+use crate::recover::RecoverFigures;
 use crate::restore::RestoreFigures;
 use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
 
@@ -75,6 +76,8 @@ pub struct Figures {
     pub surge: Option<SurgeFigures>,
     #[serde(flatten)]
     pub restore: Option<RestoreFigures>,
+    #[serde(flatten)]
+    pub recover: Option<RecoverFigures>,
     pub violations: u64,
     /// Targets of speed or size that were not met.
     pub missed: Vec<String>,
@@ -194,6 +197,7 @@ impl Figures {
             cutoffs: seen.cutoffs,
             flood: None,
             restore: None,
+            recover: None,
             surge: seen.surge,
             violations: verdict.violations(),
             missed: seen.missed,

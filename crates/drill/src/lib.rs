@@ -11,6 +11,7 @@ mod figures;
 mod machines;
 mod overload;
 mod plot;
+mod recover;
 mod restore;
 mod rolling;
 mod stage;
@@ -25,6 +26,7 @@ use load::Flood;
 pub use cutoffs::CutoffFigures;
 pub use drills::{Drill, DrillOptions};
 pub use figures::Figures;
+pub use recover::Disaster;
 pub use stage::{Progress, Settings, Stage, open_accounts};
 
 /// What the contract allows the slowest transfers.

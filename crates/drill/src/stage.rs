@@ -128,14 +128,19 @@ impl Stage {
 
     /// Sends what was put off, and then reads the accounts back.
     pub(crate) fn audit(&mut self, put_off: &[Job]) -> Result<()> {
-        if !put_off.is_empty() {
-            let jobs: Arc<[_]> = put_off.iter().map(|&job| Job { due: Duration::ZERO, ..job }).collect();
-            let stream =
-                self.load.offer((0..jobs.len()).map(move |place| jobs[place]), Pace::closed_loop())?;
-            self.see_through(stream, put_off.len() as u64, "sending what was put off")?;
-        }
+        self.send_at_once(put_off, "sending what was put off")?;
         let (stream, len) = self.load.audit()?;
         self.see_through(stream, len, "reading the accounts back")
+    }
+
+    /// Sends these jobs as fast as the cluster answers, and waits for them.
+    pub(crate) fn send_at_once(&mut self, jobs: &[Job], task: &str) -> Result<()> {
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        let due: Arc<[_]> = jobs.iter().map(|&job| Job { due: Duration::ZERO, ..job }).collect();
+        let stream = self.load.offer((0..due.len()).map(move |place| due[place]), Pace::closed_loop())?;
+        self.see_through(stream, jobs.len() as u64, task)
     }
 
     /// Waits for a stream of `len` jobs to finish.

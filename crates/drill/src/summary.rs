@@ -70,6 +70,8 @@ impl Figures {
         }
         rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
         rows.extend(self.restore.as_ref().map(|restore| ("Backups", restore.to_string())));
+        let recoveries = self.recover.iter().flat_map(|recover| &recover.recoveries);
+        rows.extend(recoveries.map(|recovery| ("Disaster", recovery.to_string())));
         rows.extend(self.costs().into_iter().flatten());
         if let Some(surge) = &self.surge {
             let SurgeFigures { surge_offered_per_s: offered, surge_final_per_s: answered, .. } = surge;

@@ -220,6 +220,15 @@ impl Lab {
         command
     }
 
+    /// `meridian` with these words, for the lab's cluster. It ends with the lab's keeper, if there is one.
+    pub fn operator_command(&self, words: &[&str]) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(words).arg("--cluster").arg(self.cluster_file());
+        // An operator's shell may say how to reach the machines of a production cluster.
+        command.env_remove("MERIDIAN_SHELL").process_group(self.group);
+        command
+    }
+
     pub(crate) fn helper_command(&self, role: &str) -> Command {
         let mut command = Command::new(&self.program);
         command.args(["lab", role, "--dir"]).arg(&self.folder);

@@ -15,6 +15,7 @@ use history::{
 use ledger::{AccountId, Action, TransferId};
 
 use crate::population::scramble;
+use crate::recovery::Recoveries;
 use crate::rollback::Rollback;
 use crate::{Job, Latencies, Population};
 
@@ -34,6 +35,8 @@ pub(crate) struct Book {
     told: Vec<(TransferId, Time)>,
     fed: Vec<(TransferId, Time)>,
     pub rollback: Rollback,
+    /// If the run expects recoveries, its events wait here until the book is closed.
+    pub recoveries: Option<Recoveries>,
 }
 
 impl Book {
@@ -48,6 +51,7 @@ impl Book {
             told: Vec::new(),
             fed: Vec::new(),
             rollback: Rollback::default(),
+            recoveries: None,
         }
     }
 
@@ -89,6 +93,13 @@ impl Book {
             let sample = page.postings.iter().filter(|it| it.change > 0 && is_asked_again(it.transfer));
             self.fed.extend(sample.map(|credit| (credit.transfer, page.answered)));
         }
+        match &mut self.recoveries {
+            Some(recoveries) => recoveries.events.push(event.clone()),
+            None => self.hand_on(event),
+        }
+    }
+
+    fn hand_on(&mut self, event: &Event) {
         self.checker.record(event);
         if let Some(Ok(writer)) = &mut self.file
             && let Err(error) = writer.record(event)
@@ -127,9 +138,17 @@ impl Book {
         self.fed.iter().filter_map(lag).collect()
     }
 
-    pub fn close(self) -> Result<Verdict> {
+    pub fn close(mut self) -> Result<Verdict> {
+        let recoveries = self.recoveries.take().unwrap_or_default();
+        let of_old_ledgers = recoveries.judge_old_ledgers();
+        recoveries.into_whole_history().for_each(|event| self.hand_on(&event));
         self.file.map(|writer| writer?.finish()).transpose().context("cannot write the history")?;
-        Ok(self.checker.verdict())
+        let mut verdict = self.checker.verdict();
+        for (promise, violations) in of_old_ledgers.into_iter().flat_map(|it| it.broken) {
+            // Much of an old ledger's history is in the whole one too, and a violation must not count twice.
+            verdict.broken.entry(promise).or_insert(violations);
+        }
+        Ok(verdict)
     }
 }
 

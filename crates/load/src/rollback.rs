@@ -20,7 +20,7 @@ use crate::pace::OUTAGE_PATIENCE;
 use crate::{Job, Load};
 
 /// The last transfers before a backup are the likeliest to be in flight at its cut.
-const LATEST_KEPT: usize = 1 << 13;
+pub(crate) const LATEST_KEPT: usize = 1 << 13;
 const LOOKUPS_IN_HAND: usize = 128;
 
 #[derive(Default)]
@@ -73,23 +73,35 @@ impl Load {
     pub fn look_up_acknowledged(&self, cluster: &Cluster) -> Result<usize> {
         let ids = self.with_book(|book| book.sample().chain(book.rollback.latest.iter().copied()).collect());
         let ids: Arc<[TransferId]> = ids.context("nothing was recorded")?;
+        self.look_up_all(cluster, ids.clone()).map(|_| ids.len())
+    }
+
+    /// Looks these IDs up for the checker, and returns those that the ledger does not have.
+    pub fn look_up_all(&self, cluster: &Cluster, ids: Arc<[TransferId]>) -> Result<Vec<TransferId>> {
         let client =
             self.client(cluster, Caller::Operator, Options { site: None, deadline: OUTAGE_PATIENCE })?;
         let client = Arc::new(client);
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let share = |first| self.clone().look_up(client.clone(), ids.clone(), first);
             let shares = JoinSet::from_iter((0..LOOKUPS_IN_HAND).map(share)).join_all().await;
-            shares.into_iter().collect::<Result<()>>().map(|()| ids.len())
+            Ok(shares.into_iter().collect::<Result<Vec<_>>>()?.concat())
         })
     }
 
-    async fn look_up(self, client: Arc<Client>, ids: Arc<[TransferId]>, first: usize) -> Result<()> {
+    async fn look_up(
+        self,
+        client: Arc<Client>,
+        ids: Arc<[TransferId]>,
+        first: usize,
+    ) -> Result<Vec<TransferId>> {
+        let mut missing = Vec::new();
         for &id in ids.iter().skip(first).step_by(LOOKUPS_IN_HAND) {
             let sent = self.clock.now();
             let found = Found::of(&client.call(Call::Lookup(id)).await?).context("a lookup was refused")?;
             let lookup = Lookup { caller: Caller::Operator, id, sent, answered: self.clock.now(), found };
             self.record_events([Event::Lookup(lookup)].into_iter());
+            missing.extend((found == Found::Nothing).then_some(id));
         }
-        Ok(())
+        Ok(missing)
     }
 }

@@ -2,7 +2,7 @@
 
 use clap::ValueEnum;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use drill::{Drill, DrillOptions};
+use drill::{Disaster, Drill, DrillOptions};
 use lab::Target;
 use serde_json::json;
 
@@ -36,15 +36,18 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
     highest: u64,
+    /// The one disaster that the drill `recover` strikes [default: power-loss, and then lost-holder]
+    #[arg(long)]
+    disaster: Option<Disaster>,
     #[command(flatten)]
     run: Run,
 }
 
-pub fn run(Args { name, site, behind, highest, run, .. }: Args) -> anyhow::Result<Report> {
+pub fn run(Args { name, site, behind, highest, disaster, run, .. }: Args) -> anyhow::Result<Report> {
     match name {
-        Some(drill) => {
-            run.perform(drill.needs_lab(), |stage| drill.run(stage, DrillOptions { site, behind, highest }))
-        }
+        Some(drill) => run.perform(drill.needs_lab(), |stage| {
+            drill.run(stage, DrillOptions { site, behind, highest, disaster })
+        }),
         None => Ok(list()),
     }
 }

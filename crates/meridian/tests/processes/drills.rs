@@ -98,6 +98,16 @@ fn a_restored_cluster_keeps_every_outcome_from_before_its_backup() {
 }
 
 #[test]
+fn a_recovery_loses_only_what_it_says_and_the_members_repair_that() {
+    let report = drill("recover --seconds 1");
+    let [power_loss, lost_holder] = [0, 1].map(|place| &report["recoveries"][place]);
+    assert_eq!(power_loss["verdict"], "No acknowledged transfer can be lost.", "{report:#}");
+    assert!(lost_holder["transfers_lost"].as_u64().unwrap() > 0, "{report:#}");
+    assert_eq!(report["transfers_repaired"], report["transfers_lost"]);
+    assert_eq!(report["verdict"]["checked"]["feeds_ended"], 140);
+}
+
+#[test]
 fn service_returns_by_itself_after_chaos() {
     let checked = &drill("chaos --seed 1 --seconds 15")["verdict"]["checked"];
     assert!(
