@@ -16,6 +16,7 @@ use crate::world::World;
 scripts![
     credit_answered_by_a_lost_leader_is_read,
     credit_answered_by_a_lost_leader_is_spent,
+    credit_is_answered_after_commits_have_stalled,
     deposed_leader_hears_the_end_of_a_later_debit,
     deposed_leader_hears_the_end_of_a_debit_that_it_logged,
     statement_follows_a_debit_whose_ending_a_lost_leader_held,
@@ -66,6 +67,33 @@ fn credit_answered_by_a_lost_leader_is_spent(world: &mut World) {
     let all = world.clients.workload.spend_probe_account(P0, P0, balance.0 as u64 + credit.amount.get());
     world.call(A2.id(), Caller::Operator, Call::Transfer(all));
     world.wait(50..=100);
+    world.resume();
+}
+
+/// a1 hears no acknowledgement for long enough to age the expected accounts several times. Whatever it logs in
+/// that time commits under its successor, ahead of the credit.
+fn credit_is_answered_after_commits_have_stalled(world: &mut World) {
+    world.level_out();
+    let votes = |packet: &Envelope| delivery(packet, P1, P0);
+    let acknowledgements =
+        |packet: &Envelope| packet.goes(ALL, A1) && packet.kind() == Some(PacketKind::Acknowledgement);
+    world.hold(votes);
+    let transfer = world.clients.workload.probe_transfer_between(P1, P0);
+    let call = world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+    world.reach("the credit is expected", |world| {
+        world.audit.truth(P0).ledger.expected().lists(transfer.credit)
+    });
+    world.hold(move |packet| votes(packet) || acknowledgements(packet));
+    world.run(4 * world.setup.tuning.expect_for);
+    world.hold(move |packet| votes(packet) || acknowledgements(packet) || append(packet, A1, ALL));
+    world.release(votes);
+    world.reach("a1 answers", |world| world.is_answered(call));
+    world.kill(A1);
+    world.reach("another leads", |world| world.leader(P0).is_some());
+    world.wait(20..=30);
+    world.require("the credit is not in the log", world.audit.truth(P0).ruling(transfer.id).is_none());
+    world.read(A2);
+    world.wait(50..=60);
     world.resume();
 }
 

@@ -1,6 +1,6 @@
 //! A member says something and then no longer has it: after a crash, on a bad disk, or through a fetch.
 //!
-//! Each script is the reason for one rule, and `crates/plants` checks that it fails without that rule.
+//! Each script is aimed at one rule. `crates/plants/plants.toml` lists the bugs that they are known to catch.
 
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ scripts![
     witness_crashes_before_its_vote_is_synced,
     witness_crashes_before_its_grant_is_synced,
     checkpoint_arrives_after_the_log_has_passed_it,
+    old_leader_crashes_between_a_fetch_and_clearing_its_log,
     spare_has_an_entry_that_a_live_voter_lacks,
     voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach,
     voter_hears_the_marker_of_its_earlier_boot,
@@ -128,6 +129,33 @@ fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
 fn end_b1s_fetch_in(world: &mut World, span: Duration) {
     let ends = world.now + span;
     world.machine_mut(B1.id()).disk.end_fetch_at(ends);
+}
+
+/// a1 logs many entries that nobody else gets, and later copies a checkpoint of the history that replaced them.
+/// When it starts again, its disk has that checkpoint and, after it, the rest of its own entries.
+fn old_leader_crashes_between_a_fetch_and_clearing_its_log(world: &mut World) {
+    world.level_out();
+    let shared = world.member(A1).last.index;
+    world.hold(|packet| packet.partition() == Some(P0) && (packet.goes(A1, ALL) || packet.goes(ALL, A1)));
+    while world.member(A1).last.index < shared + 200 {
+        world.pay(A1);
+        world.wait(1..=2);
+    }
+    world.kill(A1);
+    let checkpoint_of = |world: &World, node: Nodes| world.disk(node).checkpoint_index(group(P0));
+    while (world.holders(P0) - A1).iter().any(|node| checkpoint_of(world, node.into()) <= shared + 1) {
+        world.pay_until_settled(B1);
+    }
+    // A start drops the log before the checkpoint, so no log reaches back to where a1's parts from it.
+    world.restart(ALL);
+    world.mend();
+    world.reach("a1 has copied a checkpoint", |world| checkpoint_of(world, A1) > shared);
+    world.kill(A1);
+    let after = checkpoint_of(world, A1) + 1;
+    let [own, committed] = [world.disk(A1).entry(group(P0), after), world.audit.truth(P0).entry(after)];
+    world.require("a1 has an entry of its own after the checkpoint", own.is_some() && own != committed);
+    world.start(A1);
+    world.resume();
 }
 
 /// The voters are a1, a2 and the witness. a3 returns and has an entry that a2 lacks, and then a1 dies.

@@ -1,10 +1,12 @@
-//! Races with a grant that the witness has issued and then forgotten, and that turns up later.
+//! Races with a grant that the witness has issued and then forgotten, and that turns up later, and with its release.
 
 use ledger::PartitionId;
 use replication::Site;
 
+use super::degraded::cut_off_site_b;
 use super::scripts;
-use super::stage::raft;
+use super::stage::{P0, P1, P2, append, raft};
+use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::network::Envelope;
 use crate::nodes::*;
@@ -14,6 +16,7 @@ scripts![
     commit_on_a_forgotten_grant,
     shrink_on_a_forgotten_grant,
     forgotten_grant_returns,
+    grant_is_held_until_its_closing_reaches_the_other_site,
     forgotten_grant_returns_while_the_witness_is_down
 ];
 
@@ -110,4 +113,21 @@ fn forgotten_grant_returns_while_the_witness_is_down(world: &mut World) {
     world.reach("A hears of it too", |world| world.grant(A1).holder() == Some(Site::B));
     world.start(W);
     world.expect_service();
+}
+
+/// Site B votes again, but gets no more of partition 0's log. That partition commits with the witness until it logs
+/// the closing of the epoch, so B lacks committed entries. A release would let B take over without them.
+fn grant_is_held_until_its_closing_reaches_the_other_site(world: &mut World) {
+    cut_off_site_b(world);
+    world.mend();
+    world.reach("site B begins to vote again", |world| world.member(A1).joint);
+    world.hold(|packet| append(packet, ALL, B) && packet.partition() == Some(P0));
+    world.reach("the other partitions have closed the epoch", |world| {
+        [P1, P2].into_iter().all(|it| world.replica(A1.id(), it).is_some_and(|replica| replica.closed == 1))
+    });
+    world.wait(100..=150);
+    let (committed, in_b) = (world.member(A1).committed, world.member(B1).last.index);
+    world.require("site B lacks a committed entry", in_b < committed);
+    check!(world.holder() == Some(Site::A), "the grant is released, and site B lacks entry {committed}");
+    world.resume();
 }
