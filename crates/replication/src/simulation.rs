@@ -76,6 +76,15 @@ impl Packet {
         self.grant
     }
 
+    /// The sender's boot, and the receiver's as the sender knows it.
+    pub fn boots(&self) -> [u64; 2] {
+        [self.from_boot, self.to_boot]
+    }
+
+    pub fn since(&self) -> u64 {
+        self.since
+    }
+
     pub fn version(&self) -> u64 {
         self.version
     }

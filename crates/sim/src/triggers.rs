@@ -68,12 +68,21 @@ enum Strike {
     Rival,
 }
 
-/// Packets that are held back in one direction. Unless pings are among them, no failure is detected.
+/// Packets that are held back in one direction.
 #[derive(Clone, Copy, Debug)]
 struct Hold {
     from: Nodes,
     to: Nodes,
-    pings: bool,
+    traffic: Traffic,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Traffic {
+    All,
+    /// No failure is detected.
+    AllButPings,
+    /// For a while the receiver goes on working, with old news of everyone.
+    Pings,
 }
 
 impl World<'_> {
@@ -190,7 +199,9 @@ impl World<'_> {
         let victim = self.dice.pick(&[node, node, peer, leader]);
         let (one, span) = (Nodes::from(victim), self.dice.millis(5..=150));
         let some = Nodes(self.dice.nonce());
-        let (others, pings) = (self.dice.pick(&[ALL, some]) & self.setup.nodes, self.dice.percent(25));
+        let others = self.dice.pick(&[ALL, some]) & self.setup.nodes;
+        let traffic =
+            self.dice.weighted(&[(1, Traffic::All), (2, Traffic::AllButPings), (1, Traffic::Pings)]);
         match strike {
             Strike::Restart => self.restart(one),
             Strike::BadDisk => self.restart_on_any_disk(one),
@@ -198,11 +209,11 @@ impl World<'_> {
             Strike::HangDisk => self.hang_disk(victim, span),
             Strike::Pause => self.pause(one, span),
             Strike::HoldOutgoing => {
-                holds.push(Hold { from: one, to: others, pings });
+                holds.push(Hold { from: one, to: others, traffic });
                 self.hold_only(holds);
             }
             Strike::HoldIncoming => {
-                holds.push(Hold { from: others, to: one, pings });
+                holds.push(Hold { from: others, to: one, traffic });
                 self.hold_only(holds);
             }
             Strike::Rival => {
@@ -218,7 +229,11 @@ impl World<'_> {
         let holds = holds.to_vec();
         let is_held = move |packet: &Envelope| {
             let is_ping = packet.kind() == Some(PacketKind::Ping);
-            holds.iter().any(|hold| packet.goes(hold.from, hold.to) && (hold.pings || !is_ping))
+            holds.iter().filter(|hold| packet.goes(hold.from, hold.to)).any(|hold| match hold.traffic {
+                Traffic::All => true,
+                Traffic::AllButPings => !is_ping,
+                Traffic::Pings => is_ping,
+            })
         };
         self.hold(is_held.clone());
         self.network.hold_in_flight(&is_held);

@@ -12,6 +12,7 @@ use replication::simulation::{Assertion, Inspection, stored_ballot};
 use replication::{NodeId, Position};
 
 use super::logs::{group, voters};
+use super::quorums::Quorums;
 use crate::network::Envelope;
 use crate::nodes::{A, B, DATA, Nodes, W, name};
 use crate::trace::say;
@@ -24,6 +25,7 @@ pub struct Invariants {
     acknowledged: BTreeMap<(PartitionId, u64, NodeId), u64>,
     /// By partition, the leader's term and index: the position that the witness was told of.
     recorded: BTreeMap<(PartitionId, u64, u64), Position>,
+    quorums: Quorums,
     /// When a member last confirmed a round of reads.
     confirmed_at: BTreeMap<PartitionId, Time>,
 }
@@ -87,6 +89,13 @@ impl World<'_> {
             !after.admitted || after.term > term || after.last.index >= index,
             "p{p}: {who} has dropped entry {index}, which it acknowledged in this term"
         );
+        let is_steady =
+            |it: &Inspection| it.leads && !it.joint && (it.term, &it.voters) == (after.term, &after.voters);
+        if after.known_committed > before.known_committed && is_steady(before) && is_steady(after) {
+            let is_supported = self.audit.invariants.quorums.supports_commit(node, partition, after);
+            let index = after.known_committed;
+            invariant!(self, is_supported, "p{p}: {who} commits entry {index} without a consistent majority");
+        }
         // A new leader would serve an account that is not listed, although its balance lacks the credit.
         let unlisted = self.audit.truth(partition).unlisted_foretold_credit();
         invariant!(
@@ -101,6 +110,7 @@ impl World<'_> {
         let (&Envelope { from, to, .. }, Message::Replication(packet)) = (envelope, &envelope.message) else {
             return;
         };
+        self.audit.invariants.quorums.note_sent(from, packet);
         if W.has(from) {
             let (told, stored) = (packet.grant(), self.machine(from).disk.contents.grant());
             invariant!(

@@ -4,7 +4,8 @@
 //! holds each acknowledgement against the disks (P1). `books` audits the archives at the end,
 //! `office` the cut-offs and the audit log, `cuts` what a backup would hold, and `inspections` what
 //! `meridian verify` would find.
-//! `invariants` checks the rules behind the promises, such as that a vote is on disk before it is sent.
+//! `invariants` checks the rules behind the promises, such as that a vote is on disk before it is sent,
+//! and `quorums` helps it to judge commits amid restarts.
 //! What clients can see for themselves (P2 to P6) is judged by the `history` crate.
 
 mod books;
@@ -14,6 +15,7 @@ mod inspections;
 mod invariants;
 mod logs;
 mod office;
+mod quorums;
 mod truth;
 
 use std::collections::BTreeMap;
