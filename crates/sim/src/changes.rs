@@ -6,6 +6,7 @@ use replication::{Address, Change, ChangeRefused, Location, NodeId, Topology};
 
 use crate::audit::View;
 use crate::failure::check;
+use crate::faults::BadDisk;
 use crate::ghost::Ghost;
 use crate::machine::Machine;
 use crate::nodes::{self, A, ALL, B, Nodes, name};
@@ -35,7 +36,7 @@ impl World<'_> {
     pub fn ask(&mut self, nodes: Nodes, change: &Change) -> Result<(), ChangeRefused> {
         say!(self, Story, "an operator ASKS {} for {change:?}", nodes & self.running());
         let now = self.now;
-        for node in (nodes & self.running()).iter() {
+        for node in ((nodes & self.running()) - self.strangers()).iter() {
             let process = self.machine_mut(node).process.as_mut().expect("it runs");
             process.turn_at = now;
             process.node.replicator_mut().change_machines(change)?;
@@ -49,7 +50,7 @@ impl World<'_> {
         let is_steady =
             self.setup.nodes.iter().all(|it| self.topology.machine(it).is_some_and(|it| !it.leaving));
         match self.dice.within(0..3) {
-            _ if one.is_empty() => {}
+            _ if one.is_empty() || !self.ledgers.machines_may_change() => {}
             0 => self.replace_if_survivable(one),
             1 if is_steady => self.addition().into_iter().for_each(|addition| _ = self.ask(ALL, &addition)),
             _ => _ = self.ask(ALL, &self.removal_of(one)),
@@ -64,7 +65,8 @@ impl World<'_> {
             _ => self.cut(node, self.leader(ledger::PartitionId(0)).into_iter().collect()),
         }
         self.wait(150..=400);
-        if self.may_lose_disk(node) && !(node & self.setup.nodes).is_empty() {
+        let has_no_data = self.strangers().has(node.id()) && !self.is_of_active(node.id());
+        if (has_no_data || self.may_lose_disk(node)) && !(node & self.setup.nodes).is_empty() {
             let replacement = self.replacement_of(node);
             if self.ask(ALL, &replacement).is_ok() {
                 self.doomed = self.doomed | node;
@@ -98,7 +100,7 @@ impl World<'_> {
         say!(self, Story, "the topology is at version {}", topology.version());
         let moved = topology.groups().any(|group| before.replicas(group) != topology.replicas(group));
         self.trace.tally.note_if(moved, Seen::ReplicaMoved);
-        for node in self.setup.room.iter() {
+        for node in self.setup.room.those(|_| self.ledgers.machines_may_change()).iter() {
             let [was, is] = [&before, &*topology].map(|it| it.machine(node).map(|machine| machine.since));
             if was != is {
                 self.swap_machine(node, was.is_some(), is.is_some());
@@ -109,6 +111,11 @@ impl World<'_> {
     /// The one that goes is not switched off: it haunts whom it can still reach.
     fn swap_machine(&mut self, node: NodeId, goes: bool, comes: bool) {
         let (one, blank) = (Nodes::from(node), Machine::new(node, &self.setup, self.topology.clone(), false));
+        let blank = Machine { ledger: self.ledgers.current, ..blank };
+        if self.strangers().has(node) {
+            self.spoil_disk(node, BadDisk::Empty);
+            self.machine_mut(node).ledger = self.ledgers.current;
+        }
         let seen = match (goes, comes) {
             (true, true) => Seen::MachineReplaced,
             (true, false) => Seen::MachineRemoved,

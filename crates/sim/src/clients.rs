@@ -8,10 +8,12 @@ use ledger::{DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
 use node::{CallId, Input, Time};
 use replication::NodeId;
 use service::{Call, Caller, Reply, RetryReason};
+use uuid::Uuid;
 
 use crate::dice::{Dice, ms};
 use crate::failure::check;
 use crate::nodes::{self, A, DATA, name};
+use crate::recovery::FIRST_LEDGER;
 use crate::setup::Setup;
 use crate::tally::Seen;
 use crate::trace::say;
@@ -23,7 +25,9 @@ const ERRANDS_MAX: usize = 24;
 
 pub struct Clients {
     pub workload: Workload,
-    /// A call's ID is its place here.
+    /// The newest ledger that has answered them.
+    pub ledger: Uuid,
+    /// The active ledger's history. A call's ID is its place here.
     pub calls: Vec<Sent>,
     /// When the link between the sites was cut and healed.
     pub cuts: Vec<(Time, history::Fault)>,
@@ -33,6 +37,7 @@ pub struct Clients {
     due: Time,
 }
 
+#[derive(Clone)]
 pub struct Sent {
     pub node: NodeId,
     pub caller: Caller,
@@ -54,6 +59,7 @@ impl Clients {
     pub fn new(setup: &Setup, dice: &mut Dice) -> Self {
         Self {
             workload: Workload::new(setup.placement, dice),
+            ledger: FIRST_LEDGER,
             calls: Vec::new(),
             cuts: Vec::new(),
             next_request: Time::MAX,
@@ -138,8 +144,11 @@ impl World<'_> {
         self.clients.next_request = Time::MAX;
     }
 
-    /// Sends one call once.
+    /// Sends one call once. It goes into the history of the node's own ledger.
     pub fn call(&mut self, node: NodeId, caller: Caller, call: Call) -> CallId {
+        if !self.is_of_active(node) {
+            return self.within(self.ledger_of(node), |world| world.call(node, caller, call));
+        }
         let id = CallId(self.clients.calls.len() as u64);
         say!(self, Calls, "call {} to {}: {caller:?} {call:?}", id.0, name(node));
         self.clients.calls.push(Sent { node, caller, call: call.clone(), at: self.now, reply: None });
@@ -218,7 +227,10 @@ impl World<'_> {
         }
         seen(&reply).for_each(|seen| self.trace.tally.note(seen));
         let same = |errand: &Errand| errand.caller == caller && errand.call == call;
-        if let Reply::Retry(_) = reply {
+        let is_stranger = self.ledgers.active != self.ledgers.current;
+        let is_new = matches!(reply, Reply::Decided { replayed: false, .. });
+        self.trace.tally.note_if(is_stranger && is_new, Seen::StrangerDecided);
+        if !self.clients_accept_ledger() || matches!(reply, Reply::Retry(_)) {
             let soon = self.now + self.dice.millis(10..=150);
             self.clients.errands.iter_mut().filter(|it| same(it)).for_each(|it| it.next_try = soon);
         } else {

@@ -35,6 +35,7 @@ impl World<'_> {
 
     pub fn end(&mut self) {
         self.heal();
+        self.put_recoveries_right();
         self.await_that("the cluster is back to normal", Self::is_normal);
         self.await_that("the leaders are spread out", Self::leaders_are_spread);
         self.stop_load();
@@ -60,10 +61,8 @@ impl World<'_> {
         self.audit_office();
         self.audit_cuts();
         let verdict = self.clients.verdict(&self.readers.history);
-        check!(
-            verdict.violations() == 0 || self.audit.gave_up_commits,
-            "the history breaks a promise\n{verdict}"
-        );
+        check!(verdict.violations() == 0, "the history breaks a promise\n{verdict}");
+        self.audit_earlier_histories();
     }
 
     pub fn await_that(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
@@ -153,7 +152,7 @@ impl World<'_> {
 
     fn resolve_transfers(&mut self) {
         let mut open: BTreeSet<Transfer> = self.clients.workload.transfers().collect();
-        for (transfer, reply) in self.clients.transfers().filter(|_| !self.audit.gave_up_commits) {
+        for (transfer, reply) in self.clients.transfers() {
             if reply.is_some_and(|reply| *reply != Reply::Forbidden) {
                 open.remove(&transfer);
             }

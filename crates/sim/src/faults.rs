@@ -48,13 +48,17 @@ impl World<'_> {
                 .note_if(machine.disk.any(|task| matches!(task, Task::Fetch { .. })), Seen::CrashDuringFetch);
             machine.process = None;
             machine.disk.crash(&mut self.dice);
-            self.take_view(node);
+            self.within(self.ledger_of(node), |world| {
+                world.take_view(node);
+                world.audit_old_ledger();
+            });
         }
     }
 
-    /// Starts those of the nodes that are down, from their disks.
+    /// Starts those of the nodes that are down, from their disks, unless the store refuses the folder.
     pub fn start(&mut self, nodes: Nodes) {
-        let nodes = (nodes & self.setup.nodes) - self.running();
+        let nodes =
+            ((nodes & self.setup.nodes) - self.running()).those(|node| self.machine(node).can_start());
         if !nodes.is_empty() {
             say!(self, Story, "START {nodes}");
         }
@@ -64,9 +68,11 @@ impl World<'_> {
     pub fn boot(&mut self, id: NodeId) {
         let (now, boot, reading) = (self.now, self.dice.nonce(), self.dice.up_to(ms(5000)));
         let (stored, topology) = (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
-        let node = Node::start(self.setup.config(id), topology, boot, stored, reading);
+        let node =
+            Node::start(self.setup.config(id, self.machine(id).ledger), topology, boot, stored, reading);
         let machine = self.machine_mut(id);
         (machine.process, machine.clock) = (Some(Process::new(node, now)), Clock::new(now, reading));
+        machine.disk.contents.label.ledger = Some(machine.ledger);
         machine.give(Input::Orders(machine.orders.clone()), now);
     }
 

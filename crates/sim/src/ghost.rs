@@ -51,7 +51,7 @@ impl World<'_> {
         let node = ghost.machine.id;
         say!(self, Story, "the old {} HAUNTS {}", name(node), friends & self.setup.nodes);
         self.as_ghost(|world| {
-            if world.node(node).is_none() {
+            if world.node(node).is_none() && world.machine(node).can_start() {
                 world.boot(node);
             }
         });
@@ -64,22 +64,25 @@ impl World<'_> {
         }
     }
 
-    /// Every disk that has served as this node's and still counts.
+    /// Every disk that has served as this node's in the active ledger, and still counts.
     pub fn disks_of(&self, node: NodeId) -> impl Iterator<Item = &Contents> {
         let ghost = self.ghost.iter().map(|ghost| &ghost.machine).filter(move |machine| machine.id == node);
-        ghost.chain([self.machine(node)]).flat_map(Machine::disks)
+        let disks = ghost.chain([self.machine(node)]).flat_map(Machine::disks);
+        disks.filter(|disk| disk.label.ledger == Some(self.ledgers.active))
     }
 
     pub fn ghost_acts(&mut self) {
         let Some(ghost) = &mut self.ghost else { return };
         let (node, now) = (ghost.machine.id, self.now);
         match ghost.mail.pop_front_if(|(arrives, _)| *arrives <= now) {
-            Some((_, Envelope { from, to, message })) if to == node => {
+            Some((_, Envelope { from, to, message, .. })) if to == node => {
                 ghost.machine.give(Input::Message(from, message), now);
             }
-            Some((_, Envelope { from, to, message })) => {
-                self.trace.tally.note(Seen::GhostSpoke);
-                self.give(to, Input::Message(from, message));
+            Some((_, Envelope { from, to, message, .. })) => {
+                if self.is_of_active(to) {
+                    self.trace.tally.note(Seen::GhostSpoke);
+                    self.give(to, Input::Message(from, message));
+                }
             }
             None if ghost.machine.disk.due() <= now => self.as_ghost(|world| world.finish_disk_task(node)),
             None => self.as_ghost(|world| world.turn(node)),
@@ -92,6 +95,7 @@ impl World<'_> {
         let crosses = envelope.goes(A, B) || envelope.goes(B, A);
         let friend = if ghost.walks { envelope.to } else { envelope.from };
         if (ghost.walks || envelope.to == ghost.machine.id)
+            && envelope.ledger == self.ledgers.current
             && ghost.friends.has(friend)
             && !(crosses && self.network.sites_are_cut())
         {

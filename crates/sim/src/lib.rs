@@ -10,6 +10,7 @@
 //! | `machine`, `clock`, `network`, `disk` | the fakes, each as hostile as its contract allows |
 //! | `setup`, `workload`, `clients` | which cluster, and what the banks do |
 //! | `faults`, `volumes`, `schedule`, `triggers`, `scripts` | what can go wrong: at random, just after an event, or aimed at one race |
+//! | `recovery` | `meridian recover`, and the several ledgers that a run then has |
 //! | `audit`, `ending` | the checks, during a run and after it |
 //! | `run`, `soak`, `tally`, `trace` | running one seed or many, and telling of it |
 
@@ -28,6 +29,7 @@ mod network;
 mod nodes;
 mod operator;
 mod readers;
+mod recovery;
 mod run;
 mod schedule;
 mod scripts;

@@ -5,15 +5,19 @@ use std::collections::BTreeMap;
 use node::disk::Done;
 use node::{CallId, Input, Node, Time};
 use replication::{NodeId, Orders, Topology};
+use uuid::Uuid;
 
 use crate::clock::Clock;
 use crate::disk::{Contents, Disk, Task};
+use crate::recovery::{FIRST_LEDGER, Label, UpToDate};
 use crate::setup::Setup;
 
 pub struct Machine {
     pub id: NodeId,
     /// As it was when this machine came in.
     pub topology: Topology,
+    /// The ledger ID in its cluster file.
+    pub ledger: Uuid,
     pub process: Option<Process>,
     pub clock: Clock,
     pub disk: Disk,
@@ -39,15 +43,18 @@ pub struct Process {
     pub calls: BTreeMap<CallId, Time>,
     /// How many turns in a row the node has asked for at once, with nothing coming in or going out.
     pub idle_turns: u32,
+    pub up_to_date: UpToDate,
 }
 
 impl Machine {
     pub fn new(id: NodeId, setup: &Setup, topology: Topology, founding: bool) -> Self {
-        let disk = Disk::new(Contents { founding, ..Contents::default() }, setup.sync);
+        let label = Label { ledger: founding.then_some(FIRST_LEDGER), ..Label::default() };
+        let disk = Disk::new(Contents { founding, label, ..Contents::default() }, setup.sync);
         let clock = Clock::new(Time::ZERO, Time::ZERO);
         Self {
             id,
             topology,
+            ledger: FIRST_LEDGER,
             process: None,
             clock,
             volumes: vec![disk.contents.clone()],
@@ -96,6 +103,7 @@ impl Process {
             is_stopping: false,
             calls: BTreeMap::new(),
             idle_turns: 0,
+            up_to_date: UpToDate::default(),
         }
     }
 }

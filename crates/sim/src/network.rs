@@ -10,6 +10,7 @@ use node::{Message, Time};
 use replication::simulation::{Assertion, PacketKind};
 use replication::{NodeId, Packet, Site};
 use slab::Slab;
+use uuid::Uuid;
 
 use crate::dice::{Dice, ms, us};
 use crate::nodes::{self, A, B, Nodes, W};
@@ -25,6 +26,8 @@ pub struct Envelope {
     pub from: NodeId,
     pub to: NodeId,
     pub message: Message,
+    /// The sender's. A node of another ledger would have refused the connection.
+    pub ledger: Uuid,
 }
 
 impl Envelope {

@@ -18,7 +18,7 @@ use crate::world::World;
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     /// Without one, the cluster and its faults are random. Odd seeds have an operator at work,
-    /// every other pair has backups, and every third has changes of machines.
+    /// every other pair has backups, every third has changes of machines, and every fifth has recoveries.
     pub script: Option<&'static Script>,
     /// A safety rule to go without, in order to see the simulator catch that.
     pub removed: Option<Rule>,
@@ -54,14 +54,13 @@ impl Plan {
                         world.clients.workload.add_operator(&mut world.dice);
                     }
                     world.begin();
-                    random_faults(&mut world, seed % 4 >= 2, seed % 3 == 2);
+                    random_faults(&mut world, seed % 4 >= 2, seed % 3 == 2, seed % 5 == 4);
                 }
             }
             world.end();
         }));
         let simulated = world.now;
-        let breach =
-            world.audit.invariants.first_breach.map(|message| Failure { kind: Kind::Breach, message });
+        let breach = world.first_breach().map(|message| Failure { kind: Kind::Breach, message });
         let failure = match result.err().map(Failure::from_unwind) {
             Some(failure) if failure.kind != Kind::MissedAim => Some(failure),
             failure => breach.or(failure),

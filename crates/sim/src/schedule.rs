@@ -73,7 +73,8 @@ struct Aim {
 }
 
 /// With `cuts`, backups are begun among them, and with `changes`, machines are replaced, added and removed.
-pub fn random_faults(world: &mut World, cuts: bool, changes: bool) {
+/// With `recoveries`, an operator runs `meridian recover`.
+pub fn random_faults(world: &mut World, cuts: bool, changes: bool, recoveries: bool) {
     let variety = world.dice.pick(&[15, 30, 60]);
     let weigh = |kind| match kind {
         Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(1..=3), kind),
@@ -84,7 +85,11 @@ pub fn random_faults(world: &mut World, cuts: bool, changes: bool) {
     };
     let mix: Vec<_> = Move::iter().map(weigh).collect();
     let gaps: &[u64] = world.dice.pick(&[&[1, 10, 60][..], &[2, 20, 100, 500], &[5, 200, 600]]);
-    let end = world.now + world.dice.millis(1500..=4000);
+    // A recovery can state a time only once the nodes have been up to date for a while.
+    if recoveries && world.dice.percent(40) {
+        world.wait(2000..=3000);
+    }
+    let mut end = world.now + world.dice.millis(1500..=4000);
     while world.now < end {
         let (kind, aim) = (world.dice.weighted(&mix), aim(world));
         if cuts && world.dice.percent(30) {
@@ -102,6 +107,14 @@ pub fn random_faults(world: &mut World, cuts: bool, changes: bool) {
             let friends = Nodes(world.dice.nonce());
             world.haunt(friends);
         }
+        if recoveries && world.dice.percent(25) {
+            let began = world.now;
+            world.recover_at_random(&mut |world| {
+                let (kind, aim) = (world.dice.weighted(&mix), self::aim(world));
+                make(world, kind, aim);
+            });
+            end += (world.now - began) / 2;
+        }
         if !matches!(kind, Move::AwaitDelicateMoment) {
             let longest = world.dice.pick(gaps);
             world.wait(0..=longest);
@@ -115,6 +128,7 @@ pub fn random_faults(world: &mut World, cuts: bool, changes: bool) {
 /// Whatever it has been through, a cluster that calls itself normal must survive that.
 fn lose_a_site_after_healing(world: &mut World) {
     world.heal();
+    world.put_recoveries_right();
     world.await_that("the last late packet is in", |world| !world.network.has_stragglers(world.now));
     world.wait(200..=300);
     world.await_that("the cluster is back to normal", World::is_normal);

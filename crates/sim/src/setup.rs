@@ -9,6 +9,7 @@ use std::time::Duration;
 use ledger::{Partition, PartitionId, Placement};
 use node::{Bounds, Config, Tuning};
 use replication::{NodeId, Topology};
+use uuid::Uuid;
 
 use crate::dice::{Dice, ms, us};
 use crate::nodes::{self, ALL, Nodes};
@@ -68,8 +69,8 @@ impl Setup {
         Self { nodes, room, placement: placement(partitions, dice), ..self }
     }
 
-    pub fn config(&self, me: NodeId) -> Config {
-        Config { me, ledger_id: 0, placement: self.placement, tuning: self.tuning.clone() }
+    pub fn config(&self, me: NodeId, ledger: Uuid) -> Config {
+        Config { me, ledger_id: ledger.as_u128(), placement: self.placement, tuning: self.tuning.clone() }
     }
 
     pub fn empty_ledger(&self, partition: PartitionId) -> Partition {

@@ -64,7 +64,8 @@ impl World<'_> {
     /// Whether any node or disk says that this site holds the grant.
     pub fn may_hold_grant(&self, site: Site) -> bool {
         self.machines.iter().any(|machine| {
-            let mut grants = machine.disks().map(|disk| disk.grant()).chain([self.view(machine.id).grant]);
+            let disks = machine.disks().filter(|disk| disk.label.ledger == Some(self.ledgers.active));
+            let mut grants = disks.map(|disk| disk.grant()).chain([self.view(machine.id).grant]);
             grants.any(|grant| grant.holder() == Some(site))
         })
     }

@@ -54,7 +54,11 @@ impl World<'_> {
             BadDisk::Earlier(volume) => machine.volumes[volume].clone(),
         };
         contents.reopen();
-        machine.lost.push(mem::replace(&mut machine.disk.contents, contents));
+        contents.label.is_earlier_copy = matches!(bad, BadDisk::Old | BadDisk::Earlier(_));
+        self.within(self.ledger_of(node), |world| {
+            let machine = world.machine_mut(node);
+            machine.lost.push(mem::replace(&mut machine.disk.contents, contents));
+        });
         let (bad_disks, tally) = (self.bad_disks().count(), &mut self.trace.tally);
         tally.note(if W.has(node) { Seen::BadWitnessDisk } else { Seen::BadDisk });
         tally.note_if(matches!(bad, BadDisk::Damaged), Seen::DamagedCheckpoint);
@@ -118,6 +122,9 @@ impl World<'_> {
     ///
     /// This is "What nothing can survive" in `docs/failures.md`, for each partition in turn.
     pub fn may_lose_disk(&self, nodes: Nodes) -> bool {
+        if !(nodes & self.disks_to_spare()).is_empty() {
+            return false;
+        }
         let bad = self.bad_disks() | self.doomed | nodes;
         self.partitions().all(|partition| {
             // A commit may still rest on a replica that has moved away since.

@@ -19,6 +19,7 @@ use crate::machine::Machine;
 use crate::network::{Envelope, Network};
 use crate::nodes::{self, Nodes, name};
 use crate::readers::Readers;
+use crate::recovery::Ledgers;
 use crate::setup::Setup;
 use crate::tally::Seen;
 use crate::trace::{Trace, say, take_node_log};
@@ -44,6 +45,7 @@ pub struct World<'run> {
     pub readers: Readers,
     pub audit: Audit,
     pub trigger: Trigger,
+    pub ledgers: Ledgers,
     pub trace: &'run mut Trace,
     effects: Vec<Effect>,
 }
@@ -69,6 +71,7 @@ impl<'run> World<'run> {
             readers: Readers::default(),
             audit: Audit::new(&setup),
             trigger: Trigger::Idle,
+            ledgers: Ledgers::new(&setup.topology()),
             topology: setup.topology(),
             now: Time::ZERO,
             effects: Vec::new(),
@@ -87,11 +90,13 @@ impl<'run> World<'run> {
             match next {
                 Next::Packet => self.deliver(),
                 Next::Client => self.clients_act(),
-                Next::Disk(node) => self.finish_disk_task(node),
-                Next::Turn(node) => {
-                    self.turn(node);
-                    self.follow_topology(node);
-                }
+                Next::Disk(node) => self.within(self.ledger_of(node), |world| world.finish_disk_task(node)),
+                Next::Turn(node) => self.within(self.ledger_of(node), |world| {
+                    world.note_if_up_to_date(node);
+                    world.turn(node);
+                    world.follow_topology(node);
+                    world.audit_old_ledger();
+                }),
                 Next::Ghost => self.ghost_acts(),
             }
         }
@@ -144,7 +149,10 @@ impl<'run> World<'run> {
     }
 
     fn deliver(&mut self) {
-        if let Some(Envelope { from, to, message }) = self.network.arrive() {
+        if let Some(Envelope { from, to, message, ledger }) = self.network.arrive() {
+            if ledger != self.ledger_of(to) {
+                return self.trace.tally.note_if(self.node(to).is_some(), Seen::StrangerSpoke);
+            }
             say!(self, Everything, "{} hears from {}: {message:?}", name(to), name(from));
             self.give(to, Input::Message(from, message));
         }
@@ -186,7 +194,9 @@ impl<'run> World<'run> {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Reply(call, reply) => self.replied(node, call, reply),
-                Effect::Send(to, message) => self.send(Envelope { from: node, to, message }),
+                Effect::Send(to, message) => {
+                    self.send(Envelope { from: node, to, message, ledger: self.ledgers.active })
+                }
                 Effect::Disk(_) | Effect::Sample(_) if self.machine(node).disk.has_failed => {}
                 Effect::Disk(job) => self.begin_disk_job(node, job),
                 Effect::Sample(sample) => self.audit_sample(node, *sample),
@@ -283,6 +293,7 @@ impl<'run> World<'run> {
         let Machine { process, disk, .. } = self.machine(source);
         process.as_ref().is_some_and(|process| process.paused_until.max(disk.hung_until) <= self.now)
             && self.network.connects(source, to)
+            && self.is_of_active(source)
     }
 }
 

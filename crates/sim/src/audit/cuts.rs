@@ -44,7 +44,7 @@ impl World<'_> {
                 check!(is_true, "cut {number} invents {decision:?}");
             }
             let covered = cuts[..=place].iter().rfind(|earlier| Snapshot::covers(cut, earlier));
-            if let Some(earlier) = covered.filter(|_| !self.audit.gave_up_commits) {
+            if let Some(earlier) = covered {
                 let asked_at = Time::from_nanos(earlier[Register::KEEPER.index()].tag().0);
                 self.audit_acknowledged(asked_at, &decisions, ledgers[Register::KEEPER.index()].register());
                 self.trace.tally.note_if(was_busy, Seen::CutAmidTransfers);

@@ -45,6 +45,9 @@ impl World<'_> {
     /// An entry must be on three disks in both sites, or on two in a site whose grant is on the witness's.
     /// Returns whether it is the former.
     pub fn audit_durable(&self, partition: PartitionId, index: u64) -> bool {
+        if index <= self.audit.truth(partition).inherited_commits {
+            return true;
+        }
         let term = self.audit.truth(partition).entry(index).expect("it is committed").term;
         let holds = |node| self.disks_of(node).any(|disk| disk.holds(group(partition), index, term));
         let holders = (self.setup.room & DATA).those(holds);
@@ -60,10 +63,11 @@ impl World<'_> {
         in_both_sites
     }
 
-    /// An operator who declares the witness lost decides in its place, and the survivors keep the record.
+    /// A recovery without the witness makes the grant in its place, and the survivors keep the record.
     fn is_granted(&self, site: Site, holders: Nodes) -> bool {
-        let recorders = if self.audit.declared_lost.has(W.id()) { holders | W } else { W };
-        let mut records = recorders.iter().flat_map(|node| self.disks_of(node));
-        records.any(|disk| disk.grant().holder() == Some(site))
+        (holders | W).iter().any(|node| {
+            let mut grants = self.disks_of(node).map(|disk| disk.grant());
+            grants.any(|grant| grant.holder() == Some(site) && (W.has(node) || !grant.witnessed))
+        })
     }
 }

@@ -20,10 +20,6 @@ impl World<'_> {
     }
 
     pub fn audit_sample(&mut self, node: NodeId, sample: Sample) {
-        // An override gives a round's number to another instant, and a position to other records.
-        if self.audit.gave_up_commits {
-            return;
-        }
         let mut proof = Proof::of_sample(sample, || {});
         let shelf = self.machine(node).disk.contents.shelves.get(&proof.partition());
         let archive = shelf.map_or(&[][..], |shelf| shelf.archive.confirmed());

@@ -31,15 +31,12 @@ pub use self::truth::Truth;
 use crate::disk::{CheckpointFile, bytes_of};
 use crate::failure::{check, fail};
 use crate::network::Envelope;
-use crate::nodes::{Nodes, W, name};
+use crate::nodes::{W, name};
 use crate::setup::Setup;
 use crate::tally::Seen;
 use crate::world::World;
 
 pub struct Audit {
-    declared_lost: Nodes,
-    /// If so, clients were told things that are no longer true, and their history cannot be judged.
-    pub gave_up_commits: bool,
     inspections: inspections::Inspections,
     /// By version, as the first node that had it.
     pub topologies: BTreeMap<u64, Arc<Topology>>,
@@ -58,8 +55,6 @@ impl Audit {
     pub fn new(setup: &Setup) -> Self {
         Self {
             truths: setup.placement.all().map(|id| Truth::new(setup.empty_ledger(id))).collect(),
-            declared_lost: Nodes::default(),
-            gave_up_commits: false,
             inspections: Default::default(),
             topologies: BTreeMap::new(),
             sites_granted: Vec::new(),
@@ -68,6 +63,19 @@ impl Audit {
             views: setup.room.iter().map(|_| View::default()).collect(),
             images: BTreeMap::new(),
         }
+    }
+
+    /// The audit of a ledger that a recovery has founded on these logs.
+    pub fn inheriting(setup: &Setup, truths: Vec<Truth>) -> Self {
+        Self { truths, ..Self::new(setup) }
+    }
+
+    pub fn any_leader_was_elected(&self) -> bool {
+        !self.leaders.is_empty()
+    }
+
+    pub fn every_partition_has_had_a_leader(&self) -> bool {
+        self.truths.iter().all(|truth| self.leaders.keys().any(|(of, _)| *of == truth.ledger.id()))
     }
 
     pub fn truth(&self, partition: PartitionId) -> &Truth {
@@ -100,7 +108,7 @@ impl Audit {
 
 impl World<'_> {
     /// The witness learns nothing of accounts or amounts.
-    pub fn audit_message(&self, Envelope { from, to, message }: &Envelope) {
+    pub fn audit_message(&self, Envelope { from, to, message, .. }: &Envelope) {
         match message {
             Message::Replication(packet) if W.has(*to) => {
                 check!(packet.payload_bytes() == 0, "{} sent the witness a payload", name(*from));

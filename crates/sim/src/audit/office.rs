@@ -80,9 +80,7 @@ impl World<'_> {
         for entry in entries {
             let Deed::CutOff { id, cutoff } = entry.deed else { continue };
             audit_positions(register(truths).cutoff(Some(cutoff)).expect("it is kept"), &postings, truths);
-            if !self.audit.gave_up_commits {
-                self.audit_instant(Order::new(id, Action::CutOff), cutoff, &epochs);
-            }
+            self.audit_instant(Order::new(id, Action::CutOff), cutoff, &epochs);
         }
         self.trace
             .tally

@@ -22,6 +22,8 @@ pub struct Truth {
     /// How many claims and reservations have been logged.
     pub halves: u64,
     pub has_halted_an_account: bool,
+    /// The entries through this index were committed in an earlier ledger, which was held to P1 for them.
+    pub inherited_commits: u64,
     /// By the number of their cut.
     pub snapshots: BTreeMap<u64, Arc<Snapshot>>,
     /// Each entry, with the term of the replica that first called it committed.
@@ -46,6 +48,7 @@ impl Truth {
             archive,
             halves: 0,
             has_halted_an_account: false,
+            inherited_commits: 0,
             snapshots,
             entries,
             rulings,

@@ -11,10 +11,12 @@ use replication::{Applied, GroupId};
 
 use super::archive::Archive;
 use crate::failure::check;
+use crate::recovery::Label;
 
 #[derive(Clone, Default)]
 pub struct Contents {
     pub founding: bool,
+    pub label: Label,
     pub node_state: Option<Vec<u8>>,
     pub logs: BTreeMap<GroupId, Log>,
     pub shelves: BTreeMap<PartitionId, Shelf>,
@@ -73,7 +75,8 @@ impl Contents {
     pub fn archives_alone(&self) -> Self {
         let mut shelves = self.shelves.clone();
         shelves.values_mut().for_each(|shelf| shelf.checkpoint = None);
-        Self { shelves, ..Self::default() }
+        let label = Label { up_to_date_at: None, ..self.label.clone() };
+        Self { shelves, label, ..Self::default() }
     }
 
     pub fn write(&mut self, write: LogWrite) {

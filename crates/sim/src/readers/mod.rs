@@ -6,7 +6,7 @@
 
 mod statements;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use history::{Event, Found, Lookup, Page};
 use ledger::{MemberId, Movement, Record, TransferId};
@@ -27,7 +27,24 @@ pub struct Readers {
     followers: BTreeMap<MemberId, (Cursor, u32)>,
     /// By the cursor of their next page: when each statement was begun, and its postings so far.
     statements: BTreeMap<String, (Time, Vec<Movement>)>,
+    /// The cursors from before a recovery that may have lost postings. Only these may be called lost.
+    doubtful: BTreeSet<String>,
     at_rest: bool,
+}
+
+impl Readers {
+    /// The readers of a recovered ledger, in which the answers from `void_from` on may no longer be true.
+    ///
+    /// After such a loss each member reads its feed again from the beginning, and old cursors are still tried.
+    pub fn inherited(&self, void_from: Time) -> Self {
+        let (mut history, cursors) = (self.history.clone(), self.cursors.clone());
+        if void_from == Time::MAX {
+            let (followers, doubtful) = (self.followers.clone(), self.doubtful.clone());
+            return Self { history, cursors, followers, doubtful, ..Self::default() };
+        }
+        history.retain(|event| matches!(event, Event::Lookup(lookup) if lookup.answered < void_from.into()));
+        Self { history, doubtful: cursors.keys().cloned().collect(), cursors, ..Self::default() }
+    }
 }
 
 impl World<'_> {
@@ -129,7 +146,8 @@ impl World<'_> {
         match (caller.acts_for(member), read, reply) {
             (false, _, Reply::Forbidden) => {}
             (true, None, Reply::BadCursor(BadCursor::Invalid)) => self.trace.tally.note(Seen::CursorRefused),
-            (true, Some(_), Reply::BadCursor(BadCursor::Lost)) if self.audit.gave_up_commits => {}
+            (true, Some(_), Reply::BadCursor(BadCursor::Lost))
+                if self.readers.doubtful.contains(&after.0) => {}
             (true, Some((_, mut read)), Reply::Feed(page)) => {
                 check!(page.postings.len() <= limit.into(), "{query:?} got too long a page");
                 self.audit_page(member, &mut read, page);
@@ -184,8 +202,9 @@ impl World<'_> {
         self.dice.pick(&self.clients.workload.openings())
     }
 
+    /// The call may have a cursor that only the active ledger's readers know.
     fn call_anywhere(&mut self, caller: Caller, call: Call) {
-        if let Some(node) = self.any_gateway() {
+        if let Some(node) = self.any_gateway().filter(|&node| self.is_of_active(node)) {
             self.call(node, caller, call);
         }
     }

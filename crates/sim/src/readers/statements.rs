@@ -32,7 +32,6 @@ impl World<'_> {
                 let query = StatementQuery { cursor: cursor.clone(), ..*query };
                 self.call_anywhere(Caller::Operator, Call::Statement(query.into()));
             }
-            Rest::OpeningBalance(_) if self.audit.gave_up_commits => {}
             &Rest::OpeningBalance(opening) => self.audit_statement(query, begun, opening, &shown),
         }
     }

@@ -191,7 +191,7 @@ pub fn insist(world: &mut World, change: &Change) -> Result<(), ChangeRefused> {
     fail!(Stuck, "{change:?} is neither made nor refused");
 }
 
-fn replace(world: &mut World, node: Nodes) {
+pub fn replace(world: &mut World, node: Nodes) {
     world.settle();
     let replacement = world.replacement_of(node);
     let answer = insist(world, &replacement);
@@ -203,14 +203,14 @@ pub fn make(world: &mut World, change: &Change) {
     world.require(&format!("{change:?} is made: {answer:?}"), answer.is_ok());
 }
 
-fn add_a4_and_remove_a1(world: &mut World) {
+pub fn add_a4_and_remove_a1(world: &mut World) {
     for change in [world.addition().expect("there is room"), world.removal_of(A1)] {
         make(world, &change);
     }
 }
 
 /// Returns at some moment of a move.
-fn begin_moves(world: &mut World) {
+pub fn begin_moves(world: &mut World) {
     add_a4_and_remove_a1(world);
     world.reach("a replica is to move", |world| {
         world.partitions().any(|it| world.topology.moving(group(it)).is_some())
@@ -219,6 +219,6 @@ fn begin_moves(world: &mut World) {
     world.wait(0..=longest);
 }
 
-fn expect_removal(world: &mut World) {
+pub fn expect_removal(world: &mut World) {
     world.await_that("a1 is removed", |world| !world.setup.nodes.has(A1.id()) && world.is_normal());
 }

@@ -152,7 +152,7 @@ fn one_of_two_stopped_machines_is_removed(world: &mut World) {
     remove_a1_which_votes(world);
 }
 
-fn remove_a1_which_votes(world: &mut World) {
+pub fn remove_a1_which_votes(world: &mut World) {
     world.require("a1 votes", world.voters(P0).is_some_and(|voters| voters.has(A1.id())));
     add_a4(world);
     make(world, &world.removal_of(A1));
@@ -173,13 +173,13 @@ fn is(packet: &Envelope, kind: PacketKind, partition: PartitionId) -> bool {
 }
 
 /// Returns at once, before any move has begun.
-fn add_a4(world: &mut World) {
+pub fn add_a4(world: &mut World) {
     let addition = world.addition().expect("there is room");
     check!(world.ask(ALL, &addition).is_ok(), "a4 is refused");
     world.reach("a4 is added", |world| addition.is_made(&world.topology));
 }
 
-fn await_move(world: &mut World, partition: PartitionId, from: Nodes) {
+pub fn await_move(world: &mut World, partition: PartitionId, from: Nodes) {
     world.reach(&format!("p{} is to move from {from}", partition.0), |world| {
         world.topology.moving(group(partition)).is_some_and(|moving| from.has(moving.from))
     });
@@ -203,6 +203,6 @@ fn move_back(world: &mut World, partition: PartitionId, to: Nodes) {
 }
 
 /// P1 is checked as an entry commits. It must still hold once a replica has deleted its files.
-fn audit_copies(world: &World, partition: PartitionId) {
+pub fn audit_copies(world: &World, partition: PartitionId) {
     world.audit_durable(partition, world.audit.truth(partition).last_index());
 }

@@ -146,7 +146,7 @@ impl World<'_> {
         for (partition, gateway) in
             self.partitions().flat_map(|it| gateways.iter().map(move |node| (it, node)))
         {
-            if self.running().has(gateway) {
+            if self.running().has(gateway) && self.is_of_active(gateway) {
                 let workload = &mut self.clients.workload;
                 let (transfer, account) =
                     (workload.probe_transfer(partition), workload.probe_account(partition));
