@@ -89,10 +89,12 @@ impl Plan {
             voters: survivors.choose_voters(group, holder),
         };
         let topology = (&*survivors.topology, survivors.machines.clone(), 1 + version.max(roster.version));
+        let risks = [Risk::assess(&survivors, &kept), untold_risk(folders, old_ledger)];
+        let risk = risks.into_iter().flatten().min_by_key(|risk| risk.since);
         Ok(Self {
             ledger,
             old_ledger,
-            risk: Risk::assess(&survivors, &kept),
+            risk,
             survivors: folders.iter().map(|(name, folder)| (name.clone(), folder.disk.clone())).collect(),
             start: NewStart::new(grant, term, groups().zip(&kept).map(start).collect(), topology),
         })
@@ -108,6 +110,17 @@ fn ledger_to_recover(roster: &Roster, folders: &Folders) -> Result<Uuid, Refusal
         Some((name, found)) => Err(Refusal::OtherLedger { name: name.clone(), found, ledger }),
         None => Ok(ledger),
     }
+}
+
+/// The risk of the recovery that founded `ledger`, if that ledger has not served yet. The members have then never
+/// heard of it. They would be told only that the next recovery loses nothing, and would send nothing again.
+fn untold_risk(folders: &Folders, ledger: Uuid) -> Option<Risk> {
+    let plan = folders.values().filter_map(|it| it.plan.as_ref()).find(|plan| plan.ledger == ledger)?;
+    let has_had_leader = |group| {
+        let converted = folders.values().filter(|folder| folder.ledger == Some(ledger));
+        converted.filter_map(|it| it.disk.logs.get(&group)).any(|log| log.last.term > plan.start.term)
+    };
+    plan.risk.clone().filter(|_| !plan.start.topology.groups().all(has_had_leader))
 }
 
 pub(crate) struct Survivors<'a> {
