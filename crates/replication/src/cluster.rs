@@ -27,7 +27,7 @@ pub struct Cluster {
     /// On the clock that stops while this process does.
     pub now: Time,
     pub grant: Grant,
-    /// The grant that packets carry. The witness tells of none before it is on its disk.
+    /// The grant that packets carry. The witness tells of none before it is admitted and has stored it.
     pub grant_told: Grant,
     pub causes: Causes,
     pub disk: DiskHealth,
@@ -58,6 +58,7 @@ impl Cluster {
         let since = topology.machine(me).expect("a node starts as part of a topology").since;
         let topology =
             stored.filter(|it| it.version() >= topology.version()).unwrap_or_else(|| topology.into());
+        let grant_told = if topology.location(me) == Location::Witness { Grant::default() } else { grant };
         let mut peers: Vec<_> = (0..NODES_MAX).map(|_| Peer::default()).collect();
         peers[usize::from(me.0) - 1].boot = boot;
         Self {
@@ -67,7 +68,7 @@ impl Cluster {
             tuning,
             now: Time::ZERO,
             grant,
-            grant_told: grant,
+            grant_told,
             causes: Causes::default(),
             disk: DiskHealth::default(),
             orders: Orders::default(),

@@ -96,6 +96,12 @@ impl Facts {
         }
     }
 
+    /// The site that has opened this grant's epoch and not closed it. Two grants can have had that epoch.
+    pub fn opener(&self, grant: Grant) -> Option<Site> {
+        let (epoch, site, _) = self.opened?;
+        (epoch >= grant.epoch && epoch > self.closed).then_some(site)
+    }
+
     /// The index at which this grant's epoch was opened.
     pub fn opening(&self, grant: Grant) -> Option<u64> {
         let (epoch, site, index) = self.opened?;

@@ -51,6 +51,38 @@ impl Grant {
     }
 }
 
+/// A site that has opened an epoch in one group's log, and has not closed it.
+#[derive(Clone, Copy)]
+pub struct Use {
+    site: Site,
+    /// This proves that a witness acknowledged the grant. A leader opens even a forgotten one, if it hears of it.
+    votes_alone: bool,
+}
+
+/// Reads the newest log that has been reported. At an admission, that one has every committed entry.
+pub fn use_in(cluster: &Cluster, group: GroupId) -> Option<Use> {
+    let members = cluster.topology.members(group);
+    let reports = members.data().iter().filter_map(|node| cluster.report(node, group));
+    let newest = reports.max_by_key(|report| (report.durable, report.committed))?;
+    let votes_alone = |&site: &Site| members.site(site).with(members.witness).covers(newest.voters.incoming);
+    let alone = Site::BOTH.into_iter().find(votes_alone);
+    alone.or(newest.opened).map(|site| Use { site, votes_alone: alone.is_some() })
+}
+
+/// The grant that a witness must hold once it is admitted, given the greatest that it has found or heard.
+///
+/// That one may have been issued from a disk that was then out of use for a while, during which the other site
+/// got a grant and committed alone. The logs show which site that is, and it gets a new epoch above both.
+pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
+    let is_holder = |it: &Use| grant.holder() == Some(it.site);
+    match uses.max_by_key(|it| (it.votes_alone, is_holder(it))) {
+        Some(it) if !is_holder(&it) => {
+            Grant { epoch: grant.epoch + 1, released: false, site: it.site, witnessed: true, ..grant }
+        }
+        _ => grant,
+    }
+}
+
 /// The grant that the reports call for. Nobody asks for one: it is issued when it would help.
 pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
     let groups = || cluster.topology.groups();

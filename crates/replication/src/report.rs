@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::facts::Position;
+use crate::topology::Site;
 use crate::voters::{NodeSet, Voters};
 
 /// The witness fills in only `admitted`, `term` and `durable`.
@@ -33,6 +34,8 @@ pub struct Report {
 
     pub voters: Voters,
     pub possible_voters: NodeSet,
+    /// The site that has opened an epoch in its log, unless that is closed or it knows of a later grant.
+    pub opened: Option<Site>,
     /// The epoch of the newest `Close` in its log, and of the newest that is committed.
     pub closing: u64,
     pub closed: u64,

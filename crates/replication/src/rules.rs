@@ -26,6 +26,8 @@ pub enum Rule {
     BootOrder,
     /// An admitted witness answers a grant that it does not know by reissuing its own above it.
     Outbid,
+    /// As it is admitted, the witness gives the grant to the site that the logs show to be using one.
+    GrantInUse,
     /// A read waits for a quorum to confirm the leader.
     ReadQuorum,
     /// A machine that has been replaced is not heard again, and stops when it hears of that.
@@ -43,7 +45,7 @@ pub enum Rule {
 }
 
 impl Rule {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Gate,
         Self::Grant,
         Self::WitnessFilter,
@@ -54,6 +56,7 @@ impl Rule {
         Self::CompareBoots,
         Self::BootOrder,
         Self::Outbid,
+        Self::GrantInUse,
         Self::ReadQuorum,
         Self::Retire,
         Self::OneVersion,

@@ -11,7 +11,7 @@ use crate::clock::Time;
 use crate::cluster::Cluster;
 use crate::disk::{GroupWrite, StoredLog};
 use crate::facts::Position;
-use crate::grant::{self, Grant};
+use crate::grant::{self, Grant, Use};
 use crate::packet::Message;
 use crate::report::Report;
 use crate::rules::Rule;
@@ -46,6 +46,7 @@ impl Witness {
             if let Some(term) = seat.admission.review(cluster, seat.durable) {
                 seat.ballot =
                     Ballot { term: term.max(seat.ballot.term), vote: Some(cluster.me), ..seat.ballot };
+                seat.grant_use = grant::use_in(cluster, seat.group);
             }
         }
         if cluster.grant.holder().is_some() {
@@ -53,6 +54,10 @@ impl Witness {
         }
         if !self.seats.iter().all(|seat| seat.admission.is_admitted()) {
             return;
+        }
+        if self.admitted_at.is_none() && cluster.tuning.keeps(Rule::GrantInUse) {
+            cluster.grant =
+                grant::reconcile(cluster.grant, self.seats.iter().filter_map(|seat| seat.grant_use));
         }
         let admitted_for = cluster.now - *self.admitted_at.get_or_insert(cluster.now);
         if admitted_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning.detect
@@ -63,11 +68,16 @@ impl Witness {
         }
     }
 
+    /// Whether it has checked its grant against every group's log. Until then the grant may be from an old disk.
+    pub fn is_admitted(&self) -> bool {
+        self.admitted_at.is_some()
+    }
+
     /// What to hold on hearing of a greater grant, which this disk must have forgotten.
     ///
     /// Admission tells of every grant under which anything was committed. One that turns up later
-    /// was never used, and must not displace one that may have been. Nor was one whose epoch this disk has
-    /// since given to the other site, whenever it turns up.
+    /// was never used, and must not displace one that may have been. If this disk has given the same epoch to
+    /// the other site, either may be the one in use, so the disk keeps its own until `grant::reconcile` decides.
     pub fn answer_hearsay(&self, cluster: &Cluster, heard: Grant) -> Grant {
         let is_rival = heard.epoch == self.found.epoch && heard.excludes(self.found.site);
         match self.admitted_at {
@@ -90,6 +100,8 @@ pub struct Ballot {
 pub struct Seat {
     pub group: GroupId,
     pub admission: Admission,
+    /// What the group's newest log showed when this seat was admitted.
+    grant_use: Option<Use>,
     pub ballot: Ballot,
     written: Ballot,
     durable: Position,
@@ -99,7 +111,15 @@ pub struct Seat {
 impl Seat {
     fn new(group: GroupId, ballot: Ballot) -> Self {
         let (admission, promises) = (Admission::mute(group), Promises::default());
-        Self { group, admission, ballot, written: ballot, durable: ballot.position, promises }
+        Self {
+            group,
+            admission,
+            grant_use: None,
+            ballot,
+            written: ballot,
+            durable: ballot.position,
+            promises,
+        }
     }
 
     pub fn report(&self) -> Report {
@@ -136,11 +156,13 @@ impl Seat {
         }
     }
 
-    /// The site without the grant is not heard, and nor is a leader that relies on another grant.
+    /// The site without the grant is not heard. Nor is a leader that relies on another grant, or on one that
+    /// the witness has yet to tell and may still replace.
     fn listens(cluster: &Cluster, from: NodeId, message: &Message) -> bool {
         let heard = match *message {
             Message::Record { under: Some(epoch), .. } => {
-                epoch == cluster.grant.epoch && cluster.grant.holder() == cluster.site_of(from)
+                let is_told = cluster.grant == cluster.grant_told;
+                is_told && epoch == cluster.grant.epoch && cluster.grant.holder() == cluster.site_of(from)
             }
             _ => !cluster.is_excluded(from),
         };

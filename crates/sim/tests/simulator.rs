@@ -70,6 +70,7 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
         ],
         Rule::BootOrder => &["acknowledgement_of_an_old_boot_arrives_late"],
         Rule::Outbid => &["forgotten_grant_returns"],
+        Rule::GrantInUse => &["witness_gets_back_an_unheard_grant_before_the_voters_shrink"],
         Rule::Retire => &["replaced_witness_runs_on_beside_the_other_site"],
         Rule::OneVersion => &["second_change_is_asked_for_before_the_first_commits"],
         Rule::Vacate => &["replica_that_has_vacated_has_the_third_copy"],

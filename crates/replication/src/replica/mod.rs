@@ -148,6 +148,7 @@ impl Replica {
     }
 
     pub fn report(&self, cluster: &Cluster) -> Report {
+        let logged = self.logged_facts();
         Report {
             admitted: self.admission.is_admitted(),
             founded: (self.founding || self.storage.durable > Position::ORIGIN)
@@ -164,7 +165,8 @@ impl Replica {
             stranded: self.catch_up.needs.is_some(),
             voters: self.facts.voters,
             possible_voters: self.log().possible_voters(self.committed_here()),
-            closing: self.logged_facts().closed,
+            opened: logged.opener(cluster.grant),
+            closing: logged.closed,
             closed: self.facts.closed,
             vacated: self.facts.vacated,
             up: cluster.up(self.group),

@@ -80,7 +80,11 @@ impl Replicator {
     }
 
     fn announce_grant(&mut self) {
-        let grant = if self.witness.is_some() { self.writer.durable.grant } else { self.cluster.grant };
+        let grant = self.cluster.grant;
+        // Every node adopts the greatest grant that it hears, so one from an old disk would stop the real holder.
+        if self.witness.as_ref().is_some_and(|it| !it.is_admitted() || grant != self.writer.durable.grant) {
+            return;
+        }
         if std::mem::replace(&mut self.cluster.grant_told, grant) != grant {
             self.should_ping = true;
             match grant.holder() {

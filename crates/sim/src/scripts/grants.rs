@@ -2,10 +2,12 @@
 
 use ledger::PartitionId;
 use replication::Site;
+use service::{Call, Caller};
 
 use super::degraded::cut_off_site_b;
 use super::scripts;
 use super::stage::{P0, P1, P2, append, raft};
+use crate::disk::Contents;
 use crate::failure::check;
 use crate::faults::BadDisk;
 use crate::network::Envelope;
@@ -17,7 +19,13 @@ scripts![
     shrink_on_a_forgotten_grant,
     forgotten_grant_returns,
     grant_is_held_until_its_closing_reaches_the_other_site,
-    forgotten_grant_returns_while_the_witness_is_down
+    forgotten_grant_returns_while_the_witness_is_down,
+    forgotten_grant_returns_to_a_witness_with_an_empty_disk,
+    witness_gets_back_a_disk_with_an_unheard_grant_for_a,
+    witness_gets_back_a_disk_with_an_unheard_grant_for_b,
+    witness_gets_back_an_unheard_grant_before_the_voters_shrink,
+    witness_keeps_an_unheard_grant_to_itself_until_it_is_admitted,
+    witness_backs_no_grant_until_it_is_admitted_in_every_partition,
 ];
 
 /// Only b3 will take the old boot's word, since it does not meet the new one.
@@ -129,5 +137,131 @@ fn grant_is_held_until_its_closing_reaches_the_other_site(world: &mut World) {
     let (committed, in_b) = (world.member(A1).committed, world.member(B1).last.index);
     world.require("site B lacks a committed entry", in_b < committed);
     check!(world.holder() == Some(Site::A), "the grant is released, and site B lacks entry {committed}");
+    world.resume();
+}
+
+/// The witness's disk no longer says which of the two grants was its own, so only the logs do.
+fn forgotten_grant_returns_to_a_witness_with_an_empty_disk(world: &mut World) {
+    b3_brings_up_a_forgotten_grant(world, W);
+    world.mend();
+    world.reach("A hears of it too", |world| world.grant(A1).holder() == Some(Site::B));
+    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.start(W);
+    world.expect_service();
+}
+
+/// The witness decides for a site, and starts on an empty disk before anyone has heard. Returns the first disk.
+fn witness_loses_a_disk_with_an_unheard_grant(world: &mut World, site: Site) -> Contents {
+    let favoured = Nodes::of_site(site);
+    world.cut(DATA - favoured, favoured | W);
+    world.hold(hold_grants);
+    world.reach("the witness decides", |world| world.holder() == Some(site));
+    let first_disk = world.disk(W).clone();
+    world.spoil_disk(W.id(), BadDisk::Empty);
+    // A cut swallows the packets that were held.
+    world.mend();
+    world.cut(W, ALL);
+    world.wait(20..=30);
+    world.mend();
+    world.start(W);
+    world.await_that("the cluster is back to normal", World::is_normal);
+    world.require("nobody has heard of that grant", world.grant(W).epoch == 0);
+    first_disk
+}
+
+fn start_witness_on(world: &mut World, disk: Contents) {
+    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.machine_mut(W.id()).disk.contents = disk;
+    world.start(W);
+}
+
+fn witness_gets_back_a_disk_with_an_unheard_grant_for_a(world: &mut World) {
+    witness_gets_its_first_disk_back(world, Site::A);
+}
+
+fn witness_gets_back_a_disk_with_an_unheard_grant_for_b(world: &mut World) {
+    witness_gets_its_first_disk_back(world, Site::B);
+}
+
+/// Meanwhile the other site has had a grant with the same epoch, and serves alone. It must go on, whether or
+/// not the first site is back.
+fn witness_gets_its_first_disk_back(world: &mut World, unheard: Site) {
+    let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, unheard);
+    let holder = Nodes::of_site(unheard.other());
+    world.kill(DATA - holder);
+    world.expect_voters(holder);
+    start_witness_on(world, first_disk);
+    if world.dice.percent(50) {
+        world.start(ALL);
+    }
+    world.expect_service_at(holder);
+    check!(world.holder() == Some(unheard.other()), "the witness has stored {:?}", world.disk(W).grant());
+}
+
+/// A has settled a transfer that B lacks, but B still votes. A recovery would trust the witness's disk to say so.
+fn witness_gets_back_an_unheard_grant_before_the_voters_shrink(world: &mut World) {
+    let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, Site::B);
+    world.level_out();
+    world.cut(B, A | W);
+    world.hold(|packet| append(packet, A, B | W));
+    world.reach("A holds the grant", |world| world.grant(A1).holder() == Some(Site::A));
+    // A would shrink the voters if the witness answered before B is level and in contact again.
+    world.join(ALL, ALL);
+    world.wait(60..=70);
+    world.hold(|packet| append(packet, A, B));
+    world.release(|packet| packet.goes(A, W));
+    world.pay_until_settled(A1);
+    world.require("B lacks the transfer", world.member(B1).last.index < world.member(A1).committed);
+    let spans_both = |voters: Nodes| !(voters & B).is_empty();
+    world.require("B still votes", world.partitions().all(|it| world.voters(it).is_none_or(spans_both)));
+    start_witness_on(world, first_disk);
+    world.reach("the witness is admitted", |world| world.view(W.id()).members().any(|it| it.admitted));
+    world.wait(100..=110);
+    check!(world.holder() == Some(Site::A), "the witness has stored {:?}", world.disk(W).grant());
+    world.resume();
+}
+
+/// The witness reaches only a2, so it cannot be admitted. If a2 passed its grant on, site A would stop.
+fn witness_keeps_an_unheard_grant_to_itself_until_it_is_admitted(world: &mut World) {
+    let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, Site::B);
+    world.kill(B);
+    world.expect_voters(A);
+    world.cut(W, A - A2);
+    start_witness_on(world, first_disk);
+    world.expect_service_at(A);
+    world.require("the witness is not admitted", !world.view(W.id()).has_caught_up());
+    world.resume();
+}
+
+/// A has shrunk partition 0 alone when everyone hears of the forgotten grant for B, which is also on the disk
+/// that the witness gets back. Partition 0 will give the grant to A, so B must not commit alone before then.
+fn witness_backs_no_grant_until_it_is_admitted_in_every_partition(world: &mut World) {
+    world.cut(A, B | W);
+    world.hold(hold_grants);
+    world.reach("the witness decides for B", |world| world.holder() == Some(Site::B));
+    world.wait(1..=2);
+    let first_disk = world.disk(W).clone();
+    wipe_witness_unseen_by_b3(world);
+    world.cut(B, A | W);
+    world.hold(|packet| append(packet, A, W) && packet.partition() != Some(P0));
+    world.reach("partition 0 has shrunk", |world| world.voters(P0) == Some(A & world.setup.nodes));
+    world.stop_load();
+    world.kill(W);
+    world.join(ALL, ALL);
+    b3_hears_the_forgotten_grant(world);
+    world.reach("B leads partition 1", |world| world.leader(P1).is_some_and(|leader| B.has(leader)));
+
+    world.hold(|packet| packet.partition() == Some(P0));
+    world.cut(W, A3);
+    start_witness_on(world, first_disk);
+    world.reach("the witness is admitted in partition 1", |world| {
+        world.replica(W.id(), P1).is_some_and(|seat| seat.admitted)
+    });
+    world.cut(A, B);
+    let transfer = world.clients.workload.probe_transfer(P1);
+    let call = world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
+    world.settle();
+    world.require("it is not admitted in partition 0", !world.member(W).admitted);
+    check!(!world.is_answered(call), "B has settled a transfer under a grant that will be displaced");
     world.resume();
 }
