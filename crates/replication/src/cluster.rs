@@ -119,6 +119,11 @@ impl Cluster {
         self.site_of(node).is_some_and(|site| self.grant.excludes(site))
     }
 
+    /// Whether the node's own site holds the grant.
+    pub fn is_holder(&self, node: NodeId) -> bool {
+        self.site_of(node).is_some_and(|site| self.grant.holder() == Some(site))
+    }
+
     pub fn detect_failures(&mut self) {
         let stopped: NodeSet = self.topology.nodes().filter(|&it| self.duty(it) == Duty::Stopped).collect();
         let within = |wait| {

@@ -39,10 +39,14 @@ fn finish(cluster: &Cluster) -> Option<Topology> {
 }
 
 /// A voter that nobody can relieve would hold up every later move in its group, that of the failed replica too.
+/// So would a move in a site that has begun to serve alone, which keeps all its replicas until the other is back.
 /// This is safe at any step: the one that was to leave has deleted nothing.
 fn call_off(cluster: &Cluster) -> Option<Topology> {
     let is_blocked = |&group: &GroupId| {
-        cluster.topology.moving(group).is_some_and(|moving| is_needed(cluster, group, moving.from))
+        cluster
+            .topology
+            .moving(group)
+            .is_some_and(|Move { from, .. }| is_needed(cluster, group, from) || cluster.is_holder(from))
     };
     let group = cluster.topology.groups().find(is_blocked)?;
     let mut next = cluster.topology.successor();
@@ -64,10 +68,18 @@ fn dismiss(topology: &Topology) -> Option<Topology> {
     Some(next)
 }
 
-/// A site that serves alone needs its spares, and a machine copies one partition at a time.
+/// While one site serves alone, only the replicas of a dead machine that is being removed from the other site
+/// may move. That site may be unable to return until they have, and it gives up no copy that it could use.
+fn may_begin(cluster: &Cluster, from: NodeId) -> bool {
+    let is_gone = cluster.topology.machines[&from].leaving && !cluster.alive.has(from);
+    cluster.grant.holder().is_none() || is_gone && cluster.is_excluded(from)
+}
+
+/// A machine copies one partition at a time.
 fn begin(cluster: &Cluster) -> Option<Topology> {
     let topology = &cluster.topology;
-    let mut wanted = wanted(topology, cluster.alive).into_iter().filter(|_| cluster.grant.holder().is_none());
+    let mut wanted =
+        wanted(topology, cluster.alive).into_iter().filter(|&(_, from, _)| may_begin(cluster, from));
     let (group, from, to) = wanted.find(|&(group, from, to)| {
         let is_busy = |other| {
             let members = topology.members(other);
@@ -137,8 +149,10 @@ pub fn errands(cluster: &Cluster) -> Vec<String> {
     let mut lines: Vec<_> = moving
         .map(|(group, it)| format!("partition {group} to move from {} to {}", name(it.from), name(it.to)))
         .collect();
-    if topology.version > 0 && !wanted(topology, topology.nodes().collect()).is_empty() {
-        let pause = if cluster.grant.holder().is_some() { ", once both sites serve" } else { "" };
+    let wanted = wanted(topology, topology.nodes().collect());
+    if topology.version > 0 && !wanted.is_empty() {
+        let goes_on = wanted.iter().any(|&(_, from, _)| may_begin(cluster, from));
+        let pause = if goes_on { "" } else { ", once both sites serve" };
         lines.push(format!("more replicas to move{pause}"));
     }
     let leaving = topology.nodes().filter(|&node| topology.machines[&node].leaving).collect::<NodeSet>();

@@ -28,11 +28,11 @@ impl Replica {
         moving.iter().map(|moving| moving.from).collect()
     }
 
-    /// Due once the member that leaves can be a voter in nobody's eyes.
+    /// Due once the member that leaves can be a voter in nobody's eyes. A site that serves alone gives up no replica.
     pub(super) fn vacate(&self, cluster: &Cluster) -> Option<Control> {
         let moving = self.members.moving.filter(|moving| moving.begun > self.facts.vacated)?;
         let is_spare = !self.facts.possible_voters.has(moving.from) && moving.from != self.me;
-        (is_spare && cluster.grant.holder().is_none()).then_some(Control::Vacated { begun: moving.begun })
+        (is_spare && !cluster.is_holder(moving.from)).then_some(Control::Vacated { begun: moving.begun })
     }
 
     /// Whether this replica may log the next version: it knows of the last one that its log can hold.

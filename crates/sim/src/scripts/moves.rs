@@ -16,7 +16,7 @@ use crate::audit::group;
 use crate::failure::{check, fail};
 use crate::faults::FOR_EVER;
 use crate::network::Envelope;
-use crate::nodes::{A1, A2, A3, ALL, B1, B2, B3, Nodes, W};
+use crate::nodes::{A1, A2, A3, ALL, B, B1, B2, B3, Nodes, W};
 use crate::world::World;
 
 scripts![
@@ -27,6 +27,8 @@ scripts![
     question_about_a_read_from_an_earlier_stay_arrives_late,
     spare_dies_for_good_as_it_is_to_relieve_a_voter,
     one_of_two_stopped_machines_is_removed,
+    dead_machine_is_removed_while_the_other_site_serves_alone,
+    move_in_the_site_that_serves_alone_gives_way_to_a_removal,
     leader_that_announces_its_own_move_hands_over_at_the_first_try,
 ];
 
@@ -157,6 +159,35 @@ pub fn remove_a1_which_votes(world: &mut World) {
     add_a4(world);
     make(world, &world.removal_of(A1));
     world.expect("a1 is removed", |world| !world.setup.nodes.has(A1.id()));
+}
+
+fn dead_machine_is_removed_while_the_other_site_serves_alone(world: &mut World) {
+    add_a4(world);
+    world.reach("the moves have ended", |world| world.holders(P2).has(A4.id()) && world.is_normal());
+    world.kill(B);
+    remove_b1_so_that_its_site_can_return(world);
+}
+
+/// The move cannot end while site A serves alone, and a partition has only one move at a time.
+fn move_in_the_site_that_serves_alone_gives_way_to_a_removal(world: &mut World) {
+    add_a4(world);
+    await_move(world, P0, A1);
+    world.kill(B);
+    remove_b1_so_that_its_site_can_return(world);
+}
+
+/// b1 and b2 stay dead. Site B needs two replicas of each partition to vote again, so b1's must move to b4 first.
+fn remove_b1_so_that_its_site_can_return(world: &mut World) {
+    world.expect("site A votes alone", |world| {
+        world.partitions().all(|it| world.voters(it).is_some_and(|voters| (voters & B).is_empty()))
+    });
+    world.start(B3);
+    let addition = world.addition().expect("there is room");
+    make(world, &addition);
+    make(world, &world.removal_of(B1));
+    world.expect("b1 is removed", |world| !world.setup.nodes.has(B1.id()));
+    world.expect("both sites serve", |world| world.holder().is_none());
+    world.expect_service();
 }
 
 /// An heir that has not heard of the move would drop the offer, and no transfer commits until that lapses.
