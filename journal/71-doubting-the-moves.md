@@ -39,7 +39,7 @@ the lost disks in the same instant. They joined under the old declaration, and w
 
 ## Left as it is
 - **No move begins while one site serves alone.** If that is because two of a partition's replicas in the other site are dead, adding machines
-  and removing those waits for ever. Replacing them ends the wait, and the guide now says so.
+  and removing those waits for ever. Replacing them ends the wait, and the guide now says so. [90](90-while-one-site-serves-alone.md) has since closed this.
 - **An override can leave two copies,** one in each site, where P1 says three. That is its design, but only the code said so. The simulator's P1
   does not allow for it, so no run declares such a loss, and the panic above has a unit test in place of its script. [83](83-doubting-the-grant.md) narrows it.
 - **An override can give up a version of the topology,** if the witness and all who knew it are lost. The simulator avoids that case, and we have

@@ -57,4 +57,4 @@ This is from reading alone.
 - A coordinator whose removal was logged before the pledges, and commits after them, takes them with it.
 - A survivor's disk that was out of use at the declaration is not fenced, and may hold commits that were given up. The guide forbids it.
 - A survivor's disk from before the last two declarations is fenced, and must be emptied.
-- A witness that loses its disk a second time can still believe a forgotten grant. An override should end the wait.
+- A witness that loses its disk a second time can still believe a forgotten grant. [90](90-while-one-site-serves-alone.md) has since closed this.
