@@ -2,7 +2,9 @@
 
 use std::mem;
 
+use ledger::PartitionId;
 use replication::{Address, Change, ChangeRefused, Location, NodeId, Topology};
+use service::{Call, Caller, MachineChange, Reply};
 
 use crate::audit::View;
 use crate::failure::check;
@@ -13,6 +15,9 @@ use crate::nodes::{self, A, ALL, B, Nodes, name};
 use crate::tally::Seen;
 use crate::trace::say;
 use crate::world::World;
+
+/// The partition whose log decides the topology.
+const KEEPER: PartitionId = PartitionId(0);
 
 impl World<'_> {
     pub fn replacement_of(&mut self, node: Nodes) -> Change {
@@ -32,9 +37,10 @@ impl World<'_> {
         Change::Remove { name, since }
     }
 
-    /// Asks each of these nodes once.
+    /// Asks each of these nodes' replicators once, so that a script can tell one refusal from another.
     pub fn ask(&mut self, nodes: Nodes, change: &Change) -> Result<(), ChangeRefused> {
         say!(self, Story, "an operator ASKS {} for {change:?}", nodes & self.running());
+        self.changes.push(change.clone());
         let now = self.now;
         for node in ((nodes & self.running()) - self.strangers()).iter() {
             let process = self.machine_mut(node).process.as_mut().expect("it runs");
@@ -44,33 +50,118 @@ impl World<'_> {
         Ok(())
     }
 
+    /// Asks for a new change, or for an earlier one again with the arguments that it had then.
     pub fn change_at_random(&mut self, node: NodeId) {
-        let one = Nodes::from(node) & self.setup.nodes;
-        // A machine's name and site follow from its ID here, so the free IDs must not change under an addition.
-        let is_steady =
-            self.setup.nodes.iter().all(|it| self.topology.machine(it).is_some_and(|it| !it.leaving));
-        match self.dice.within(0..3) {
-            _ if one.is_empty() || !self.ledgers.machines_may_change() => {}
-            0 => self.replace_if_survivable(one),
-            1 if is_steady => self.addition().into_iter().for_each(|addition| _ = self.ask(ALL, &addition)),
-            _ => _ = self.ask(ALL, &self.removal_of(one)),
+        let one = Nodes::from(node);
+        if !self.ledgers.machines_may_change() {
+            return;
+        }
+        let change = match self.dice.within(0..4) {
+            0 => Some(self.put_out_of_contact(one)),
+            1 => self.addition(),
+            2 if !self.changes.is_empty() => {
+                self.trace.tally.note(Seen::MachineChangeRepeated);
+                Some(self.changes[self.dice.within(0..self.changes.len())].clone())
+            }
+            _ => Some(self.removal_of(one)),
+        };
+        let Some(change) = change else { return };
+        self.changes.push(change.clone());
+        // The real command goes from node to node until it has a final answer. This one may be killed sooner.
+        for _ in 0..self.dice.pick(&[1, 1, 3, 10]) {
+            let nodes = self.some_running_nodes();
+            say!(self, Story, "an operator CALLS {nodes} for {change:?}");
+            if nodes.iter().any(|node| self.call_for_change(node, &change)) {
+                return;
+            }
+            self.wait(0..=30);
         }
     }
 
-    /// The machine may be dead, or only out of the leader's sight.
-    fn replace_if_survivable(&mut self, node: Nodes) {
+    /// The machine may be dead, or only out of the leader's sight. Returns its replacement.
+    fn put_out_of_contact(&mut self, node: Nodes) -> Change {
+        let replacement = self.replacement_of(node);
         match self.dice.within(0..3) {
             0 => self.kill(node),
             1 => self.cut(node, ALL),
-            _ => self.cut(node, self.leader(ledger::PartitionId(0)).into_iter().collect()),
+            _ => self.cut(node, self.leader(KEEPER).into_iter().collect()),
         }
-        self.wait(150..=400);
-        let has_no_data = self.strangers().has(node.id()) && !self.is_of_active(node.id());
-        if (has_no_data || self.may_lose_disk(node)) && !(node & self.setup.nodes).is_empty() {
-            let replacement = self.replacement_of(node);
-            if self.ask(ALL, &replacement).is_ok() {
-                self.doomed = self.doomed | node;
+        self.wait(100..=400);
+        replacement
+    }
+
+    /// Makes the call and has the node answer it at once. Returns whether the answer is final.
+    fn call_for_change(&mut self, node: NodeId, change: &Change) -> bool {
+        if !self.ledgers.machines_may_change() || self.strangers().has(node) {
+            return false;
+        }
+        // The node first takes its other inputs, so that what it knows cannot change before the call.
+        if !self.turn_if_awake(node) || self.node(node).is_none() || !self.may_ask(node, change) {
+            return false;
+        }
+        let decides = self.replica(node, KEEPER).is_some_and(|it| it.leads);
+        let call = self.call(node, Caller::Operator, Call::ChangeMachines(Box::new(on_the_wire(change))));
+        self.turn_if_awake(node);
+        match self.clients.reply(call) {
+            Some(Reply::MachinesChanged(_)) => true,
+            Some(Reply::MachinesRefused(_)) => {
+                self.trace.tally.note(Seen::MachineChangeRefused);
+                true
             }
+            _ if decides => {
+                self.doomed = self.doomed | self.victim(change);
+                false
+            }
+            _ => false,
+        }
+    }
+
+    fn turn_if_awake(&mut self, node: NodeId) -> bool {
+        let is_awake = self.machine(node).process.as_ref().is_some_and(|it| it.paused_until <= self.now);
+        if is_awake {
+            self.turn(node);
+            self.follow_topology(node);
+        }
+        is_awake
+    }
+
+    fn may_ask(&self, asked: NodeId, change: &Change) -> bool {
+        let topology = self.replicator(asked).topology();
+        match change {
+            // A replacement gives up a disk.
+            Change::Replace { .. } => {
+                let victim = self.victim(change);
+                let has_no_data = victim.iter().all(|it| !self.is_of_active(it));
+                has_no_data || self.may_lose_disk(victim)
+            }
+            // A machine's name and site follow from its ID here, and a new machine gets the lowest free ID.
+            Change::Add { name: added, .. } => {
+                let free = self.setup.room.iter().find(|&node| topology.machine(node).is_none());
+                topology.find(added).is_some() || free.is_some_and(|node| name(node) == added)
+            }
+            Change::Remove { .. } => true,
+        }
+    }
+
+    /// The present machine that a change would replace, if any.
+    fn victim(&self, change: &Change) -> Nodes {
+        let Change::Replace { name, since, .. } = change else { return Nodes::default() };
+        self.setup.nodes.those(|node| {
+            self.topology.machine(node).is_some_and(|it| (&it.name, it.since) == (name, *since))
+        })
+    }
+
+    /// A change that is asked for again must not strike a later machine of the same name.
+    fn audit_changes(&self, next: &Topology) {
+        for node in self.setup.nodes.iter() {
+            let Some((was, is)) = self.topology.machine(node).zip(next.machine(node)) else { continue };
+            let replaces = |change| self.victim(change).has(node);
+            let is_asked_for = match (is.since != was.since, is.leaving && !was.leaving) {
+                (true, _) => self.changes.iter().any(replaces),
+                (_, true) => self.changes.contains(&self.removal_of(node.into())),
+                _ => true,
+            };
+            check!(is_asked_for, "nobody has asked to replace or remove this {}", name(node));
         }
     }
 
@@ -96,6 +187,7 @@ impl World<'_> {
         if topology.version() <= self.topology.version() {
             return;
         }
+        self.audit_changes(&topology);
         let before = mem::replace(&mut self.topology, Topology::clone(&topology));
         say!(self, Story, "the topology is at version {}", topology.version());
         let moved = topology.groups().any(|group| before.replicas(group) != topology.replicas(group));
@@ -150,5 +242,17 @@ impl World<'_> {
         };
         self.join(one, ALL - beyond);
         self.start(one);
+    }
+}
+
+fn on_the_wire(change: &Change) -> MachineChange {
+    match change.clone() {
+        Change::Replace { name, since, address: Address { api, peer } } => {
+            MachineChange::Replace { name, since, api, peer }
+        }
+        Change::Add { name, site, address: Address { api, peer } } => {
+            MachineChange::Add { name, site: site.to_string(), api, peer }
+        }
+        Change::Remove { name, since } => MachineChange::Remove { name, since },
     }
 }

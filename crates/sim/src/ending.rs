@@ -24,7 +24,7 @@ const STORM_CALLS: usize = 30;
 impl World<'_> {
     /// Founds the cluster, opens the accounts, and starts the load.
     pub fn begin(&mut self) {
-        self.start(ALL);
+        self.start_one_by_one(ALL);
         for openings in self.clients.workload.openings().chunks(OPENINGS_MAX) {
             self.clients.insist(self.now, Caller::Operator, Call::open_accounts(openings.to_vec()));
         }

@@ -21,6 +21,10 @@ use crate::world::World;
 /// Longer than any run: it lasts until `heal`.
 pub const FOR_EVER: Duration = Duration::from_secs(3600);
 
+/// A node's ticks count from its first turn after a start or a pause. That turn is put off by up to one tick,
+/// so that nodes which start or wake together still tick out of step.
+const TICK: Duration = ms(10);
+
 /// Machines.
 impl World<'_> {
     pub fn running(&self) -> Nodes {
@@ -65,13 +69,25 @@ impl World<'_> {
         nodes.iter().for_each(|node| self.boot(node));
     }
 
+    /// Starts them in a random order, and lets time pass between one and the next.
+    pub fn start_one_by_one(&mut self, nodes: Nodes) {
+        let mut waiting: Vec<_> = ((nodes & self.setup.nodes) - self.running()).iter().collect();
+        while !waiting.is_empty() {
+            let node = waiting.swap_remove(self.dice.within(0..waiting.len()));
+            self.start(node.into());
+            let gap = self.dice.up_to(self.setup.start_gap);
+            self.run(gap);
+        }
+    }
+
     pub fn boot(&mut self, id: NodeId) {
         let (now, boot, reading) = (self.now, self.dice.nonce(), self.dice.up_to(ms(5000)));
         let (stored, topology) = (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
         let node =
             Node::start(self.setup.config(id, self.machine(id).ledger), topology, boot, stored, reading);
+        let first_turn = now + self.dice.up_to(TICK);
         let machine = self.machine_mut(id);
-        (machine.process, machine.clock) = (Some(Process::new(node, now)), Clock::new(now, reading));
+        (machine.process, machine.clock) = (Some(Process::new(node, first_turn)), Clock::new(now, reading));
         machine.disk.contents.label.ledger = Some(machine.ledger);
         machine.give(Input::Orders(machine.orders.clone()), now);
     }
@@ -83,8 +99,8 @@ impl World<'_> {
 
     pub fn pause(&mut self, nodes: Nodes, span: Duration) {
         say!(self, Story, "PAUSE {nodes} for {span:?}");
-        let until = self.now + span;
         for node in (nodes & self.setup.nodes).iter() {
+            let until = self.now + span + self.dice.up_to(TICK);
             self.machine_mut(node).process.iter_mut().for_each(|process| process.paused_until = until);
         }
     }
@@ -133,7 +149,8 @@ impl World<'_> {
             (disk.sync, disk.hung_until, disk.unreadable_percent) = (self.setup.sync, self.now, 0);
             machine.clock.set_rate(self.now, 100);
             if let Some(process) = &mut machine.process {
-                (process.paused_until, process.turn_at) = (self.now, self.now);
+                process.paused_until = process.paused_until.min(self.now + self.dice.up_to(TICK));
+                process.turn_at = self.now;
             }
         }
     }

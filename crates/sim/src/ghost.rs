@@ -18,6 +18,7 @@ use crate::network::Envelope;
 use crate::nodes::{A, B, Nodes, name};
 use crate::tally::Seen;
 use crate::trace::say;
+use crate::volumes::BadDisk;
 use crate::world::World;
 
 const DELAY: Duration = ms(1);
@@ -57,10 +58,21 @@ impl World<'_> {
         });
     }
 
+    /// Kills the ghost, and gives it an empty disk or any that it has had.
+    pub fn swap_ghosts_disk(&mut self) {
+        let Some(Ghost { machine, .. }) = &self.ghost else { return };
+        let (node, any) = (machine.id, BadDisk::Earlier(self.dice.within(0..machine.volumes.len())));
+        let bad = self.dice.pick(&[BadDisk::Empty, any]);
+        say!(self, Story, "the next disk to be swapped is that of the old {}", name(node));
+        self.as_ghost(|world| world.spoil_disk(node, bad));
+    }
+
     pub fn lay_ghost(&mut self) {
         if let Some(Ghost { machine, .. }) = self.ghost.take() {
             let lost = &mut self.machine_mut(machine.id).lost;
-            lost.extend((!lost.is_empty()).then_some(machine.disk.contents));
+            if !lost.is_empty() {
+                lost.extend(machine.disks().cloned());
+            }
         }
     }
 

@@ -93,13 +93,13 @@ impl Machine {
 }
 
 impl Process {
-    pub fn new(node: Node, now: Time) -> Self {
+    pub fn new(node: Node, first_turn: Time) -> Self {
         Self {
             node,
             inbox: Vec::new(),
             replays: Vec::new(),
-            turn_at: now,
-            paused_until: now,
+            turn_at: first_turn,
+            paused_until: first_turn,
             is_stopping: false,
             calls: BTreeMap::new(),
             idle_turns: 0,

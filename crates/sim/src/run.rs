@@ -17,8 +17,7 @@ use crate::world::World;
 /// All that decides a run, but for its seed.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
-    /// Without one, the cluster and its faults are random. Odd seeds have an operator at work,
-    /// every other pair has backups, every third has changes of machines, and every fifth has recoveries.
+    /// Without one, the cluster and its faults are random, and every fifth seed has recoveries.
     pub script: Option<&'static Script>,
     /// A safety rule to go without, in order to see the simulator catch that.
     pub removed: Option<Rule>,
@@ -50,11 +49,11 @@ impl Plan {
             match self.script {
                 Some(script) => script.play(&mut world),
                 None => {
-                    if seed % 2 == 1 {
+                    if world.dice.percent(50) {
                         world.clients.workload.add_operator(&mut world.dice);
                     }
                     world.begin();
-                    random_faults(&mut world, seed % 4 >= 2, seed % 3 == 2, seed % 5 == 4);
+                    random_faults(&mut world, seed % 5 == 4);
                 }
             }
             world.end();

@@ -30,6 +30,9 @@ enum Move {
     Drain,
     Evict,
     UndoOrders,
+    ChangeMachines,
+    BeginBackup,
+    Inspect,
     BadDisk,
     BadWitnessDisk,
     BadDisks,
@@ -72,14 +75,15 @@ struct Aim {
     span: Duration,
 }
 
-/// With `cuts`, backups are begun among them, and with `changes`, machines are replaced, added and removed.
-/// With `recoveries`, an operator runs `meridian recover`.
-pub fn random_faults(world: &mut World, cuts: bool, changes: bool, recoveries: bool) {
+/// With `recoveries`, an operator runs `meridian recover` among them.
+pub fn random_faults(world: &mut World, recoveries: bool) {
     let variety = world.dice.pick(&[15, 30, 60]);
     let weigh = |kind| match kind {
         Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(1..=3), kind),
         Move::BackUp | Move::AwaitDelicateMoment => (world.dice.within(1..=2), kind),
         Move::StrikeAfterEvents => (world.dice.pick(&[0, 0, 4, 30]), kind),
+        // These take several steps to get anywhere, so a run that has them has many.
+        Move::ChangeMachines | Move::BeginBackup | Move::Inspect => (world.dice.pick(&[0, 0, 2, 10]), kind),
         _ if world.dice.percent(variety) => (world.dice.pick(&[1, 2, 6]), kind),
         _ => (0, kind),
     };
@@ -92,19 +96,16 @@ pub fn random_faults(world: &mut World, cuts: bool, changes: bool, recoveries: b
     let mut end = world.now + world.dice.millis(1500..=4000);
     while world.now < end {
         let (kind, aim) = (world.dice.weighted(&mix), aim(world));
-        if cuts && world.dice.percent(30) {
-            world.ask_for_cut();
-        }
         let node = aim.other;
         if world.dice.percent(30) {
             world.snapshot_disk(node);
         }
         make(world, kind, aim);
-        if changes && world.dice.percent(20) {
-            world.change_at_random(node);
-        }
-        if changes && world.dice.percent(10) {
+        if world.ghost.is_some() && world.dice.percent(15) {
             let friends = Nodes(world.dice.nonce());
+            if world.dice.percent(30) {
+                world.swap_ghosts_disk();
+            }
             world.haunt(friends);
         }
         if recoveries && world.dice.percent(25) {
@@ -169,6 +170,9 @@ fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span 
         Move::Drain => order(world, some, None),
         Move::Evict => order(world, other.into(), Some(if site == A { Site::A } else { Site::B })),
         Move::UndoOrders => order(world, Nodes::default(), None),
+        Move::ChangeMachines => world.change_at_random(other),
+        Move::BeginBackup => world.ask_for_cut(),
+        Move::Inspect => world.ask_for_inspection(),
         Move::BadDisk => world.restart_on_any_disk(one),
         Move::BadWitnessDisk => world.restart_on_any_disk(W),
         Move::BadDisks => {
@@ -208,6 +212,7 @@ fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span 
         Move::RetryStorm => world.retry_storm(40),
         Move::AwaitDelicateMoment => _ = world.run_until(span, is_delicate),
         Move::StrikeAfterEvents => world.strike_after_events(),
+        Move::StartAll if world.dice.percent(50) => world.start_one_by_one(ALL),
         Move::StartAll => world.start(ALL),
         Move::Mend => world.mend(),
         Move::Heal => world.heal(),

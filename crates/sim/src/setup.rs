@@ -29,6 +29,8 @@ pub struct Setup {
     pub reaction: Duration,
     /// The mean time between two new requests.
     pub request_gap: Duration,
+    /// The longest time between two starts, when nodes are started one by one.
+    pub start_gap: Duration,
 }
 
 impl Setup {
@@ -45,6 +47,7 @@ impl Setup {
             sync: us(500),
             reaction: us(50),
             request_gap: ms(20),
+            start_gap: ms(10),
         }
     }
 
@@ -59,6 +62,7 @@ impl Setup {
             sync: dice.pick(&[us(100), us(500), ms(2)]),
             reaction: dice.pick(&[us(20), us(200), us(500)]),
             request_gap: dice.weighted(&[(1, ms(3)), (3, ms(10)), (4, ms(30))]),
+            start_gap: dice.pick(&[ms(2), ms(20), ms(150)]),
         }
     }
 

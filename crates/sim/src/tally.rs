@@ -75,6 +75,8 @@ pub enum Seen {
     DamagedCheckpoint,
     EarlierVolume,
     VolumeMountedAgain,
+    MachineChangeRefused,
+    MachineChangeRepeated,
     MachineReplaced,
     MachineAdded,
     MachineRemoved,

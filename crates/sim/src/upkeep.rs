@@ -1,4 +1,4 @@
-//! What operators do on purpose: stop a process, drain nodes, evict a site.
+//! What operators do on purpose: stop a process, drain nodes, evict a site, ask for a cut or an inspection.
 //!
 //! The gossip that spreads orders is not simulated. Any machines may miss any order, which is worse.
 
@@ -31,6 +31,27 @@ impl World<'_> {
             self.trace.tally.note(Seen::Stopped);
             self.kill(node.into());
         }
+    }
+
+    /// Gives one node or several a request whose tag is the time. Some requests repeat an earlier tag, as a
+    /// command that was left running would. Nobody waits for the outcome.
+    pub fn ask_some_nodes(&mut self, what: &str, request: impl Fn(u64) -> Input) {
+        if self.tags.is_empty() || self.dice.percent(75) {
+            self.tags.push(self.now.as_nanos() as u64);
+        } else {
+            self.tags.push(self.dice.pick(&self.tags));
+        }
+        let (tag, nodes) = (self.tags[self.tags.len() - 1], self.some_running_nodes());
+        say!(self, Story, "an operator ASKS {nodes} for {what} with the tag {tag}");
+        nodes.iter().for_each(|node| self.give(node, request(tag)));
+    }
+
+    /// One of those that run, a random set of them, or all.
+    pub fn some_running_nodes(&mut self) -> Nodes {
+        let running = self.running();
+        let one = running.iter().nth(self.dice.within(0..running.count().max(1))).into_iter().collect();
+        let several = running & Nodes(self.dice.nonce());
+        self.dice.pick(&[one, several, running])
     }
 
     pub fn drain(&mut self, nodes: Nodes) {

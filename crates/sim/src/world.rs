@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledger::{Image, PartitionId};
 use node::disk::{Done, Finding, Job};
 use node::{Effect, Input, Message, Node, Time, Work};
-use replication::{Applied, NodeId, Topology};
+use replication::{Applied, Change, NodeId, Topology};
 
 use crate::audit::Audit;
 use crate::clients::Clients;
@@ -40,6 +40,9 @@ pub struct World<'run> {
     pub ghost: Option<Ghost>,
     /// Those whose replacement has been asked for, and may yet come about.
     pub doomed: Nodes,
+    /// The changes of machines, and the tags of the cuts and inspections, that operators have asked for.
+    pub changes: Vec<Change>,
+    pub tags: Vec<u64>,
     pub network: Network,
     pub clients: Clients,
     pub readers: Readers,
@@ -66,6 +69,8 @@ impl<'run> World<'run> {
             machines: setup.room.iter().map(|id| Machine::new(id, &setup, setup.topology(), true)).collect(),
             ghost: None,
             doomed: Nodes::default(),
+            changes: Vec::new(),
+            tags: Vec::new(),
             network: Network::new(&setup),
             clients: Clients::new(&setup, &mut dice),
             readers: Readers::default(),

@@ -15,15 +15,9 @@ use crate::tally::Seen;
 use crate::world::World;
 
 impl World<'_> {
-    /// The tag is the time of asking, so that the audit knows what had been acknowledged by then.
-    /// An inspection goes with it.
+    /// The tag is the time of first asking, so that the audit knows what had been acknowledged by then.
     pub fn ask_for_cut(&mut self) {
-        let running: Vec<_> = self.running().iter().collect();
-        if !running.is_empty() {
-            let node = self.dice.pick(&running);
-            self.give(node, Input::Cut(CutTag(self.now.as_nanos() as u64)));
-            self.ask_for_inspection(node);
-        }
+        self.ask_some_nodes("a cut", |tag| Input::Cut(CutTag(tag)));
     }
 
     pub fn audit_cuts(&mut self) {

@@ -15,8 +15,8 @@ use crate::world::World;
 pub struct Inspections(BTreeMap<u64, BTreeMap<PartitionId, Evidence>>);
 
 impl World<'_> {
-    pub fn ask_for_inspection(&mut self, node: NodeId) {
-        self.give(node, Input::Inspect(InspectionId(self.now.as_nanos() as u64)));
+    pub fn ask_for_inspection(&mut self) {
+        self.ask_some_nodes("an inspection", |tag| Input::Inspect(InspectionId(tag)));
     }
 
     pub fn audit_sample(&mut self, node: NodeId, sample: Sample) {

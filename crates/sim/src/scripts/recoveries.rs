@@ -426,7 +426,7 @@ fn random_faults_and_changes_follow_a_recovery(world: &mut World) {
     world.back_up();
     let addition = world.addition().expect("there is room");
     make(world, &addition);
-    random_faults(world, false, true, false);
+    random_faults(world, false);
 }
 
 fn dead_machine_is_removed_beside_one_that_was_lost(world: &mut World) {
