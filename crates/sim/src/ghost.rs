@@ -60,7 +60,10 @@ impl World<'_> {
 
     /// Kills the ghost, and gives it an empty disk or any that it has had.
     pub fn swap_ghosts_disk(&mut self) {
-        let Some(Ghost { machine, .. }) = &self.ghost else { return };
+        let Some(Ghost { machine, view, .. }) = &mut self.ghost else { return };
+        // `kill` passes over a machine that has been removed from the cluster.
+        (machine.process, *view) = (None, View::default());
+        machine.disk.crash(&mut self.dice);
         let (node, any) = (machine.id, BadDisk::Earlier(self.dice.within(0..machine.volumes.len())));
         let bad = self.dice.pick(&[BadDisk::Empty, any]);
         say!(self, Story, "the next disk to be swapped is that of the old {}", name(node));
