@@ -277,11 +277,14 @@ impl World<'_> {
             for partition in self.partitions() {
                 let (gateway, transfer) =
                     (self.dice.pick(&gateways), self.clients.workload.probe_transfer(partition));
-                calls.push(self.call(gateway, Caller::Operator, Call::Transfer(transfer)));
+                calls.push((self.call(gateway, Caller::Operator, Call::Transfer(transfer)), transfer));
             }
-            // The load reuses IDs on purpose, and may win the race for a probe's.
-            let is_final = |world: &Self, call| {
-                world.is_answered(call) || world.clients.reply(call) == Some(&Reply::Conflict)
+            // The load reuses IDs on purpose, and may win the race for a probe's. The probe then waits for that
+            // transfer, which may be waiting for funds, so its delay says nothing about the planned work.
+            let is_final = |world: &Self, (call, probe): (_, ledger::Transfer)| {
+                let home = &world.audit.truth(world.setup.placement.of_id(probe.id)).ledger;
+                let has_lost = matches!(home.id_state(probe.id), ledger::IdState::Claimed(it) if it != probe);
+                has_lost || world.is_answered(call) || world.clients.reply(call) == Some(&Reply::Conflict)
             };
             if !self.run_until(UNNOTICED, |world| calls.iter().all(|&call| is_final(world, call))) {
                 self.describe();
