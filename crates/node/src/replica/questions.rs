@@ -52,7 +52,9 @@ impl Replica {
     }
 
     pub(super) fn look_up(&mut self, id: TransferId, asker: Asker, mail: &mut Mail) {
-        if self.lookups.len() < self.bounds.lookups {
+        // Claims have extra room. If callers' retries could fill it all, a transfer that is half done would never finish.
+        let extra = if matches!(asker, Asker::Claim(_)) { self.bounds.chases_a_sweep } else { 0 };
+        if self.lookups.len() < self.bounds.lookups + extra {
             self.next_lookup += 1;
             self.lookups.insert(self.next_lookup, asker);
             mail.lookups.push(Lookup { partition: self.id, id, token: self.next_lookup });
