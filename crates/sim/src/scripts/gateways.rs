@@ -47,8 +47,8 @@ fn new_calls_do_not_crowd_out_the_lookup_of_a_chased_claim(world: &mut World) {
     world.run(world.setup.tuning.chase_after - ms(5));
     // Each of these is looked up and then forbidden, so none of them is logged.
     let stranger = Caller::Member(999.try_into().expect("a valid member"));
+    let forbidden = world.clients.workload.probe_transfer(P0);
     for _ in 0..5000 {
-        let forbidden = world.clients.workload.probe_transfer(P0);
         world.call(A1.id(), stranger, Call::Transfer(forbidden));
         world.run(us(20));
     }
