@@ -194,6 +194,7 @@ fn recovery_does_not_answer_from_an_entry_on_one_disk(world: &mut World) {
     world.level_out();
     world.hold(|packet| append(packet, A1, ALL - B1) && packet.partition() == Some(P0));
     let call = world.pay(A1);
+    world.reach("b1 has the entry", |world| world.member(B1).last > world.member(B2).last);
     world.wait(20..=30);
     world.kill(A | W);
     world.require("b1 alone has the entry", world.member(B1).last > world.member(B2).last);
