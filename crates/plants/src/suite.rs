@@ -139,16 +139,16 @@ fn catches(runs: &[Run]) -> impl Iterator<Item = &Failure> {
     runs.iter().flat_map(|run| &run.failure).filter(|failure| failure.kind != Kind::MissedAim)
 }
 
-/// Says how many runs failed, and gives the count and the first example of each kind of failure.
+/// Says how many runs failed. For each kind of failure it gives the count, the first seeds and the first message.
 fn describe(runs: &[Run]) -> String {
     let mut kinds = BTreeMap::new();
     for (seed, failure) in runs.iter().filter_map(|run| Some((run.seed, run.failure.as_ref()?))) {
-        kinds.entry(failure.kind).or_insert((0, seed, failure)).0 += 1;
+        kinds.entry(failure.kind).or_insert((Vec::new(), failure)).0.push(seed);
     }
-    let failed: usize = kinds.values().map(|&(count, ..)| count).sum();
-    let examples = kinds.values().map(|(count, seed, failure)| {
+    let failed: usize = kinds.values().map(|(seeds, _)| seeds.len()).sum();
+    let examples = kinds.values().map(|(seeds, failure)| {
         let failure: String = failure.to_string().chars().take_while(|&it| it != '\n').take(140).collect();
-        format!("\n{count:>12}, first at seed {seed}, {failure}")
+        format!("\n{:>12}, first at seeds {:?}, {failure}", seeds.len(), &seeds[..seeds.len().min(3)])
     });
     format!("{failed} of {} runs fail{}", runs.len(), examples.collect::<String>())
 }
