@@ -120,7 +120,7 @@ impl World<'_> {
     /// Whether the system promises to survive if these nodes lose their disks now, on top of the nodes that
     /// have not yet made up for a bad disk and those that may yet be replaced.
     ///
-    /// This is "What nothing can survive" in `docs/failures.md`, for each partition in turn.
+    /// This is "How an acknowledged transfer can be lost" in `docs/failures.md`, for each partition in turn.
     pub fn may_lose_disk(&self, nodes: Nodes) -> bool {
         if !(nodes & self.disks_to_spare()).is_empty() {
             return false;

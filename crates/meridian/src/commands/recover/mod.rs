@@ -23,8 +23,9 @@ use crate::progress::Progress;
 use crate::report::Report;
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
-/// A node reports service until it has missed the heartbeats of a machine that has died. That takes less than this.
-const STATUS_STALE_MAX: Duration = Duration::from_secs(2);
+/// One status proves little. A node reports service until it has missed the heartbeats of a machine that has
+/// died, and it reports none during an election. Both take less than this.
+const STEADY_FOR: Duration = Duration::from_secs(2);
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
 const AFTER_HELP: &str = "\
@@ -175,20 +176,32 @@ impl Machines for Operator<'_> {
 }
 
 impl Operator<'_> {
-    /// The report to end with, if what the nodes say shows that a recovery is needless or unsafe.
-    fn object(&self) -> Result<Option<Report>> {
-        let began = Instant::now();
-        let views = loop {
-            let is_current = began.elapsed() >= STATUS_STALE_MAX;
-            let views = block_on(views(&self.cluster))??;
-            if self.any_sealed || !views.iter().any(|(name, view)| !self.lost.contains(name) && serves(view))
-            {
-                break views;
-            } else if is_current {
-                return Ok(Some(self.nothing_to_recover()));
+    /// What the nodes say, and whether the survivors serve, once that has not changed for a while. A ledger that
+    /// keeps going in and out of service is taken to serve, since it does not wait for any lost machine.
+    fn steady_views(&self) -> Result<(Vec<(String, Status)>, bool)> {
+        let (began, mut last) = (Instant::now(), None);
+        loop {
+            let (asked, views) = (Instant::now(), block_on(views(&self.cluster))??);
+            let survivors: Vec<_> = views.iter().filter(|(name, _)| !self.lost.contains(name)).collect();
+            if self.any_sealed || survivors.is_empty() {
+                return Ok((views, false));
+            }
+            let is_serving = survivors.iter().any(|(_, view)| serves(view));
+            last = last.filter(|&(was_serving, _)| was_serving == is_serving);
+            let (_, since) = *last.get_or_insert((is_serving, asked));
+            if asked >= since + STEADY_FOR || is_serving && asked >= began + 5 * STEADY_FOR {
+                return Ok((views, is_serving));
             }
             std::thread::sleep(POLL_EVERY);
-        };
+        }
+    }
+
+    /// The report to end with, if what the nodes say shows that a recovery is needless or unsafe.
+    fn object(&self) -> Result<Option<Report>> {
+        let (views, is_serving) = self.steady_views()?;
+        if is_serving {
+            return Ok(Some(self.nothing_to_recover()));
+        }
         // The survivors cannot tell a dead machine from one that is cut off and still serving, and this desk may.
         let alive = views.iter().find(|(name, _)| self.lost.contains(name));
         Ok(alive.map(|(name, _)| {
