@@ -131,6 +131,9 @@ fn has_run(plan: &Plan, folders: &Folders) -> bool {
 }
 
 /// Whether the plan's survivors are all converted, and one of them still has each log that it kept.
+///
+/// A later grant shows that a witness has joined since. The survivors wait for that witness at every start, so
+/// starting them again would not bring service back if it is lost.
 fn can_serve(plan: &Plan, folders: &Folders) -> bool {
     let topology = &plan.start.topology;
     let is_kept = |group| {
@@ -139,6 +142,7 @@ fn can_serve(plan: &Plan, folders: &Folders) -> bool {
     };
     folders.keys().eq(plan.survivors.keys())
         && folders.values().all(|folder| folder.ledger == Some(plan.ledger) && !folder.sealed)
+        && folders.values().all(|folder| folder.disk.grant <= plan.start.grant)
         && topology.groups().all(is_kept)
 }
 

@@ -10,6 +10,7 @@ use super::degraded::{cut_off_site_b, lose_site_b};
 use super::machines::replace;
 use super::recoveries::{attempt, has_given_up_commits, recover, recover_every_commit, recover_without_risk};
 use super::scripts;
+use super::stage::raft;
 use crate::dice::ms;
 use crate::failure::{check, fail};
 use crate::faults::BadDisk;
@@ -29,6 +30,7 @@ scripts![
     killed_recovery_neither_revokes_nor_hides_a_later_grant,
     sealed_machine_is_replaced_like_a_dead_one,
     loss_is_still_stated_when_a_second_recovery_follows_a_killed_one,
+    ledger_that_met_a_witness_before_it_served_can_be_recovered_again,
 ];
 
 fn recovery_killed_at_any_stage_can_be_run_again(world: &mut World) {
@@ -189,6 +191,20 @@ fn loss_is_still_stated_when_a_second_recovery_follows_a_killed_one(world: &mut 
     let plan = recover(world, A | W);
     check!(plan.risk.is_some(), "the members are told that nothing is lost");
     world.expect_service();
+}
+
+/// The survivors now wait for the witness at each start. To start them once more would change nothing.
+fn ledger_that_met_a_witness_before_it_served_can_be_recovered_again(world: &mut World) {
+    world.kill(B | W);
+    world.settle();
+    world.hold(|packet| raft(packet, ALL, ALL));
+    recover(world, B | W);
+    world.rejoin(W);
+    world.start(W);
+    world.reach("a1 has stored that the witness knows the grant", |world| world.disk(A1).grant().witnessed);
+    world.kill(A | W);
+    world.mend();
+    recover_every_commit(world, B | W);
 }
 
 /// Kills it at the first or the second machine.
