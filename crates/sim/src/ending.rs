@@ -86,6 +86,7 @@ impl World<'_> {
         };
         self.bad_disks().is_empty()
             && !self.any_grant_is_held()
+            && self.every_replica_knows_the_voters()
             && self.partitions().all(|partition| self.voters(partition).is_some_and(|it| it.count() == 5))
             && self.setup.nodes.iter().all(|node| self.view(node).has_caught_up())
             && self.setup.nodes.iter().all(|node| self.node(node).is_some_and(says_so))

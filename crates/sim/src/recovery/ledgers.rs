@@ -12,7 +12,7 @@ use uuid::Uuid;
 
 use super::command::roster;
 use super::succession::Origin;
-use crate::audit::Audit;
+use crate::audit::{Audit, voters};
 use crate::clients::Sent;
 use crate::disk::Contents;
 use crate::faults::BadDisk;
@@ -111,6 +111,19 @@ impl World<'_> {
     /// The machines whose disks the limits in `volumes` say nothing about.
     pub fn disks_to_spare(&self) -> Nodes {
         self.strangers() | self.ledgers.converting
+    }
+
+    /// A recovery may leave a site with one voter. Such a group survives the loss of the other site only when its
+    /// replicas have heard that a second voter has joined, which is a heartbeat after its leader knows it.
+    pub fn every_replica_knows_the_voters(&self) -> bool {
+        let knows = |node, partition| {
+            self.replica(node, partition)
+                .is_some_and(|it| !it.joint && Some(voters(it)) == self.voters(partition))
+        };
+        self.ledgers.active == FIRST_LEDGER
+            || self
+                .partitions()
+                .all(|partition| self.holders(partition).iter().all(|node| knows(node, partition)))
     }
 
     /// Stops these machines, empties their folders, and gives them the current ledger's cluster file.
