@@ -93,7 +93,9 @@ pub fn random_faults(world: &mut World, recoveries: bool) {
     if recoveries && world.dice.percent(40) {
         world.wait(2000..=3000);
     }
-    let mut end = world.now + world.dice.millis(1500..=4000);
+    // A run with few recoveries has the time to get a site far behind.
+    let eagerness = if recoveries { world.dice.pick(&[3, 25, 25]) } else { 0 };
+    let mut end = world.now + world.dice.millis(1500..=4000) * if eagerness == 3 { 2 } else { 1 };
     while world.now < end {
         let (kind, aim) = (world.dice.weighted(&mix), aim(world));
         let node = aim.other;
@@ -108,7 +110,10 @@ pub fn random_faults(world: &mut World, recoveries: bool) {
             }
             world.haunt(friends);
         }
-        if recoveries && world.dice.percent(25) {
+        if recoveries {
+            world.audit_dry_runs();
+        }
+        if recoveries && world.dice.percent(eagerness) {
             let began = world.now;
             world.recover_at_random(&mut |world| {
                 let (kind, aim) = (world.dice.weighted(&mix), self::aim(world));

@@ -87,6 +87,7 @@ pub enum Seen {
     RecoveredAgain,
     RecoveryGaveUpCommits,
     RecoveryStatedATime,
+    DryRunStatedATime,
     RecoveryKilled,
     RecoveryResumed,
     RecoveryStepCameLate,

@@ -135,6 +135,9 @@ impl World<'_> {
             }
         }
         if truth.last_index() > known {
+            self.audit
+                .commits
+                .extend(truth.last_committed_by(u64::MAX).map(|last| ((partition, self.now), last)));
             self.audit_durable(partition, after.committed);
         }
     }

@@ -22,9 +22,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledger::{Image, PartitionId};
-use node::Message;
 use node::disk::Job;
-use replication::{NodeId, Site, Topology};
+use node::{Message, Time};
+use replication::{NodeId, Position, Site, Topology};
 
 pub use self::logs::{View, group, voters};
 pub use self::truth::Truth;
@@ -43,6 +43,8 @@ pub struct Audit {
     /// The sites to which the witness has ever given the grant.
     pub sites_granted: Vec<Site>,
     truths: Vec<Truth>,
+    /// How far a partition had committed at each time that it committed more.
+    commits: BTreeMap<(PartitionId, Time), Position>,
     pub invariants: invariants::Invariants,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// What each node looked like after its last turn.
@@ -59,6 +61,7 @@ impl Audit {
             topologies: BTreeMap::new(),
             sites_granted: Vec::new(),
             invariants: Default::default(),
+            commits: BTreeMap::new(),
             leaders: BTreeMap::new(),
             views: setup.room.iter().map(|_| View::default()).collect(),
             images: BTreeMap::new(),
@@ -68,6 +71,11 @@ impl Audit {
     /// The audit of a ledger that a recovery has founded on these logs.
     pub fn inheriting(setup: &Setup, truths: Vec<Truth>) -> Self {
         Self { truths, ..Self::new(setup) }
+    }
+
+    /// The last entry that this ledger committed before that time.
+    pub fn committed_before(&self, partition: PartitionId, time: Time) -> Option<Position> {
+        self.commits.range((partition, Time::ZERO)..(partition, time)).next_back().map(|(_, last)| *last)
     }
 
     pub fn any_leader_was_elected(&self) -> bool {

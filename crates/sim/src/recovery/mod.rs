@@ -9,9 +9,11 @@
 //! | `command` | one run of `meridian recover`, which may be killed anywhere |
 //! | `ledgers` | the records that are kept for each ledger, and how a turn is given the right ones |
 //! | `succession` | what a new ledger inherits, and the promises that span two ledgers |
+//! | `dry_runs` | what a recovery would say at any moment, held against the truth |
 //! | `operator` | the random operator, and the careful one who puts everything right at the end |
 
 mod command;
+mod dry_runs;
 mod folder;
 mod ledgers;
 mod operator;

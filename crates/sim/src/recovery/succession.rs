@@ -174,7 +174,7 @@ impl World<'_> {
     }
 
     /// Whether the disk is an earlier copy of itself, and its node has not caught up since.
-    fn is_rolled_back(&mut self, node: NodeId) -> bool {
+    pub(super) fn is_rolled_back(&mut self, node: NodeId) -> bool {
         self.machine(node).disk.contents.label.is_earlier_copy
             && self.within(self.ledger_of(node), |world| !world.machine(node).lost.is_empty())
     }
