@@ -47,7 +47,12 @@ impl Risk {
     pub(crate) fn assess(survivors: &Survivors, kept: &[&LogSummary]) -> Option<Self> {
         let groups = || survivors.topology.groups();
         let reason = groups().zip(kept).find_map(|(group, kept)| reason(survivors, group, kept))?;
-        let up_to_date_at = |group| survivors.replicas(group).filter_map(|it| it.1.up_to_date_at).max();
+        // A replica that is still copying a partition noted its time before the partition moved to it.
+        let up_to_date_at = |group| {
+            let changed_at = survivors.topology.members(group).changed_at;
+            let settled = survivors.replicas(group).filter(|(log, _)| log.last >= changed_at);
+            settled.filter_map(|(_, folder)| folder.up_to_date_at).max()
+        };
         Some(Self { reason, since: groups().map(up_to_date_at).min().flatten() })
     }
 }

@@ -139,6 +139,16 @@ fn entries_that_only_the_witness_remembers_are_a_risk_since_the_last_time_that_a
 }
 
 #[test]
+fn a_replica_that_is_still_copying_a_partition_does_not_say_from_when_it_is_lost() {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+    let changed = plan(&folders).unwrap().start.topology;
+    folders.values_mut().for_each(|folder| folder.disk.topology = Some(changed.clone()));
+    log_of(&mut folders, "b1").last = changed.members(GROUP).changed_at;
+    folders.get_mut("b3").unwrap().up_to_date_at = Some(900);
+    assert_eq!(plan(&folders).unwrap().risk.unwrap().since, Some(100));
+}
+
+#[test]
 fn a_deposed_leaders_tail_does_not_displace_committed_entries() {
     let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
     let deposed = log_of(&mut folders, "b1");

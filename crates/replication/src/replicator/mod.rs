@@ -234,9 +234,13 @@ impl Replicator {
     }
 
     /// Whether every group has a leader that can commit, and this node keeps up with those of its own groups.
+    /// It is false while a group is moving to this node, which has none of that group's entries yet.
     pub fn is_up_to_date(&self) -> bool {
         let is_led = |group| matches!(self.route(group), Route::Leader { .. });
-        self.cluster.topology.groups().all(is_led) && overview::is_ready(&self.cluster, self.cluster.me)
+        let Cluster { topology, me, .. } = &self.cluster;
+        let is_arriving = |group| topology.moving(group).is_some_and(|moving| moving.to == *me);
+        topology.groups().all(|group| is_led(group) && !is_arriving(group))
+            && overview::is_ready(&self.cluster, *me)
     }
 
     /// They replace the ones before, and are not stored: the caller gives them again after each start.
