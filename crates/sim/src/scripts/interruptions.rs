@@ -1,7 +1,7 @@
 //! `meridian recover` is killed half way. It can always be run again, and nothing that it left behind acts later.
 
 use node::CallId;
-use recovery::Refusal;
+use recovery::{Refusal, StepRefused};
 use replication::Site;
 use service::{Caller, Reply};
 use strum::IntoEnumIterator;
@@ -23,9 +23,10 @@ scripts![
     recovery_killed_at_any_stage_can_be_run_again_without_one_more_machine,
     holder_that_returns_before_the_plan_is_stored_loses_nothing,
     site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing,
-    site_and_witness_that_wake_after_the_plan_is_stored_were_declared_at_risk,
+    site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_risk,
     plan_that_only_a_lost_machine_stored_never_takes_effect,
     sealed_volume_that_returns_later_takes_nothing_back,
+    sealed_volume_that_the_plan_was_not_made_from_is_not_converted,
     survivor_on_an_empty_folder_does_not_rejoin_the_old_ledger,
     killed_recovery_neither_revokes_nor_hides_a_later_grant,
     sealed_machine_is_replaced_like_a_dead_one,
@@ -83,7 +84,7 @@ fn site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing(world: &mut
 }
 
 /// The old ledger goes on serving, which no protocol can prevent. The plan must have said so.
-fn site_and_witness_that_wake_after_the_plan_is_stored_were_declared_at_risk(world: &mut World) {
+fn site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_risk(world: &mut World) {
     world.level_out();
     world.pause(A | W, ms(2000));
     world.settle();
@@ -131,6 +132,22 @@ fn sealed_volume_that_returns_later_takes_nothing_back(world: &mut World) {
     check!(!world.running().has(sealed.id()), "{sealed} starts on a sealed folder");
     world.expect_service();
     expect_replay(world, call, B2);
+}
+
+/// b1's first volume has commits that the plan gives up. Converted, it would serve a history of its own.
+fn sealed_volume_that_the_plan_was_not_made_from_is_not_converted(world: &mut World) {
+    cut_off_site_b(world);
+    world.join(A, B1);
+    world.wait(500..=600);
+    world.kill(A);
+    world.mend();
+    kill_recovery(world, A, Stage::Adopt, 0);
+    world.spoil_disk(B1.id(), BadDisk::Empty);
+    let volume = world.machine(B1.id()).volumes.len() - 1;
+    kill_recovery(world, A, Stage::WriteLog, 3);
+    world.spoil_disk(B1.id(), BadDisk::Earlier(volume));
+    let answer = attempt(world, A);
+    check!(answer == Err(Failed::Step(B1.id(), StepRefused::NotTheSealedFolder)), "it ends in {answer:?}");
 }
 
 /// If the witness went back, the lost holder could restart and serve beside the new ledger.
