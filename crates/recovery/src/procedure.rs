@@ -95,6 +95,10 @@ fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folder
     }
     let mut second = machines.perform(survivors, &Step::Inspect)?;
     for ((name, later), earlier) in second.iter_mut().zip(first.into_values()) {
+        // The folder has been emptied or swapped in between, so the first reading says nothing about it.
+        if later.ledger != earlier.ledger {
+            continue;
+        }
         if is_witness(name, later) {
             later.disk.logs = earlier.disk.logs;
         }

@@ -35,6 +35,7 @@ scripts![
     recovery_is_refused_while_the_other_site_catches_up,
     recovery_is_not_refused_when_the_surviving_site_was_evicted,
     recovery_is_not_refused_when_the_surviving_site_was_in_its_hold_down,
+    recovery_is_not_refused_for_a_folder_that_was_emptied_during_the_dry_run,
     recovery_that_would_leave_two_copies_needs_an_empty_machine,
     recovery_drops_archive_bytes_that_no_surviving_log_accounts_for,
     recovery_does_not_answer_from_an_entry_on_one_disk,
@@ -154,6 +155,25 @@ fn recovery_is_not_refused_when_the_surviving_site_was_in_its_hold_down(world: &
     world.mend();
     world.wait(700..=800);
     lose_the_holder_under_load(world);
+}
+
+/// The dry run reads each folder twice. At the first reading, a1 still has the old ledger's last commits.
+fn recovery_is_not_refused_for_a_folder_that_was_emptied_during_the_dry_run(world: &mut World) {
+    cut_off_site_b(world);
+    world.wait(200..=300);
+    world.kill(A);
+    world.mend();
+    recover(world, A);
+    world.reach("the new ledger has leaders", |world| world.serves(B1.id()));
+    let (lost, mut readings) = (A2 | A3, 0);
+    let answer = world.attempt_recovery_amid(Attempt { lost, ..Attempt::default() }, &mut |world| {
+        if readings == (world.setup.nodes - lost).count() {
+            world.rejoin(A1);
+        }
+        readings += 1;
+    });
+    check!(answer.is_ok(), "it ends in {answer:?}");
+    world.expect_service();
 }
 
 /// The audit holds every commit of the new ledger to three disks.
