@@ -27,9 +27,9 @@ scripts![
     recovery_without_one_voter_after_a_power_failure_loses_nothing,
     recovery_without_a_site_and_another_machine_keeps_every_commit,
     recovery_without_a_site_and_the_witness_keeps_every_commit,
-    recovery_without_two_machines_of_a_site_and_the_witness_loses_nothing,
+    recovery_without_two_machines_of_a_site_and_the_witness_keeps_every_commit,
     recovery_without_a_holder_that_never_used_its_grant_keeps_every_commit,
-    recovery_without_a_machine_of_the_only_site_keeps_every_commit,
+    recovery_without_a_machine_of_the_only_site_loses_nothing,
     recovery_without_the_witness_as_an_epoch_opens_loses_nothing,
     recovery_without_the_holder_states_from_when_transfers_are_lost,
     recovery_is_refused_while_the_other_site_catches_up,
@@ -75,7 +75,7 @@ fn recovery_without_a_site_and_the_witness_keeps_every_commit(world: &mut World)
 }
 
 /// What is left of A is too little for three copies that span both sites in every majority.
-fn recovery_without_two_machines_of_a_site_and_the_witness_loses_nothing(world: &mut World) {
+fn recovery_without_two_machines_of_a_site_and_the_witness_keeps_every_commit(world: &mut World) {
     world.kill(A1 | A2 | W);
     world.settle();
     recover_every_commit(world, A1 | A2 | W);
@@ -90,7 +90,7 @@ fn recovery_without_a_holder_that_never_used_its_grant_keeps_every_commit(world:
     recover_every_commit(world, A);
 }
 
-fn recovery_without_a_machine_of_the_only_site_keeps_every_commit(world: &mut World) {
+fn recovery_without_a_machine_of_the_only_site_loses_nothing(world: &mut World) {
     lose_site_b(world);
     world.kill(A);
     world.start(A1 | A2);
