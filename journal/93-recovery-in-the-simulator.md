@@ -49,6 +49,10 @@ Chance caught 11, and a script one more. Three of the other five have unit tests
 conversion of any sealed folder, which now has a script too. Nothing here notices a first term that is one too low, or a grant that is wrongly called unwitnessed.
 
 ## Wrong guesses
+- Our first fix took a ledger to have served once each partition had an entry of a new term. In 1 of 8,000 runs, a leader wrote such an entry
+  and was deposed at once. The entry must now be committed.
+- One run of 5,000 never became normal, and we left it unexplained. Its leader kept 500 bytes of log under 300 requests a second, and its followers
+  copied one checkpoint after another. Later changes to the schedule have given that seed another run.
 - We expected a survivor to answer from an entry that only its own disk has, since the conversion marks the whole kept log as committed.
   It does not, because a gateway starts no call until the partition's leader has committed in its own term. A script now guards that.
 - One run lost a site 4 ms after the leader had added that site's second voter, and before the first had heard of it. The cluster waited, as Raft must.

@@ -116,11 +116,11 @@ fn ledger_to_recover(roster: &Roster, folders: &Folders) -> Result<Uuid, Refusal
 /// heard of it. They would be told only that the next recovery loses nothing, and would send nothing again.
 fn untold_risk(folders: &Folders, ledger: Uuid) -> Option<Risk> {
     let plan = folders.values().filter_map(|it| it.plan.as_ref()).find(|plan| plan.ledger == ledger)?;
-    let has_had_leader = |group| {
+    let has_committed = |group| {
         let converted = folders.values().filter(|folder| folder.ledger == Some(ledger));
-        converted.filter_map(|it| it.disk.logs.get(&group)).any(|log| log.last.term > plan.start.term)
+        converted.filter_map(|it| it.disk.logs.get(&group)).any(|log| log.committed.term > plan.start.term)
     };
-    plan.risk.clone().filter(|_| !plan.start.topology.groups().all(has_had_leader))
+    plan.risk.clone().filter(|_| !plan.start.topology.groups().all(has_committed))
 }
 
 pub(crate) struct Survivors<'a> {

@@ -149,6 +149,26 @@ fn a_replica_that_is_still_copying_a_partition_does_not_say_from_when_it_is_lost
 }
 
 #[test]
+fn a_ledger_passes_its_risk_on_until_it_has_committed_an_entry_of_its_own() {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+    let first = plan(&folders).unwrap();
+    let (grant, elected) = (first.start.grant, at(first.start.term + 1, 20));
+    for folder in folders.values_mut() {
+        (folder.ledger, folder.plan, folder.disk.grant) = (Some(NEW), Some(first.clone().into()), grant);
+        folder.disk.logs.insert(GROUP, log(nodes("b1 b2 b3")));
+    }
+    let leader = log_of(&mut folders, "b1");
+    leader.last = elected;
+    leader.terms.push(elected);
+    let second = |folders: &Folders| Plan::new(&roster(), folders, Uuid::from_u128(3)).unwrap().risk;
+    assert!(first.risk.is_some());
+    assert_eq!(second(&folders), first.risk);
+
+    log_of(&mut folders, "b1").committed = elected;
+    assert_eq!(second(&folders), None);
+}
+
+#[test]
 fn a_deposed_leaders_tail_does_not_displace_committed_entries() {
     let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
     let deposed = log_of(&mut folders, "b1");
