@@ -49,6 +49,8 @@ Chance caught 11, and a script one more. Three of the other five have unit tests
 conversion of any sealed folder, which now has a script too. Nothing here notices a first term that is one too low, or a grant that is wrongly called unwitnessed.
 
 ## Wrong guesses
+- In 1 of 7,000 runs the witness lost its disk between the storing of the plan and its own conversion, and the audit found the grant on no disk of
+  the witness's. The same state follows if it loses the disk just after its conversion, which the system survives. The audit now counts the two alike.
 - Our first fix took a ledger to have served once each partition had an entry of a new term. In 1 of 8,000 runs, a leader wrote such an entry
   and was deposed at once. The entry must now be committed.
 - One run of 5,000 never became normal, and we left it unexplained. Its leader kept 500 bytes of log under 300 requests a second, and its followers

@@ -208,7 +208,16 @@ impl World<'_> {
             ..sent.clone()
         };
         // Until a survivor has caught up, it may lack entries that the new ledger counts as committed.
-        let lost = |node| survivors.has(node).then(Contents::default).into_iter().collect();
+        // A witness that loses its disk before it is converted leaves the same state as one that loses it just after.
+        let stand_in = |node| {
+            let mut disk = Contents::default();
+            if W.has(node) {
+                disk.label.ledger = Some(plan.ledger);
+                disk.write(plan.survivors[name(node)].conversion(node, &plan.start));
+            }
+            disk
+        };
+        let lost = |node| survivors.has(node).then(|| stand_in(node)).into_iter().collect();
         let records = Records {
             audit,
             nodes: topology.nodes().collect(),
