@@ -167,14 +167,20 @@ impl Client {
         if matches!(failure, Failure::Retry(RetryReason::RateLimited)) {
             return None;
         }
-        let until = Instant::now() + SHUNNING;
+        let now = Instant::now();
         let whole_site = matches!(failure, Failure::Retry(RetryReason::OtherSiteServes));
         let routes = self.routes.all();
         let site =
             routes.iter().filter(|route| whole_site && route.link.endpoint.site == failed.link.endpoint.site);
-        for route in site.map(Arc::as_ref).chain([failed]) {
-            *route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner) = until;
+        // The others' time is not extended, so they get their turn if every node is shunned. Otherwise a node that
+        // is cut off, and wrongly says that its site does not serve, would be asked for ever.
+        for route in site {
+            let mut until = route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner);
+            if *until <= now {
+                *until = now + SHUNNING;
+            }
         }
+        *failed.shunned_until.lock().unwrap_or_else(PoisonError::into_inner) = now + SHUNNING;
         Some(failed.link.endpoint.site)
     }
 }

@@ -66,6 +66,18 @@ async fn it_leaves_a_site_that_refuses_and_comes_back_later() {
     until(async || bank.balance(account(1)).await.is_ok() && received(&world.nodes[..3]) > before + 10).await;
 }
 
+/// A node that is cut off from its peers may not have heard that its own site now serves alone.
+#[tokio::test]
+async fn a_node_that_wrongly_points_to_the_other_site_does_not_hide_its_own() {
+    for serving in 0..6 {
+        let world = World::start();
+        behave(&world.nodes, Behaviour::Refuse(RetryReason::OtherSiteServes));
+        behave(&world.nodes[serving..=serving], Behaviour::Serve);
+        let answer = client(&world, member(7)).balance(account(1)).await;
+        assert!(matches!(answer, Ok(BalanceAnswer::Account(_))), "node {serving} serves: {answer:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_call_in_flight_survives_the_death_of_all_nodes_but_one() {
     let mut world = World::start();
