@@ -68,3 +68,20 @@ then the same service as before. The price is a wait when the only site loses po
 ## What is left
 Cutting all logs back to a consistent point would end the refusal when the surviving site was still catching up. It belongs with the next
 commit protocol, whose epochs give such a point.
+
+## What an attack on real processes found
+A reviewer who had not written the command ran 128 random disasters against it, killing it 215 times, and no verdict was broken. About 55
+directed runs then found the following. Nearly all concern what the command believes about its inputs, which the simulator takes on trust.
+
+| What went wrong | Why | The fix |
+|---|---|---|
+| With an old cluster file, the command founded a second ledger beside one that served, and the same money was spent in both | A node's answer `ledger_changed` was treated as silence | The command refuses if any node or folder names a newer ledger |
+| With an old cluster file, a dry run printed the verdict of the previous recovery | A finished plan looked unfinished to that file | The command moves on to the plan's ledger, and judges the present disaster |
+| A log whose newest file was cut short or deleted counted as whole | Nothing outside the log said how long it had been | The file `up-to-date` now also holds each partition's index. Damage inside a file is the subject of [96](README.md) |
+| The empty log of a replica that had just moved in was kept, and the partition lost its accounts | An empty log on a founding disk was taken for a partition that had never been written | That holds only until the partition's members first change |
+| Two operators at once left the survivors split between two IDs | Each could overwrite the ID that the other had written to a machine | A machine refuses an earlier ID, as a Paxos acceptor refuses an earlier ballot |
+| A rerun with other survivors went on without asking | We thought that one confirmation covered whatever followed | It asks, and a machine that has returned too late is refused before anything changes |
+| The refusal advised a restore where giving up one survivor was enough | The plan stopped at the first survivor that did not add up | It tries again without that survivor, and names those to give up |
+
+Our wrong guess was that an old cluster file could only cause a refusal. One limit remains, and no command can remove it: an operator who has
+an old file, and who can reach no machine of the newer ledger, can still found a second one.

@@ -3,6 +3,7 @@
 //! The plan reads no payload. All that it knows about the ledger is `Causes`: the commits of other partitions on
 //! which a node's entries may depend.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -21,6 +22,8 @@ pub struct Plan {
     pub risk: Option<Risk>,
     /// The disks that the plan was made from, by the name of the machine.
     pub survivors: BTreeMap<String, DiskSummary>,
+    /// The survivors whose folders are empty or lack entries, so that the risk counts them as lost.
+    pub incomplete: Vec<String>,
     pub start: NewStart,
 }
 
@@ -38,10 +41,15 @@ pub enum Refusal {
     #[error("no survivor has any data; restore a backup instead")]
     NoData,
     #[error(
-        "the data folder of {name} belongs to ledger {found}, and ledger {ledger} has replaced that one; empty \
-         the folder, or name {name} as lost"
+        "the data folder of {name} belongs to ledger {found}, and ledger {ledger} has replaced that one; name \
+         {name} as lost, and keep a copy of the folder, since it may hold transfers that were given up"
     )]
     OtherLedger { name: String, found: Uuid, ledger: Uuid },
+    #[error(
+        "{name} belongs to ledger {found}, which has replaced the one in this cluster file; get the current \
+         cluster file, and try again"
+    )]
+    NewerLedger { name: String, found: Uuid },
     #[error("the cluster file is out of date about {0}; run `meridian machines refresh`, and try again")]
     StaleClusterFile(String),
     #[error(
@@ -56,17 +64,47 @@ pub enum Refusal {
     TooFewMachines,
     #[error(
         "{name} was still catching up: it holds the effects of transfers that no surviving copy of partition \
-         {partition} has, so money would not add up. Bring back a lost machine, or restore a backup"
+         {partition} has, so money would not add up. {}",
+        advice(.give_up)
     )]
-    WouldNotAddUp { name: String, partition: u16 },
+    WouldNotAddUp {
+        name: String,
+        partition: u16,
+        /// The survivors without which the others can be recovered. It is empty if there are no such.
+        give_up: Vec<String>,
+    },
     #[error("the survivors disagree about what partition {0} has committed; restore a backup")]
     Diverged(u16),
+}
+
+fn advice(give_up: &[String]) -> String {
+    match give_up {
+        [] => "Bring back a lost machine, or restore a backup".to_owned(),
+        names => format!("Bring back a lost machine, or stop {} and add that to --lost", names.join(", ")),
+    }
 }
 
 impl Plan {
     /// `ledger` is the new ID, which must be later than any in `roster` and `folders`.
     pub fn new(roster: &Roster, folders: &Folders, ledger: Uuid) -> Result<Self, Refusal> {
-        let old_ledger = ledger_to_recover(roster, folders)?;
+        let mut result = Self::with_all(roster, folders, ledger);
+        if let Err(Refusal::WouldNotAddUp { name, give_up, .. }) = &mut result {
+            let mut others = folders.clone();
+            others.remove(name);
+            match Self::new(roster, &others, ledger) {
+                Ok(_) => *give_up = vec![name.clone()],
+                Err(Refusal::WouldNotAddUp { give_up: more, .. }) if !more.is_empty() => {
+                    *give_up = [vec![name.clone()], more].concat();
+                }
+                Err(_) => {}
+            }
+        }
+        result
+    }
+
+    fn with_all(roster: &Roster, folders: &Folders, ledger: Uuid) -> Result<Self, Refusal> {
+        let old_ledger = roster.ledger;
+        check_ledgers(old_ledger, folders)?;
         let survivors = Survivors::new(roster, folders)?;
         let groups = || survivors.topology.groups();
         let kept: Vec<_> = groups().map(|group| survivors.longest_log(group)).collect::<Result<_, _>>()?;
@@ -96,19 +134,22 @@ impl Plan {
             old_ledger,
             risk,
             survivors: folders.iter().map(|(name, folder)| (name.clone(), folder.disk.clone())).collect(),
+            incomplete: survivors.incomplete(),
             start: NewStart::new(grant, term, groups().zip(&kept).map(start).collect(), topology),
         })
     }
 }
 
-/// All the folders with data must be of the newest ledger known. Recovering an earlier one would give up,
-/// without any warning, all that its successor has settled.
-fn ledger_to_recover(roster: &Roster, folders: &Folders) -> Result<Uuid, Refusal> {
-    let with_data = || folders.iter().filter(|(_, folder)| !folder.is_blank());
-    let ledger = with_data().filter_map(|(_, it)| it.ledger).max().ok_or(Refusal::NoData)?.max(roster.ledger);
-    match with_data().find_map(|(name, it)| Some((name, it.ledger.filter(|&found| found != ledger)?))) {
-        Some((name, found)) => Err(Refusal::OtherLedger { name: name.clone(), found, ledger }),
-        None => Ok(ledger),
+/// All the folders with data must be of `ledger`. Recovering an earlier ledger would give up, without any warning,
+/// all that its successor has settled. A later one may be serving, which the operator's file would not show.
+pub(crate) fn check_ledgers(ledger: Uuid, folders: &Folders) -> Result<(), Refusal> {
+    let with_data = folders.iter().filter(|(_, folder)| !folder.is_blank());
+    let others =
+        with_data.filter_map(|(name, it)| Some((name.clone(), it.ledger.filter(|&it| it != ledger)?)));
+    match others.min_by_key(|&(_, found)| Reverse(found)) {
+        Some((name, found)) if found > ledger => Err(Refusal::NewerLedger { name, found }),
+        Some((name, found)) => Err(Refusal::OtherLedger { name, found, ledger }),
+        None => Ok(()),
     }
 }
 
@@ -151,11 +192,24 @@ impl<'a> Survivors<'a> {
         self.folders.iter().filter(|(_, folder)| test(folder)).map(|(&node, _)| node).collect()
     }
 
-    /// The survivors that are replicas of the group, other than those that have nothing of it.
+    fn incomplete(&self) -> Vec<String> {
+        let lacks = |node, folder: &Folder| {
+            let mut groups = self.topology.groups().filter(|&it| self.topology.members(it).all().has(node));
+            groups.any(|group| !folder.is_whole(group))
+        };
+        let incomplete = self.folders.iter().filter(|&(&node, folder)| lacks(node, folder));
+        incomplete.map(|(node, _)| self.machines[node].name.clone()).collect()
+    }
+
+    /// The survivors that are replicas of the group, other than those that have nothing of it. An empty log is a
+    /// true copy only on a founding disk, and only until the group's members first change. After that it may be
+    /// the log of a replica that had just begun to move in, and keeping it would empty the partition.
     pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (&'a LogSummary, &'a Folder)> {
-        self.topology.members(group).data().iter().filter_map(move |node| {
+        let members = self.topology.members(group);
+        let has_founders = members.changed_at <= Position::ORIGIN;
+        members.data().iter().filter_map(move |node| {
             let (log, &folder) = (self.log(node, group)?, self.folders.get(&node)?);
-            (log.last > Position::ORIGIN || folder.disk.founding).then_some((log, folder))
+            (log.last > Position::ORIGIN || folder.disk.founding && has_founders).then_some((log, folder))
         })
     }
 
@@ -186,7 +240,7 @@ impl<'a> Survivors<'a> {
             for (group, log) in self.topology.groups().zip(kept) {
                 if !log.holds(folder.disk.causes.of(group)) {
                     let name = self.machines[node].name.clone();
-                    return Err(Refusal::WouldNotAddUp { name, partition: group.0 });
+                    return Err(Refusal::WouldNotAddUp { name, partition: group.0, give_up: Vec::new() });
                 }
             }
         }

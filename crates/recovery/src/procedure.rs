@@ -14,6 +14,7 @@
 use replication::Location;
 use uuid::Uuid;
 
+use crate::plan::check_ledgers;
 use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, Step};
 
 /// The operator and the surviving machines, as a recovery sees them.
@@ -27,9 +28,10 @@ pub trait Machines {
     fn new_ledger_id(&mut self, after: Uuid) -> Uuid;
     /// Shows the operator what is at stake, and returns whether to go on.
     fn confirm(&mut self, plan: &Plan) -> Result<bool, Self::Error>;
-    /// Asks whether to complete a recovery that an earlier run committed to.
-    fn confirm_resuming(&mut self, plan: &Plan) -> Result<bool, Self::Error>;
-    /// Writes the new ledger to the operator's cluster file.
+    /// Asks whether to complete a recovery that an earlier run committed to. If `survivors` are not those of the
+    /// plan, a second recovery will follow, and its risk is not known yet.
+    fn confirm_resuming(&mut self, plan: &Plan, survivors: &[String]) -> Result<bool, Self::Error>;
+    /// Writes the plan's ledger to the operator's cluster file.
     fn record(&mut self, plan: &Plan) -> Result<(), Self::Error>;
 }
 
@@ -54,15 +56,25 @@ pub fn recover<M: Machines>(
     survivors: &[String],
 ) -> Result<Outcome, Stop<M::Error>> {
     let mut folders = inspect(machines, survivors).map_err(Stop::Failed)?;
-    if let Some(plan) = unfinished(&roster, &folders) {
-        if !machines.confirm_resuming(&plan).map_err(Stop::Failed)? {
-            return Ok(Outcome::Declined(plan));
+    let stored = folders.values().filter_map(|folder| folder.plan.clone()).max_by_key(|plan| plan.ledger);
+    if let Some(plan) = stored.filter(|plan| plan.ledger >= roster.ledger) {
+        if is_unfinished(&plan, &roster, &folders) {
+            // A machine that the plan gave up cannot join it, and the operator should hear so before anything changes.
+            let mut returned = folders.clone();
+            returned.retain(|name, _| !plan.survivors.contains_key(name));
+            check_ledgers(plan.ledger, &returned).map_err(Stop::Refused)?;
+            if !machines.confirm_resuming(&plan, survivors).map_err(Stop::Failed)? {
+                return Ok(Outcome::Declined(plan));
+            }
+            folders = complete(machines, &plan, &folders).map_err(Stop::Failed)?;
+            if can_serve(&plan, &folders) {
+                return start(machines, plan, survivors);
+            }
+        } else if plan.ledger > roster.ledger {
+            machines.record(&plan).map_err(Stop::Failed)?;
         }
-        folders = complete(machines, &plan, &folders).map_err(Stop::Failed)?;
-        if can_serve(&plan, &folders) {
-            return start(machines, plan, survivors);
-        }
-        // The survivors are no longer those of that plan, so its ledger needs a recovery in turn.
+        // Either the survivors are no longer those of that plan, or the operator's file had missed it. In both
+        // cases it is the plan's ledger that may need a recovery now.
         roster.ledger = plan.ledger;
     }
 
@@ -82,7 +94,7 @@ pub fn recover<M: Machines>(
     if !is_accepted && !machines.confirm(&plan).map_err(Stop::Failed)? {
         return Ok(Outcome::Declined(plan));
     }
-    convert(machines, &plan, survivors).map_err(Stop::Failed)?;
+    convert(machines, &plan, survivors, false).map_err(Stop::Failed)?;
     start(machines, plan, survivors)
 }
 
@@ -115,17 +127,13 @@ fn is_witness(name: &str, folder: &Folder) -> bool {
         .any(|it| it.find(name).is_some_and(|node| it.location(node) == Location::Witness))
 }
 
-/// The newest plan that a survivor has stored, if an earlier run was interrupted while it carried that plan out.
-fn unfinished(roster: &Roster, folders: &Folders) -> Option<Box<Plan>> {
-    let plan = folders.values().filter_map(|folder| folder.plan.clone()).max_by_key(|plan| plan.ledger)?;
+/// Whether an earlier run was interrupted while it carried out this plan.
+fn is_unfinished(plan: &Plan, roster: &Roster, folders: &Folders) -> bool {
     let awaits_conversion = |(name, folder): (&String, &Folder)| {
         plan.survivors.contains_key(name) && folder.sealed && folder.ledger != Some(plan.ledger)
     };
-    let is_superseded = roster.ledger > plan.ledger;
-    let is_unfinished = roster.ledger < plan.ledger
-        || folders.iter().any(awaits_conversion)
-        || can_serve(&plan, folders) && !has_run(&plan, folders);
-    (is_unfinished && !is_superseded).then_some(plan)
+    let awaits_start = !has_run(plan, folders) && (roster.ledger < plan.ledger || can_serve(plan, folders));
+    awaits_start || folders.iter().any(awaits_conversion)
 }
 
 /// Whether any group has held an election under the new ID.
@@ -157,7 +165,7 @@ fn complete<M: Machines>(machines: &mut M, plan: &Plan, folders: &Folders) -> Re
     // Only a folder that has been emptied since the earlier run is not sealed, or else the next step refuses it.
     let emptied = remaining.clone().into_iter().filter(|(_, folder)| folder.is_blank()).collect();
     seal(machines, &emptied, plan.old_ledger)?;
-    let converted = convert(machines, plan, &remaining.into_keys().collect::<Vec<_>>())?;
+    let converted = convert(machines, plan, &remaining.into_keys().collect::<Vec<_>>(), true)?;
     Ok(folders.clone().into_iter().chain(converted).collect())
 }
 
@@ -166,8 +174,13 @@ fn seal<M: Machines>(machines: &mut M, folders: &Folders, ledger: Uuid) -> Resul
     machines.perform(&folders.keys().cloned().collect::<Vec<_>>(), &Step::Seal { found, ledger })
 }
 
-fn convert<M: Machines>(machines: &mut M, plan: &Plan, names: &[String]) -> Result<Folders, M::Error> {
-    machines.perform(names, &Step::Adopt(plan.clone().into()))?;
+fn convert<M: Machines>(
+    machines: &mut M,
+    plan: &Plan,
+    names: &[String],
+    is_stored: bool,
+) -> Result<Folders, M::Error> {
+    machines.perform(names, &Step::Adopt { plan: plan.clone().into(), is_stored })?;
     let converted = machines.perform(names, &Step::Convert(plan.clone().into()))?;
     machines.record(plan).map(|()| converted)
 }

@@ -51,7 +51,7 @@ impl Risk {
         let up_to_date_at = |group| {
             let changed_at = survivors.topology.members(group).changed_at;
             let settled = survivors.replicas(group).filter(|(log, _)| log.last >= changed_at);
-            settled.filter_map(|(_, folder)| folder.up_to_date_at).max()
+            settled.filter_map(|(_, folder)| folder.up_to_date_at(group)).max()
         };
         Some(Self { reason, since: groups().map(up_to_date_at).min().flatten() })
     }
@@ -59,7 +59,7 @@ impl Risk {
 
 fn reason(survivors: &Survivors, group: GroupId, kept: &LogSummary) -> Option<Reason> {
     let members = survivors.topology.members(group);
-    let whole = survivors.those(|folder| folder.is_whole());
+    let whole = survivors.those(|folder| folder.is_whole(group));
     // A replica that is moving in may have been counted already, under a topology that the survivors lack.
     let arriving: NodeSet = members.moving.iter().map(|moving| moving.to).collect();
     let lost = (members.data() | arriving) - whole;

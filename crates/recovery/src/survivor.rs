@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use replication::Position;
-use replication::offline::DiskSummary;
+use replication::offline::{DiskSummary, UpToDate};
+use replication::{GroupId, Position};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -25,9 +25,8 @@ pub struct Folder {
     pub in_use: bool,
     /// The last recovery that began to convert it.
     pub plan: Option<Box<Plan>>,
-    /// A time, in Unix seconds, before which this node is known to have stored every acknowledged transfer of
-    /// its partitions. `None` if it has not caught up since its folder was last empty.
-    pub up_to_date_at: Option<u64>,
+    /// `None` if its node has not caught up since the folder was last empty.
+    pub up_to_date: Option<UpToDate>,
     pub disk: DiskSummary,
 }
 
@@ -40,7 +39,10 @@ pub enum Step {
     Seal { found: BTreeMap<String, Option<Uuid>>, ledger: Uuid },
     /// Writes the new ID to the machine's cluster file. From then on the machine does not rejoin the old ledger
     /// even if it is given an old volume or an empty one.
-    Adopt(Box<Plan>),
+    ///
+    /// A machine whose file already has a later ID refuses, unless a survivor has stored the plan. Otherwise two
+    /// operators could each convert some of the survivors.
+    Adopt { plan: Box<Plan>, is_stored: bool },
     /// Stores the plan, writes [`DiskSummary::conversion`] unless it is written, and then, in one atomic step,
     /// gives the folder the new ID and removes the seal.
     Convert(Box<Plan>),
@@ -67,10 +69,22 @@ impl Folder {
             && self.disk.logs.values().all(|log| log.last <= Position::ORIGIN)
     }
 
-    /// Whether, as far as anyone can tell, the folder has all that its node ever acknowledged. A copy that was
-    /// taken earlier looks just the same.
-    pub(crate) fn is_whole(&self) -> bool {
-        !self.is_blank() && (self.disk.founding || self.up_to_date_at.is_some())
+    /// Whether, as far as anyone can tell, the folder has all that its node ever acknowledged in the group. A copy
+    /// of the folder that was taken earlier looks just the same.
+    pub(crate) fn is_whole(&self, group: GroupId) -> bool {
+        !self.is_blank() && (self.disk.founding || self.up_to_date.is_some()) && !self.has_shrunk(group)
+    }
+
+    /// A time, in Unix seconds, before which this folder has every transfer that the group acknowledged.
+    pub(crate) fn up_to_date_at(&self, group: GroupId) -> Option<u64> {
+        let noted = self.up_to_date.as_ref().filter(|it| it.stored.contains_key(&group))?;
+        (!self.has_shrunk(group)).then_some(noted.at)
+    }
+
+    /// Whether the log lacks committed entries that it once had, as it does if its newest file is cut short.
+    fn has_shrunk(&self, group: GroupId) -> bool {
+        let noted = self.up_to_date.as_ref().and_then(|it| it.stored.get(&group));
+        noted > self.disk.logs.get(&group).map(|log| &log.last.index)
     }
 
     /// Whether the plan's log write has been made.
@@ -90,7 +104,7 @@ impl Folder {
             // A late seal must not stop a node of the ledger that a later run of the command has founded.
             Step::Seal { found, .. } if found.get(name) == Some(&self.ledger) => Ok(!self.sealed),
             Step::Seal { .. } => Err(StepRefused::Changed),
-            Step::Adopt(plan) | Step::Convert(plan) => {
+            Step::Adopt { plan, .. } | Step::Convert(plan) => {
                 if self.ledger == Some(plan.ledger) {
                     return Ok(false);
                 }

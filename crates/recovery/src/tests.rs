@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use replication::offline::{DiskSummary, Grant, LogSummary, NodeSet, Voters};
+use replication::offline::{DiskSummary, Grant, LogSummary, NodeSet, UpToDate, Voters};
 use replication::{GroupId, Location, Machine, NodeId, Position, Site, Topology};
 use uuid::Uuid;
 
@@ -39,6 +39,10 @@ fn log(voters: NodeSet) -> LogSummary {
     LogSummary { term: 2, last, committed: last, base, terms, voters, possible_voters, epoch: 0, topology: 0 }
 }
 
+fn noted(at: u64) -> Option<UpToDate> {
+    Some(UpToDate { at, stored: [(GROUP, 11)].into() })
+}
+
 /// The survivors of a cluster in which `holder` served alone, or else both sites served.
 fn folders(survivors: NodeSet, holder: Option<Site>) -> Folders {
     let (topology, usual) = (Arc::new(topology()), Grant::default());
@@ -47,7 +51,7 @@ fn folders(survivors: NodeSet, holder: Option<Site>) -> Folders {
     let logs = [(GROUP, log(voters))].into();
     let disk =
         DiskSummary { founding: true, grant, topology: Some(topology.clone()), logs, ..Default::default() };
-    let folder = Folder { ledger: Some(OLD), up_to_date_at: Some(100), disk, ..Folder::default() };
+    let folder = Folder { ledger: Some(OLD), up_to_date: noted(100), disk, ..Folder::default() };
     survivors.iter().map(|node| (topology.name(node).to_owned(), folder.clone())).collect()
 }
 
@@ -124,7 +128,7 @@ fn a_grant_that_only_the_witness_knows_of_is_a_risk() {
 fn a_survivor_that_has_not_caught_up_since_it_was_emptied_counts_as_lost() {
     let mut folders = folders(everyone() - nodes("a1 a2"), None);
     let b1 = folders.get_mut("b1").unwrap();
-    (b1.disk.founding, b1.up_to_date_at) = (false, None);
+    (b1.disk.founding, b1.up_to_date) = (false, None);
     assert!(matches!(plan(&folders).unwrap().risk.unwrap().reason, Reason::ThreeCopiesLost { .. }));
 }
 
@@ -132,8 +136,8 @@ fn a_survivor_that_has_not_caught_up_since_it_was_emptied_counts_as_lost() {
 fn entries_that_only_the_witness_remembers_are_a_risk_since_the_last_time_that_a_replica_was_up_to_date() {
     let mut folders = folders(everyone(), None);
     log_of(&mut folders, "witness").last = at(2, 12);
-    folders.get_mut("b3").unwrap().up_to_date_at = Some(150);
-    folders.get_mut("witness").unwrap().up_to_date_at = Some(900);
+    folders.get_mut("b3").unwrap().up_to_date = noted(150);
+    folders.get_mut("witness").unwrap().up_to_date = noted(900);
     let risk = plan(&folders).unwrap().risk.unwrap();
     assert_eq!((risk.reason, risk.since), (Reason::EntriesMissing { partition: 0 }, Some(150)));
 }
@@ -144,7 +148,7 @@ fn a_replica_that_is_still_copying_a_partition_does_not_say_from_when_it_is_lost
     let changed = plan(&folders).unwrap().start.topology;
     folders.values_mut().for_each(|folder| folder.disk.topology = Some(changed.clone()));
     log_of(&mut folders, "b1").last = changed.members(GROUP).changed_at;
-    folders.get_mut("b3").unwrap().up_to_date_at = Some(900);
+    folders.get_mut("b3").unwrap().up_to_date = noted(900);
     assert_eq!(plan(&folders).unwrap().risk.unwrap().since, Some(100));
 }
 
@@ -160,12 +164,40 @@ fn a_ledger_passes_its_risk_on_until_it_has_committed_an_entry_of_its_own() {
     let leader = log_of(&mut folders, "b1");
     leader.last = elected;
     leader.terms.push(elected);
-    let second = |folders: &Folders| Plan::new(&roster(), folders, Uuid::from_u128(3)).unwrap().risk;
+    let roster = Roster { ledger: NEW, ..roster() };
+    let second = |folders: &Folders| Plan::new(&roster, folders, Uuid::from_u128(3)).unwrap().risk;
     assert!(first.risk.is_some());
     assert_eq!(second(&folders), first.risk);
 
     log_of(&mut folders, "b1").committed = elected;
     assert_eq!(second(&folders), None);
+}
+
+#[test]
+fn the_empty_log_of_a_replica_that_was_moving_in_is_not_a_copy() {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+    let changed = plan(&folders).unwrap().start.topology;
+    for folder in folders.values_mut() {
+        folder.disk.topology = Some(changed.clone());
+        folder.disk.logs.insert(GROUP, LogSummary { last: Position::ORIGIN, ..LogSummary::default() });
+    }
+    assert_eq!(plan(&folders), Err(Refusal::NoCopy(0)));
+}
+
+#[test]
+fn a_log_that_is_shorter_than_its_node_noted_counts_as_lost_and_is_named() {
+    let mut folders = folders(nodes("a2 a3 b1 b2 b3"), Some(Site::A));
+    assert_eq!(plan(&folders).unwrap().risk, None);
+    folders.get_mut("a2").unwrap().up_to_date = Some(UpToDate { at: 900, stored: [(GROUP, 12)].into() });
+    let plan = plan(&folders).unwrap();
+    assert_eq!((plan.risk.unwrap().since, plan.incomplete), (Some(100), vec!["a2".to_owned()]));
+}
+
+#[test]
+fn folders_of_a_ledger_that_is_newer_than_the_cluster_file_are_not_recovered() {
+    let mut folders = folders(everyone(), None);
+    folders.values_mut().for_each(|folder| folder.ledger = Some(NEW));
+    assert_eq!(plan(&folders), Err(Refusal::NewerLedger { name: "a1".into(), found: NEW }));
 }
 
 #[test]
@@ -184,7 +216,11 @@ fn an_effect_whose_cause_no_surviving_log_holds_is_refused() {
     for (cause, is_held) in [(at(2, 11), true), (at(2, 12), false), (at(1, 7), false)] {
         let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
         folders.get_mut("b2").unwrap().disk.causes.note(GROUP, cause);
-        let refusal = (!is_held).then(|| Refusal::WouldNotAddUp { name: "b2".into(), partition: 0 });
+        let refusal = (!is_held).then(|| Refusal::WouldNotAddUp {
+            name: "b2".into(),
+            partition: 0,
+            give_up: vec!["b2".into()],
+        });
         assert_eq!(plan(&folders).err(), refusal, "{cause:?}");
     }
 }

@@ -31,6 +31,15 @@ pub struct DiskSummary {
     pub logs: BTreeMap<GroupId, LogSummary>,
 }
 
+/// What a running node last noted about how current its disk is.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct UpToDate {
+    /// In Unix seconds. The node had stored every transfer that its groups acknowledged before this time.
+    pub at: u64,
+    /// For each group of which it was a replica, an index that was committed and durable here.
+    pub stored: BTreeMap<GroupId, u64>,
+}
+
 /// The witness fills in only `term` and `last`.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct LogSummary {

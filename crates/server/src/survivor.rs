@@ -13,6 +13,8 @@ use uuid::Uuid;
 
 use crate::setup::{self, Charter};
 
+const RIVAL: &str = "another recovery is under way on this machine; let only one operator run the command";
+
 /// Whatever runs the node on this machine, such as systemd.
 pub trait Service {
     /// Returns once the process has ended.
@@ -56,16 +58,17 @@ impl Survivor<'_> {
         match step {
             Step::Inspect | Step::Start => Ok(()),
             Step::Seal { ledger, .. } => Ok(claim.seal(&self.identity(*ledger)?)?),
-            Step::Adopt(_) if !self.owns_cluster_file => Ok(()),
-            Step::Adopt(plan) => {
+            Step::Adopt { .. } if !self.owns_cluster_file => Ok(()),
+            Step::Adopt { plan, is_stored } => {
                 let mut cluster = Cluster::load(&self.cluster.file)?;
+                ensure!(*is_stored || cluster.id <= plan.ledger, RIVAL);
                 adopt(&mut cluster, plan);
                 Ok(cluster.save()?)
             }
             Step::Convert(plan) => {
                 ensure!(
                     !self.owns_cluster_file || Cluster::load(&self.cluster.file)?.id == plan.ledger,
-                    "another recovery is under way on this machine; let only one operator run the command"
+                    RIVAL
                 );
                 claim.store_plan(&serde_json::to_vec(plan)?)?;
                 if !folder.has_written(plan) {
@@ -78,7 +81,7 @@ impl Survivor<'_> {
     }
 
     fn describe(&self, contents: Contents) -> Result<Folder> {
-        let Contents { identity, sealed, in_use, plan, up_to_date_at, log, checkpoints } = contents;
+        let Contents { identity, sealed, in_use, plan, up_to_date, log, checkpoints } = contents;
         let ledger = identity.as_ref().map(|it| it.cluster.parse()).transpose()?;
         if let Some((found, ledger)) = identity.zip(ledger) {
             let expected = self.identity(ledger)?;
@@ -98,7 +101,7 @@ impl Survivor<'_> {
         let is_founder = has_data && self.cluster.topology_version == 0;
         let founders = is_founder.then(|| setup::founders(self.cluster)).transpose()?;
         let disk = DiskSummary::of(log, &checkpoints, self.is_witness()?, founders);
-        Ok(Folder { ledger, sealed, in_use, plan, up_to_date_at, disk })
+        Ok(Folder { ledger, sealed, in_use, plan, up_to_date, disk })
     }
 
     fn identity(&self, ledger: Uuid) -> Result<Identity> {

@@ -16,14 +16,14 @@ const INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct UpToDate {
     /// When the present interval began, on both clocks.
     began: (Instant, Duration),
-    writer: SyncSender<u64>,
+    writer: SyncSender<replication::offline::UpToDate>,
 }
 
 impl UpToDate {
     pub fn start(store: Arc<Store>) -> Self {
-        let (writer, times) = mpsc::sync_channel(1);
+        let (writer, notes) = mpsc::sync_channel(1);
         // A disk that fails here will also fail the log, which stops the node.
-        crate::spawn("up-to-date", move || times.iter().for_each(|time| drop(store.note_up_to_date(time))));
+        crate::spawn("up-to-date", move || notes.iter().for_each(|note| drop(store.note_up_to_date(&note))));
         Self { began: (Instant::now(), monitor::unix_time()), writer }
     }
 
@@ -31,8 +31,9 @@ impl UpToDate {
     pub fn follow(&mut self, now: Instant, stood_still: bool, node: &Node) {
         if stood_still || now >= self.began.0 + INTERVAL {
             let (_, began) = std::mem::replace(&mut self.began, (now, monitor::unix_time()));
-            if !stood_still && node.replicator().is_up_to_date() {
-                let _ = self.writer.try_send(began.saturating_sub(INTERVAL).as_secs());
+            let at = began.saturating_sub(INTERVAL).as_secs();
+            if let Some(note) = node.replicator().up_to_date(at).filter(|_| !stood_still) {
+                let _ = self.writer.try_send(note);
             }
         }
     }

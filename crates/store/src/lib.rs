@@ -126,9 +126,9 @@ impl Store {
         inspect::running(&self.shelves, proof, bytes_per_second, on_step)
     }
 
-    /// Records a Unix time before which this node has stored every acknowledged transfer. It may block.
-    pub fn note_up_to_date(&self, seconds: u64) -> io::Result<()> {
-        offline::note_up_to_date(&self.shelves.folder, seconds)
+    /// Records how current this folder is, for a disaster recovery. It may block.
+    pub fn note_up_to_date(&self, note: &replication::offline::UpToDate) -> io::Result<()> {
+        offline::note_up_to_date(&self.shelves.folder, note)
     }
 
     /// A step of sound records, for a backup. `None` unless the partition is here, and has some of them.

@@ -11,6 +11,7 @@ use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 use raft_engine::LogBatch;
 use replication::disk::{LogWrite, StoredLog};
+use replication::offline::UpToDate;
 use replication::{Applied, GroupId};
 
 use crate::checkpoint::Stack;
@@ -18,6 +19,7 @@ use crate::control::Control;
 use crate::error::is_damage;
 use crate::files::{Reaper, give_to_owner_of, replace};
 use crate::folder::Folder;
+use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
 use crate::log::Log;
 use crate::shelves::{LOG_FILE_LEN, WITNESS_LOG_FILE_LEN};
 use crate::{Error, Identity};
@@ -34,7 +36,7 @@ pub struct Contents {
     pub in_use: bool,
     /// What [`Claim::store_plan`] was last given.
     pub plan: Option<Vec<u8>>,
-    pub up_to_date_at: Option<u64>,
+    pub up_to_date: Option<UpToDate>,
     pub log: StoredLog,
     pub checkpoints: Vec<(GroupId, Applied)>,
 }
@@ -52,7 +54,7 @@ fn read_folder(folder: &Folder) -> Result<Contents, Error> {
     let Some((identity, sealed)) = folder.identity()? else { return Ok(Contents::default()) };
     let read = || {
         // This comes before the log, so that it never speaks for entries that the reading lacks.
-        let up_to_date_at = read_if_present(&folder.up_to_date())?.and_then(|bytes| parse_time(&bytes));
+        let up_to_date = read_if_present(&folder.up_to_date())?.and_then(|bytes| parse_note(&bytes).ok());
         let (reaper, scratch) = (Reaper::start()?, tempfile::tempdir()?);
         let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
         for partition in folder.partitions()? {
@@ -64,15 +66,7 @@ fn read_folder(folder: &Folder) -> Result<Contents, Error> {
         let control = Control::new(folder.dir.clone(), drop, drop);
         let log = Log::read_only(&std::path::absolute(folder.log())?, scratch.path(), control, reaper)?;
         let (log, plan) = (log.load(&indexes)?, read_if_present(&folder.recovery())?);
-        Ok(Contents {
-            identity: Some(identity),
-            sealed,
-            in_use: false,
-            plan,
-            up_to_date_at,
-            log,
-            checkpoints,
-        })
+        Ok(Contents { identity: Some(identity), sealed, in_use: false, plan, up_to_date, log, checkpoints })
     };
     on_its_own_thread(read).map_err(|cause| match is_damage(&cause) {
         true => Error::Damaged { dir: folder.dir.clone(), cause },
@@ -130,20 +124,18 @@ impl Claim {
     }
 }
 
-/// The time is overwritten in place and never synced. If a power loss leaves an earlier one, or none, a recovery
+/// The note is overwritten in place and never synced. If a power loss leaves an earlier one, or none, a recovery
 /// only overstates what may be lost.
-pub(crate) fn note_up_to_date(folder: &Folder, seconds: u64) -> io::Result<()> {
+pub(crate) fn note_up_to_date(folder: &Folder, note: &UpToDate) -> io::Result<()> {
+    let mut frames = FrameWriter::new(Vec::new())?;
+    write_value(&mut frames, note)?;
     let file = File::options().write(true).create(true).truncate(false).open(folder.up_to_date())?;
-    file.write_all_at(time_line(seconds).as_bytes(), 0)
+    file.write_all_at(&frames.finish()?, 0)
 }
 
-fn time_line(seconds: u64) -> String {
-    format!("{seconds:020} {:08x}\n", crc32fast::hash(&seconds.to_le_bytes()))
-}
-
-fn parse_time(bytes: &[u8]) -> Option<u64> {
-    let seconds = str::from_utf8(bytes).ok()?.split_once(' ')?.0.parse().ok()?;
-    (bytes == time_line(seconds).as_bytes()).then_some(seconds)
+/// The end of an earlier, longer note may follow.
+fn parse_note(bytes: &[u8]) -> io::Result<UpToDate> {
+    read_value(&mut FrameReader::new(bytes)?)
 }
 
 fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {

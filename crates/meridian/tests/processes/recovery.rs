@@ -266,6 +266,39 @@ fn a_lost_holder_takes_its_own_transfers_with_it_and_its_machines_never_serve_ag
     assert!(was_settled(&room, 1) && !was_settled(&room, 2));
 }
 
+/// Site B has been recovered and serves. Site A then returns, and waits for site B.
+#[test]
+fn an_old_cluster_file_cannot_found_a_second_ledger_beside_the_one_that_serves() {
+    let room = room(1);
+    lab(&room, &["cut a:b"]);
+    await_site_a_serving_alone(&room);
+    lab(&room, &["kill a", "heal"]);
+    let old = room.cluster().id;
+    recover(&room, "a");
+    lab(&room, &["start a"]);
+    Cluster { id: old, predecessor: None, ..room.cluster() }.save().unwrap();
+    is_refused(&room, "b,witness", "has replaced the one in this cluster file");
+}
+
+#[test]
+fn an_old_cluster_file_gets_the_verdict_on_the_present_disaster() {
+    let room = room(1);
+    let old = Cluster { file: room.folder().join("old.json"), ..room.cluster() };
+    old.save().unwrap();
+    lab(&room, &["kill all"]);
+    assert_eq!(recover(&room, "a1")["may_lose_transfers"], false);
+    rejoin(&room, &["a1"]);
+    lab(&room, &["cut a:b"]);
+    await_site_a_serving_alone(&room);
+    lab(&room, &["kill a"]);
+    let report = room.succeed("recover --lost a --dry-run --cluster old.json");
+    assert_eq!(
+        (&report["may_lose_transfers"], &report["old_ledger"]),
+        (&json!(true), &json!(room.cluster().id))
+    );
+    assert_eq!(Cluster::load(&old.file).unwrap().id, old.id);
+}
+
 #[test]
 fn a_cursor_is_refused_or_goes_on_correctly_after_a_recovery_that_lost_transfers() {
     let room = room(6);

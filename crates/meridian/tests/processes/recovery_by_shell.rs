@@ -208,6 +208,38 @@ fn a_recovery_that_cannot_read_every_survivor_changes_nothing() {
 }
 
 #[test]
+fn an_interrupted_recovery_goes_on_with_other_survivors_only_when_the_operator_says_so() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    fs::write(machines.path("b2", "fail-before-Convert"), "").unwrap();
+    assert_eq!(machines.run(RECOVER).0, Some(2));
+    let folder = || contents(&machines.path("b2", "var"));
+    let (before, shell) = (folder(), "--shell=./{name}/ssh");
+
+    let (status, report) = machines.run(&format!("recover --yes {shell}"));
+    let message = report["message"].as_str().unwrap();
+    assert!(status == Some(1) && message.contains("name a1 as lost"), "{report}");
+    let (status, report) = machines.run(&format!("recover --lost a,b3 {shell}"));
+    assert_eq!((status, &report["reason"]), (Some(1), &json!("not_confirmed")), "{report}");
+    let report = machines.succeed(&format!("recover --lost a,b3 --dry-run {shell}"));
+    assert!(report["verdict"].as_str().unwrap().contains("a second one will follow"), "{report}");
+    assert_eq!(folder(), before);
+}
+
+/// A rival has written a later ID to one machine, and may go on to convert it.
+#[test]
+fn of_two_recoveries_at_once_the_one_with_the_earlier_id_converts_nothing() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    let file = machines.path("b2", "etc/meridian/cluster.json");
+    Cluster { id: uuid::Uuid::max(), ..Cluster::load(&file).unwrap() }.save().unwrap();
+    let (status, report) = machines.run(RECOVER);
+    assert!(
+        status == Some(2) && report["message"].as_str().unwrap().contains("another recovery"),
+        "{report}"
+    );
+    assert!(SURVIVORS.iter().all(|name| !machines.path(name, "var/lib/meridian/recovery").exists()));
+}
+
+#[test]
 fn a_recovery_that_fails_while_it_seals_is_finished_by_the_next_run() {
     Installation::after_the_loss_of_the_holder().survives_failures_at("Seal");
 }

@@ -135,6 +135,10 @@ impl Replica {
         None
     }
 
+    pub fn committed_and_durable(&self) -> u64 {
+        self.log().applied().index.min(self.storage.durable.index)
+    }
+
     pub fn has_applied_all(&self) -> bool {
         self.log().applied().index >= self.raft.raft_log.committed
     }

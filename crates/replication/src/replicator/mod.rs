@@ -17,6 +17,7 @@ use crate::cluster::Cluster;
 use crate::disk::{Entry, LogRead, LogWrite, StoredLog};
 use crate::duty::{Duty, Orders};
 use crate::facts::{Applied, Position};
+use crate::offline::UpToDate;
 use crate::overview::{self, Overview};
 use crate::packet::Packet;
 use crate::replica::Replica;
@@ -233,14 +234,15 @@ impl Replicator {
         overview::is_level(&self.cluster, node, group)
     }
 
-    /// Whether every group has a leader that can commit, and this node keeps up with those of its own groups.
-    /// It is false while a group is moving to this node, which has none of that group's entries yet.
-    pub fn is_up_to_date(&self) -> bool {
-        let is_led = |group| matches!(self.route(group), Route::Leader { .. });
+    /// What to note as of the time `at`, if every group has a leader that can commit, and this node keeps up with
+    /// those of its own groups.
+    pub fn up_to_date(&self, at: u64) -> Option<UpToDate> {
         let Cluster { topology, me, .. } = &self.cluster;
-        let is_arriving = |group| topology.moving(group).is_some_and(|moving| moving.to == *me);
-        topology.groups().all(|group| is_led(group) && !is_arriving(group))
-            && overview::is_ready(&self.cluster, *me)
+        let is_led = |group| matches!(self.route(group), Route::Leader { .. });
+        let own = self.replicas.iter().filter(|replica| topology.members(replica.group).data().has(*me));
+        let stored = own.map(|replica| (replica.group, replica.committed_and_durable())).collect();
+        (topology.groups().all(is_led) && overview::is_ready(&self.cluster, *me))
+            .then_some(UpToDate { at, stored })
     }
 
     /// They replace the ones before, and are not stored: the caller gives them again after each start.

@@ -75,7 +75,7 @@ impl Contents {
     pub fn archives_alone(&self) -> Self {
         let mut shelves = self.shelves.clone();
         shelves.values_mut().for_each(|shelf| shelf.checkpoint = None);
-        let label = Label { up_to_date_at: None, ..self.label.clone() };
+        let label = Label { up_to_date: None, ..self.label.clone() };
         Self { shelves, label, ..Self::default() }
     }
 

@@ -136,7 +136,9 @@ impl World<'_> {
             Failed::Step(..) => Seen::RecoveryStepRefused,
             Failed::Refused(Refusal::NoData) => Seen::RecoveryRefusedForNoData,
             Failed::Refused(Refusal::OtherLedger { .. }) => Seen::RecoveryRefusedForOtherLedger,
-            Failed::Refused(Refusal::StaleClusterFile(_)) => Seen::RecoveryRefusedForStaleFile,
+            Failed::Refused(Refusal::StaleClusterFile(_) | Refusal::NewerLedger { .. }) => {
+                Seen::RecoveryRefusedForStaleFile
+            }
             Failed::Refused(Refusal::NoCopy(_)) => Seen::RecoveryRefusedForNoCopy,
             Failed::Refused(Refusal::TooFewMachines) => Seen::RecoveryRefusedForTooFew,
             &Failed::Refused(Refusal::WouldNotAddUp { partition, .. }) => {
@@ -192,7 +194,7 @@ impl Machines for Command<'_, '_> {
     type Error = Failed;
 
     fn perform(&mut self, names: &[String], step: &Step) -> Result<Folders, Failed> {
-        if let Step::Adopt(plan) = step
+        if let Step::Adopt { plan, .. } = step
             && !self.world.found_ledger(plan, &self.sealed)
         {
             return Err(Failed::Declined);
@@ -238,7 +240,7 @@ impl Machines for Command<'_, '_> {
 
     /// The survivors of an earlier recovery may know nothing of a later one, which named them all as lost.
     /// No protocol can stop an operator who also has an old cluster file from completing the earlier one.
-    fn confirm_resuming(&mut self, plan: &Plan) -> Result<bool, Failed> {
+    fn confirm_resuming(&mut self, plan: &Plan, _: &[String]) -> Result<bool, Failed> {
         self.begin(Stage::Confirm)?;
         self.world.trace.tally.note(Seen::RecoveryResumed);
         Ok(plan.ledger >= self.world.ledgers.current)

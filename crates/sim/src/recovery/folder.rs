@@ -27,12 +27,12 @@ pub struct Label {
     pub ledger: Option<Uuid>,
     pub sealed: bool,
     pub plan: Option<Rc<Plan>>,
-    pub up_to_date_at: Option<u64>,
+    pub up_to_date: Option<replication::offline::UpToDate>,
     /// Whether this is a backup or a volume that was put back. Only the audit can know that.
     pub is_earlier_copy: bool,
 }
 
-/// A process's timer for [`Label::up_to_date_at`].
+/// A process's timer for [`Label::up_to_date`].
 #[derive(Default)]
 pub struct UpToDate {
     /// On the machine's clock.
@@ -63,8 +63,9 @@ impl World<'_> {
         let stood_still = timer.last_turn.replace(reading).is_none_or(|last| reading > last + STANDSTILL);
         if stood_still || reading >= timer.began.0 + INTERVAL {
             let (_, began) = std::mem::replace(&mut timer.began, (reading, self.now));
-            if !stood_still && process.node.replicator().is_up_to_date() {
-                disk.contents.label.up_to_date_at = Some(began.saturating_sub(INTERVAL).as_secs());
+            let at = began.saturating_sub(INTERVAL).as_secs();
+            if let Some(note) = process.node.replicator().up_to_date(at).filter(|_| !stood_still) {
+                disk.contents.label.up_to_date = Some(note);
             }
         }
     }
@@ -102,7 +103,10 @@ impl World<'_> {
                 let label = self.label(node);
                 (label.ledger, label.sealed) = (Some(*ledger), true);
             }
-            Step::Adopt(plan) => {
+            Step::Adopt { plan, is_stored: false } if self.machine(node).ledger > plan.ledger => {
+                return Err(Failed::Rival(node));
+            }
+            Step::Adopt { plan, .. } => {
                 begin(self, Stage::Adopt)?;
                 let machine = self.machine_mut(node);
                 machine.ledger = plan.ledger;
@@ -142,7 +146,7 @@ impl World<'_> {
             sealed: label.sealed,
             in_use: process.is_some(),
             plan: label.plan.as_deref().cloned().map(Box::new),
-            up_to_date_at: label.up_to_date_at,
+            up_to_date: label.up_to_date.clone(),
             disk: DiskSummary::of(stored.log, &checkpoints, W.has(node), founders),
         }
     }

@@ -78,7 +78,7 @@ fn describe(step: &Step) -> &'static str {
     match step {
         Step::Inspect => "reading the logs of",
         Step::Seal { .. } => "stopping and sealing",
-        Step::Adopt(_) => "writing the new ledger ID to",
+        Step::Adopt { .. } => "writing the new ledger ID to",
         Step::Convert(_) => "converting",
         Step::Start => "starting",
     }

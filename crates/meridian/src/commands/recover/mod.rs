@@ -2,15 +2,16 @@
 
 mod access;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use client::Endpoint;
-use cluster::{Cluster, Loss, Node, Site};
+use cluster::{Cluster, Loss, Node, Predecessor, Site};
 use futures_util::future::join_all;
-use recovery::{Folders, Machines, Outcome, Plan, Step, Stop};
+use recovery::{Folders, Machines, Outcome, Plan, Refusal, Step, Stop};
 use serde_json::{Value, json};
 use service::{Call, Caller, Mode, Reply, Status};
 use uuid::Uuid;
@@ -74,7 +75,15 @@ pub fn run(args: Args) -> Result<Report> {
     let access = Access::new(&cluster, args.shell.clone())?;
 
     let roster = server::roster(&cluster);
-    let mut operator = Operator { args: &args, cluster, access, lost, any_sealed: false, objection: None };
+    let mut operator = Operator {
+        args: &args,
+        cluster,
+        access,
+        lost,
+        any_sealed: false,
+        second_follows: false,
+        objection: None,
+    };
     match recovery::recover(&mut operator, roster, &survivors) {
         Ok(Outcome::Recovered(plan)) => operator.await_service(&plan),
         Ok(Outcome::Declined(plan)) => {
@@ -108,15 +117,24 @@ fn split(cluster: &Cluster, targets: &[String]) -> Result<(Vec<String>, Vec<Stri
     Ok((names(lost), names(survivors)))
 }
 
-/// The status of each node that answers as part of the cluster file's ledger.
-async fn views(cluster: &Cluster) -> Result<Vec<(String, Status)>> {
+/// What the nodes answer when they are asked for their status.
+struct Views {
+    /// Of those that belong to the cluster file's ledger.
+    statuses: Vec<(String, Status)>,
+    /// The newest ledger that any of them belongs to, and that node's name, if it is not the cluster file's.
+    successor: Option<(Uuid, String)>,
+}
+
+async fn views(cluster: &Cluster) -> Result<Views> {
     let endpoints = cluster.nodes.iter().map(|node| Endpoint::new(cluster, node, Caller::Operator));
-    let view = async |endpoint: Endpoint| match endpoint.ask(Call::Status, STATUS_PATIENCE).await {
-        Ok(Reply::Status(view)) => Some((endpoint.name, *view)),
+    let endpoints = endpoints.collect::<Result<Vec<_>, _>>()?;
+    let view = async |endpoint: &Endpoint| match endpoint.ask(Call::Status, STATUS_PATIENCE).await {
+        Ok(Reply::Status(view)) => Some((endpoint.name.clone(), *view)),
         _ => None,
     };
-    let asked = endpoints.collect::<Result<Vec<_>, _>>()?.into_iter().map(view);
-    Ok(join_all(asked).await.into_iter().flatten().collect())
+    let statuses = join_all(endpoints.iter().map(view)).await.into_iter().flatten().collect();
+    let successor = endpoints.iter().filter_map(|it| Some((it.ledger.change()?.new, it.name.clone()))).max();
+    Ok(Views { statuses, successor })
 }
 
 fn serves(view: &Status) -> bool {
@@ -129,6 +147,8 @@ struct Operator<'a> {
     access: Access,
     lost: Vec<String>,
     any_sealed: bool,
+    /// Whether the plan at hand is an earlier run's, and another recovery must follow it.
+    second_follows: bool,
     /// Why the operator was not asked to confirm.
     objection: Option<Report>,
 }
@@ -151,26 +171,32 @@ impl Machines for Operator<'_> {
         if self.objection.is_some() || self.args.dry_run {
             return Ok(false);
         }
-        eprintln!("{}\n\n{}", verdict(plan), self.consequences(plan));
+        eprintln!("{}", self.stakes(plan));
         Ok(self.args.yes || asked_to_go_on())
     }
 
-    /// The operator has confirmed this plan before, and it can no longer be withdrawn.
-    fn confirm_resuming(&mut self, plan: &Plan) -> Result<bool> {
-        if !self.args.dry_run {
-            eprintln!("Finishing the interrupted recovery to ledger {}.\n{}", plan.ledger, verdict(plan));
+    /// The operator has confirmed this plan before and it cannot be withdrawn, so only a change is asked about.
+    fn confirm_resuming(&mut self, plan: &Plan, survivors: &[String]) -> Result<bool> {
+        self.objection = self.danger(&block_on(views(&self.cluster))??, plan.ledger);
+        self.second_follows = survivors.iter().collect::<BTreeSet<_>>() != plan.survivors.keys().collect();
+        if self.objection.is_some() || self.args.dry_run {
+            return Ok(false);
         }
-        Ok(!self.args.dry_run)
+        eprintln!("Finishing the interrupted recovery to ledger {}.\n{}", plan.ledger, self.verdict(plan));
+        Ok(!std::mem::take(&mut self.second_follows) || self.args.yes || asked_to_go_on())
     }
 
     fn record(&mut self, plan: &Plan) -> Result<()> {
+        server::adopt(&mut self.cluster, plan);
+        if self.args.dry_run {
+            return Ok(());
+        }
         // A lab's file also holds process IDs, which may have changed since it was loaded.
         let mut file = Cluster::load(&self.cluster.file)?;
         if file.id != plan.ledger {
             Cluster { file: file.file_of_earlier_ledger(file.id), ..file.clone() }.save()?;
         }
         server::adopt(&mut file, plan);
-        server::adopt(&mut self.cluster, plan);
         Ok(file.save()?)
     }
 }
@@ -178,11 +204,12 @@ impl Machines for Operator<'_> {
 impl Operator<'_> {
     /// What the nodes say, and whether the survivors serve, once that has not changed for a while. A ledger that
     /// keeps going in and out of service is taken to serve, since it does not wait for any lost machine.
-    fn steady_views(&self) -> Result<(Vec<(String, Status)>, bool)> {
+    fn steady_views(&self) -> Result<(Views, bool)> {
         let (began, mut last) = (Instant::now(), None);
         loop {
             let (asked, views) = (Instant::now(), block_on(views(&self.cluster))??);
-            let survivors: Vec<_> = views.iter().filter(|(name, _)| !self.lost.contains(name)).collect();
+            let survivors: Vec<_> =
+                views.statuses.iter().filter(|(name, _)| !self.lost.contains(name)).collect();
             if self.any_sealed || survivors.is_empty() {
                 return Ok((views, false));
             }
@@ -199,29 +226,75 @@ impl Operator<'_> {
     /// The report to end with, if what the nodes say shows that a recovery is needless or unsafe.
     fn object(&self) -> Result<Option<Report>> {
         let (views, is_serving) = self.steady_views()?;
-        if is_serving {
-            return Ok(Some(self.nothing_to_recover()));
+        if is_serving && views.successor.is_none() {
+            return Ok(Some(self.nothing_to_recover(&views)));
         }
-        // The survivors cannot tell a dead machine from one that is cut off and still serving, and this desk may.
-        let alive = views.iter().find(|(name, _)| self.lost.contains(name));
-        Ok(alive.map(|(name, _)| {
-            self.refused(&format!("{name} still answers; stop it, or do not name it as lost"))
-        }))
+        Ok(self.danger(&views, self.cluster.id))
     }
 
-    fn consequences(&self, plan: &Plan) -> String {
+    /// A refusal, if going on from `ledger` could leave two ledgers serving. The survivors cannot tell a dead
+    /// machine from one that is cut off and still serves, but the operator's machine may reach it.
+    fn danger(&self, views: &Views, ledger: Uuid) -> Option<Report> {
+        if let Some((found, name)) = views.successor.clone().filter(|&(found, _)| found > ledger) {
+            return Some(self.refused(&Refusal::NewerLedger { name, found }.to_string()));
+        }
+        let (name, _) = views.statuses.iter().find(|(name, _)| self.lost.contains(name))?;
+        Some(self.refused(&format!("{name} still answers; stop it, or do not name it as lost")))
+    }
+
+    /// The one line that says what the plan may lose.
+    fn verdict(&self, plan: &Plan) -> String {
+        let own = match (&plan.risk, resend_since(plan)) {
+            (None, _) => "No acknowledged transfer can be lost.".to_owned(),
+            (Some(risk), Some(time)) => {
+                format!("Transfers acknowledged since {time} may be LOST, because {}.", risk.reason)
+            }
+            (Some(risk), None) => {
+                format!("Acknowledged transfers of any age may be LOST, because {}.", risk.reason)
+            }
+        };
+        if !self.second_follows {
+            return own;
+        }
+        format!(
+            "The survivors have changed since an interrupted recovery, so a second one will follow it, and \
+             transfers may be LOST in that one. For the interrupted one: {own}"
+        )
+    }
+
+    /// A reminder of what the ledger's last recovery or restore lost, in case nobody saw that command finish.
+    fn earlier_loss(&self) -> String {
+        match self.cluster.predecessor.filter(|it| it.loss != Loss::Nothing) {
+            Some(Predecessor { ledger, loss }) => format!(
+                "\nLedger {} took over from ledger {ledger} earlier, and {loss}. Tell the members, if nobody has.",
+                self.cluster.id
+            ),
+            None => String::new(),
+        }
+    }
+
+    /// All that the operator should know before confirming.
+    fn stakes(&self, plan: &Plan) -> String {
+        let mut verdict = self.verdict(plan) + &self.earlier_loss();
+        if plan.risk.is_some() && !plan.incomplete.is_empty() {
+            verdict += &format!(
+                "\nThe data folders of {} are empty or incomplete, and count as lost. Check that their volumes \
+                 are mounted.",
+                plan.incomplete.join(", ")
+            );
+        }
         let survivors = plan.survivors.keys().cloned().collect::<Vec<_>>().join(", ");
         let service = match plan.start.grant.holder() {
             Some(site) => format!("Site {site} will serve alone"),
             None => "Both sites will serve".to_owned(),
         };
         let mut text = format!(
-            "This assumes that no survivor's disk has been replaced by an earlier copy of itself.\n\
+            "{verdict}\n\nThis assumes that no survivor's disk has been replaced by an earlier copy of itself.\n\
              The recovery stops {survivors}, and converts them to a new ledger. {service}. It cannot be undone."
         );
         if !self.lost.is_empty() {
             let lost = self.lost.join(", ");
-            text += &format!("\nMake sure that {lost} stay switched off, or that no member can reach them.");
+            text += &format!("\nKeep {lost} switched off, or out of the members' reach.");
         }
         text
     }
@@ -230,7 +303,7 @@ impl Operator<'_> {
         let mut json = self.summary(plan);
         if self.args.dry_run {
             json["dry_run"] = true.into();
-            return Report::new(&json, format!("{}\n\n{}", verdict(plan), self.consequences(plan)));
+            return Report::new(&json, self.stakes(plan));
         }
         let text = format!("Not confirmed. {} A script confirms with --yes.", self.state());
         (json["reason"], json["message"]) = ("not_confirmed".into(), text.as_str().into());
@@ -245,17 +318,26 @@ impl Operator<'_> {
     fn state(&self) -> &'static str {
         if self.any_sealed {
             "Some survivors are sealed, and serve again only after a recovery; run this command again."
-        } else {
+        } else if self.access.is_untouched() {
             "Nothing has changed."
+        } else {
+            "The survivors have been converted, and have not been started; run this command again."
         }
     }
 
-    fn nothing_to_recover(&self) -> Report {
-        let text = format!(
+    fn nothing_to_recover(&self, views: &Views) -> Report {
+        let mut text = format!(
             "Ledger {} is serving, so there is nothing to recover. To give up a dead machine, use \
              `meridian machines replace`.",
             self.cluster.id
         );
+        let answers = |name: &String| views.statuses.iter().any(|(answered, _)| answered == name);
+        let names = self.cluster.nodes.iter().map(|node| node.name.clone());
+        let silent: Vec<_> = names.filter(|name| !self.lost.contains(name) && !answers(name)).collect();
+        if !silent.is_empty() {
+            text += &format!("\nStart these machines, which do not answer: {}.", silent.join(", "));
+        }
+        text += &self.earlier_loss();
         Report::new(&json!({ "recovered": false, "ledger": self.cluster.id, "message": text }), text)
     }
 
@@ -265,9 +347,10 @@ impl Operator<'_> {
             "old_ledger": plan.old_ledger,
             "lost": self.lost,
             "survivors": plan.survivors.keys().collect::<Vec<_>>(),
-            "may_lose_transfers": plan.risk.is_some(),
+            "may_lose_transfers": plan.risk.is_some() || self.second_follows,
+            "incomplete": plan.incomplete,
             "resend_since": resend_since(plan),
-            "verdict": verdict(plan),
+            "verdict": self.verdict(plan),
             "grant": plan.start.grant.holder().map(|site| site.to_string()),
         })
     }
@@ -277,7 +360,7 @@ impl Operator<'_> {
         let mut survivors = self.cluster.clone();
         survivors.nodes.retain(|node| !self.lost.contains(&node.name));
         let mode = loop {
-            let views = block_on(views(&survivors))??;
+            let views = block_on(views(&survivors))??.statuses;
             if let Some((_, view)) = views.iter().find(|(_, view)| serves(view)) {
                 break view.mode;
             }
@@ -298,22 +381,14 @@ impl Operator<'_> {
             "The ledger serves again, with the new ID {}.\n{}\n\n\
              1. Tell every member the new ID and the line above. docs/integration.md says what they must do.\n\
              2. Give every operator the changed {}.\n\
-             3. Run `meridian verify`, and take a backup.\n\
-             4. Bring the lost machines back with empty data folders, or replace them: see docs/recovery.md.",
+             3. Take a backup.\n\
+             4. Bring the lost machines back with empty data folders, or replace them: see docs/recovery.md.\n\
+             5. Run `meridian verify`.",
             plan.ledger,
-            verdict(plan),
+            self.verdict(plan),
             self.cluster.file.display()
         );
         Ok(Report::new(&json, text))
-    }
-}
-
-/// The one line that says what is at stake.
-fn verdict(plan: &Plan) -> String {
-    let Some(risk) = &plan.risk else { return "No acknowledged transfer can be lost.".to_owned() };
-    match resend_since(plan) {
-        Some(time) => format!("Transfers acknowledged since {time} may be LOST, because {}.", risk.reason),
-        None => format!("Acknowledged transfers of any age may be LOST, because {}.", risk.reason),
     }
 }
 
