@@ -29,6 +29,7 @@ type Attacker struct {
 type Reply struct {
 	Status int // 0 if there was none
 	Fields map[string]any
+	Ledger string
 }
 
 func attack(dir string) bool {
@@ -52,7 +53,8 @@ func attack(dir string) bool {
 		{"a member's certificate is rotated", a.rotateAMember},
 		{"a node's certificate is rotated", a.rotateANode},
 		{"verify finds a replica with another history", a.forkAHistory},
-		{"an override refuses a cursor from the history that it gave up", a.loseAHistory},
+		{"a recovery refuses a cursor from the history that it gave up", a.loseAHistory},
+		{"a request that names another ledger does nothing", a.nameOtherLedgers},
 		{"a node starts on a damaged disk", a.damageDisks},
 		{"verify finds a flipped bit", a.flipABit},
 		{"a damaged backup is not restored", a.damageBackups},
@@ -81,14 +83,17 @@ func (a *Attacker) asNode(name string) *tls.Config {
 }
 
 // ask makes a new connection. A request is a method, a path and perhaps a body, with spaces between them.
-func (a *Attacker) ask(as *tls.Config, node, request string) (reply Reply) {
+// Each of the ledgers is named in a header of its own.
+func (a *Attacker) ask(as *tls.Config, node, request string, ledgers ...string) (reply Reply) {
 	parts := append(strings.SplitN(request, " ", 3), "")
 	client := http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{TLSClientConfig: as, DisableKeepAlives: true}}
 	url := "https://" + a.node(node).API + parts[1]
-	if response, err := client.Do(must(http.NewRequest(parts[0], url, strings.NewReader(parts[2])))); err == nil {
+	message := must(http.NewRequest(parts[0], url, strings.NewReader(parts[2])))
+	message.Header[ledgerHeader] = ledgers
+	if response, err := client.Do(message); err == nil {
 		defer response.Body.Close()
 		json.NewDecoder(response.Body).Decode(&reply.Fields)
-		reply.Status = response.StatusCode
+		reply.Status, reply.Ledger = response.StatusCode, response.Header.Get(ledgerHeader)
 	}
 	return reply
 }
@@ -101,6 +106,7 @@ func (a *Attacker) expect(who int, node, request string, status int, fields ...s
 		name, value, _ := strings.Cut(field, "=")
 		holds = holds && fmt.Sprint(reply.Fields[name]) == value
 	}
+	a.require(reply.Ledger == readClusterFile(a.file()).ID, "attack: "+namesItsLedger, fmt.Sprintf("%.200q", request), reply)
 	a.ok(holds, "from", who, fmt.Sprintf("%.200q", request), "wants", status, fields, "and gets", reply)
 	return reply
 }

@@ -30,20 +30,44 @@ func (a *Attacker) loseAHistory() {
 	time.Sleep(2 * time.Second)
 	payment := a.pay(90, 34, 1)
 	a.expect(7, "a1", payment, 200, "outcome=settled")
-	lost := endOfFeed("a1")
+	paid, lost := now(), endOfFeed("a1")
 	statement := "GET /v1/accounts/34/statement?limit=1"
 	statement += fmt.Sprint("&cursor=", a.expect(8, "a1", statement, 200).Fields["next"])
 	a.do("wipe", "a")
 	a.do("heal")
 	time.Sleep(2 * time.Second)
 	a.expect(7, "b1", a.pay(90, 34, 1), 503)
-	a.order("declare-lost", "a", "--yes")
+	recovery := a.recoverWithout([]string{"a1", "a2", "a3"})
+	a.ok(riskBegins(recovery.Loss, recovery.ResendSince) <= paid, "the command must warn of the payment", recovery)
 	a.ok(a.ask(a.as(8), "b1", lost).Fields["reason"] == "cursor_lost", lost)
 	a.expect(8, "b1", statement, 409, "reason=cursor_lost")
 	a.expect(8, "b1", kept, 200)
 	a.expect(7, "b1", payment, 200, "outcome=settled", "replayed=false")
 	a.ok(a.ask(a.as(8), "b2", lost).Status != 0, lost)
 	a.do("start", "a")
+}
+
+// nameOtherLedgers follows loseAHistory, so that there is an earlier ledger. It tries routes of every sort.
+func (a *Attacker) nameOtherLedgers() {
+	present, payment := readClusterFile(a.file()).ID, a.pay(90, 34, 1)
+	block := fmt.Sprintf(`POST /v1/changes {"id":%q,"action":"block","account":"90"}`, a.ids.newID())
+	for _, request := range []string{
+		payment, block,
+		`POST /v1/transfers/batch {"transfers":[` + strings.TrimPrefix(payment, "POST /v1/transfers ") + `]}`,
+		`POST /v1/accounts {"accounts":[{"account":"4242","member":7,"opening_balance":"1","overdraft_limit":"0"}]}`,
+		fmt.Sprintf(`POST /v1/cutoffs {"id":%q}`, a.ids.newID()),
+		"GET /v1/accounts/90", "GET /v1/accounts/90/statement", "GET /v1/members/7/feed", "GET /v1/audit",
+	} {
+		for _, named := range [][]string{{oldestLedger}, {newestLedger}, {present, oldestLedger}} {
+			reply := a.ask(a.as(operator), "b1", request, named...)
+			isRefused := reply.Status == 412 && reply.Fields["reason"] == "ledger_changed"
+			a.ok(isRefused && reply.Ledger == present && reply.Fields["ledger"] == present, request, named, reply)
+		}
+		reply := a.ask(a.as(operator), "b1", request, "nonsense")
+		a.ok(reply.Status == 400 && reply.Ledger == present, request, reply)
+	}
+	a.expect(operator, "a1", "GET /v1/accounts/4242", 404)
+	a.expect(7, "a1", payment, 200, "outcome=settled", "replayed=false")
 }
 
 func filesIn(dir string, fits func(path string) bool) (paths []string) {

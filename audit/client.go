@@ -23,6 +23,8 @@ import (
 // A request that is silent for this long goes to the other site too, so that a frozen node does not idle us.
 const patience = 300 * time.Millisecond
 
+const ledgerHeader = "Meridian-Ledger"
+
 var began = time.Now()
 
 func now() int64 { return began.UnixNano() + int64(time.Since(began)) }
@@ -38,10 +40,11 @@ type Client struct {
 	pending sync.WaitGroup
 	lock    sync.Mutex
 	record  *bufio.Writer
+	books   *MemberBooks
 }
 
 type clusterFile struct {
-	CA       string
+	ID, CA   string
 	Operator Credentials
 	Members  map[int]Credentials
 	Nodes    []Node
@@ -89,7 +92,7 @@ func beside(file, path string) string {
 func connect(path string, record io.Writer) *Client {
 	cluster := readClusterFile(path)
 	c := &Client{callers: map[int]*http.Client{}, serials: map[int]string{}, record: bufio.NewWriter(record)}
-	c.Directory = readDirectory(path)
+	c.Directory, c.books = readDirectory(path), newMemberBooks(cluster.ID)
 	for _, who := range append([]int{operator}, everyMember...) {
 		if cluster.credentials(who).Cert == "" {
 			check(fmt.Errorf("%s has no certificate for member %d: see `meridian certs issue`", path, who))
@@ -169,6 +172,7 @@ func (c *Client) turnPage(call Call, node string) *Call {
 }
 
 func (c *Client) note(call *Call) {
+	c.books.enter(call)
 	line := call.String() + "\n"
 	c.lock.Lock()
 	defer c.lock.Unlock()
@@ -187,6 +191,10 @@ func (c *Client) sendBatch(transfers []Call, anyOrder bool, node string) (allFin
 	answer, allFinal := c.exchange(batch, node), true
 	for i, transfer := range transfers {
 		transfer.Label, transfer.Node, transfer.Sent, transfer.Answered = "batch", node, answer.Sent, answer.Answered
+		transfer.Named, transfer.Ledger = answer.Named, answer.Ledger
+		if answer.HTTP == 412 {
+			transfer.HTTP, transfer.Got = 412, answer.Got
+		}
 		if answer.HTTP == 200 {
 			transfer.HTTP, transfer.Unreadable = 200, "the batch has too few results"
 		}
@@ -202,6 +210,8 @@ func (c *Client) sendBatch(transfers []Call, anyOrder bool, node string) (allFin
 	return allFinal
 }
 
+// exchange names the ledger that the members have accepted, unless the call names one itself. A call to an old
+// machine may name none.
 func (c *Client) exchange(call Call, node string) *Call {
 	path, body := call.request()
 	method := http.MethodPost
@@ -210,11 +220,18 @@ func (c *Client) exchange(call Call, node string) *Call {
 	}
 	request := must(http.NewRequest(method, "https://"+c.address(node)+path, strings.NewReader(body)))
 	request.Header.Set("Content-Type", "application/json")
+	if call.Named == "" && call.Label != oldMachine {
+		call.Named = c.books.ledger()
+	}
+	if call.Named != "" {
+		request.Header.Set(ledgerHeader, call.Named)
+	}
 	call.Backup, call.Node, call.Sent = c.backup, node, now()
 	if response, err := c.callers[call.Who].Do(request); err == nil {
 		defer response.Body.Close()
 		if text, err := io.ReadAll(response.Body); err == nil {
 			call.HTTP, call.RetryAfter = response.StatusCode, response.Header.Get("Retry-After")
+			call.Ledger = response.Header.Get(ledgerHeader)
 			if err := decode(response.Header, text, &call.Got); err != nil {
 				call.Unreadable = fmt.Sprintf("%v: %.200s", err, text)
 			}

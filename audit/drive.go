@@ -56,6 +56,7 @@ func drive(clusterFile, dir string, length time.Duration, calm func()) {
 	d.until = time.Now().Add(length)
 	d.giveUp = d.until.Add(grace)
 	defer d.keepCurrent()()
+	go d.followLedgers(dir)
 	for range 96 {
 		go func() {
 			for call := range d.repeats {
@@ -91,7 +92,7 @@ func drive(clusterFile, dir string, length time.Duration, calm func()) {
 	for _, node := range d.nodes() {
 		readers.Go(func() { d.readEverything(node) })
 	}
-	d.readAuditLog()
+	d.readAuditLog(Call{Kind: "log"})
 	readers.Wait()
 	d.verify("last")
 	d.pending.Wait()
@@ -115,6 +116,7 @@ func (d *Driver) cast() {
 	crowd := nearLimits(6, 8, banks...)
 	d.repeat(200*time.Millisecond, func() { d.payInBatch(crowd) })
 	d.repeat(50*time.Millisecond, func() { d.callTheDead(rich, sink) })
+	d.repeat(100*time.Millisecond, func() { d.nameAnotherLedger(rich, sink) })
 	for range 8 {
 		nearLimits(2, 1, pick(banks), pick(banks))
 	}

@@ -188,6 +188,10 @@ func (d *Driver) follow(member int, name, cursor string, pageSize int) {
 		call.Ask.PageSize = pick([]int{1 + rand.IntN(8), pageSize, 1000})
 		page := d.turnPage(call, node)
 		d.note(page)
+		if name == "live" && page.Got.Reason == "cursor_lost" {
+			call.Ask.Cursor = ""
+			continue
+		}
 		if last := int(d.lastCutoff.Load()); page.HTTP != 200 || last > 0 && page.Got.CompleteThrough >= last {
 			return
 		}
@@ -215,6 +219,11 @@ func (d *Driver) reconcile() {
 	for whole.HTTP == 200 && whole.Got.Next != "" {
 		call.Ask.Cursor = whole.Got.Next
 		page := d.turnPage(call, d.across(whole.Node))
+		if page.final() && page.Ledger != whole.Ledger {
+			page.Label = oldCursor
+			d.note(page)
+			return
+		}
 		page.Sent, page.Got.Postings = whole.Sent, append(whole.Got.Postings, page.Got.Postings...)
 		whole = page
 	}

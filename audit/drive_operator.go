@@ -87,13 +87,13 @@ func (d *Driver) takeCutoff(rich, sink Account) {
 	d.cutoff.Store(int64(cutoff.Got.Cutoff))
 }
 
-func (d *Driver) readAuditLog() {
-	for after := 0; ; {
-		page := d.turnPage(Call{Kind: "log", Ask: Ask{After: after}}, d.anyNode())
+func (d *Driver) readAuditLog(call Call) {
+	for {
+		page := d.turnPage(call, d.anyNode())
 		if d.note(page); len(page.Got.Entries) == 0 {
 			return
 		}
-		after = page.Got.Entries[len(page.Got.Entries)-1].Number
+		call.Ask.After = page.Got.Entries[len(page.Got.Entries)-1].Number
 	}
 }
 

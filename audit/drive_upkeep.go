@@ -16,7 +16,7 @@ func (d *Driver) backUp(dir string) {
 	if rand.IntN(3) == 0 {
 		words = append(words, "--site", pick([]string{"a", "b"}))
 	}
-	call := Call{Kind: "backup", Sent: now()}
+	call := Call{Kind: "backup", Named: d.books.ledger(), Sent: now()}
 	ending := meridian(words...)
 	call.Answered = now()
 	if ending.Status == 0 {
@@ -30,7 +30,7 @@ func (d *Driver) backUp(dir string) {
 }
 
 func (d *Driver) verify(label string) {
-	call := Call{Kind: "verify", Label: label, Backup: d.backup, Sent: now()}
+	call := Call{Kind: "verify", Label: label, Backup: d.backup, Named: d.books.ledger(), Sent: now()}
 	ending := meridian("verify", "--cluster", d.file, "--mb-per-s", "200")
 	call.Answered, call.Got.Message = now(), ending.Output+ending.Complaint
 	call.Got.Outcome = map[int]string{0: "sound", 1: "unsound", 2: "incomplete"}[ending.Status]

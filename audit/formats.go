@@ -49,11 +49,15 @@ func (d *Driver) listen(member int) {
 	call, isComplete := Call{Kind: "feed", Label: "stream", Who: member, Ask: Ask{Member: member, PageSize: 1000}}, false
 	for node := d.anyNode(); !isComplete && time.Now().Before(d.giveUp); node = d.across(node) {
 		leaveAt := time.Now().Add(rand.N(8 * time.Second))
+		call.Named = d.books.ledger()
 		stream(d.callers[member].Transport, d.address(node), call, func(page *Call) bool {
 			page.Node = node
 			if d.note(page); page.HTTP == 200 {
 				last := int(d.lastCutoff.Load())
 				call.Ask.Cursor, isComplete = page.Got.Next, last > 0 && page.Got.CompleteThrough >= last
+			} else if page.Got.Reason == "cursor_lost" {
+				call.Ask.Cursor = ""
+				return false
 			}
 			return !isComplete && time.Now().Before(leaveAt)
 		})
@@ -69,6 +73,9 @@ func stream(transport http.RoundTripper, address string, call Call, heed func(*C
 	url := fmt.Sprintf("https://%s/v1/members/%d/feed", address, call.Ask.Member)
 	request := must(http.NewRequestWithContext(life, http.MethodGet, url, nil))
 	request.Header = http.Header{"Accept": {"text/event-stream"}, "Last-Event-Id": {call.Ask.Cursor}}
+	if call.Named != "" {
+		request.Header.Set(ledgerHeader, call.Named)
+	}
 	call.Sent = now()
 	response, err := transport.RoundTrip(request)
 	if err != nil {
@@ -76,6 +83,7 @@ func stream(transport http.RoundTripper, address string, call Call, heed func(*C
 	}
 	defer response.Body.Close()
 	call.HTTP, call.RetryAfter = response.StatusCode, response.Header.Get("Retry-After")
+	call.Ledger = response.Header.Get(ledgerHeader)
 	if call.HTTP != 200 {
 		if call.Answered = now(); json.NewDecoder(response.Body).Decode(&call.Got) == nil {
 			heed(&call)

@@ -13,6 +13,12 @@ import (
 
 const never = math.MaxInt64
 
+// A ledger that ends in a disaster cannot keep these two.
+const (
+	everyIDIsAnswered = "P7: every ID gets a final answer"
+	everyNodeServes   = "P7: every node serves at the end"
+)
+
 type Verdict struct {
 	broken  map[string][]string // the first few cases of each rule
 	counts  map[string]int
@@ -52,7 +58,7 @@ func judge(calls []*Call, cuts []Cut) *Verdict {
 // judgeQuickly applies every rule that needs no search.
 func judgeQuickly(calls []*Call, cuts []Cut) *Verdict {
 	v := newVerdict()
-	for _, call := range calls {
+	for _, call := range v.judgeLedgers(calls, cuts) {
 		v.byKind[call.kind()] = append(v.byKind[call.kind()], call)
 		v.counts["calls: "+call.kind()]++
 		if call.Label == "batch" && call.HTTP == 200 {
@@ -160,7 +166,9 @@ func (v *Verdict) judgeIDs(cuts []Cut) {
 		}
 	}
 	for id, calls := range attempts {
-		v.fates[id] = v.judgeID(calls)
+		if v.fates[id] = v.judgeID(calls); v.fates[id].acked == never {
+			v.allowRivals(id, calls)
+		}
 	}
 	for i, cut := range cuts {
 		if cut.Out != "" {
@@ -180,6 +188,17 @@ func (v *Verdict) judgeIDs(cuts []Cut) {
 	}
 }
 
+// allowRivals takes an ID that was never answered. Any of the contents that it was sent with may have taken effect.
+func (v *Verdict) allowRivals(id key, calls []*Call) {
+	for _, c := range calls {
+		if rival := (key{id.isTransfer, fmt.Sprint(c.Ask)}); c.Ask != v.fates[id].Ask {
+			if v.fates[rival] == nil || c.Sent < v.fates[rival].sent {
+				v.fates[rival] = &Fate{c, c.Sent, never}
+			}
+		}
+	}
+}
+
 func (v *Verdict) judgeID(calls []*Call) *Fate {
 	fate := &Fate{calls[0], never, never}
 	for _, c := range calls {
@@ -192,7 +211,7 @@ func (v *Verdict) judgeID(calls []*Call) *Fate {
 			fate.sent = min(fate.sent, c.Sent)
 		}
 	}
-	if !v.require(fate.acked != never, "P7: every ID gets a final answer", calls[0]) {
+	if !v.require(fate.acked != never, everyIDIsAnswered, calls[0]) {
 		return fate
 	}
 	v.counts[fmt.Sprint("IDs: ", cmp.Or(fate.Ask.Action, fate.Kind), " ", cmp.Or(fate.Got.Reason, fate.Got.Outcome))]++

@@ -160,9 +160,9 @@ func (v *Verdict) judgeReads() {
 			v.mayBe(c.Got.Status, book, &Fate{c, c.Sent, c.Answered})
 		v.require(terms && c.Got.Account == c.Ask.Account && c.Got.Member == book.member, "change: a read shows the terms in force", c)
 	}
-	v.require(len(lastReads) > 0, "P7: every node serves at the end")
+	v.require(len(lastReads) > 0, everyNodeServes)
 	for node, count := range lastReads {
-		v.require(count == len(v.books), "P7: every node serves at the end", node)
+		v.require(count == len(v.books), everyNodeServes, node)
 	}
 	for book, calls := range reads {
 		v.judgeFrozen(book, calls)

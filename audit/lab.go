@@ -20,11 +20,13 @@ const recoveryMax = 90 * time.Second
 const accountsHeader = "account,member,opening_balance,overdraft_limit\n"
 
 type Lab struct {
-	*Verdict  // on what is seen here, and is no part of the record
-	dir       string
-	faults    *os.File
-	dice      *rand.Rand
-	newcomers int
+	*Verdict   // on what is seen here, and is no part of the record
+	dir        string
+	faults     *os.File
+	dice       *rand.Rand
+	newcomers  int
+	shelves    map[string][]string // copies of each machine's earlier disks
+	recoveries int
 }
 
 type clusterStatus struct {
@@ -43,6 +45,7 @@ func startLab(dir, accounts string) *Lab {
 	check(os.MkdirAll(dir, 0o755))
 	faults := must(os.Create(filepath.Join(dir, faultsFile)))
 	lab := &Lab{Verdict: newVerdict(), dir: filepath.Join(dir, "lab"), faults: faults, dice: rand.New(rand.NewPCG(*seed, 0))}
+	lab.shelves = map[string][]string{}
 	csv := filepath.Join(dir, "accounts.csv")
 	check(os.WriteFile(csv, []byte(accountsHeader+accounts), 0o644))
 	cleanUp = func() { meridian("lab", "down", "--dir", lab.dir) }
@@ -51,6 +54,10 @@ func startLab(dir, accounts string) *Lab {
 }
 
 func (l *Lab) file() string { return filepath.Join(l.dir, "lab.json") }
+
+func (l *Lab) data(name string) string {
+	return beside(l.file(), readClusterFile(l.file()).node(name).Data)
+}
 
 func (l *Lab) do(words ...string) {
 	if ending := l.try(words...); ending.Status != 0 {
@@ -114,7 +121,7 @@ func (l *Lab) cutLink(mayServe string, cuts ...[]string) {
 
 // rollBack gives a node the disk that it had before `meanwhile`.
 func (l *Lab) rollBack(name string, meanwhile func()) {
-	data := beside(l.file(), readClusterFile(l.file()).node(name).Data)
+	data := l.data(name)
 	l.do("kill", name)
 	check(os.CopyFS(data+".old", os.DirFS(data)))
 	l.do("start", name)

@@ -24,7 +24,7 @@ func (l *Lab) plannedWork() []Fault {
 		func(node string) { l.forgetAReplacement("witness", node) },
 		l.rotate,
 		l.addAndRemove,
-		l.declareLost,
+		l.loseASiteAndTheWitness,
 	}
 }
 
@@ -125,13 +125,4 @@ func (l *Lab) addAndRemove(node string) {
 		l.leader()
 		l.do("remove", node)
 	}
-}
-
-// declareLost gives up the witness and a site at once, which must lose nothing.
-func (l *Lab) declareLost(node string) {
-	l.do("wipe", "witness")
-	l.do("wipe", siteOf(node))
-	time.Sleep(time.Second)
-	l.order("declare-lost", siteOf(node), "witness", "--yes")
-	l.do("start", "all")
 }

@@ -4,24 +4,30 @@ package main
 import (
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
 const usage = `Usage: audit COMMAND [OPTIONS]
 
-  run        the next three, and then plant
+  run        the next five, and then plant
 
   attack     attack a lab as a member, as a stranger and through its disks
   accidents  drive a lab while it is killed, paused, cut, wiped and rolled back; restore its backups; check
   upkeep     the same, while it is stopped, drained and evicted, and its machines change
+  disks      the same, while two machines at once return with empty disks, or with any that they ever had
+  disasters  the same, while machines are lost for good, the ledger is recovered, and the old machines return
 
   drive      record calls to a running cluster, whose faults are someone else's job
+  recovered  add to a record what a recovery said, read from standard input, and question the old machines
   restore    restore a record's backups on this machine, and add to it what they hold
   check      judge a record
   plant      plant one error at a time in a clean record; each must be caught
@@ -42,7 +48,9 @@ var (
 	seconds  = flag.Int("seconds", 180, "how long the traffic lasts")
 	restores = flag.Int("restores", 4, "how many of the backups are restored")
 	damages  = flag.Int("damages", 30, "for attack: how often a node is started on a damaged disk")
-	cluster  = flag.String("cluster", "", "for drive and restore: the cluster file, with members 201 to 207; 207 is revoked for good")
+	cluster  = flag.String("cluster", "", "for drive, recovered and restore: the cluster file, with members 201 to 207; 207 is revoked for good")
+	earlier  = flag.String("earlier", "", "for recovered: the cluster file from before the recovery")
+	lost     = flag.String("lost", "", "for recovered: the machines that were given up and now run again, as in a1,a2,a3")
 	cleanUp  = func() {}
 )
 
@@ -56,6 +64,9 @@ func main() {
 		"attack":    func() bool { return attack(*dir) },
 		"accidents": func() bool { return rehearse(*dir, (*Lab).accidents) },
 		"upkeep":    func() bool { return rehearse(*dir, (*Lab).plannedWork) },
+		"disks":     func() bool { return rehearse(*dir, (*Lab).badDisks) },
+		"disasters": func() bool { return rehearse(*dir, (*Lab).disasters) },
+		"recovered": func() bool { recordRecoveryByHand(); return true },
 		"drive":     func() bool { drive(*cluster, *dir, length(), func() {}); return true },
 		"restore":   func() bool { restoreBackups(*cluster, *dir, *restores); return true },
 		"check":     func() bool { return judge(readRecord(*dir)).print() },
@@ -81,11 +92,21 @@ func main() {
 func length() time.Duration { return time.Duration(*seconds) * time.Second }
 
 func run() bool {
-	upkeep := filepath.Join(*dir, "upkeep")
+	upkeep, disasters := filepath.Join(*dir, "upkeep"), filepath.Join(*dir, "disasters")
 	return attack(filepath.Join(*dir, "attack")) &&
 		rehearse(filepath.Join(*dir, "accidents"), (*Lab).accidents) &&
 		rehearse(upkeep, (*Lab).plannedWork) &&
-		plant(readRecord(upkeep))
+		rehearse(filepath.Join(*dir, "disks"), (*Lab).badDisks) &&
+		rehearse(disasters, (*Lab).disasters) &&
+		plant(readRecord(upkeep)) &&
+		plant(readRecord(disasters))
+}
+
+func recordRecoveryByHand() {
+	said := string(must(io.ReadAll(os.Stdin)))
+	recovery := newRecovery(readClusterFile(*earlier).ID, readClusterFile(*cluster).ID, strings.Split(*lost, ","), said)
+	recordRecovery(*dir, recovery)
+	questionOldMachines(*cluster, *dir, recovery, recovery.Lost)
 }
 
 func rehearse(dir string, faults func(*Lab) []Fault) bool {
@@ -102,22 +123,39 @@ func rehearse(dir string, faults func(*Lab) []Fault) bool {
 	})
 	together(
 		func() { drive(lab.file(), dir, length(), striking.Wait) },
-		func() { loadPassed = *load == 0 || addLoad(lab.file(), dir) },
+		func() { loadPassed = *load == 0 || addLoad(lab.file(), dir, until) },
 	)
-	lab.require(loadPassed, "the background load passes its own check", "see load.txt")
+	lab.require(loadPassed, "the background load passes its own check", "see load-*.txt")
 	lab.close()
 	restoreBackups(lab.file(), dir, *restores)
 	return judge(readRecord(dir)).with(lab.Verdict).print()
 }
 
-func addLoad(file, dir string) bool {
-	history := filepath.Join(dir, "load.history")
-	// It also fails for being slow, which it will be under these faults.
-	bench := meridianWithin(length()+2*grace, "bench", "--cluster", file, "--accounts", "20000",
-		"--rate", strconv.Itoa(*load), "--seconds", strconv.Itoa(*seconds), "--history", history)
-	judging := meridian("check", history)
-	check(os.WriteFile(filepath.Join(dir, "load.txt"), fmt.Appendln(nil, bench, judging), 0o644))
-	return judging.Status == 0
+// addLoad runs `meridian bench` in each ledger, because one run never goes on in a newer ledger.
+func addLoad(file, dir string, until time.Time) bool {
+	var runs sync.WaitGroup
+	var hasFailed atomic.Bool
+	for ledger := ""; time.Until(until) > time.Second; time.Sleep(200 * time.Millisecond) {
+		present := readClusterFile(file).ID
+		accepted, _ := os.ReadFile(filepath.Join(dir, ledgerFile))
+		if present == ledger || ledger != "" && string(accepted) != present {
+			continue
+		}
+		ledger = present
+		runs.Go(func() {
+			name, left := filepath.Join(dir, "load-"+present), strconv.Itoa(int(time.Until(until).Round(time.Second).Seconds()))
+			// It also fails for being slow, which it will be under these faults.
+			bench := meridianWithin(length()+2*grace, "bench", "--cluster", file, "--accounts", "20000",
+				"--rate", strconv.Itoa(*load), "--seconds", left, "--history", name+".history")
+			judging := meridian("check", name+".history")
+			check(os.WriteFile(name+".txt", fmt.Appendln(nil, bench, judging), 0o644))
+			if judging.Status != 0 {
+				hasFailed.Store(true)
+			}
+		})
+	}
+	runs.Wait()
+	return !hasFailed.Load()
 }
 
 func check(err error) {

@@ -44,16 +44,21 @@ func (p *Plot) rule(kind string, fits func(*Call) bool, outcome, reason string) 
 	}
 }
 
+// plant uses the errors of recoveries on a record in which a recovery lost something, and the others on any other.
 func plant(calls []*Call, cuts []Cut) bool {
 	clean := judgeQuickly(calls, cuts)
 	if len(clean.broken) > 0 {
 		return clean.print()
 	}
 	for rule := range clean.judged {
-		if !slices.ContainsFunc(plantings, func(it Planting) bool { return it.rule == rule }) {
+		if !slices.ContainsFunc(slices.Concat(plantings, recoveryPlantings), func(it Planting) bool { return it.rule == rule }) {
 			fmt.Println("No error is planted for the rule", rule)
 			return false
 		}
+	}
+	plantings := plantings
+	if clean.counts[lostAndAcknowledged] > 0 {
+		plantings = recoveryPlantings
 	}
 	caught, turns := make([]bool, len(plantings)), make(chan struct{}, 3)
 	var all sync.WaitGroup

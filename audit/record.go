@@ -7,28 +7,42 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 const (
 	operator   = 0 // in place of a member's number
 	callsFile  = "calls.jsonl"
 	faultsFile = "faults.txt"
+	// What each recovery said, and what the old machines answered afterwards. Its lines are calls too.
+	recoveriesFile = "recoveries.jsonl"
+)
+
+// The labels of calls that have to do with a recovery.
+const (
+	survey     = "survey"      // It asks what the new ledger holds, before anything is sent again.
+	oldMachine = "old machine" // It goes to a machine that was given up, and has been started again.
+	oldCursor  = "old cursor"  // It goes on with a statement that an earlier ledger began.
 )
 
 // Call is one attempt at one node.
 type Call struct {
 	Kind           string
-	Label          string `json:",omitempty"` // a feed's reader, "last" on a read after all else, or "batch"
+	Label          string `json:",omitempty"` // a feed's reader, "last" on a read after all else, "batch", or one of those above
 	Backup         int    `json:",omitempty"` // the one that a backup made, or that the answering cluster was restored from
 	Who            int
 	Node           string
-	Sent, Answered int64  // nanoseconds: the Unix time of the start, plus the monotonic clock
-	HTTP           int    // 0 if there was no answer
-	RetryAfter     string `json:",omitempty"`
-	Unreadable     string `json:",omitempty"`
+	Sent, Answered int64     // nanoseconds: the Unix time of the start, plus the monotonic clock
+	HTTP           int       // 0 if there was no answer
+	Named          string    `json:",omitempty"` // the ledger ID in the request's header
+	Ledger         string    `json:",omitempty"` // the ledger ID in the answer's header
+	Recovery       *Recovery `json:",omitempty"` // only if the kind is "recover"
+	RetryAfter     string    `json:",omitempty"`
+	Unreadable     string    `json:",omitempty"`
 	Ask            Ask
 	Got            Got
 }
@@ -68,6 +82,9 @@ type Got struct {
 	Issuer          string            `json:"issuer,omitempty"`
 	Positions       []Position        `json:"positions,omitempty"`
 	Entries         []Entry           `json:"entries,omitempty"`
+	Ledger          string            `json:"ledger,omitempty"`
+	Loss            string            `json:"loss,omitempty"`
+	ResendSince     string            `json:"resend_since,omitempty"`
 	Results         []json.RawMessage `json:"results,omitempty"`
 }
 
@@ -95,6 +112,27 @@ type Entry struct {
 	Reason   string `json:"reason,omitempty"`
 }
 
+// Recovery is what `meridian recover` did and said.
+type Recovery struct {
+	Old, New string   // ledger IDs
+	Lost     []string // machines
+	// The command's line, in the words of the API: "nothing", "since" with a time, or "unknown".
+	Loss, ResendSince string
+	// Whether the audit knows that the lost machines acknowledged nothing alone, though the command cannot know it.
+	IsHarmless bool
+}
+
+// riskBegins returns the time from which an acknowledged call may be missing.
+func riskBegins(loss, resendSince string) int64 {
+	if loss == "nothing" {
+		return never
+	}
+	if since, err := time.Parse(time.RFC3339, resendSince); err == nil {
+		return since.UnixNano()
+	}
+	return 0
+}
+
 // Cut is a time in which the sites surely could not talk, and the site that alone may serve, or "any".
 // Or it is one in which a node or a site was surely out of service, by an operator's order.
 type Cut struct {
@@ -107,31 +145,42 @@ var statuses = map[string][]int{
 	"settled": {200}, "declined": {200}, "conflict": {409}, "invalid": {400}, "forbidden": {403}, "retry": {503, 429},
 }
 
-// kind keeps the calls to restored clusters apart from the others.
+// kind keeps the calls to restored clusters, and those that examine a recovery, apart from the others.
 func (c *Call) kind() string {
 	if c.Backup > 0 && c.Kind != "backup" {
 		return "restored " + c.Kind
 	}
+	if c.Label == survey || c.Label == oldMachine || c.Label == oldCursor {
+		return c.Label + " " + c.Kind
+	}
 	return c.Kind
 }
 
-func (c *Call) final() bool { return c.HTTP != 0 && c.HTTP != 503 && c.HTTP != 429 }
+func (c *Call) final() bool { return c.HTTP != 0 && c.HTTP != 503 && c.HTTP != 429 && c.HTTP != 412 }
 
 func (c *Call) String() string {
 	line, _ := json.Marshal(c)
 	return string(line)
 }
 
-func readRecord(dir string) (calls []*Call, cuts []Cut) {
-	file := must(os.Open(filepath.Join(dir, callsFile)))
+func readCalls(path string, limit int) (calls []*Call) {
+	file := must(os.Open(path))
 	defer file.Close()
-	for lines := json.NewDecoder(bufio.NewReader(file)); ; {
+	for lines := json.NewDecoder(bufio.NewReader(file)); len(calls) < limit; {
 		call := new(Call)
 		err := lines.Decode(call)
 		if err == io.EOF {
 			break
 		}
 		calls = append(calls, must(call, err))
+	}
+	return calls
+}
+
+func readRecord(dir string) (calls []*Call, cuts []Cut) {
+	calls = readCalls(filepath.Join(dir, callsFile), math.MaxInt)
+	if _, err := os.Stat(filepath.Join(dir, recoveriesFile)); err == nil {
+		calls = append(calls, readCalls(filepath.Join(dir, recoveriesFile), math.MaxInt)...)
 	}
 	// A line is a time and what happened. Only "is-cut SITE", "is-out NAME" and "will-heal" bear on the check.
 	faults, _ := os.ReadFile(filepath.Join(dir, faultsFile))

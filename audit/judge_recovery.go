@@ -1,0 +1,248 @@
+package main
+
+// Ledger IDs and recoveries. A recovery may take away orders that were acknowledged, so a record with one is not a
+// single history. This file checks that only those are missing which the command allowed for, and takes them out.
+// What is left must be a single history, from the first call to the last, and every other rule is applied to it.
+// So an order that was sent again and took effect twice, or one that was kept by half, breaks those rules.
+
+import (
+	"fmt"
+	"slices"
+)
+
+const (
+	namesItsLedger      = "ledger: every answer names it"
+	refusesOthers       = "ledger: a request gets 412 exactly if it names another"
+	changesOnlyByOrder  = "ledger: only a recovery or a restore changes the ID, to a greater one"
+	tellsTheLoss        = "ledger: a 412 tells of the loss as the command did"
+	keepsWhatItPromised = "recovery: it keeps all that was acknowledged before the time that it names"
+	keepsOutcomes       = "recovery: an ID that is kept has its outcome"
+	decidesAnew         = "recovery: a lost order is decided anew"
+	oldLedgerWasSound   = "recovery: the old ledger kept its promises to its end"
+	oldMachinesAreMute  = "recovery: an old machine gives no final answer"
+	oldMachinesStayOld  = "recovery: an old machine stays in the old ledger"
+	feedCursorGoesOn    = "recovery: a feed's cursor is refused only if it may be past the loss"
+	statementCursorEnds = "recovery: a statement's cursor is refused"
+
+	lostAndAcknowledged = "recoveries: acknowledged orders that were lost, as the command had warned"
+)
+
+// judgeLedgers returns the history of the last ledger, with all that it inherited.
+func (v *Verdict) judgeLedgers(calls []*Call, cuts []Cut) (history []*Call) {
+	var recoveries []Recovery
+	for _, c := range calls {
+		if c.Recovery != nil {
+			recoveries = append(recoveries, *c.Recovery)
+			v.require(c.Recovery.New > c.Recovery.Old, changesOnlyByOrder, c)
+			v.counts["recoveries that said they may lose: "+c.Recovery.Loss]++
+		}
+	}
+	for _, c := range calls {
+		if c.HTTP != 0 {
+			v.judgeLedgerID(c, calls[0].Named, recoveries)
+		}
+		switch {
+		case c.Label == oldMachine:
+			v.judgeOldMachine(c, recoveries)
+		case c.HTTP == 412 || c.Named == oldestLedger || c.Named == newestLedger:
+			// The call must have done nothing, so the history must make sense without it.
+			v.counts["calls that named another ledger"]++
+		default:
+			if c.Label == oldCursor && c.final() {
+				v.require(c.HTTP == 409 && c.Got.Reason == "cursor_lost", statementCursorEnds, c)
+			}
+			history = append(history, c)
+		}
+	}
+	for _, recovery := range recoveries {
+		history = v.judgeRecovery(recovery, history, cuts)
+	}
+	return history
+}
+
+func (v *Verdict) judgeLedgerID(c *Call, first string, recoveries []Recovery) {
+	if !v.require(c.Ledger != "", namesItsLedger, c) {
+		return
+	}
+	founding := slices.IndexFunc(recoveries, func(it Recovery) bool { return it.New == c.Ledger })
+	isKnown := c.Ledger == first || founding >= 0
+	if c.Backup > 0 {
+		v.require(!isKnown && c.Ledger > first, changesOnlyByOrder, c)
+	} else {
+		v.require(isKnown, changesOnlyByOrder, c)
+	}
+	// A node may turn a revoked certificate away before it looks at the request.
+	if namesAnother := c.Named != "" && c.Named != c.Ledger; c.Who != revokedMember {
+		v.require(namesAnother == (c.HTTP == 412), refusesOthers, c)
+	}
+	if c.HTTP != 412 {
+		return
+	}
+	v.require(c.Got.Reason == "ledger_changed" && c.Got.Ledger == c.Ledger && c.Got.Message != "", refusesOthers, c)
+	switch {
+	case founding >= 0 && recoveries[founding].Old == c.Named:
+		said := recoveries[founding]
+		v.require(c.Got.Loss == said.Loss && c.Got.ResendSince == said.ResendSince, tellsTheLoss, c, said)
+	case c.Named < c.Ledger:
+		v.require(c.Got.Loss == "unknown", tellsTheLoss, c)
+	}
+}
+
+// judgeOldMachine allows for one case: machines that were given up together with the witness, after a warning, may
+// serve the old ledger again.
+func (v *Verdict) judgeOldMachine(c *Call, recoveries []Recovery) {
+	var latest Recovery
+	for _, recovery := range recoveries {
+		if recovery.Old == c.Ledger {
+			latest = recovery
+		}
+	}
+	if c.HTTP == 0 || !v.require(latest.Old != "" && c.HTTP != 412, oldMachinesStayOld, c) {
+		return
+	}
+	if latest.Loss == "nothing" || !slices.Contains(latest.Lost, "witness") {
+		v.require(!c.final(), oldMachinesAreMute, c, latest)
+	}
+}
+
+// subject is what an order or a survey's question is about: a transfer's ID, an operator's ID, or a new account.
+func (c *Call) subject() key {
+	if c.Kind == "open" || c.Kind == "read" {
+		return key{false, fmt.Sprint(c.Ask.Account)}
+	}
+	return key{c.Kind == "transfer" || c.Kind == "lookup", c.Ask.ID}
+}
+
+// judgeRecovery returns the history without what this recovery gave up.
+func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) []*Call {
+	since := riskBegins(recovery.Loss, recovery.ResendSince)
+	if recovery.IsHarmless {
+		since = never
+	}
+	isOld := func(c *Call) bool { return c.Named < recovery.New && (c.Backup == 0 || c.Kind == "backup") }
+	firstAnswers, answeredAgain := map[key]*Call{}, map[key]bool{}
+	for _, c := range history {
+		if !c.isOrder() || c.Backup > 0 {
+			continue
+		}
+		if first := firstAnswers[c.subject()]; isOld(c) && c.HTTP == 200 && (first == nil || c.Answered < first.Answered) {
+			firstAnswers[c.subject()] = c
+		} else if !isOld(c) && c.HTTP == 200 {
+			answeredAgain[c.subject()] = true
+		}
+	}
+
+	isMissing := v.readSurvey(recovery, history, firstAnswers)
+	for subject, first := range firstAnswers {
+		missing, wasAsked := isMissing[subject]
+		if wasAsked && first.Answered < since {
+			v.require(!missing, keepsWhatItPromised, first, recovery)
+			isMissing[subject] = false
+		} else if missing {
+			v.counts[lostAndAcknowledged]++
+			v.require(answeredAgain[subject], decidesAnew, first)
+		}
+	}
+	history = v.judgeFeedCursors(recovery, since, history)
+	if since == never {
+		return history
+	}
+
+	// Whatever was read in the old ledger since that time may have seen something that is lost.
+	isGivenUp := func(c *Call) bool {
+		switch {
+		case !isOld(c) || c.Kind == "feed" || c.Kind == "verify" || c.Kind == "policy":
+			return false
+		case c.isOrder():
+			return isMissing[c.subject()]
+		}
+		return c.Answered >= since
+	}
+	var old, kept []*Call
+	for _, c := range history {
+		if isOld(c) && (c.isOrder() || isGivenUp(c)) {
+			old = append(old, c)
+		}
+		if !isGivenUp(c) {
+			kept = append(kept, c)
+		}
+	}
+	v.judgeEndedLedger(old, cuts)
+	return kept
+}
+
+// readSurvey returns, for each order that the members asked the new ledger about, whether it was missing.
+func (v *Verdict) readSurvey(recovery Recovery, history []*Call, firstAnswers map[key]*Call) map[key]bool {
+	isMissing, isLogged := map[key]bool{}, map[key]bool{}
+	for _, c := range history {
+		if c.Label != survey || c.Named != recovery.New || !c.final() {
+			continue
+		}
+		for _, entry := range c.Got.Entries {
+			isLogged[key{false, entry.ID}] = true
+		}
+		if c.Kind == "log" {
+			continue
+		}
+		isMissing[c.subject()] = c.HTTP == 404
+		if first := firstAnswers[c.subject()]; first != nil && c.Kind == "lookup" && c.HTTP != 404 {
+			told := Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
+			v.require(told == first.Ask && c.Got.Outcome == first.Got.Outcome && c.Got.Reason == first.Got.Reason, keepsOutcomes, c, first)
+		}
+	}
+	for _, c := range history {
+		if (c.Kind == "change" || c.Kind == "cutoff") && c.Backup == 0 && c.Named < recovery.New {
+			isMissing[c.subject()] = !isLogged[c.subject()]
+		}
+	}
+	return isMissing
+}
+
+// judgeFeedCursors takes out the pages of each reader that the new ledger sent back to the beginning. The pages of
+// any other reader stay, so it must not have read a posting that is lost.
+func (v *Verdict) judgeFeedCursors(recovery Recovery, since int64, history []*Call) (kept []*Call) {
+	type reader struct {
+		name   string
+		member int
+	}
+	lastPages, refusedAt := map[reader]*Call{}, map[reader]int{}
+	isRead := func(c *Call) bool { return c.kind() == "feed" && c.Label != "" }
+	for i, c := range history {
+		if it := (reader{c.Label, c.Who}); isRead(c) && c.HTTP == 200 {
+			lastPages[it] = c
+		} else if isRead(c) && c.Got.Reason == "cursor_lost" && c.Ledger == recovery.New {
+			last := lastPages[it]
+			v.require(last != nil && last.Ledger < recovery.New && last.Answered >= since, feedCursorGoesOn, c, recovery)
+			refusedAt[it] = i + 1
+		}
+	}
+	for i, c := range history {
+		if !isRead(c) || i >= refusedAt[reader{c.Label, c.Who}] {
+			kept = append(kept, c)
+		}
+	}
+	return kept
+}
+
+// judgeEndedLedger judges a ledger as its members saw it, with the orders that were later lost. It leaves out the
+// rules that need a whole feed, because nobody could read that to its end.
+func (v *Verdict) judgeEndedLedger(calls []*Call, cuts []Cut) {
+	ended := newVerdict()
+	for _, c := range calls {
+		ended.byKind[c.kind()] = append(ended.byKind[c.kind()], c)
+		ended.judgeShape(c)
+	}
+	ended.openBooks()
+	ended.judgeIDs(cuts)
+	ended.post()
+	ended.judgeTransfers()
+	ended.judgeReads()
+	ended.judgeLookups()
+	ended.judgeChanges()
+	ended.judgeLinearizability()
+	for rule := range ended.judged {
+		if rule != everyIDIsAnswered && rule != everyNodeServes {
+			v.require(ended.misses[rule] == 0, oldLedgerWasSound, rule, ended.broken[rule])
+		}
+	}
+}

@@ -1,0 +1,252 @@
+package main
+
+// Disasters that the cluster cannot survive by itself, and `meridian recover`. Afterwards the machines that were
+// given up start again with their old disks, are questioned, and at last rejoin with empty ones.
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	saysWhatTheTableSays = "recovery: the command warns only where docs/recovery.md says so"
+	// The members send thousands of orders again, many of them one after another.
+	resendingMax    = 150 * time.Second
+	questioningTime = 3 * time.Second
+)
+
+// The command prints one of these as it begins each step that changes something.
+var recoverySteps = []string{"stopping and sealing", "writing the new ledger ID", "converting", "starting"}
+
+var verdictLine = regexp.MustCompile(`No acknowledged transfer can be lost|acknowledged since (\S+) may be LOST|of any age may be LOST`)
+
+func (l *Lab) disasters() []Fault {
+	return []Fault{
+		func(node string) { l.losePowerAnd(node) },
+		func(node string) { l.losePowerAnd(l.site(siteOf(node))...) },
+		func(node string) { l.losePowerAnd(node, l.nodeIn(otherSite(node)), "witness") },
+		l.loseTheHolder,
+		l.loseAllButTwoOfTheHolder,
+		l.loseASiteAndTheWitness,
+	}
+}
+
+func (l *Lab) site(site string) []string {
+	return slices.DeleteFunc(l.machines(), func(name string) bool { return siteOf(name) != site })
+}
+
+func (l *Lab) awaitServingAlone(site string) {
+	for since := time.Now(); time.Since(since) < recoveryMax; time.Sleep(100 * time.Millisecond) {
+		var seen struct{ Mode, Grant string }
+		json.Unmarshal([]byte(meridian("status", "--json", "--cluster", l.file()).Output), &seen)
+		if seen.Mode == "degraded" && seen.Grant == site {
+			return
+		}
+	}
+	l.require(false, "P7: service returns by itself", "site", site, "never served alone")
+}
+
+// serveAlone cuts the other site off from everything, and lets this one acknowledge transfers for a while.
+func (l *Lab) serveAlone(site string) {
+	l.do("cut", otherSite(site)+":witness")
+	l.do("cut", "a:b")
+	l.awaitServingAlone(site)
+	time.Sleep(1500 * time.Millisecond)
+}
+
+// losePowerAnd kills every machine, and gives some of them up. Later one survivor gets back a disk of the old ledger.
+func (l *Lab) losePowerAnd(lost ...string) {
+	survivor := l.nodeIn(otherSite(lost[0]))
+	for slices.Contains(lost, survivor) {
+		survivor = l.nodeIn(otherSite(lost[0]))
+	}
+	l.do("kill", "all")
+	oldDisk := fmt.Sprint(l.data(survivor), ".shelved-", now())
+	check(os.CopyFS(oldDisk, os.DirFS(l.data(survivor))))
+	before := l.fingerprint()
+	dryRun := l.command("recover", "--dry-run", "--lost", strings.Join(lost, ","))
+	l.require(dryRun.Status == 0 && maps.Equal(before, l.fingerprint()), "recovery: a dry run changes nothing", dryRun)
+
+	recovery := l.recoverWithout(lost)
+	l.require(recovery.Loss == "nothing", saysWhatTheTableSays, recovery)
+	l.carryOn(recovery)
+	if _, normal := l.leader(); normal {
+		l.do("kill", survivor)
+		l.log("disk-of-the-old-ledger", survivor)
+		check(os.RemoveAll(l.data(survivor)))
+		check(os.Rename(oldDisk, l.data(survivor)))
+		l.raiseAndRejoin(recovery, []string{survivor})
+	}
+}
+
+func (l *Lab) loseTheHolder(node string) {
+	l.serveAlone(siteOf(node))
+	l.do("kill", siteOf(node))
+	l.do("heal")
+	l.carryOn(l.recoverWithout(l.site(siteOf(node))))
+}
+
+func (l *Lab) loseAllButTwoOfTheHolder(node string) {
+	l.serveAlone(siteOf(node))
+	l.do("kill", "all")
+	l.do("heal")
+	recovery := l.recoverWithout(append(l.site(otherSite(node)), "witness", node))
+	l.require(recovery.Loss == "nothing", saysWhatTheTableSays, recovery)
+	l.carryOn(recovery)
+}
+
+// loseASiteAndTheWitness must lose nothing, whatever the command fears: the witness goes first, so the site cannot
+// have served alone. Their disks are destroyed.
+func (l *Lab) loseASiteAndTheWitness(node string) {
+	l.do("wipe", "witness")
+	l.do("wipe", siteOf(node))
+	time.Sleep(time.Second)
+	recovery := l.recoverWithout(append(l.site(siteOf(node)), "witness"))
+	recovery.IsHarmless = true
+	recordRecovery(filepath.Dir(l.dir), recovery)
+	l.do("start", "all")
+	l.awaitTheMembers(recovery)
+}
+
+// fingerprint hashes the cluster file and every file of every disk.
+func (l *Lab) fingerprint() map[string][32]byte {
+	paths, hashes := []string{l.file()}, map[string][32]byte{}
+	for _, name := range l.machines() {
+		paths = append(paths, filesIn(l.data(name), func(string) bool { return true })...)
+	}
+	for _, path := range paths {
+		hashes[path] = sha256.Sum256(must(os.ReadFile(path)))
+	}
+	return hashes
+}
+
+// recoverWithout kills the command in up to three of its steps, one run after another, and then lets it finish.
+// Successive recoveries begin with different steps, so that a short run meets all of them.
+func (l *Lab) recoverWithout(lost []string) Recovery {
+	old, said := readClusterFile(l.file()).ID, ""
+	words := []string{"recover", "--yes", "--lost", strings.Join(lost, ",")}
+	steps := recoverySteps[l.recoveries%len(recoverySteps):]
+	l.recoveries++
+	for _, step := range steps[:min(len(steps), 1+l.dice.IntN(3))] {
+		said += l.killAt(step, words)
+	}
+	ending := l.command(words...)
+	if ending.Status != 0 {
+		check(fmt.Errorf("VIOLATION: a recovery that was killed cannot be finished: %v, after %s", ending, said))
+	}
+	recovery := newRecovery(old, readClusterFile(l.file()).ID, lost, said+ending.Complaint+ending.Output)
+	l.log("recovered", fmt.Sprint(recovery))
+	return recovery
+}
+
+// killAt runs a command, kills it within moments of its naming a step, and returns what it had said by then.
+func (l *Lab) killAt(step string, words []string) (said string) {
+	l.log(slices.Concat(words, []string{"and kill it at:", step})...)
+	command := exec.Command(*program, append(slices.Clone(words), "--cluster", l.file())...)
+	complaints := must(command.StderrPipe())
+	check(command.Start())
+	for lines := bufio.NewScanner(complaints); lines.Scan(); {
+		if said += lines.Text() + "\n"; strings.HasPrefix(lines.Text(), step) {
+			time.Sleep(time.Duration(l.dice.IntN(1+l.dice.IntN(30_000))) * time.Microsecond)
+			break
+		}
+	}
+	command.Process.Kill()
+	command.Wait()
+	return said
+}
+
+// newRecovery takes the last verdict that the command printed.
+func newRecovery(old, new string, lost []string, said string) Recovery {
+	verdicts := verdictLine.FindAllStringSubmatch(said, -1)
+	if len(verdicts) == 0 {
+		check(fmt.Errorf("the recovery did not say what it may lose: %s", said))
+	}
+	verdict := verdicts[len(verdicts)-1]
+	recovery := Recovery{Old: old, New: new, Lost: lost, Loss: "unknown", ResendSince: verdict[1]}
+	if strings.HasPrefix(verdict[0], "No") {
+		recovery.Loss = "nothing"
+	} else if recovery.ResendSince != "" {
+		recovery.Loss = "since"
+	}
+	return recovery
+}
+
+func (l *Lab) carryOn(recovery Recovery) {
+	recordRecovery(filepath.Dir(l.dir), recovery)
+	l.raiseAndRejoin(recovery, recovery.Lost)
+	l.awaitTheMembers(recovery)
+}
+
+func (l *Lab) raiseAndRejoin(recovery Recovery, machines []string) {
+	l.do("start", "all")
+	questionOldMachines(l.file(), filepath.Dir(l.dir), recovery, machines)
+	for _, name := range machines {
+		l.do("wipe", name)
+	}
+	l.do("start", "all")
+}
+
+// awaitTheMembers returns once they have sent everything again, and the new ledger has taken new traffic.
+func (l *Lab) awaitTheMembers(recovery Recovery) {
+	haveAccepted := false
+	for since := time.Now(); !haveAccepted && time.Since(since) < resendingMax; time.Sleep(100 * time.Millisecond) {
+		accepted, _ := os.ReadFile(filepath.Join(filepath.Dir(l.dir), ledgerFile))
+		haveAccepted = string(accepted) == recovery.New
+	}
+	l.require(haveAccepted, "recovery: the members can go on in the new ledger", recovery)
+	time.Sleep(2 * time.Second)
+}
+
+func openRecoveries(dir string) *os.File {
+	return must(os.OpenFile(filepath.Join(dir, recoveriesFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))
+}
+
+func recordRecovery(dir string, recovery Recovery) {
+	record := openRecoveries(dir)
+	must(fmt.Fprintln(record, &Call{Kind: "recover", Answered: now(), Recovery: &recovery}))
+	check(record.Close())
+}
+
+// questionOldMachines is a member that has not heard of the recovery, and names the old ledger or none. It sends
+// new transfers, and repeats calls from the beginning of the run, which an old disk could answer by itself.
+func questionOldMachines(clusterFile, dir string, recovery Recovery, machines []string) {
+	record := openRecoveries(dir)
+	d := &Driver{Client: connect(clusterFile, record)}
+	early := slices.DeleteFunc(readCalls(filepath.Join(dir, callsFile), 3000), func(c *Call) bool {
+		return c.HTTP != 200 || !slices.Contains(banks, c.Who) || !slices.Contains([]string{"transfer", "read", "lookup"}, c.Kind)
+	})
+	question := func(node string) *Call {
+		model := pick(early)
+		call := Call{Kind: model.Kind, Label: oldMachine, Who: model.Who, Ask: model.Ask, Named: pick([]string{"", recovery.Old})}
+		if call.Kind == "transfer" {
+			call.Ask.ID = pick([]string{call.Ask.ID, d.newID()})
+		}
+		time.Sleep(10 * time.Millisecond)
+		return d.send(call, node)
+	}
+	for _, node := range slices.DeleteFunc(slices.Clone(machines), func(name string) bool { return name == "witness" }) {
+		for range 4 {
+			d.pending.Go(func() {
+				for since := time.Now(); question(node).HTTP == 0 && time.Since(since) < recoveryMax; {
+				}
+				for since := time.Now(); time.Since(since) < questioningTime; {
+					question(node)
+				}
+			})
+		}
+	}
+	d.pending.Wait()
+	check(d.record.Flush())
+	check(record.Close())
+}
