@@ -37,13 +37,17 @@ func (v *Verdict) judgeLedgers(calls []*Call, cuts []Cut) (history []*Call) {
 			v.counts["recoveries that said they may lose: "+c.Recovery.Loss]++
 		}
 	}
+	var latest Recovery // The answers of its old machines follow it in the record.
 	for _, c := range calls {
+		if c.Recovery != nil {
+			latest = *c.Recovery
+		}
 		if c.HTTP != 0 {
 			v.judgeLedgerID(c, calls[0].Named, recoveries)
 		}
 		switch {
 		case c.Label == oldMachine:
-			v.judgeOldMachine(c, recoveries)
+			v.judgeOldMachine(c, latest)
 		case c.HTTP == 412 || c.Named == oldestLedger || c.Named == newestLedger:
 			// The call must have done nothing, so the history must make sense without it.
 			v.counts["calls that named another ledger"]++
@@ -90,14 +94,8 @@ func (v *Verdict) judgeLedgerID(c *Call, first string, recoveries []Recovery) {
 
 // judgeOldMachine allows for one case: machines that were given up together with the witness, after a warning, may
 // serve the old ledger again.
-func (v *Verdict) judgeOldMachine(c *Call, recoveries []Recovery) {
-	var latest Recovery
-	for _, recovery := range recoveries {
-		if recovery.Old == c.Ledger {
-			latest = recovery
-		}
-	}
-	if c.HTTP == 0 || !v.require(latest.Old != "" && c.HTTP != 412, oldMachinesStayOld, c) {
+func (v *Verdict) judgeOldMachine(c *Call, latest Recovery) {
+	if c.HTTP == 0 || !v.require(c.Ledger == latest.Old, oldMachinesStayOld, c, latest) {
 		return
 	}
 	if latest.Loss == "nothing" || !slices.Contains(latest.Lost, "witness") {
@@ -132,7 +130,7 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 		}
 	}
 
-	isMissing := v.readSurvey(recovery, history, firstAnswers)
+	isMissing, takenBy := v.readSurvey(recovery, since, history, firstAnswers)
 	for subject, first := range firstAnswers {
 		missing, wasAsked := isMissing[subject]
 		if wasAsked && first.Answered < since {
@@ -151,7 +149,7 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 	// Whatever was read in the old ledger since that time may have seen something that is lost.
 	isGivenUp := func(c *Call) bool {
 		switch {
-		case !isOld(c) || c.Kind == "feed" || c.Kind == "verify" || c.Kind == "policy":
+		case !isOld(c) || slices.Contains([]string{"feed", "verify", "policy", "recover"}, c.Kind):
 			return false
 		case c.isOrder():
 			return isMissing[c.subject()]
@@ -165,6 +163,8 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 		}
 		if !isGivenUp(c) {
 			kept = append(kept, c)
+		} else if c.isOrder() && takenBy[c.Ask] {
+			kept = append(kept, &Call{Kind: c.Kind, Who: c.Who, Node: c.Node, Sent: c.Sent, Named: c.Named, Ask: c.Ask})
 		}
 	}
 	v.judgeEndedLedger(old, cuts)
@@ -172,8 +172,12 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 }
 
 // readSurvey returns, for each order that the members asked the new ledger about, whether it was missing.
-func (v *Verdict) readSurvey(recovery Recovery, history []*Call, firstAnswers map[key]*Call) map[key]bool {
-	isMissing, isLogged := map[key]bool{}, map[key]bool{}
+//
+// An ID's answer can be lost though the ID is not free. The survivors may have been deciding another attempt at it
+// as they were cut off, and the recovery then finishes that one. Such contents are returned too, so that the history
+// can keep their attempts, without any answer. This is allowed only for an answer that the command had warned of.
+func (v *Verdict) readSurvey(recovery Recovery, since int64, history []*Call, firstAnswers map[key]*Call) (map[key]bool, map[Ask]bool) {
+	isMissing, isLogged, takenBy := map[key]bool{}, map[key]bool{}, map[Ask]bool{}
 	for _, c := range history {
 		if c.Label != survey || c.Named != recovery.New || !c.final() {
 			continue
@@ -187,7 +191,10 @@ func (v *Verdict) readSurvey(recovery Recovery, history []*Call, firstAnswers ma
 		isMissing[c.subject()] = c.HTTP == 404
 		if first := firstAnswers[c.subject()]; first != nil && c.Kind == "lookup" && c.HTTP != 404 {
 			told := Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
-			v.require(told == first.Ask && c.Got.Outcome == first.Got.Outcome && c.Got.Reason == first.Got.Reason, keepsOutcomes, c, first)
+			isSame := told == first.Ask && c.Got.Outcome == first.Got.Outcome && c.Got.Reason == first.Got.Reason
+			if v.require(isSame || first.Answered >= since && wasUndecided(told, first, history), keepsOutcomes, c, first) && !isSame {
+				isMissing[c.subject()], takenBy[told] = true, true
+			}
 		}
 	}
 	for _, c := range history {
@@ -195,7 +202,15 @@ func (v *Verdict) readSurvey(recovery Recovery, history []*Call, firstAnswers ma
 			isMissing[c.subject()] = !isLogged[c.subject()]
 		}
 	}
-	return isMissing
+	v.counts["recoveries: lost IDs that another attempt had taken"] += len(takenBy)
+	return isMissing, takenBy
+}
+
+// wasUndecided is whether this content was sent to the old ledger by an attempt that got no outcome.
+func wasUndecided(content Ask, first *Call, history []*Call) bool {
+	return slices.ContainsFunc(history, func(c *Call) bool {
+		return c.Kind == "transfer" && c.Ask == content && c.Named == first.Named && !c.final()
+	})
 }
 
 // judgeFeedCursors takes out the pages of each reader that the new ledger sent back to the beginning. The pages of

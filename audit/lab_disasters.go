@@ -238,7 +238,10 @@ func questionOldMachines(clusterFile, dir string, recovery Recovery, machines []
 	for _, node := range slices.DeleteFunc(slices.Clone(machines), func(name string) bool { return name == "witness" }) {
 		for range 4 {
 			d.pending.Go(func() {
-				for since := time.Now(); question(node).HTTP == 0 && time.Since(since) < recoveryMax; {
+				for since := time.Now(); question(node).HTTP == 0; {
+					if time.Since(since) > recoveryMax {
+						check(fmt.Errorf("the old machine %s does not answer, so it cannot be judged", node))
+					}
 				}
 				for since := time.Now(); time.Since(since) < questioningTime; {
 					question(node)

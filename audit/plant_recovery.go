@@ -31,6 +31,11 @@ var recoveryPlantings = []Planting{
 		entries[slices.IndexFunc(entries, isOrder)].ID = ""
 	}},
 	{keepsOutcomes, func(p *Plot) { p.edit("survey lookup", p.wasPromised).Got.Outcome = "declined" }},
+	{keepsOutcomes, func(p *Plot) { // A lost ID turns up with content that nobody sent.
+		lost := p.lostTransfer()
+		c := p.edit("survey lookup", func(c *Call) bool { return c.Ask.ID == lost.Ask.ID && c.HTTP == 404 })
+		c.HTTP, c.Got = 200, Got{ID: lost.Ask.ID, Outcome: "settled", Debit: lost.Ask.Debit, Credit: lost.Ask.Credit, Amount: 1}
+	}},
 	{decidesAnew, func(p *Plot) {
 		lost := p.lostTransfer()
 		p.calls = slices.DeleteFunc(p.calls, func(c *Call) bool { return c.Ask.ID == lost.Ask.ID && c.isOrder() && c.Named > lost.Named })
