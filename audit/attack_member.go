@@ -75,7 +75,7 @@ func (a *Attacker) fillTheArchives() {
 		bodies[i] = a.body(90, 34, 1)
 	}
 	outcomes := a.batch(bodies...)
-	a.ok(slices.Equal(outcomes, slices.Repeat([]string{"settled"}, 1000)), "a full batch from one account gets", outcomes)
+	a.ok(slices.Equal(outcomes, slices.Repeat([]string{"settled"}, 1000)), "a full batch from one account gets", slices.Compact(outcomes))
 }
 
 func (a *Attacker) badInput() {
@@ -138,7 +138,6 @@ var operatorsRequests = []string{
 	`POST /v1/accounts {"accounts":[{"account":"5","member":7,"opening_balance":"9","overdraft_limit":"0"}]}`,
 	`POST /v1/changes {"id":"00000000-0000-0000-0000-000000000001","action":"fund","account":"12","amount":"9"}`,
 	`POST /v1/cutoffs {"id":"00000000-0000-0000-0000-000000000002"}`,
-	`POST /v1/losses {"nodes":["a2"]}`,
 	`POST /v1/policy {"drain":{"a2":true}}`,
 	`POST /v1/policy {"evict":"b"}`,
 	`POST /v1/verification {"id":1,"begin":true,"mb_per_s":1}`,
@@ -167,11 +166,14 @@ func (a *Attacker) poseAsOperator() {
 		a.ok(tried || slices.ContainsFunc(membersPaths, func(it string) bool { return strings.HasPrefix(path, it) }), "nothing tries", path)
 	}
 	a.expect(operator, "b1", "GET /v1/accounts/5", 404)
+	for _, who := range []int{7, operator} { // Nobody can give a machine up by a request to a node.
+		a.expect(who, "b1", `POST /v1/losses {"nodes":["a2"]}`, 404)
+	}
 }
 
 func (a *Attacker) badOrders() {
 	var requests []string
-	for _, path := range []string{"losses", "verification", "backup/cuts", "machines", "changes"} {
+	for _, path := range []string{"verification", "backup/cuts", "machines", "changes"} {
 		for _, body := range badBodies {
 			requests = append(requests, "POST /v1/"+path+" "+body)
 		}

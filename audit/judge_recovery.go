@@ -6,6 +6,7 @@ package main
 // So an order that was sent again and took effect twice, or one that was kept by half, breaks those rules.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -17,6 +18,7 @@ const (
 	tellsTheLoss        = "ledger: a 412 tells of the loss as the command did"
 	keepsWhatItPromised = "recovery: it keeps all that was acknowledged before the time that it names"
 	keepsOutcomes       = "recovery: an ID that is kept has its outcome"
+	freesLostIDs        = "recovery: the ID of a lost order is free"
 	decidesAnew         = "recovery: a lost order is decided anew"
 	oldLedgerWasSound   = "recovery: the old ledger kept its promises to its end"
 	oldMachinesAreMute  = "recovery: an old machine gives no final answer"
@@ -118,27 +120,38 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 		since = never
 	}
 	isOld := func(c *Call) bool { return c.Named < recovery.New && (c.Backup == 0 || c.Kind == "backup") }
-	firstAnswers, answeredAgain := map[key]*Call{}, map[key]bool{}
+	oldAnswers, newAnswers := map[key]*Call{}, map[key]*Call{} // the first of each
 	for _, c := range history {
-		if !c.isOrder() || c.Backup > 0 {
-			continue
-		}
-		if first := firstAnswers[c.subject()]; isOld(c) && c.HTTP == 200 && (first == nil || c.Answered < first.Answered) {
-			firstAnswers[c.subject()] = c
-		} else if !isOld(c) && c.HTTP == 200 {
-			answeredAgain[c.subject()] = true
+		if c.isOrder() && c.Backup == 0 && c.HTTP == 200 {
+			answers := map[bool]map[key]*Call{true: oldAnswers, false: newAnswers}[isOld(c)]
+			if first := answers[c.subject()]; first == nil || c.Answered < first.Answered {
+				answers[c.subject()] = c
+			}
 		}
 	}
 
-	isMissing, takenBy := v.readSurvey(recovery, since, history, firstAnswers)
-	for subject, first := range firstAnswers {
+	// An answer can be lost though its ID is not free: the survivors had begun an attempt at it as they were cut off,
+	// and the new ledger finished that attempt with another result. That breaks one rule. The history then keeps
+	// the attempts without their answers, so that the one fault does not break many others.
+	isMissing, lookups := readSurvey(recovery, history)
+	decidedOtherwise := map[Ask]bool{}
+	for subject, first := range oldAnswers {
 		missing, wasAsked := isMissing[subject]
-		if wasAsked && first.Answered < since {
+		held := cmp.Or(lookups[subject], newAnswers[subject])
+		if first.Kind == "open" || held == nil || held.Ledger != recovery.New {
+			held = first // There is nothing to compare it with.
+		}
+		switch {
+		case !wasAsked:
+		case first.Answered < since:
 			v.require(!missing, keepsWhatItPromised, first, recovery)
+			v.require(missing || haveOneResult(first, held), keepsOutcomes, first, held)
 			isMissing[subject] = false
-		} else if missing {
+		case missing:
 			v.counts[lostAndAcknowledged]++
-			v.require(answeredAgain[subject], decidesAnew, first)
+			v.require(newAnswers[subject] != nil, decidesAnew, first)
+		case !v.require(haveOneResult(first, held), freesLostIDs, first, "became", held):
+			isMissing[subject], decidedOtherwise[held.content()] = true, true
 		}
 	}
 	history = v.judgeFeedCursors(recovery, since, history)
@@ -163,7 +176,7 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 		}
 		if !isGivenUp(c) {
 			kept = append(kept, c)
-		} else if c.isOrder() && takenBy[c.Ask] {
+		} else if c.isOrder() && decidedOtherwise[c.Ask] {
 			kept = append(kept, &Call{Kind: c.Kind, Who: c.Who, Node: c.Node, Sent: c.Sent, Named: c.Named, Ask: c.Ask})
 		}
 	}
@@ -171,13 +184,23 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 	return kept
 }
 
-// readSurvey returns, for each order that the members asked the new ledger about, whether it was missing.
-//
-// An ID's answer can be lost though the ID is not free. The survivors may have been deciding another attempt at it
-// as they were cut off, and the recovery then finishes that one. Such contents are returned too, so that the history
-// can keep their attempts, without any answer. This is allowed only for an answer that the command had warned of.
-func (v *Verdict) readSurvey(recovery Recovery, since int64, history []*Call, firstAnswers map[key]*Call) (map[key]bool, map[Ask]bool) {
-	isMissing, isLogged, takenBy := map[key]bool{}, map[key]bool{}, map[Ask]bool{}
+// content is the order that an answer is about.
+func (c *Call) content() Ask {
+	if c.Kind == "lookup" {
+		return Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
+	}
+	return c.Ask
+}
+
+func haveOneResult(a, b *Call) bool {
+	return a.content() == b.content() && a.Got.Outcome == b.Got.Outcome && a.Got.Reason == b.Got.Reason &&
+		a.Got.Cutoff == b.Got.Cutoff && slices.Equal(a.Got.Positions, b.Got.Positions)
+}
+
+// readSurvey returns whether each order that the members asked the new ledger about was missing, and the lookups
+// of the transfers that were not.
+func readSurvey(recovery Recovery, history []*Call) (isMissing map[key]bool, lookups map[key]*Call) {
+	isMissing, lookups, isLogged := map[key]bool{}, map[key]*Call{}, map[key]bool{}
 	for _, c := range history {
 		if c.Label != survey || c.Named != recovery.New || !c.final() {
 			continue
@@ -185,16 +208,11 @@ func (v *Verdict) readSurvey(recovery Recovery, since int64, history []*Call, fi
 		for _, entry := range c.Got.Entries {
 			isLogged[key{false, entry.ID}] = true
 		}
-		if c.Kind == "log" {
-			continue
+		if c.Kind != "log" {
+			isMissing[c.subject()] = isMissing[c.subject()] || c.HTTP == 404
 		}
-		isMissing[c.subject()] = c.HTTP == 404
-		if first := firstAnswers[c.subject()]; first != nil && c.Kind == "lookup" && c.HTTP != 404 {
-			told := Ask{ID: c.Got.ID, Debit: c.Got.Debit, Credit: c.Got.Credit, Amount: c.Got.Amount}
-			isSame := told == first.Ask && c.Got.Outcome == first.Got.Outcome && c.Got.Reason == first.Got.Reason
-			if v.require(isSame || first.Answered >= since && wasUndecided(told, first, history), keepsOutcomes, c, first) && !isSame {
-				isMissing[c.subject()], takenBy[told] = true, true
-			}
+		if c.Kind == "lookup" && c.HTTP != 404 {
+			lookups[c.subject()] = c
 		}
 	}
 	for _, c := range history {
@@ -202,15 +220,7 @@ func (v *Verdict) readSurvey(recovery Recovery, since int64, history []*Call, fi
 			isMissing[c.subject()] = !isLogged[c.subject()]
 		}
 	}
-	v.counts["recoveries: lost IDs that another attempt had taken"] += len(takenBy)
-	return isMissing, takenBy
-}
-
-// wasUndecided is whether this content was sent to the old ledger by an attempt that got no outcome.
-func wasUndecided(content Ask, first *Call, history []*Call) bool {
-	return slices.ContainsFunc(history, func(c *Call) bool {
-		return c.Kind == "transfer" && c.Ask == content && c.Named == first.Named && !c.final()
-	})
+	return isMissing, lookups
 }
 
 // judgeFeedCursors takes out the pages of each reader that the new ledger sent back to the beginning. The pages of

@@ -31,14 +31,18 @@ var recoveryPlantings = []Planting{
 		entries[slices.IndexFunc(entries, isOrder)].ID = ""
 	}},
 	{keepsOutcomes, func(p *Plot) { p.edit("survey lookup", p.wasPromised).Got.Outcome = "declined" }},
-	{keepsOutcomes, func(p *Plot) { // A lost ID turns up with content that nobody sent.
+	{freesLostIDs, func(p *Plot) { // A lost ID turns up with content that nobody sent.
 		lost := p.lostTransfer()
 		c := p.edit("survey lookup", func(c *Call) bool { return c.Ask.ID == lost.Ask.ID && c.HTTP == 404 })
 		c.HTTP, c.Got = 200, Got{ID: lost.Ask.ID, Outcome: "settled", Debit: lost.Ask.Debit, Credit: lost.Ask.Credit, Amount: 1}
 	}},
 	{decidesAnew, func(p *Plot) {
 		lost := p.lostTransfer()
-		p.calls = slices.DeleteFunc(p.calls, func(c *Call) bool { return c.Ask.ID == lost.Ask.ID && c.isOrder() && c.Named > lost.Named })
+		for i, c := range p.calls {
+			if c.kind() == "transfer" && c.Ask.ID == lost.Ask.ID && c.Named > lost.Named {
+				p.own(i).HTTP = 0
+			}
+		}
 	}},
 	// A kept transfer takes effect again as it is sent again, and a lost one takes effect twice.
 	{"P1: nothing acknowledged is done anew", func(p *Plot) {
@@ -96,7 +100,7 @@ func (p *Plot) lossyRecovery() *Recovery {
 
 // wasPromised is whether a survey found a settled transfer that its recovery was bound to keep.
 func (p *Plot) wasPromised(c *Call) bool {
-	return c.Got.Outcome == "settled" && slices.ContainsFunc(p.clean.byKind["recover"], func(it *Call) bool {
+	return c.Got.Outcome == "settled" && c.Got.Amount == baton && slices.ContainsFunc(p.clean.byKind["recover"], func(it *Call) bool {
 		said, fate := it.Recovery, p.fate(c)
 		return said.New == c.Ledger && fate.Ledger < said.New && fate.acked < riskBegins(said.Loss, said.ResendSince)
 	})
