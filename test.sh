@@ -80,7 +80,7 @@ needs_audit() {
   need "Go 1.25 or later, from go.dev" go -C audit list -m
 }
 
-# A run of it takes a quarter of an hour and 6 GB: see audit/README.md.
+# A run of it takes half an hour and 6 GB: see audit/README.md.
 test_audit() {
   GOMODCACHE=$TOOLS/go go -C audit vet -modcacherw .
   gofmt -d audit | (! grep .)

@@ -96,3 +96,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [91 Less tidy fakes](91-less-tidy-fakes.md): archives that can fork, disks that return, tiny bounds, and the three stalls that they found.
 - [94 The recovery drill](94-the-recovery-drill.md): judging a history of which part may be lost, 12 to 16 s to service, and a status that was a moment old.
 - [93 Recovery in the simulator](93-recovery-in-the-simulator.md): an audit for each ledger, a checker that stays on, and a loss that a second recovery forgot to state.
+- [95 The fifth audit](95-the-fifth-audit.md): judging a record across recoveries, a lost ID that was not free, and a time that a power loss erased.
