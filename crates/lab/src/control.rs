@@ -101,9 +101,12 @@ impl Lab {
                 if target.includes(machine) && !state.processes.get(&machine).is_some_and(Process::is_running)
                 {
                     let file = own_cluster_file(&before, node);
-                    let process = self.spawn(self.node_command(machine, state, &file), &machine.name())?;
+                    let command = self.node_command(machine, state, &file);
+                    let process = self.spawn(&command, &machine.name(), |process| {
+                        state.processes.insert(machine, process.clone());
+                        state.save(&self.folder)
+                    })?;
                     node.pid = Some(process.pid);
-                    state.processes.insert(machine, process);
                 }
             }
             if cluster != before {
@@ -183,7 +186,10 @@ impl Lab {
         state.save(&self.folder)?;
         let relay = match state.relay.take().filter(Process::is_running) {
             Some(relay) => relay,
-            None => self.spawn(self.helper_command("relay"), "relay")?,
+            None => self.spawn(&self.helper_command("relay"), "relay", |relay| {
+                state.relay = Some(relay.clone());
+                state.save(&self.folder)
+            })?,
         };
         let relay = state.relay.insert(relay);
         let answers = || relay::ring(state.ports, relay.pid).is_ok();
@@ -235,9 +241,14 @@ impl Lab {
         command
     }
 
-    fn spawn(&self, mut command: Command, name: &str) -> Result<Process> {
+    fn spawn(
+        &self,
+        command: &Command,
+        name: &str,
+        record: impl FnOnce(&Process) -> Result<()>,
+    ) -> Result<Process> {
         fs::create_dir_all(self.folder.join("logs"))?;
-        Process::spawn(command.current_dir(&self.folder).process_group(self.group), &self.log_file(name))
+        Process::spawn_recorded(command, &self.folder, self.group, &self.log_file(name), record)
     }
 
     pub fn log_file(&self, name: &str) -> PathBuf {

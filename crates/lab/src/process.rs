@@ -5,7 +5,9 @@
 //! pidfd that was opened before those were compared.
 
 use std::fs::{self, File};
+use std::io::{self, Write};
 use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
@@ -30,8 +32,34 @@ pub(crate) struct Process {
 impl Process {
     /// Starts `command` with its output appended to `log`, holding none of our pipes.
     pub fn spawn(command: &mut Command, log: &Path) -> Result<Self> {
+        Self::spawn_with_input(command, Stdio::null(), log)
+    }
+
+    /// Like [`Self::spawn`], but the program runs only once `record` has succeeded. Otherwise a parent that was
+    /// killed in between would leave a process that nobody can find and stop.
+    ///
+    /// A shell waits for a line from the parent, and then becomes the program, with the same process ID. If the
+    /// parent dies first, the pipe closes and the shell exits. Only the program and arguments of `command` are used.
+    pub fn spawn_recorded(
+        command: &Command,
+        dir: &Path,
+        group: i32,
+        log: &Path,
+        record: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<Self> {
+        let mut shell = Command::new("/bin/sh");
+        shell.args(["-c", r#"read -r line && exec "$0" "$@" </dev/null"#]);
+        shell.arg(command.get_program()).args(command.get_args()).current_dir(dir).process_group(group);
+        let (input, mut pipe) = io::pipe()?;
+        let process = Self::spawn_with_input(&mut shell, input.into(), log)?;
+        record(&process)?;
+        pipe.write_all(b"\n")?;
+        Ok(process)
+    }
+
+    fn spawn_with_input(command: &mut Command, input: Stdio, log: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
-        let spawned = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
+        let spawned = command.stdin(input).stdout(log.try_clone()?).stderr(log).spawn();
         let mut child = spawned.with_context(|| format!("cannot run {}", command.get_program().display()))?;
         let process = Self::identify(child.id()).context("cannot find the new process in /proc");
         // A long-lived parent, such as a drill, would otherwise collect zombies.
@@ -86,6 +114,23 @@ fn stat(pid: u32) -> Option<procfs::process::Stat> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A failure to record closes the pipe, just as the death of the parent does.
+    #[test]
+    fn a_program_runs_only_once_its_process_is_recorded() {
+        for is_recorded in [true, false] {
+            let (folder, mut process) = (tempfile::tempdir().unwrap(), None);
+            let record = |spawned: &Process| {
+                process = Some(spawned.clone());
+                ensure!(is_recorded, "the parent dies here");
+                Ok(())
+            };
+            let (dir, log) = (folder.path(), folder.path().join("log"));
+            let spawned = Process::spawn_recorded(Command::new("touch").arg("it ran"), dir, 0, &log, record);
+            process.unwrap().await_exit().unwrap();
+            assert_eq!([spawned.is_ok(), dir.join("it ran").exists()], [is_recorded; 2]);
+        }
+    }
 
     #[test]
     fn a_recycled_number_is_never_signalled() {
