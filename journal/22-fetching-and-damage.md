@@ -23,7 +23,7 @@ Unix sockets, without TLS or delay. A store with 27M transfers took 5.4 GB, and 
 ## Damage
 | What is damaged | What happens |
 |---|---|
-| The log's last write | It was never acknowledged, and is dropped. Rot in the last file looks the same, and makes an old disk ([03](03-old-and-empty-disks.md)) |
+| The log's last write | It was never acknowledged, and is dropped. Rot in that write looks the same, and makes an old disk ([03](03-old-and-empty-disks.md)). Rot before it is found ([96](96-damage-that-passed-for-whole.md)) |
 | The archive past the checkpoint | It is cut off, and the replay makes it again |
 | An older record | `Unreadable` until a peer's copy is written over it. A scrub reads 2.6 MB/s to find it first |
 | The index | It is rebuilt from the segments |

@@ -97,3 +97,4 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [94 The recovery drill](94-the-recovery-drill.md): judging a history of which part may be lost, 12 to 16 s to service, and a status that was a moment old.
 - [93 Recovery in the simulator](93-recovery-in-the-simulator.md): an audit for each ledger, a checker that stays on, and a loss that a second recovery forgot to state.
 - [95 The fifth audit](95-the-fifth-audit.md): judging a record across recoveries, a lost ID that was not free, and a time that a power loss erased.
+- [96 Damage that passed for a whole folder](96-damage-that-passed-for-whole.md): how a lost page is told from a torn write, and when a recovery verifies the checkpoints.

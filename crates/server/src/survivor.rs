@@ -35,6 +35,16 @@ pub struct Survivor<'a> {
 impl Survivor<'_> {
     /// Returns the folder as it is afterwards.
     pub fn perform(&self, step: &Step) -> Result<Folder> {
+        let folder = self.carry_out(step)?;
+        // The verdict and the plan are made from the answers to these two steps. They must not rely on a log that
+        // the node will set aside when it starts and finds a damaged checkpoint.
+        if let Step::Inspect | Step::Seal { .. } = step {
+            store::offline::verify_checkpoints(self.data)?;
+        }
+        Ok(folder)
+    }
+
+    fn carry_out(&self, step: &Step) -> Result<Folder> {
         let folder = self.describe(store::offline::read(self.data)?)?;
         if !folder.needs(self.name, step)? {
             return Ok(folder);

@@ -20,8 +20,8 @@ pub enum Error {
     )]
     Sealed(PathBuf),
     #[error(
-        "the data folder {dir} is damaged ({cause}); empty it, or name this machine as lost, and run the \
-         command again"
+        "the data folder {dir} is damaged ({cause}); name this machine as lost, or stop its node and move \
+         everything out of the folder, and then run the command again"
     )]
     Damaged { dir: PathBuf, cause: io::Error },
     #[error(

@@ -1,7 +1,7 @@
 //! Reads, seals and converts a data folder for a disaster recovery.
 //!
-//! Nothing here reads an archive or the body of a checkpoint, so the time does not grow with the history. Nothing
-//! is deleted either: a conversion adds one write to the log, and then changes the folder's identity.
+//! Nothing here reads an archive, so the time does not grow with the history. Nothing is deleted either: a
+//! conversion adds one write to the log, and then changes the folder's identity.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -45,9 +45,30 @@ pub struct Contents {
 pub fn read(dir: &Path) -> Result<Contents, Error> {
     let folder = Folder::unlocked(dir);
     let in_use = folder.is_in_use();
-    let mut readings = std::iter::repeat_with(|| read_folder(&folder));
-    let early = readings.by_ref().take(if in_use { READINGS_MAX - 1 } else { 0 }).find(Result::is_ok);
-    early.unwrap_or_else(|| read_folder(&folder)).map(|contents| Contents { in_use, ..contents })
+    retry_if(in_use, || read_folder(&folder)).map(|contents| Contents { in_use, ..contents })
+}
+
+/// Finds damage in the body of a checkpoint, for which a start would set the whole log aside. Like [`read`], it
+/// changes nothing, and works while a node is using the folder.
+pub fn verify_checkpoints(dir: &Path) -> Result<(), Error> {
+    let folder = Folder::unlocked(dir);
+    let in_use = folder.is_in_use();
+    let verify = |partition| {
+        let stack = Stack::open(&folder.checkpoints(), partition, None)?;
+        stack.iter().flat_map(Stack::files).try_for_each(|file| file.verify_checksums())
+    };
+    let verified = std::thread::scope(|scope| {
+        let spawn = |partition| scope.spawn(move || retry_if(in_use, || verify(partition)));
+        let threads: Vec<_> = folder.partitions()?.into_iter().map(spawn).collect();
+        threads.into_iter().try_for_each(crate::shelves::join)
+    });
+    verified.map_err(|cause| reading_error(&folder, cause))
+}
+
+fn retry_if<T, E>(in_use: bool, read: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let early =
+        std::iter::repeat_with(&read).take(if in_use { READINGS_MAX - 1 } else { 0 }).find(Result::is_ok);
+    early.unwrap_or_else(read)
 }
 
 fn read_folder(folder: &Folder) -> Result<Contents, Error> {
@@ -58,7 +79,7 @@ fn read_folder(folder: &Folder) -> Result<Contents, Error> {
         let (reaper, scratch) = (Reaper::start()?, tempfile::tempdir()?);
         let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
         for partition in folder.partitions()? {
-            let stack = Stack::open(&folder.checkpoints(), partition, &reaper)?;
+            let stack = Stack::open(&folder.checkpoints(), partition, None)?;
             let (group, applied) = (GroupId(partition.0), stack.map(|it| it.header().applied.clone()));
             indexes.insert(group, applied.as_ref().map(|applied| applied.index));
             checkpoints.extend(applied.map(|applied| (group, applied)));
@@ -68,10 +89,14 @@ fn read_folder(folder: &Folder) -> Result<Contents, Error> {
         let (log, plan) = (log.load(&indexes)?, read_if_present(&folder.recovery())?);
         Ok(Contents { identity: Some(identity), sealed, in_use: false, plan, up_to_date, log, checkpoints })
     };
-    on_its_own_thread(read).map_err(|cause| match is_damage(&cause) {
+    on_its_own_thread(read).map_err(|cause| reading_error(folder, cause))
+}
+
+fn reading_error(folder: &Folder, cause: io::Error) -> Error {
+    match is_damage(&cause) {
         true => Error::Damaged { dir: folder.dir.clone(), cause },
         false => Error::disk(&folder.dir, cause),
-    })
+    }
 }
 
 /// The right to change a folder. No node can start on it while this lives.

@@ -152,6 +152,27 @@ pub fn contents(path: &Path) -> BTreeMap<PathBuf, Option<u32>> {
 }
 
 #[test]
+fn a_survivor_with_a_damaged_checkpoint_is_reported_before_anything_is_sealed() {
+    let room = room(1);
+    assert!(!was_settled(&room, 1));
+    room.succeed("backup take --to backups --cluster lab.json");
+    // A restore gives every replica a checkpoint.
+    lab(&room, &["restore --from backups", "kill all"]);
+    let file = room.cluster().node("a2").unwrap().data.join("checkpoints/0");
+    let mut bytes = fs::read(&file).unwrap();
+    *bytes.iter_mut().nth_back(11).unwrap() ^= 1;
+    fs::write(&file, bytes).unwrap();
+
+    let before = contents(&room.folder().join("nodes"));
+    for complaint in ["on a2", "checkpoints/0", "name this machine as lost"] {
+        room.refuse("recover --lost a1 --yes --cluster lab.json", complaint);
+    }
+    assert_eq!(contents(&room.folder().join("nodes")), before);
+    recover(&room, "a1,a2");
+    assert!(was_settled(&room, 1));
+}
+
+#[test]
 fn a_dry_run_and_a_declined_confirmation_change_nothing() {
     let room = room(6);
     assert!(!was_settled(&room, 1));

@@ -46,7 +46,7 @@ impl<'a> Draft<'a> {
 
     pub fn finish(self) -> io::Result<CheckpointFile> {
         let file = Some(self.image.finish()?.file);
-        Ok(CheckpointFile { header: self.header, file, reaper: self.reaper })
+        Ok(CheckpointFile { header: self.header, file, reaper: Some(self.reaper) })
     }
 }
 
@@ -75,13 +75,15 @@ pub struct CheckpointFile {
     pub header: Header,
     /// Taken only on drop.
     file: Option<File>,
-    reaper: Reaper,
+    /// `None` if the file is open only for reading.
+    reaper: Option<Reaper>,
 }
 
 impl CheckpointFile {
-    /// Reads only the header.
-    pub fn open(path: &Path, reaper: Reaper) -> io::Result<Self> {
-        let mut file = File::options().read(true).write(true).open(path)?;
+    /// Reads only the header. Only the node that owns the folder may give a reaper, which truncates the file once
+    /// it has been replaced. Another process would truncate it while that node was still sending it to a peer.
+    pub fn open(path: &Path, reaper: Option<Reaper>) -> io::Result<Self> {
+        let mut file = File::options().read(true).write(reaper.is_some()).open(path)?;
         let header = frame::read_value(&mut file).map_err(|error| in_file(&file, error))?;
         Ok(Self { header, file: Some(file), reaper })
     }
@@ -94,6 +96,12 @@ impl CheckpointFile {
         let mut reader = ReadAt { file: self.file(), offset: 0 };
         frame::read_bytes(&mut reader)?;
         FrameReader::new(reader)
+    }
+
+    /// Reads the whole file, but decodes nothing.
+    pub fn verify_checksums(&self) -> io::Result<()> {
+        let verified = self.images().and_then(|mut images| io::copy(&mut images, &mut io::sink()));
+        verified.map(drop).map_err(|error| in_file(self.file(), error))
     }
 
     pub fn read_over(&self, mut image: Option<Image>) -> io::Result<Image> {
@@ -117,7 +125,9 @@ impl CheckpointFile {
 
 impl Drop for CheckpointFile {
     fn drop(&mut self) {
-        self.file.take().into_iter().for_each(|file| self.reaper.close(file));
+        if let Some((file, reaper)) = self.file.take().zip(self.reaper.as_ref()) {
+            reaper.close(file);
+        }
     }
 }
 

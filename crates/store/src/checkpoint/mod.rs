@@ -37,12 +37,12 @@ pub enum Author {
 pub struct Stack(Vec<Arc<CheckpointFile>>);
 
 impl Stack {
-    /// Reads only the headers, and changes nothing.
-    pub fn open(dir: &Path, partition: PartitionId, reaper: &Reaper) -> io::Result<Option<Self>> {
+    /// Reads only the headers. Without a reaper the files are open only for reading.
+    pub fn open(dir: &Path, partition: PartitionId, reaper: Option<&Reaper>) -> io::Result<Option<Self>> {
         let mut files: Vec<Arc<CheckpointFile>> = Vec::new();
         while let path = path(dir, partition, files.len())
             && path.try_exists()?
-            && let file = CheckpointFile::open(&path, reaper.clone())?
+            && let file = CheckpointFile::open(&path, reaper.cloned())?
             && files.last().is_none_or(|below| file.header.follows(&below.header))
         {
             files.push(file.into());
@@ -109,7 +109,7 @@ impl Checkpoints {
         for author in [Author::ThisNode, Author::Peer] {
             checkpoints.remove_draft(author)?;
         }
-        *checkpoints.newest.lock() = Stack::open(dir, partition, &checkpoints.reaper)?;
+        *checkpoints.newest.lock() = Stack::open(dir, partition, Some(&checkpoints.reaper))?;
         Ok(checkpoints)
     }
 

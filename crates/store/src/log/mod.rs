@@ -6,6 +6,7 @@
 
 mod chunks;
 mod files;
+mod tail;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -102,6 +103,9 @@ impl Log {
     }
 
     /// Writes and syncs, and returns how many bytes. The batch is only a buffer to reuse.
+    ///
+    /// Only one thread may call this. The engine would cover concurrent batches with one sync, and a start could
+    /// then take a torn write for damage.
     pub fn write(&self, write: LogWrite, batch: &mut LogBatch) -> io::Result<usize> {
         if let Some(state) = write.node_state {
             batch.put(NODE, STATE.to_vec(), state).map_err(to_io)?;

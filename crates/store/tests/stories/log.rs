@@ -1,13 +1,16 @@
 //! What the log has acknowledged is there after a crash, and the log stays small.
 
+use std::path::PathBuf;
+
 use ledger::PartitionId;
+use meridian_store::{Error, offline};
 use node::disk::{Done, Job, Stored};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use replication::GroupId;
 use replication::disk::{GroupWrite, LogRead, LogWrite};
 
-use crate::machine::{Machine, cut, entries, files_in, flip, len_of};
+use crate::machine::{Machine, cut, entries, files_in, flip, len_of, overwrite};
 
 /// The index and term of each of a group's entries.
 fn found(stored: &Stored, group: u16) -> Vec<(u64, u64)> {
@@ -19,6 +22,32 @@ fn read(machine: &Machine, from: u64, to: u64, bytes_max: usize) -> Vec<u64> {
     let read = LogRead { group: GroupId(0), from, to, bytes_max };
     let Done::LogRead(_, entries) = machine.run(Job::ReadLog(read)) else { panic!("a read was asked for") };
     entries.iter().map(|entry| entry.index).collect()
+}
+
+/// The newest file of appended entries (`raftlog`), or of entries that were copied forward (`rewrite`).
+fn newest_file(machine: &Machine, kind: &str) -> PathBuf {
+    files_in(&machine.path("log")).into_iter().rfind(|file| file.extension() == Some(kind.as_ref())).unwrap()
+}
+
+/// Both a recovery and a start must find the damage, and the start must keep the file as it was.
+#[track_caller]
+fn expect_damage(mut machine: Machine, file: PathBuf) {
+    let damaged = std::fs::read(&file).unwrap();
+    let reading = offline::read(&machine.path("")).map(drop);
+    assert!(matches!(reading, Err(Error::Damaged { .. })), "{reading:?}");
+
+    let stored = machine.start();
+    assert!(!stored.log.founding && stored.log.groups.is_empty());
+    assert!(std::fs::read(machine.path("damaged/1/log").join(file.file_name().unwrap())).unwrap() == damaged);
+}
+
+/// Logs enough for several purges, so that files are reused. Returns the index that group 0 has reached.
+fn log_past_purges(machine: &Machine) -> u64 {
+    for first in (1..20_000).step_by(100) {
+        machine.log([GroupWrite { compact_below: Some(first), ..entries(0, first..first + 100, 1) }]);
+        assert_eq!(read(machine, first, first + 1, 0), [first]);
+    }
+    20_001
 }
 
 #[test]
@@ -86,6 +115,72 @@ fn a_damaged_log_is_set_aside_and_the_node_starts_as_from_an_empty_disk() {
     let stored = machine.start();
     assert!(!stored.log.founding && stored.log.groups.is_empty());
     assert_eq!(std::fs::read(&files_in(&machine.path("damaged/1/log"))[0]).unwrap(), damaged);
+}
+
+#[test]
+fn a_lost_page_before_the_last_write_is_not_taken_for_a_torn_write() {
+    // The first page holds the file's header.
+    for page in [0, 1, 7] {
+        let mut machine = Machine::founder(&[]);
+        (1..40).for_each(|index| machine.log([entries(0, index..index + 1, 1)]));
+        machine.crash();
+        let file = newest_file(&machine, "raftlog");
+        overwrite(&file, page * 4096, &[0; 4096]);
+        expect_damage(machine, file);
+    }
+}
+
+#[test]
+fn damage_to_the_last_write_of_an_older_file_is_not_taken_for_a_torn_write() {
+    let mut machine = Machine::founder(&[]);
+    machine.log([entries(1, 1..301, 1)]);
+    machine.log([entries(0, 1..2, 1)]);
+    machine.crash();
+    let file = machine.path("log/0000000000000001.raftlog");
+    assert_ne!(file, newest_file(&machine, "raftlog"));
+    flip(&file, 50_000);
+    expect_damage(machine, file);
+}
+
+#[test]
+fn damage_to_entries_that_were_copied_forward_is_not_taken_for_a_torn_write() {
+    let mut machine = Machine::founder(&[]);
+    machine.log([entries(1, 1..11, 1)]);
+    log_past_purges(&machine);
+    machine.log([entries(2, 1..11, 1)]);
+    log_past_purges(&machine);
+    machine.crash();
+    let file = newest_file(&machine, "rewrite");
+    overwrite(&file, 69, &[0; 512]);
+    expect_damage(machine, file);
+}
+
+/// The torn write is followed by intact batches from the file's earlier use, and any of its pages may be missing.
+#[test]
+fn a_torn_write_in_a_reused_file_is_not_taken_for_damage() {
+    for lost_page in [0, 1, 2] {
+        let mut machine = Machine::founder(&[]);
+        let mut next = log_past_purges(&machine);
+        let full = newest_file(&machine, "raftlog");
+        while newest_file(&machine, "raftlog") == full {
+            machine.log([entries(0, next..next + 1, 1)]);
+            next += 1;
+        }
+        let file = newest_file(&machine, "raftlog");
+        let before = std::fs::read(&file).unwrap();
+        assert!(before.len() > 250_000, "the file is a reused one");
+        machine.log([entries(0, next..next + 10, 2)]);
+        let mut torn = std::fs::read(&file).unwrap();
+        machine.crash();
+        let page = lost_page * 4096..(lost_page + 1) * 4096;
+        torn[page.clone()].copy_from_slice(&before[page]);
+        std::fs::write(&file, torn).unwrap();
+
+        offline::read(&machine.path("")).unwrap();
+        let stored = machine.start();
+        assert!(stored.log.founding);
+        assert_eq!(found(&stored, 0).last(), Some(&(next - 1, 1)));
+    }
 }
 
 #[test]

@@ -12,4 +12,5 @@ mod given_up;
 mod log;
 mod machine;
 mod moving;
+mod offline;
 mod wire;
