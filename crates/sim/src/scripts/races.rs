@@ -14,6 +14,7 @@ use crate::nodes::*;
 use crate::world::World;
 
 scripts![
+    each_site_asks_the_witness_for_its_vote_in_one_term,
     spare_holds_the_only_full_log,
     spare_wins_with_a_forgotten_vote,
     spare_commits_with_a_forgotten_acknowledgement,
@@ -37,6 +38,17 @@ fn roll_back_a2(world: &mut World) {
     world.cut(A2, A3);
     world.restart_on_bad_disk(A2);
     world.reach("a2 is admitted again", |world| world.member(A2).admitted);
+}
+
+/// Each site has two votes of the five, so the witness decides. Both ask it before it has answered either.
+fn each_site_asks_the_witness_for_its_vote_in_one_term(world: &mut World) {
+    world.level_out();
+    world.hold(|packet| raft(packet, A, B) || raft(packet, B, A));
+    world.campaign(A2, P0);
+    world.campaign(B1, P0);
+    world.reach("both are candidates", |world| world.member(A2).candidate && world.member(B1).candidate);
+    world.wait(50..=100);
+    world.resume();
 }
 
 /// a1, the spare a3 and the witness commit, and then a1 is wiped.
