@@ -94,6 +94,7 @@ virtual machine with one virtual disk, over loopback. `p99` is the latency that 
 - [88 The ledger ID](88-the-ledger-id.md): why IDs are ordered, why a client stops until its caller accepts a new one, and the streams that were already open.
 - [90 While one site serves alone](90-while-one-site-serves-alone.md): a grant from an old disk, logs that arrived out of step, and a removal that waited for ever.
 - [91 Less tidy fakes](91-less-tidy-fakes.md): archives that can fork, disks that return, tiny bounds, and the three stalls that they found.
+- [92 Planted bugs](92-planted-bugs.md): a suite that tests the tests, invariants that find a bug at its first fault, and a bug that only seemed harmless.
 - [94 The recovery drill](94-the-recovery-drill.md): judging a history of which part may be lost, 12 to 16 s to service, and a status that was a moment old.
 - [93 Recovery in the simulator](93-recovery-in-the-simulator.md): an audit for each ledger, a checker that stays on, and a loss that a second recovery forgot to state.
 - [95 The fifth audit](95-the-fifth-audit.md): judging a record across recoveries, a lost ID that was not free, and a time that a power loss erased.
