@@ -1,68 +1,0 @@
-# 91 Less tidy fakes
-
-**Status: built.** It extends the simulator of [31](31-can-it-fail.md).
-- Each simulated node now has its own archive bytes, any disk that it ever had may return, nodes tick out of step, and the seed chooses 18 bounds.
-- That found three ways for the system to stop making progress, which are fixed, and none to give a wrong answer within the promise.
-- It also showed that the promise was too wide. A majority of voters must not lose their disks together, even if every commit keeps a copy.
-
-## The problem
-The simulator found one of the audit's 28 bugs. A review of its coverage showed that the fakes were kinder than real machines:
-
-| The simulator | What that hid |
-|---|---|
-| An archive was a length, and every lookup read the one true archive | A node with a forked history still gave true answers |
-| A bad disk was empty or the last backup | Volumes that return, and archives left behind by a damaged checkpoint |
-| All nodes started in one instant, so they ticked together | One partition's effect reaching a learner before another's cause |
-| Queues and batches had production's sizes | Every branch for a full queue |
-| Changes of machines went straight to the replicator, of all nodes, in a third of the seeds | Commands that are abandoned, or repeated with old arguments |
-
-## The choices
-**Archives.** We could have run the real store on a fake file system, but it has its own threads, so a seed would no longer decide a run.
-The fake repeats its rules in about 130 lines instead. Like the real store, a fetch compares only the end of the confirmed bytes.
-Clones share their bytes until one changes. 400 seeds took 35.0 s of CPU before, and 36.5 s with archives and volumes.
-The audit still compares every batch with the true archive, and now every fetched copy too.
-
-**Disks.** A machine keeps every volume that was swapped out, every snapshot, and its newly formatted disk. Its successor gets none of them,
-as the real store would refuse them. The machine that was replaced may restart on any of its own.
-
-**Bounds.** A run makes none, a fifth, half or all of the bounds tiny. None of them changes what an entry does. In 3,000 seeds there were
-783,507 full entries, 577,633 large backlogs and 78,660 reads of a feed's index, and the tests now require each to be seen.
-
-**Starts.** Nodes are founded one by one, and a node's first turn after a start or a pause comes up to one tick late, in scripts too.
-
-**The operator.** Changes of machines, cuts and inspections are moves like any other. A change is a real call, made at one node or several,
-and often given up after one round. A quarter of the changes, cuts and inspections repeat old arguments. The audit checks that a repeat never strikes a later
-machine of the same name. Scripts still ask the replicator, because they need to tell one refusal from another.
-
-## How many disks may be lost
-The old limit was two disks, or one under a grant. `docs/failures.md` promised more: anything short of every copy of a commit. We tried
-exactly that, and 10 of 12,000 seeds failed. In each, two voters and the witness had lost their disks together. Nine elected two leaders
-in one term. In the tenth, a commit's last copy was on a spare, which no census asks.
-
-| Option | Cost |
-|---|---|
-| The census also waits for the spares | A dead spare would block every start after a power failure, and a term that only the three knew is still reused |
-| Add a random amount to the term after a census | Reuse becomes unlikely and not impossible, and a census during service would depose the leader |
-| State the limit | None, and it is the limit of Raft itself |
-
-We stated the limit. The simulator now loses, in each partition, any two members' disks or a whole site's. While a site may hold the
-grant, it loses only one of that site's and the witness's, but may lose the other site's. A site that has ever held the grant never loses all three.
-That last rule is narrower than the promise, now that a restarted site waits for the witness, and should be tried without.
-
-## What it found
-| Seeds | What stopped | The fix |
-|---|---|---|
-| 16 of 3,000 | A learner fed from the leader's disk got one append's worth a tick, and never caught a log that grew faster. In production that is 25 MB/s in one partition | The leader reads the tick's whole ration |
-| 2 of 6,400 | Each chase of a denied transfer put another message on a channel that delivered fewer than were added | Chases of one vote back off, to once in 32 looks |
-| 2 of 17,600 | Callers' retries filled the lookup queue just before every chase, while the partition took no new work | Claims have extra room in that queue |
-
-Each has a script that fails without its fix. Each needed a tiny bound, and none has been seen on real processes.
-
-## Our own mistakes
-- One seed had a bound on bytes in flight that was below the offered load, so no learner could keep up. We raised the smallest value.
-- Three seeds swapped a removed machine's disk under its running process, which was a bug in the new move.
-- A rolling restart seemed to hold a transfer up for 100 ms. We guessed that its claim had been ignored because the search of the archive was too old,
-  built a fix, and the seed still failed. In fact the probe had lost its ID to a transfer of the load, which was itself still waiting. The script already excused
-  a probe that is told `conflict`, and now also excuses one whose ID is granted to another transfer. We dropped the fix. The delay that it cured is real, but needs
-  more decisions between a search and its claim than a home remembers.
-- A test pinned seed 74240, whose run changes with the schedule. The script `acknowledgement_from_an_earlier_stay_arrives_late` fails without that rule, so the test is gone.

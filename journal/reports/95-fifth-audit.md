@@ -1,0 +1,48 @@
+# 95 The fifth audit: disaster recovery under load
+
+**Status: done, with one finding open.** A reviewer who wrote none of the product extended [`audit/`](../../audit) to recoveries.
+- No acknowledged order was lost without a warning, none took effect twice, and no old machine gave a final answer.
+- One promise is not kept: the ID of a lost order is not always free, because the recovery may finish an attempt at it.
+- A true power loss erased the time that a recovery names, which no test that only kills processes could show.
+
+[docs/audit.md](../../docs/audit.md#the-latest-audit) has the runs and the counts.
+
+## The problem
+The audit still called `declare-lost`, and knew nothing of ledger IDs. Its rules all assume one history, and a recovery that loses
+acknowledged orders breaks most of them at once. It had therefore never judged such a loss under load.
+
+## How to judge a record with a loss
+| Option | For | Against |
+|---|---|---|
+| Stop the traffic, and examine the new ledger as a restored one | The code exists | It has about ten rules, and nobody pays in the new ledger |
+| Judge each ledger alone, with new accounts in each | It is simple | Nothing is compared across the recovery, which is where the risk is |
+| **Take the lost orders out, and judge the rest as one history** | All the old rules apply unchanged, across any number of recoveries | The checker must know exactly what was lost |
+
+We chose the third. The members name their ledger in every request, so the new ledger refuses them until they accept it. That gives the
+driver a quiet moment in which to look up its recent orders. An order may be missing only if it was answered after the time that the command
+printed. The lost answers are also judged with the rest of their own ledger, by the rules that do not need a whole feed.
+
+The two checks of the override were replaced. Destroying a site and the witness must still lose nothing, although the command now warns that
+it may; the audit ignores the warning. The attack on a lost cursor keeps all its demands, and also requires a warning that covers the payment.
+
+## What was found
+**A lost ID is not always free.** In the first run, a transfer of 247 had settled at the site that served alone. After the recovery its ID
+held a rival transfer of 25, which had reached the other site just as the link was cut, and had been answered with `retry`.
+
+Our first guess was that the checker was wrong, and we excused an ID that an unanswered attempt had taken. The next runs showed how wide the
+case is. Transfers that had been `declined` were `settled` before anybody had sent them again. A closing that was `done` became a refusal, and
+a cut-off kept its number with other positions. The documents promise a free ID, and they tell a member who no longer wants a declined
+transfer paid not to send it. So we withdrew the excuse, and made it a rule of its own, which fails. Either the recovery must abandon such
+attempts, or the documents must say that it finishes them.
+
+**The time of a loss does not survive a power loss.** On separate machines the command said "of any age", and the members sent 22,005 orders
+again. The file `up-to-date` was empty on all three survivors, because it is never synced and was 30 seconds old. When the survivors kept their
+power, the command named a time about two seconds before the cut. A survivor that was emptied and has no such time also counts as lost, so by
+our reading the same cause could make the command warn or refuse needlessly. We did not run that case.
+
+## What else failed
+- One planted error was missed at first. The rule let an old machine name any ledger that had ever been replaced, and it now demands the right one.
+- One attack failed once, beside four other labs and at a load average near 190: a batch of 1,000 debits of one account did not all settle.
+  The API allows `retry` after 15 seconds, which would explain it, but the evidence was cut short. The probe is unchanged and now prints its
+  outcomes in brief. It passed when the attacks ran apart from the other labs, as `audit run` runs them.
+- Two probes expected the route `/v1/losses`, which has gone. They now require 404, from an operator too.
