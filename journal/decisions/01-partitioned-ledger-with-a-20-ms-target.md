@@ -1,5 +1,11 @@
 # 01 Build a partitioned ledger, with a target of 20 ms at 40,000 transfers a second
 
+**Status:** Current. The target of 250,000 transfers a second has not been met on one machine; see [43](../reports/43-peak-throughput-on-one-machine.md) and [62](../reports/62-drills-after-the-operator-tools.md).
+
+- The system must settle or decline each transfer exactly once, from either of two active sites, and keep seven promises through any failure.
+- The main target is a p99 and p99.9 latency under 20 ms at 40,000 transfers a second, with hot accounts and random IDs.
+- PostgreSQL and TigerBeetle both missed that latency on our machine, so we build a ledger, and partition it so that it can outgrow one machine.
+
 ## The job
 A clearing house of 140 banks keeps 30 million accounts in two data centers 60 km apart, with a small witness at a
 third place. Both sites take traffic all the time. The job is to **settle or finally decline a transfer, exactly once,

@@ -1,5 +1,11 @@
 # 02 Two voters in each site, a witness without data, and one grant for the cluster
 
+**Status:** Current. [19](19-shrink-voters-to-the-surviving-site.md) confirms the shrink on real processes, and [83](../reports/83-review-of-the-grant-and-unsafe-recovery.md) and [90](90-three-rules-for-single-site-mode.md) add rules for a witness that loses its disk.
+
+- Each partition is a Raft group with two voters and a learner in each site, and a fifth voter, the witness, which stores no ledger data.
+- The witness is told of an entry only after both sites have it, unless it has granted one site the right to serve alone.
+- There is one such grant for the whole cluster, which prevents split brain; the price is that the cluster waits if the site that holds it dies.
+
 ## The problem
 An acknowledged transfer must be in both sites, and yet either site must carry on alone, with no operator. The third
 place may hold no accounts, and is too far away (5 ms each way, perhaps 25) to be on the normal path.

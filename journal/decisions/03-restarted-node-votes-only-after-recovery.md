@@ -1,5 +1,11 @@
 # 03 A restarted node does not vote until it has learnt what it may have forgotten
 
+**Status:** Current, except for the rule for learners, which [89](89-heartbeats-carry-incarnations.md) replaces. [87](87-offline-recovery-with-a-new-ledger-id.md) is how an operator now gives up a voter that stays down.
+
+- Raft assumes that a node remembers its votes and acknowledgements, but a node cannot tell whether its disk was restored or replaced.
+- After every start, a replica therefore takes no part until a leader has committed an entry without it, or every voter has reported its term and log position.
+- The price is that, after a total power loss, one voter that stays down keeps its groups waiting.
+
 ## The problem
 Raft assumes that a node remembers its votes and acknowledgements. A replaced disk, a restored backup or a reverted
 virtual machine breaks that, and one is enough to fork the ledger: while A serves alone, a restored A1 (or W) makes a

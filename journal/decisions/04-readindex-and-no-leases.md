@@ -1,5 +1,11 @@
 # 04 Linearizable reads use ReadIndex, and no leases
 
+**Status:** Current. [15](15-drive-raft-rs-below-rawnode.md) replaces raft-rs's read contexts with a counter, and [35](35-acknowledge-after-one-raft-round.md) makes a read count credits that were acknowledged early.
+
+- A leader confirms with a quorum that it still leads before it answers a read (ReadIndex). A lease would save about 2 ms, but would depend on clocks.
+- A read takes the balance on its arrival, waits for the debits that were reserved at that moment, and subtracts those that settle.
+- Reads of one account are linearizable, but reads of several accounts are not one snapshot.
+
 ## The problem
 A read must reflect every transfer acknowledged before it began (P4), without trusting a clock. Two things stand in the
 way. A leader may have been deposed without knowing. And a transfer is acknowledged by its credit partition, before its

@@ -1,5 +1,11 @@
 # 05 Claim the ID and reserve the funds in parallel, and commit at the credit partition
 
+**Status:** Current as the commit protocol, but [35](35-acknowledge-after-one-raft-round.md) now acknowledges most transfers after its first round. [10](10-authorize-and-deduplicate-before-logging.md) takes the caller out of the request.
+
+- A transfer touches three Raft logs: those of its ID, its debit account and its credit account. Visiting them in turn missed the 20 ms target.
+- The ID is therefore claimed and the funds are reserved in parallel, and the credit's partition commits once it has both votes, in two Raft rounds.
+- This form of two-phase commit locks no account and aborts nothing on a timeout, so a hot account stays fast and transfers cannot deadlock.
+
 ## The problem
 A transfer touches three logs: its ID's home, the debit account's and the credit account's. Accounts are paired without
 regard to partition, so this is the main path. Visiting them in turn takes three replicated rounds. Do three fit in 20 ms?

@@ -1,5 +1,11 @@
 # 06 One event loop and one fsync thread for each node, with pipelined appends
 
+**Status:** Current in outline. [13](13-followers-apply-on-worker-threads.md) moves followers' applying to other threads, and [42](42-batch-on-a-300-microsecond-interval.md) replaces the interval of 500 µs with one of 300 µs for the whole loop.
+
+- Each node runs all its Raft groups on one event loop, and syncs their shared write-ahead log on one other thread.
+- A leader batches commands into an entry at most every 500 µs, and pipelines its appends.
+- This takes more than twice the CPU of the cheapest option that we measured, and saves 3 to 5 ms at p99.
+
 ## The problem
 Two rounds leave little of 20 ms (05), and each is mostly waiting: for a batch to be cut, a disk to sync, a message to be
 sent. The usual advice pulls both ways, so `spikes/rounds` changed one rule at a time. It used three rounds, and two

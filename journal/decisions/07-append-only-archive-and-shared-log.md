@@ -1,5 +1,11 @@
 # 07 An append-only archive with a small index, and one write-ahead log for each node
 
+**Status:** Current, except that [39](39-id-index-of-sorted-runs.md) replaces lsm-tree as the ID index. [20](20-sync-background-writes-in-small-steps.md) chooses how background writes are paced.
+
+- Outcomes and postings are appended once to segment files that are identical on every replica, and only a small index of IDs is sorted.
+- All the Raft groups of a node share one write-ahead log, kept by raft-engine.
+- The log's fsync latency depends on the other writers to its disk, so they must write in small steps and delete files slowly.
+
 ## The problem
 Balances fit in memory. Outcomes and postings do not: IDs are random and kept for ever, 3.5 billion a day at the peak,
 and each new one must be looked up. Every replica pays for that, on the disk whose syncs the client is waiting for.

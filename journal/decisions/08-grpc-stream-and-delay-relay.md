@@ -1,5 +1,11 @@
 # 08 Clients use a gRPC stream, and a user-space relay simulates the link
 
+**Status:** Current. [27](27-local-cluster-of-real-processes.md) and [42](42-batch-on-a-300-microsecond-interval.md) reduce the relay's threads, and [42](42-batch-on-a-300-microsecond-interval.md) makes the API's workers batch on an interval.
+
+- The fast path for clients is a bidirectional gRPC stream. Unary gRPC and JSON share its port.
+- A protocol of our own would save a quarter of the API's CPU, but every bank would then need our client library.
+- A local cluster delays its links with a relay of plain threads, because that needs no root and tokio's timer is too coarse.
+
 ## What members speak
 Banks need a protocol that their tools already know. Does that cost too much, next to frames of our own? `spikes/front`
 measured a port with mutual TLS, 140 connections and no ledger behind it. All figures are in µs, from one 5 s run each.

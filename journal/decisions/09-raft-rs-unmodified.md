@@ -1,5 +1,11 @@
 # 09 Use raft-rs, unmodified
 
+**Status:** Current. [15](15-drive-raft-rs-below-rawnode.md) says which layer of the library we use.
+
+- We use raft-rs 0.7.0 without changes, because it does no I/O and lets us see every message, as the witness and the simulator require.
+- Our own failure detector starts elections, with pre-vote on. We use neither the library's election timer nor its leases.
+- The entry lists the library's traps, and one security advisory that we accept.
+
 ## The problem
 Consensus is not our idea, and should not be our code. But the witness (02) and the silence after a start (03) need us to
 see, drop and sometimes write any message, and the simulator needs the library to have no clock, thread or socket.

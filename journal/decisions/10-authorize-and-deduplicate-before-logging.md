@@ -1,5 +1,11 @@
 # 10 Authorize a transfer and look up its ID before anything is logged
 
+**Status:** Current.
+
+- A transfer could be answered `forbidden` and still settle, if its debit account was opened while the transfer was in flight.
+- The gateway now checks who owns the account before it logs anything, so the ledger knows nothing of callers and a granted claim is never aborted.
+- For deduplication, the archive is searched before the claim is logged, and a replicated window of recent decisions covers the time in between.
+
 ## The problem
 In the modelled protocol a request carried its caller, and the debit partition answered `forbidden` if the caller did not
 own the account. The model had no unknown debit accounts. Writing the real thing, we had to add them, and found a hole:

@@ -1,5 +1,11 @@
 # 11 The event loop owns the peers' sockets, and lost messages are retried end to end
 
+**Status:** Partly superseded: [12](12-concurrency-limit-at-the-gateway.md) changes the retry timers, [13](13-followers-apply-on-worker-threads.md) the single thread and the copying of pages, and [41](41-incremental-checkpoints.md) makes checkpoints incremental.
+
+- The event loop polls its peers' sockets itself, which needs the fewest hand-offs between threads in a Raft round.
+- Every step of a call is idempotent, so a lost message is handled by retrying the whole call, with no acknowledgement at each hop.
+- A checkpoint shares the pages of the account table, copy-on-write, so the partition need not stop while it is written.
+
 Measurement later overruled parts of this: the timers in [12](12-concurrency-limit-at-the-gateway.md), and the single core and the copying of pages in
 [13](13-followers-apply-on-worker-threads.md).
 

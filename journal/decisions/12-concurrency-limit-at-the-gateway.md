@@ -1,5 +1,11 @@
 # 12 Apply backpressure with a concurrency limit at each gateway
 
+**Status:** Current. [43](../reports/43-peak-throughput-on-one-machine.md) makes the limit adaptive, [54](54-fair-queueing-without-quotas.md) adds fair queueing, and [64](64-shed-calls-queued-for-500-ms.md) sheds calls that wait too long.
+
+- A stall of 400 ms tipped the cluster into congestion collapse, because its own retries added to the load.
+- Each gateway now runs at most 1,024 calls at a time, queues the rest, and answers `retry` once 16,384 are waiting.
+- The cluster then no longer collapsed under 100,000 transfers a second, although it did not keep its peak throughput.
+
 ## The problem
 One of the first two runs at full size (40,000/s, 30 million accounts, on a machine busy with compilers) held for 28 seconds.
 Then a stall of some 400 ms tipped it over, and it stayed down: 7,000 to 20,000 transfers a second for the next 20 s, a p99 of 20 s,

@@ -1,5 +1,11 @@
 # 13 Followers apply entries on worker threads, and huge pages are off
 
+**Status:** Current. It supersedes part of [11](11-event-loop-owns-sockets-and-retries-end-to-end.md). [61](61-allocator-keeps-freed-memory.md) measures huge pages again, and keeps them off.
+
+- The event loop spent 16 µs on each transfer, where we had expected 2.5, largely to apply entries for partitions that it did not lead.
+- A follower's entries are now applied on a worker thread, which cut p99 from 85.8 to 23.8 ms.
+- We also prefetch each batch's accounts, turn huge pages off, and write checkpoints only a little faster than the log grows.
+
 This overrules two choices in [11](11-event-loop-owns-sockets-and-retries-end-to-end.md): that one thread applies everything, and that a checkpoint
 makes the partition copy pages. We had reckoned on 2.5 µs of the engine for each transfer. It was 16, beside 8 in the kernel.
 

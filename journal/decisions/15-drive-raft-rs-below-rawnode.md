@@ -1,5 +1,11 @@
 # 15 Drive raft-rs below `RawNode`, and send the appends ourselves
 
+**Status:** Current.
+
+- raft-rs's usual interface, `RawNode`, gets in the way of a bounded log in memory, paced applying, throttled catch-up and batched appends to learners.
+- We therefore drive the layer below it. The library keeps elections, log matching, joint consensus and the commit rule, and we decide what to send to each follower.
+- ReadIndex uses a counter of our own, and the witness is a small state machine that stores a term, a vote and one log position.
+
 ## The problem
 The witness experiment drove raft-rs in the usual way, through `RawNode`, with the whole log in memory and every entry
 applied at once. A product needs four things that it left out: a bounded log in memory, an apply that the ledger paces,

@@ -1,5 +1,11 @@
 # 16 Detect a failure after 180 ms without a round trip, and throttle catch-up
 
+**Status:** Current.
+
+- Nodes exchange heartbeats every 20 ms, and a peer counts as down after 180 ms without a completed round trip.
+- Timers read a clock that almost stops while the process is paused, so a node that wakes does not suspect all its peers.
+- A leader keeps its log back to its peers' checkpoints, and sends a lagging follower the log's growth plus 10 MiB/s.
+
 ## Noticing
 A killed leader may cost 350 ms, and a busy shared machine stalls for 50 to 100 ms without anything being wrong.
 

@@ -1,6 +1,10 @@
 # 17 Recover from a lost quorum online, with `declare-lost`
 
-**Status:** replaced by [87](87-offline-recovery-with-a-new-ledger-id.md).
+**Status:** Superseded by [87](87-offline-recovery-with-a-new-ledger-id.md). The `declare-lost` command and the override behind it have been deleted.
+
+- An operator needed a way to go on after a quorum, or the site that served alone, had been destroyed.
+- We let the operator declare nodes lost while the cluster ran, after which the survivors elected leaders from their longest logs.
+- The declaration was refused if the surviving partitions would not add up. That check lives on in `meridian recover`.
 
 ## The problem
 Three cases wait for a node however long it takes: a voter that stays down after a power loss, a holder of the grant

@@ -1,5 +1,11 @@
 # 19 After a site fails, shrink the voters to the surviving site
 
+**Status:** Current.
+
+- After a site fails, a Raft group can either keep the witness in every commit, or change its voters to the surviving site's three machines.
+- With the witness 5 ms away, the median latency was 3.2 to 4.0 ms with the change, and 25 to 28 ms without it.
+- We change the voters, although that means a membership change in the middle of a failure.
+
 ## The problem
 When one site is lost, its two voters are gone, and the three that remain are two machines and the witness. A group can stay
 so, with the witness on the path of every commit, or shrink its voters to the surviving site's three machines. Shrinking

@@ -1,5 +1,11 @@
 # 20 Sync background writes every 256 KB, to protect the log's latency
 
+**Status:** Current. [40](40-split-the-log-into-groups-of-1024.md) finds and removes the cost of compacting the log that this entry first measured.
+
+- Checkpoints, the archive and the index share a disk with the write-ahead log, whose fsync every client waits for.
+- Calling `fdatasync` after each 256 KB of a background file cut the log's p99 from 32 ms to between 3.8 and 6.2 ms.
+- The entry also says when the log is purged, and lists the traps that we met in raft-engine.
+
 ## The problem
 A client waits for the log's sync, twice. Checkpoints, segments and index tables write about as much again to the same
 disk. [07](07-append-only-archive-and-shared-log.md) found that they must go out in small steps, and used `sync_file_range` for that. The

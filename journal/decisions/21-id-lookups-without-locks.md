@@ -1,5 +1,11 @@
 # 21 ID lookups take no lock, and trust only confirmed archive bytes
 
+**Status:** Partly superseded: [39](39-id-index-of-sorted-runs.md) replaces lsm-tree, and [38](38-overwrite-unconfirmed-archive-bytes.md) tightens the rule for unconfirmed bytes.
+
+- Deduplication asks the archive whether each ID is new, and a wrong "yes" would move money twice.
+- We kept our own list of lsm-tree's tables, so that a lookup never waited for a flush, and verified a checksum that the library ignores.
+- Lookups and peers are shown only those archive bytes that a checkpoint or the replayed log has confirmed.
+
 ## The problem
 Every transfer asks the archive whether its ID is new. A wrong "yes" moves money twice, and a slow one is on the client's path.
 

@@ -1,5 +1,11 @@
 # 22 State transfer copies the archive first, and a damaged node restarts as an empty one
 
+**Status:** Current. [38](38-overwrite-unconfirmed-archive-bytes.md) tightens how a copy joins on to existing bytes, and [96](96-tell-log-corruption-from-a-torn-write.md) corrects how damage in the log is recognised.
+
+- A replica that is far behind copies the archive first and the checkpoint last, and rebuilds its own index. The copy resumes after a crash.
+- A damaged record in the archive is repaired from a peer, and a background scrub looks for such records.
+- A node that finds its log or a checkpoint damaged at a start sets them aside, and rejoins as if its disk were empty.
+
 ## The problem
 A site that is 24M transfers behind must be level within 180 s, without slowing the other, and through crashes.
 

@@ -1,5 +1,11 @@
 # 23 Order a batch only where its transfers conflict, and let HTTP/2 slow a slow reader
 
+**Status:** Current. [54](54-fair-queueing-without-quotas.md) adds `any_order` and a share of the node for each member, and [50](50-transfer-lookups-go-to-the-leader.md) builds the lookup that answered 501.
+
+- The transfers of a JSON batch run one after another only where they share an ID or an account.
+- A client that stops reading its stream is slowed by HTTP/2 flow control, so the server needs no queue of replies for it.
+- Three kinds of error never reached the client, because of the way in which a connection was closed. All three are fixed.
+
 [08](08-grpc-stream-and-delay-relay.md) chose a gRPC stream as the fast path. This entry is about what the experiment left out:
 batches, slow readers and refusals.
 

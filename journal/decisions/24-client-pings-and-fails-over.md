@@ -1,5 +1,11 @@
 # 24 The client pings a quiet stream, and fails over to the other site first
 
+**Status:** Current, except for the section on `declare-lost`, which [87](87-offline-recovery-with-a-new-ledger-id.md) has deleted.
+
+- A paused node looks like a slow one, so the client sends a heartbeat on its stream after 75 ms of quiet, and also tries another node if that goes unanswered.
+- After a failure it tries the other site first. With its own site paused, it had a final answer from a fake ledger in about 207 ms.
+- Opening an account is idempotent, so an interrupted import is resumed by running it again.
+
 ## The problem
 A killed node resets its connections, and the client knows at once. A paused or cut-off node says nothing, and looks just
 like one that is waiting for an election, or working through 10,000 openings. Clients give up at 2 s, so the client must

@@ -1,5 +1,11 @@
 # 25 The history checker bounds each balance, and searches only small cases
 
+**Status:** Current. [53](../reports/53-checking-account-changes-and-cut-offs.md) extends the checker to account changes and cut-offs.
+
+- A general linearizability search is exponential in the transfers in flight, and a ten-minute drill records about 30 million attempts.
+- The checker instead bounds each balance by what must and what may have happened, and searches exactly where at most 12 transfers are in flight.
+- It uses only what clients saw, and checks 40 million attempts in under 50 s. The entry lists what it cannot see.
+
 ## The problem
 A ten-minute drill leaves about 30 million attempts. One account is in 15% of them and another in 25%, with a hundred or
 so transfers in flight at each read. The checker must never accuse an honest ledger, or its alarms will be explained away.

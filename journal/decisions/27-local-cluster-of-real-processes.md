@@ -1,5 +1,11 @@
 # 27 The lab runs real processes, with a block of ports, pidfds and a watchdog
 
+**Status:** Current. [42](42-batch-on-a-300-microsecond-interval.md) reduces the relay's threads again, and [79](../reports/79-first-code-clean-up.md) stops two new labs from drawing the same ports.
+
+- A lab is a cluster of seven real processes on one machine, whose faults are all injected from outside the nodes.
+- It takes a random block of ports outside the kernel's ephemeral range, and signals its processes only through pidfds.
+- A watchdog process takes the lab down when its owner exits, even after `kill -9`.
+
 A lab is seven real processes that must outlive the command that started them, be found again by the next command, and
 never harm anything else on the machine. Nodes know nothing of it: every fault comes from outside.
 

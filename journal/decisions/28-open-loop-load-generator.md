@@ -1,5 +1,11 @@
 # 28 The load generator is open loop, and draws its backlog from a seed
 
+**Status:** Current. [46](46-load-generators-share-one-clock.md) extends it to several machines.
+
+- The generator sends on schedule whatever the answers do, and times each request from when it was due, which avoids coordinated omission.
+- Every thread draws the whole workload from one seed and sends only its own share, so a backlog takes no memory.
+- Retries draw on a budget, because with backoff alone the generator grew to 53 GB against an overloaded cluster.
+
 It must send on schedule whatever happens, record every attempt, ride out a total outage, and not be what it measures.
 
 ## One stream, drawn by every thread

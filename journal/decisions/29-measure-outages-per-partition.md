@@ -1,5 +1,11 @@
 # 29 Measure an outage by each partition's newly settled transfers
 
+**Status:** Current.
+
+- Most ways of measuring an outage hide it, because other partitions and replayed outcomes go on producing answers.
+- A drill therefore reports the longest time in which some credit partition settled no new transfer.
+- It reports a missed latency target apart from a wrong answer, so the tests can run the same drills on any machine.
+
 "The longest time for which some partition gave no final answer" has several readings, and most of them flatter.
 
 | Count an answer for | How it could hide an outage |

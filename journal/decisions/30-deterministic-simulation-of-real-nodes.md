@@ -1,5 +1,11 @@
 # 30 Test the real node code in a deterministic simulation
 
+**Status:** Current. [91](91-realistic-disks-in-the-simulator.md) makes its fakes more realistic, [92](92-planted-bugs-test-the-tests.md) adds invariants, and [93](93-simulate-recovery-with-a-history-per-ledger.md) adds disaster recovery.
+
+- The simulator runs the shipped code of every node on a fake network, clock and disk, so a seed replays a run exactly.
+- It compares every commit and answer with one reference log, checks durability against the disks, and runs the same history checker as real clusters do.
+- It does not cover threads, sockets, TLS, real files or overload.
+
 **Problem.** The promises are about what happens when things fail in the worst order. Real processes give a few
 orders a minute, and never the same one twice. The experiments had two small simulators, one for replication with no
 ledger and one for the ledger with no replication. Neither ran the code that we ship.

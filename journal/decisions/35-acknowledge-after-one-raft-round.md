@@ -1,5 +1,11 @@
 # 35 Acknowledge a transfer after one Raft round
 
+**Status:** Current. It changes when the protocol of [05](05-claim-and-reserve-in-parallel.md) answers. [78](78-changes-wait-for-reservations.md) and [85](../reports/85-review-of-early-acknowledgement.md) reviewed it again, and found no new hole.
+
+- The two votes on a transfer have already committed in their own Raft logs, so the credit partition's leader knows the outcome before it logs them.
+- It now answers at that point, which cut the median latency from about 15 to 10 ms, and p99 from 21 ms or more to about 17.
+- Whatever could contradict such an answer, such as blocking the account or a new leader's read of it, first waits for a barrier across all partitions.
+
 ## The problem
 The [baseline](../reports/14-baseline-benchmark.md) had a p99 of about 20 ms, with a bare round trip at 3. A transfer waited for two replicated
 rounds, so it met two disk syncs in a row, and a stall in either was its stall. No tuning of intervals had moved that.

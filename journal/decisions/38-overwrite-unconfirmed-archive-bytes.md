@@ -1,5 +1,11 @@
 # 38 Overwrite unconfirmed archive bytes where they differ
 
+**Status:** Current. The case arose from `declare-lost`, which [87](87-offline-recovery-with-a-new-ledger-id.md) has deleted, but a disaster recovery can leave such bytes too.
+
+- A node that had copied part of an archive whose history was then given up would stop for good when it wrote different records.
+- Bytes that no checkpoint or replay has confirmed are now overwritten where they differ, and a state transfer compares hashes of all of them.
+- A second stuck simulator seed showed that the log kept one entry that nothing needs.
+
 Of 100,000 seeds, two ended stuck ([33](../reports/33-first-audit-power-loss.md)). Both were faults of the system, and no check was
 loosened. Each seed was stuck at `7a9ad1c`, and passes there with the fixes added. Later commits draw other runs from those seeds,
 so each now has a script, which failed with every seed that we tried before its fix.

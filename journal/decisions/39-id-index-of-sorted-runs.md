@@ -1,5 +1,11 @@
 # 39 The ID index uses our own sorted runs
 
+**Status:** Current. It supersedes the choice of lsm-tree in [07](07-append-only-archive-and-shared-log.md) and [21](21-id-lookups-without-locks.md). [76](76-merge-old-runs-and-prefetch-reads.md) extends it to histories whose filters outgrow memory.
+
+- We raced lsm-tree against a small log-structured merge index of our own, with 200 million random IDs.
+- Ours took about a tenth of the CPU for each ID, or less, and wrote at most 18 MB in one step, where lsm-tree wrote 354 MB.
+- Ours loses once its filters no longer fit in memory, when a new ID took six reads against 1.2.
+
 This overrules the choice of lsm-tree in [07](07-append-only-archive-and-shared-log.md) and [21](21-id-lookups-without-locks.md).
 
 ## The problem

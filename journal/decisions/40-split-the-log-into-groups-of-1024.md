@@ -1,5 +1,11 @@
 # 40 Store the Raft log in groups of 1,024 entries, to end latency spikes at compaction
 
+**Status:** Current.
+
+- Tail latency grew during a ten-minute run, and we first blamed the volume of writes, the index and the reuse of log files.
+- The cause was raft-engine, which copies a group's whole list of entries at each compaction, on all replicas at the same moment.
+- We now give it each 1,024 entries as a separate group, so compaction drops short lists whole, and the drift is gone.
+
 ## The problem
 Over ten quiet minutes, 6 seconds had a p99 over 20 ms in the first half and 77 in the second, and the bytes written for a
 transfer rose from 5,000 to 12,700 ([34](../reports/34-first-full-size-drills.md)). We suspected the index's merges, or the log's purges.

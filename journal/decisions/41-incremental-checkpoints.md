@@ -1,5 +1,11 @@
 # 41 Checkpoints are incremental
 
+**Status:** Current. [77](77-fewer-full-checkpoints-and-true-write-counts.md) corrects the rule for when a full checkpoint is due.
+
+- Each node wrote nearly as many bytes in checkpoints as in its log, and most of them were accounts that had not changed.
+- A checkpoint now holds only the rows that changed, such as 7 MB in place of 150, with a full one after 12 of those at most.
+- With 19 million transfers behind it, the cluster started in 3.9 s. A site that was 24 million behind caught up in 108 s.
+
 The lab's six nodes share one disk, which takes about 1 GB/s at best. Each wrote nearly as much in checkpoints as in its log.
 Figures are from one run each, at 40,000 transfers a second over 30 million accounts, before the fix in [40](40-split-the-log-into-groups-of-1024.md).
 

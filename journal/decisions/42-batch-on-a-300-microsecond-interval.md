@@ -1,5 +1,11 @@
 # 42 The event loop batches its work on an interval of 300 µs
 
+**Status:** Current. It changes the batching of [06](06-one-event-loop-and-one-fsync-thread.md) and the relay of [08](08-grpc-stream-and-delay-relay.md).
+
+- A transfer cost 320 µs of CPU over the seven processes, and much of that went on waking threads.
+- A busy event loop now runs one iteration every 300 µs and sleeps in between, so nobody needs to wake it. The API's workers do the same every 250 µs.
+- In the comparison, this cut the cost from 298 to 238 µs and p99 from 18.2 to 13.9 ms, and added 0.3 ms to the median.
+
 ## The problem
 At 40,000/s a transfer cost 320 µs of CPU over the seven processes ([14](../reports/14-baseline-benchmark.md)), and every engine was nearly always
 busy. Little of that was the transfer. An engine turned whenever anything arrived, each turn wrote to nearly every peer, and

@@ -1,5 +1,11 @@
 # 46 Several load generators share one workload and one clock
 
+**Status:** Current.
+
+- One machine cannot load a large cluster, but the checker needs one timeline and the workload needs one hot account.
+- Each generator draws its own stream over the same accounts, and asks the first generator for the time every millisecond.
+- Each attempt's interval is widened to those timestamps, so a reported violation is real, but an answer that is only slightly stale can go unseen.
+
 One machine cannot keep a large cluster busy: at 160,000/s from two or three generators, a round trip *between the generators*
 already took about 10 ms, so we were timing their network. But the checker needs one clock, and the workload one hot account.
 

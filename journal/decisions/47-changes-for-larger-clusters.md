@@ -1,5 +1,11 @@
 # 47 For larger clusters, notify duplicate callers, run the lookups in parallel and pace each link
 
+**Status:** Current.
+
+- Clusters of 12 and 24 real nodes showed three problems of latency, and no wrong answer.
+- The ID's partition now tells the callers of duplicate requests the outcome, and a gateway looks up the owner and the ID in parallel.
+- Packets grew with the square of the number of nodes, so each link now leaves a gap between writes: 60 µs for each node past the seventh.
+
 The placement already allowed any number of machines, and the simulator had run up to five a site. With `--machines`, 1,500 seeds
 of 12 nodes, 150 of 24 and 12 of 48 found nothing. Real machines found three things, none of them a wrong answer. Each figure is one
 run on the noisy virtual machines described in [docs/scale.md](../../docs/scale.md).

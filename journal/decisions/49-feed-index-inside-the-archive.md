@@ -1,5 +1,11 @@
 # 49 Index each member's feed inside the archive, and make a cursor a list of counts
 
+**Status:** Current. [78](78-changes-wait-for-reservations.md) changes how a cursor that is ahead of a replica is judged.
+
+- Each member must read its own postings exactly once, from any node, although the archive holds all members' postings together.
+- Index records in the archive itself lead to a member's postings, and a cursor is a count and a checksum for each partition.
+- A live feed polls for a page every 20 ms. A statement follows an account's postings backwards, with skip links for busy accounts.
+
 **The problem.** A member must get each of its postings once, from any node, after any failover, and at a cost that follows
 its own postings. But the archive is one file for all members, is only appended to, and its pointers lead backwards.
 

@@ -1,5 +1,11 @@
 # 50 A transfer lookup is a linearizable read at the leader of the ID's partition
 
+**Status:** Current.
+
+- If a lookup wrongly says that a transfer is unknown, a bank may pay twice.
+- Every lookup therefore goes to the leader of the ID's partition, which confirms its leadership with a quorum and waits for any open claim.
+- Random simulation caught all 12 bugs that we planted in lookups, feeds and statements, but missed a real one that a review found.
+
 **The problem.** A wrong "unknown" makes a bank pay twice. There are three ways to give one: ask a replica that is behind; ask
 the home while the claim is still open, which it can be after the payer was answered; or trust an archive that has not yet been
 given what memory has already forgotten.

@@ -1,5 +1,11 @@
 # 51 A cut-off is a Chandy-Lamport snapshot of running sums
 
+**Status:** Current.
+
+- A cut-off must give every member's net position at one instant, with a total of zero, while transfers are in flight between partitions.
+- Each partition keeps a running sum for each member, and a marker on each channel between partitions defines the instant.
+- A cut-off costs the event loop 11 µs, where a pass over the accounts would cost 26 ms.
+
 **Problem.** Every member's position at one instant, with a total of exactly zero, while 40,000 transfers a second are half done
 across six partitions. It may take 5 s, and must not be felt in p99.
 

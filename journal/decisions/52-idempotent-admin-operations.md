@@ -1,5 +1,11 @@
 # 52 Admin operations are idempotent, and partition 0 keeps their audit log
 
+**Status:** Current, except that [78](78-changes-wait-for-reservations.md) makes a change wait for debits in flight, where this entry refused it.
+
+- A delayed retry of an operator's request could block an account again after it was unblocked, or fund it twice.
+- Every admin operation therefore has an ID, which partition 0 deduplicates before it passes the operation to the other partitions.
+- That also gives one audit log in one order. It is kept in memory, at about 130 MB a year for ten cut-offs and a thousand changes a day.
+
 **Problem.** A block looks safe to repeat, and is not: a retry that was delayed on the network can land after the unblock.
 A funding that is repeated pays twice. A suspension concerns every partition. And an auditor wants one list of who did what.
 

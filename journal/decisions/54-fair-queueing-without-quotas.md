@@ -1,5 +1,11 @@
 # 54 Share a node by fair queueing, with no default quota
 
+**Status:** Current. [64](64-shed-calls-queued-for-500-ms.md) adds a bound on the time that a call may wait.
+
+- One member could fill a gateway's queue, and no default rate limit suits members whose sizes differ by a factor of 140.
+- Members now take turns, and a member is refused only when it holds several times the capacity that is still free.
+- On a quiet machine, with one member offering 200,000 lookups a second, the other members' p99 was 14.9 ms.
+
 ## The problem
 One member could fill a gateway's queue, and everyone waited behind it. But the largest member is 140 times the smallest, and a
 load test may send everything through one node under one certificate. Any default rate would be too low for somebody honest.

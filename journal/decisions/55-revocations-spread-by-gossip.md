@@ -1,5 +1,11 @@
 # 55 Certificate revocations are a grow-only set that spreads by gossip
 
+**Status:** Current.
+
+- A revocation must reach every node without a quorum, including a node that returns with an old or empty disk.
+- Revocations therefore form a grow-only set outside the Raft logs, which two nodes merge before their link carries anything else.
+- A revoked caller gets 401 and not 403, because 403 would promise that its transfer moved no money.
+
 ## The problem
 A stolen key was good for five years. A revocation has to reach every node, end open connections, outlast restarts, and bind a
 node that was down or comes back with an old or empty disk.

@@ -1,5 +1,11 @@
 # 56 Fuzz a real cluster by mutation, and check its answers against the OpenAPI document
 
+**Status:** Current.
+
+- The fuzzer mutates valid requests, sends them to a real cluster, and keeps those that produce a new kind of result.
+- The OpenAPI document supplies the first inputs and the check of each answer. The fuzzer found no fault in the system.
+- Its tests assert how deep it gets, because it turned out three times to be too shallow.
+
 ## Options
 | | For | Against |
 |---|---|---|

@@ -1,5 +1,11 @@
 # 57 The Java and Python clients return an unknown outcome as a value
 
+**Status:** Current. [88](88-ordered-ledger-id-in-every-answer.md) adds what the clients do when the ledger ID changes.
+
+- A transfer whose deadline has passed may have settled, and a caller that treats an exception as a failure would pay twice.
+- `transfer` therefore reports no answer as the outcome `Unknown`, and not as an exception.
+- Both clients fail over as the Rust client does. When their site was killed or paused, the longest gap between answers was 157 to 280 ms.
+
 Both follow the [Rust client](24-client-pings-and-fails-over.md): one stream to a node, a ping when it is quiet, and the other site first after a
 failure. The gRPC code is generated at install time. All figures here come from a machine with a load average of 45 to 65.
 

@@ -1,5 +1,11 @@
 # 58 Count metrics at the API, and log failover events as they happen
 
+**Status:** Current.
+
+- Prometheus metrics are counted in the API layer, which also sees queueing and refusals, at a cost of about 0.1 µs a transfer.
+- Over 20 s at 40,000 transfers a second, the counts matched the clients' record exactly, and the latencies were about a millisecond lower.
+- Replication logs each step of a failover as a structured event, and the console's timeline shows those same events.
+
 ## The problem
 A node could say what state it was in, and nothing of what it had done. Its log told a failover partition by partition, and
 never said that service had stopped or returned. Whatever we added would run 250,000 times a second.

@@ -1,5 +1,11 @@
 # 59 The console is reached through a read-only proxy on the operator's machine
 
+**Status:** Current.
+
+- The API needs mutual TLS under a private authority, which an operator's browser does not have.
+- `meridian console` therefore runs a read-only proxy on loopback, which holds the certificate and takes a token in a header, with no cookie.
+- The page combines the views of all nodes, because one node cannot tell a dead site from a cut link.
+
 ## The problem
 The API port is mutual TLS under a private authority. A browser trusts no such authority and holds no such certificate, and an
 operator at three in the morning will not import either. Yet the console shows every account, so it needs a real login.

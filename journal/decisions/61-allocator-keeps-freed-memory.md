@@ -1,5 +1,11 @@
 # 61 The allocator keeps freed memory, to avoid page-fault stalls
 
+**Status:** Current.
+
+- About one second in 25 had a stall of 20 to 70 ms. A full scheduler trace showed threads in page faults on newly allocated memory.
+- The allocator now keeps what is freed, and a checkpoint no longer clones the window of recent decisions.
+- The allocator's setting alone cut p99.9 from 26.5 to 17.6 ms. Huge pages still made the tail worse, and stay off.
+
 ## The problem
 About one second in 25 had a stall of 20 to 70 ms, which put p99.9 at 21 to 23 ms. [Timing our own steps](../reports/36-drills-after-early-acknowledgement.md) had not found it.
 

@@ -1,5 +1,11 @@
 # 64 Shed a call that has been queued for 500 ms
 
+**Status:** Current. It refines [12](12-concurrency-limit-at-the-gateway.md) and [54](54-fair-queueing-without-quotas.md).
+
+- Under overload, a call could wait in the gateway's queue until its deadline, and then start with no time left.
+- The gateway now answers `retry` to a call that has been queued for 500 ms. Waiting for a leader does not count.
+- That cut p99 in the overload drill from about 1.9 s to under 0.7 s, and did not clearly change the throughput.
+
 ## The problem
 `drill overload` offers 500,000 transfers a second for 5 s. Every run reported two or three attempts that met silence, and we had
 [blamed the queues](../reports/43-peak-throughput-on-one-machine.md). But the tail of a queue gives none or thousands, and not two or three every time.

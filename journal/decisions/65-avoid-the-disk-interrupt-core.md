@@ -1,5 +1,11 @@
 # 65 Keep off the CPU core that handles the disk's interrupts
 
+**Status:** Current. It has been measured on one machine only.
+
+- On a disk with one queue, the kernel completes every request on one core, and an event loop that ran there got half of that core.
+- On a machine with 16 cores or more, a node now keeps off the core that has completed most disk requests.
+- That cut p99 from between 22.1 and 24.5 ms to between 10.3 and 10.9 ms.
+
 ## The problem
 Twelve runs in a row had a p99 of 27 to 64 ms, where the same commands had given 12. The bare probe was calm, and the median hardly moved.
 This was the stall that [would not come](../reports/63-tracing-the-remaining-stalls.md) when we looked for it, or one like it.

@@ -1,5 +1,11 @@
 # 66 Graceful shutdown, drain and eviction reuse the failover paths
 
+**Status:** Current.
+
+- Stopping a node used to cost clients the failure detector's 180 ms, and a slow site could not be taken out of service.
+- Shutdown, drain and eviction now do only what a false alarm of the failure detector could do, so they need no new safety rule.
+- Drains and evictions spread by gossip, outside the Raft logs, so they need no quorum.
+
 ## The problem
 SIGTERM was a crash: every restart cost members the failure detector's 180 ms. And a site that was slow but alive could not be put
 out, short of cutting its cables.

@@ -1,5 +1,11 @@
 # 67 A restarting node loads and catches up on two threads
 
+**Status:** Current.
+
+- In a rolling restart at 40,000 transfers a second, the worst latency came from the starting process, and not from the leadership transfers.
+- A node now loads its checkpoints on two threads in place of six, and at first catches up on two.
+- That cut p99 from 26.3 to 19.5 ms, and lengthened a start from at most 1.9 s to at most 3.5 s.
+
 The drill stops and starts all seven processes at 40,000 transfers a second, each as soon as the one before is ready. It allows 50 ms
 without service, and wants a p99 under 20 ms. These are single runs on 16 cores, while builds kept the machine's other 16 busy: with no
 restart under way, p99 was already 14 to 20 ms. The first four were asked for 20 s and the next two for 45. A drill goes on until it is

@@ -1,5 +1,11 @@
 # 68 A release writes one format version and reads a range
 
+**Status:** Current.
+
+- Any change to a wire or disk format used to need a stop of the whole cluster.
+- Each release now writes one version and reads a range, so a rolling upgrade can change a format over two releases.
+- Peers do not negotiate a version, because two new nodes could then log an entry that an old one cannot read.
+
 ## The problem
 Peers and data folders each had one number, which had to be equal. Any change of format meant stopping the whole cluster, and
 `status` showed a node that was refused as simply down.

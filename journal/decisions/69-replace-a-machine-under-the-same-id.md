@@ -1,5 +1,11 @@
 # 69 A replacement machine keeps the node ID, in a versioned topology
 
+**Status:** Current. Where it says `declare-lost`, an operator now runs `meridian recover` ([87](87-offline-recovery-with-a-new-ledger-id.md)).
+
+- A machine that is given up for dead may only be cut off, and it must never vote beside its replacement.
+- The replacement keeps the same Raft ID, and partition 0 logs a new version of the topology, which every packet names.
+- A node that knows the new version ignores the old machine, and every quorum includes such a node once the replacement votes.
+
 ## The problem
 The machines were fixed when the cluster was created. A dead one could come back with an empty disk, but only at its old address,
 and only on the assumption that the old process was gone: [admission](03-restarted-node-votes-only-after-recovery.md) takes a new boot as proof that the

@@ -1,5 +1,11 @@
 # 70 Move a replica only while it is a learner
 
+**Status:** Current. [71](../reports/71-review-of-replica-moves.md) tests its rules, and [90](90-three-rules-for-single-site-mode.md) allows some moves while one site serves alone. The override that it mentions is gone ([87](87-offline-recovery-with-a-new-ledger-id.md)).
+
+- Adding or removing a machine moves replicas, but the replication rules assume three replicas of each partition in each site.
+- A replica is therefore first made its site's learner, and is then swapped for an empty one on the other machine.
+- The price is that the site has only two copies of that partition while the new one catches up.
+
 ## The problem
 To add or remove a machine, replicas must move. Everything in replication knows that a group has three in each site: the gate, the
 choice of voters, the way back from a grant. And spares count here, as they do not in plain Raft: the gate takes one as a second copy.

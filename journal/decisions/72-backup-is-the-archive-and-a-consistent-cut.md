@@ -1,5 +1,11 @@
 # 72 A backup is the archive and a consistent cut without accounts
 
+**Status:** Current.
+
+- A backup must be consistent across all partitions, without pausing the ledger, and the second backup must be incremental.
+- It copies the new end of each append-only archive, and a small distributed snapshot (Lai-Yang) of the work in flight. A restore recomputes the accounts.
+- A restore completes only what had committed, because our first version could decide a transfer differently from the answer that its bank had got.
+
 ## The problem
 Six logs, and nearly every transfer is in three of them. Copies taken one after another hold credits without their debits. We needed one
 consistent cut of a ledger that cannot pause, at no cost to the tail, and the second backup had to be much smaller than the first.

@@ -1,5 +1,11 @@
 # 73 A restore keeps the certificate authority, and takes a new cluster ID
 
+**Status:** Current. [88](88-ordered-ledger-id-in-every-answer.md) makes the new ID visible to clients, a statement's cursor now carries that ID, and [87](87-offline-recovery-with-a-new-ledger-id.md) recovers without a backup when enough disks survive.
+
+- A restored cluster keeps the certificate authority, so that banks need no new certificates, and takes a new ID, so that no old node can join it.
+- Restoring to only one node at first let empty voters elect a leader with an empty ledger. A rule at start-up now prevents that.
+- The restore drill uses the ordinary checker, and treats the answers since the backup began as never given.
+
 ## The problem
 A restored ledger shares its past with the old one, and not its future. Everything that still remembers the old future is a hazard: a node that
 survived, a member's cursor, the next backup.

@@ -1,5 +1,11 @@
 # 74 `verify` compares replicas at a marker, and proves balances with multiset hashes
 
+**Status:** Current.
+
+- Checksums cannot find a replica whose state is wrong because of a bug or bad memory.
+- `meridian verify` has every replica take an image at the same marker, and compares 8 KB of hash sums that can name a wrong account.
+- The same sums check each balance against its postings. We have not shown that p99 stays under 20 ms while it runs.
+
 **Problem.** Checksums find a damaged byte. They say nothing of a replica that is wrong with good checksums, from a bug or bad
 memory, and it may one day lead. Nor had anything outside the tests ever checked a balance against its postings. The check must
 run on 30 million accounts under load, and on an archive that grows for ever.

@@ -1,5 +1,11 @@
 # 75 Deploy with one install bundle for each machine, and one systemd unit
 
+**Status:** Current.
+
+- The easy way to deploy was to copy one folder everywhere, which put the certificate authority's key on every machine.
+- `meridian pack` now makes a bundle with one machine's own keys, and `meridian install` checks it against that machine and installs the systemd unit.
+- The entry also has the measurements behind the sizing advice, and what failed when we followed our own guide three times.
+
 ## The problem
 `meridian init` wrote one folder, and a paragraph on which parts of it to copy where. Written out for seven machines, that was a loop with an
 exception for the witness, a data folder to move to another disk, owners and modes. The short way, copying the whole folder, puts the

@@ -1,5 +1,11 @@
 # 76 For a long history, merge old index runs eagerly and prefetch their pages
 
+**Status:** Current. It extends [39](39-id-index-of-sorted-runs.md).
+
+- After two hours at 40,000 transfers a second, the ID filters outgrow their memory. From a cold disk, lookups then ran at only 2,400 a second.
+- Large runs are now merged more eagerly, and one thread prefetches all the pages that a batch of lookups needs.
+- With four runs on a cold disk, that kept up with 13,333 lookups a second at a p99 of 1.8 ms. No whole cluster has run on a cold disk.
+
 ## The problem
 After two hours at the contract load the ID filters outgrow their memory, and a new ID costs a read for each run that does not fit
 ([39](39-id-index-of-sorted-runs.md)). One thread did those reads one after another. We now measured that from a cold disk: with the seven such

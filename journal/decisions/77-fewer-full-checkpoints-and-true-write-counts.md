@@ -1,5 +1,11 @@
 # 77 Skip needless full checkpoints, and grow log files a page at a time
 
+**Status:** Current. It corrects [41](41-incremental-checkpoints.md).
+
+- The benchmark reported 14,123 bytes written for each transfer, largely because Linux charges for a whole cached folio at each small write.
+- Growing log files a page at a time made the count true, and not counting new accounts as changes saved a full checkpoint after each import.
+- The figure is now 4,182 bytes. A transfer keeps 1,118 bytes on six replicas, so a run of 30 minutes needs about 100 GB.
+
 ## The problem
 `disk_bytes_written_per_transfer` said 11,000 to 14,000, we believed 2,700 ([43](../reports/43-peak-throughput-on-one-machine.md)), and the one disk limits
 the highest rate. Linux counts for each thread, and each of the store's jobs has its own, so we read those counts.

@@ -1,5 +1,11 @@
 # 78 Account changes wait for reservations, and the leader judges an unknown feed cursor
 
+**Status:** Current. It supersedes the refusal `debits_in_flight` of [52](52-idempotent-admin-operations.md). A cursor can now be lost in a recovery ([87](87-offline-recovery-with-a-new-ledger-id.md)), as it then could in an override.
+
+- Closing an account or lowering its limit could be refused because of debits that had already been acknowledged. The change now waits for them.
+- A replica could call a feed complete for a cursor from a history that had been given up. It now passes such a cursor to the leader.
+- A third review of early acknowledgement found no new hole, and added a simulator script with lagging channels and deposed leaders.
+
 ## A change that would not wait
 A closing or a lower limit was refused as `debits_in_flight` when only reserved debits stood against it ([52](52-idempotent-admin-operations.md)).
 But a debit is answered while it is still only reserved, and a late repeat or a conflicting ID reserves funds that no client knows of.

@@ -1,9 +1,10 @@
 # 88 Every answer carries an ordered ledger ID, and a client stops when it changes
 
-**Status: built.**
-A recovery or a restore can give up acknowledged transfers, and old machines can come back and answer. Members had no way to notice either.
-Every answer now names its ledger, and a request that names another does nothing. The IDs are ordered.
-The clients avoid older ledgers by themselves, and fail every call on a newer one until their caller accepts it.
+**Status:** Current.
+
+- A recovery or a restore can give up acknowledged transfers, and old machines can come back and answer. Members had no way to notice either.
+- Every answer now names its ledger by an ordered ID, and a request that names another ledger does nothing.
+- The clients avoid older ledgers by themselves, and fail every call on a newer one until their caller accepts it.
 
 ## The problem
 After a restore, a client reconnected to the same addresses with the same certificate, and its retries were decided in the new history

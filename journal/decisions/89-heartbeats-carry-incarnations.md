@@ -1,8 +1,9 @@
 # 89 Heartbeats carry the peers' incarnations, so that no quorum counts a forgotten answer
 
-**Status: built.** It replaces the rule for learners in [03](03-restarted-node-votes-only-after-recovery.md).
+**Status:** Current. It supersedes the rule for learners in [03](03-restarted-node-votes-only-after-recovery.md).
+
 - Two disks that came back old or empty could lose a settled transfer, or elect two leaders of one term, with no operator involved.
-- Each node now tells its peers which boots it has accepted. A node that hears of a boot other than the one it knows stops counting that peer's answers.
+- Each heartbeat now lists the incarnations ("boots") of the peers that its sender has accepted. A node that hears of one that it does not know stops counting that peer's answers.
 - An acknowledgement grows by one byte, and the queue in which a learner held answers is deleted.
 
 ## The problem

@@ -1,9 +1,10 @@
 # 90 In single-site mode, check the grant against the logs, replicate at once and allow removals
 
-**Status: built.** It closes a case left open in [83](../reports/83-review-of-the-grant-and-unsafe-recovery.md), and one in [71](../reports/71-review-of-replica-moves.md).
-- A witness now checks its grant against the logs as it is admitted, and tells nobody of that grant before then.
-- The site without the grant is sent each entry at once, so its logs agree with each other if the holder is destroyed.
-- A dead machine can be removed from that site while the other serves alone.
+**Status:** Current. It closes a case left open in [83](../reports/83-review-of-the-grant-and-unsafe-recovery.md), and one in [71](../reports/71-review-of-replica-moves.md).
+
+- A restarted witness now checks its grant against the Raft logs before it votes again, and tells nobody of that grant until then.
+- The site without the grant is sent each entry at once, so its logs agree with each other if the site that serves is destroyed.
+- A dead machine can be removed from the site without the grant while the other serves alone.
 
 ## A witness that gets an earlier disk back
 ### The problem

@@ -1,7 +1,8 @@
 # 92 Keep a suite of planted bugs, and check invariants in random runs
 
-**Status: in force.** The command is `cargo run -p meridian-plants`, and the lists are in `crates/plants`.
-- Of 20 one-line bugs, random runs used to catch 12, and five were caught by nothing.
+**Status:** Current. The command is `cargo run -p meridian-plants`, and the lists are in that crate.
+
+- Of 20 one-line bugs that a review planted, random simulator runs used to catch 12, and five were caught by nothing.
 - Eighteen still apply. Each now has a script that catches it, and 2,000 random runs catch all 18.
 - That gain comes from checking the design's invariants. Random runs go on to show real harm for only 10 to 14 of them.
 

@@ -1,8 +1,9 @@
 # 93 Simulate disaster recovery with one history for each ledger
 
-**Status: built.** It tests the design of [87](87-offline-recovery-with-a-new-ledger-id.md), and was written by someone who had no part in that.
+**Status:** Current. It tests the design of [87](87-offline-recovery-with-a-new-ledger-id.md), and was written by someone who had no part in that.
+
 - A fifth of the random runs now have an operator who runs the real `recovery::recover` at any moment, names any machines as lost, and is killed between any two writes.
-- Each ledger of a run has its own audit and its own history, so the clients' checker stays on after a recovery that gave up commits.
+- Each ledger of a run has its own checks and its own history, so the clients' checker stays on after a recovery that gave up commits.
 - That found three bugs in the recovery, and reading found a fourth. Two could have kept members from sending lost transfers again. All four are fixed.
 
 ## The problem

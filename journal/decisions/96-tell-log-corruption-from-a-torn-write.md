@@ -1,8 +1,9 @@
 # 96 Tell log corruption from a torn write, and verify checkpoints before a recovery
 
-**Status: built.** It corrects [22](22-state-transfer-copies-the-archive-first.md) and [87](87-offline-recovery-with-a-new-ledger-id.md).
-- A zeroed page in the newest log file passed as a torn write. The log now counts as damaged if an intact batch follows the unreadable one.
-- A damaged checkpoint body passed the plan. A recovery now verifies the checksums in the readings that it decides from.
+**Status:** Current. It corrects [22](22-state-transfer-copies-the-archive-first.md) and [87](87-offline-recovery-with-a-new-ledger-id.md).
+
+- A zeroed page in the newest file of the write-ahead log passed as a torn write. The log now counts as damaged if an intact batch follows the unreadable one.
+- A checkpoint with a damaged body passed a recovery's planning. A recovery now verifies the checksums of what it decides from.
 - At worst the first check takes about 0.2 s at a start after a crash. The second takes under a second for 30 million accounts.
 
 ## The problem

@@ -1,5 +1,11 @@
 # 14 The baseline benchmark
 
+**Status:** A report on commit `4ca2a5c`. [Performance](../../docs/performance.md) has later figures.
+
+- The first complete version kept up with 40,000 transfers a second over 30 million accounts, and broke no promise.
+- It missed the latency target: in three runs, p99 was 18.7 to 21.8 ms and p99.9 was 24.8 to 53.6 ms.
+- Most of the median's 12 ms went on two Raft rounds and on crossing the link between the sites.
+
 The first version that does the whole job is commit `4ca2a5c`, tagged `baseline`. Later speed work is measured against it.
 
     meridian bench --rate 40000 --seconds 60 --accounts 30000000

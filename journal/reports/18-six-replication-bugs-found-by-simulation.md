@@ -1,5 +1,11 @@
 # 18 Six replication bugs that the simulator found
 
+**Status:** A report. Three of the bugs were in `declare-lost`, which [87](../decisions/87-offline-recovery-with-a-new-ledger-id.md) has deleted.
+
+- Random and scripted simulation found six bugs in replication, all in what we had added to the prototype's ten rules.
+- One made a leader with a damaged log entry transfer its leadership back and forth, so that its group served nothing.
+- The entry gives the cause and the fix of each.
+
 The ten rules came from an experiment that had already been simulated, and no run broke a promise through them. Every
 bug was in something that we added.
 

@@ -1,5 +1,11 @@
 # 31 The simulator against 11 removed safety rules and 25 planted bugs
 
+**Status:** A report. [92](../decisions/92-planted-bugs-test-the-tests.md) repeats the experiment with a suite that is kept in the repository.
+
+- We removed 11 of replication's safety rules, one at a time, to see whether the simulator would notice.
+- For five of them, 1,000 random runs found nothing, and only a script aimed at the race did.
+- Random runs caught 24 of the 25 bugs that we planted in the ledger and the gateway. The other one only delays a debit.
+
 **Problem.** Its first 2,000 random runs found nothing wrong in the system. That is good news only if it would have
 noticed. So we broke the system on purpose, one rule at a time.
 

@@ -1,5 +1,11 @@
 # 32 The first 100,000 simulator seeds
 
+**Status:** A report on commit `d85c733`. It mentions the override (`declare-lost`), which [87](../decisions/87-offline-recovery-with-a-new-ledger-id.md) has deleted.
+
+- The simulator found one bug that broke a promise to a client: after an override, an ID could be decided twice.
+- Its first 100,000 seeds covered 117 simulated hours and 2.0 million crashes, and broke no promise.
+- The entry also records where the simulator's own checks were wrong, and one check that we wrongly loosened.
+
 ## In the system
 Six bugs in replication, which [18](18-six-replication-bugs-found-by-simulation.md) tells of. The first showed only on an idle
 partition, so a test under heavy load would have hidden it. And one in the node, the only one that broke a promise to a client:

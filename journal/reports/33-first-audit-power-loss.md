@@ -1,5 +1,11 @@
 # 33 The first audit: power loss on separate machines
 
+**Status:** A report. [38](../decisions/38-overwrite-unconfirmed-archive-bytes.md) fixes the two stuck seeds, and [60](60-second-audit.md) is the next audit.
+
+- A reviewer who wrote none of the code ran the cluster on seven machines, through true power losses, network cuts, and old or empty disks.
+- An independent checker found no wrong answer and no lost transfer in the first pass. The review did find four other faults, which are fixed.
+- One of those fixes had a bug that only a true power loss could show, and it made a run of the second pass fail.
+
 **Problem.** Killing a process keeps the page cache, so no drill can show a missing sync. The simulator has no real
 files. And our checker was written beside the system, so the two could share a mistake. A reviewer who wrote none of
 the code therefore tested it from outside, on separate machines.

@@ -1,5 +1,11 @@
 # 34 The first failure drills at full size
 
+**Status:** A report on commit `2da18bf`. [36](36-drills-after-early-acknowledgement.md), [62](62-drills-after-the-operator-tools.md) and [86](86-drills-on-the-audited-commit.md) repeat the drills, and [40](../decisions/40-split-the-log-into-groups-of-1024.md) explains the drift.
+
+- At 40,000 transfers a second over 30 million accounts, no failure drill broke a promise.
+- A killed or paused leader cost 166 to 193 ms without service, and a lost site or a cut link 213 to 229 ms.
+- Latency missed its target after one leader kill and during a rejoin, and it drifted upwards in ten minutes without faults.
+
 All at 40,000 transfers a second over 30 million accounts, on the machine of the [baseline](14-baseline-benchmark.md), with fresh seeds.
 **No run had a violation**, and every request got a final answer. The table is `meridian drill NAME --seconds 15` at `2da18bf`.
 

@@ -1,5 +1,11 @@
 # 36 The failure drills after early acknowledgement
 
+**Status:** A report on commit `6e26038`. [61](../decisions/61-allocator-keeps-freed-memory.md) finds the cause of the stalls.
+
+- We ran each failure drill three times after transfers began to be acknowledged in one round, and no run broke a promise.
+- A lost leader cost 187 to 201 ms without service, and a lost site or a cut link 229 to 248 ms. One run missed the target for latency afterwards.
+- About one second in 25 had a stall of 20 to 70 ms, which we could not yet explain.
+
 This repeats [34](34-first-full-size-drills.md) after [one round](../decisions/35-acknowledge-after-one-raft-round.md), [the beat](../decisions/42-batch-on-a-300-microsecond-interval.md) and the new store. All runs are at 40,000
 transfers a second over 30 million accounts, on the machine of the [baseline](14-baseline-benchmark.md), with fresh seeds, at `6e26038`.
 **No run had a violation,** and none is left out.

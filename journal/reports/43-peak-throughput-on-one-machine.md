@@ -1,5 +1,11 @@
 # 43 Peak throughput and overload on one machine
 
+**Status:** A report. [62](62-drills-after-the-operator-tools.md) measures the peak again, and [64](../decisions/64-shed-calls-queued-for-500-ms.md) corrects its explanation of the unanswered attempts.
+
+- The target of 250,000 transfers a second was missed: on one machine, p99 passed 20 ms at about 100,000, and throughput stopped at about 200,000.
+- The limits were the one disk that six replicas share, and the event loop that leads the hot account's partition.
+- Under overload the cluster kept 85% of its peak throughput. The gateway's concurrency limit became adaptive on the way.
+
 ## The target is missed
 The aim was 250,000/s with p99 under 20 ms, for 80 µs of CPU a transfer. **On one machine p99 passes 20 ms at about
 100,000/s, and the cluster stops keeping up at about 200,000/s.** These are single runs on quiet 32-core virtual machines

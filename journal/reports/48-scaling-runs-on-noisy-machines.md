@@ -1,5 +1,11 @@
 # 48 Scaling runs on noisy virtual machines
 
+**Status:** A report. [docs/scale.md](../../docs/scale.md) has the published figures.
+
+- On virtual machines with busy hosts, the same load on six nodes had a p99 of anything from 14 to 49 ms within one hour.
+- We therefore recorded ping times and stolen CPU time beside every run, to tell the hosts' stalls from ours.
+- The entry lists the runs that we did not publish, in which the first doubling of the cluster looked better.
+
 The figures are in [docs/scale.md](../../docs/scale.md). This is how we came by them, with the runs that are not there.
 
 We meant to search for the highest rate with p99 under 20 ms. The first run, six nodes at 40,000/s, had a p99 of 39 ms. We suspected

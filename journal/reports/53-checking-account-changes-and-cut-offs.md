@@ -1,5 +1,11 @@
 # 53 Checking account changes and cut-offs, with 12 planted bugs
 
+**Status:** A report. It extends the checker of [25](../decisions/25-checker-bounds-each-balance.md).
+
+- The history checker and the simulator now allow for blocks, limits, suspensions, fundings and cut-offs.
+- Random runs caught 8 of 12 planted bugs, and directed tests caught three more. The last one only delays a debit.
+- One script passed with either of two rules removed, so it proved nothing, and we replaced it.
+
 **Problem.** The checker ([25](../decisions/25-checker-bounds-each-balance.md)) took every account to be open, with one limit, for ever. It must now
 allow for operators, and still never accuse an honest ledger.
 

@@ -1,5 +1,11 @@
 # 60 The second audit: early acknowledgement under faults
 
+**Status:** A report. [80](80-third-audit.md) is the next audit.
+
+- A second reviewer rebuilt the independent checker in Go, and aimed its traffic at the instant after an acknowledgement.
+- The four fault plans ran again on separate machines, with no violation.
+- Reading found three bugs in early acknowledgement that no random run had met: an incomplete statement, and two panics of a deposed leader.
+
 **Problem.** Since [33](33-first-audit-power-loss.md), transfers are answered after one round ([35](../decisions/35-acknowledge-after-one-raft-round.md)), checkpoints
 and the ID index were rewritten, and there are lookups, feeds, statements, cut-offs and changes. Their authors also wrote their checks.
 A second reviewer, who wrote none of it, rebuilt the first one's driver as [`audit/`](../../audit). [docs/audit.md](../../docs/audit.md) has

@@ -1,5 +1,11 @@
 # 62 The failure drills after the operator's tools were added
 
+**Status:** A report on commits `6739bcb` and `2bfc504`. [63](63-tracing-the-remaining-stalls.md) follows up the stalls, and [86](86-drills-on-the-audited-commit.md) repeats the drills.
+
+- We ran every drill at 40,000 transfers a second over 30 million accounts, and no run broke a promise.
+- The overload drill, the rejoin's live latency and one rolling restart of three missed their targets. Peak throughput had not improved.
+- The last tests found two bugs, one in the reply to a change of machines and one after a replica moved away and back.
+
 All at 40,000 transfers a second over 30 million accounts, on the Xeon, with fresh seeds. **No run had a violation,** and none is left out.
 They are of `6739bcb`. Those marked † are of `2bfc504`, as are the third run of 120 s, the shapes, and 70,000 and 250,000/s in
 [Performance](../../docs/performance.md).

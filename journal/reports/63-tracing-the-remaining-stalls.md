@@ -1,5 +1,11 @@
 # 63 Tracing the remaining latency stalls
 
+**Status:** A report. [65](../decisions/65-avoid-the-disk-interrupt-core.md) then found one more cause.
+
+- The stalls that we caught together with the bare probe were the host's. On one machine, all cores stopped for 20 to 30 ms every 120 s.
+- The stalls of 240 to 400 ms did not recur in 19 traced runs, and we found no sign of a lost message.
+- A node now logs when its event loop has stalled for 100 ms.
+
 ## The problem
 [62](62-drills-after-the-operator-tools.md) left two kinds unexplained: 50 to 90 ms with the bare probe stalled too, and 240 to 400 ms with a calm one.
 We guessed that the first was the disk, perhaps our own discards, and that the second was a lost message. That would have been a bug.

@@ -1,5 +1,11 @@
 # 79 The first clean-up of the code
 
+**Status:** A report. It describes the code as it then was.
+
+- The clean-up split the largest modules by subject, and left four things to decide.
+- The simulator stayed in the one program for the time being, and so did its own type for a set of nodes.
+- We replaced a test that could hardly fail, and stopped labs that start together from drawing the same ports.
+
 Most of it needed no decision: the node, the replica, the partition and a run of load were each split by idea, with their functions moved
 unchanged. These four did.
 

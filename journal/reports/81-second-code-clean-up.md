@@ -1,5 +1,11 @@
 # 81 The second clean-up of the code
 
+**Status:** A report. Its first two items concern `declare-lost`, which [87](../decisions/87-offline-recovery-with-a-new-ledger-id.md) has deleted.
+
+- We fixed two faults that followed an override: a statement's cursor got the wrong error, and the command could wait for a removed machine.
+- `--via` now rejects a name that it does not know, and `--via-if-present` allows one.
+- Addresses are still checked in two places, because one check would need every cluster file to spell them alike.
+
 **A statement's cursor was called invalid after an override.** The audit found it. The cursor's era, the number of overrides so far, was
 hashed into its seal, so an old cursor looked forged. A bank got `invalid_cursor` where `cursor_lost` tells it to stop and reconcile.
 The era is now inside the sealed text. Comparing it on arrival is not enough. A cursor from a *later* era may have met a node that is

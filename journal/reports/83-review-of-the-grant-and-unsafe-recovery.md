@@ -1,5 +1,11 @@
 # 83 A review of the grant and of `declare-lost`
 
+**Status:** A report. [87](../decisions/87-offline-recovery-with-a-new-ledger-id.md) has deleted the override and its two-phase commit, and [90](../decisions/90-three-rules-for-single-site-mode.md) extends the fix for a forgotten grant.
+
+- Reading found three bugs where features meet: a lost machine could shut out every survivor, a forgotten grant could displace the one in use, and an override could leave only two copies.
+- A declaration that nobody had heard could also take effect much later, and lose acknowledged transfers.
+- We fixed the three bugs, and made the declaration a two-phase commit.
+
 ## The problem
 [71](71-review-of-replica-moves.md) found its bugs where two features meet. We read the other meetings in the same spirit: the grant,
 admission, the witness, the override, and planned work. Each bug below failed its script on 20 of 20 seeds, and passes 50 now.

@@ -1,5 +1,11 @@
 # 84 A review of the store after `declare-lost`: two bugs
 
+**Status:** A report. [87](../decisions/87-offline-recovery-with-a-new-ledger-id.md) has deleted `declare-lost`, and the ledger ID ([88](../decisions/88-ordered-ledger-id-in-every-answer.md)) now keeps old machines out. A repair still may change no sound record.
+
+- A node that had been declared lost still served its archive to its peers and to backups.
+- A repair could therefore bring back a history that had been given up, and let a settled ID settle again. Backups failed while such a node ran.
+- We made such a node serve nothing, and forbade a repair to overwrite a record whose checksum is good.
+
 ## The problem
 The simulator fakes the store, so it cannot see where the real one meets a move or an override. We read `node`, `store` and `server`
 with that one question, and changed only what a test had been seen to fail.

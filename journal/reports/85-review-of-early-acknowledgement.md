@@ -1,5 +1,11 @@
 # 85 A review and a model of early acknowledgement
 
+**Status:** A report. It reviews [35](../decisions/35-acknowledge-after-one-raft-round.md).
+
+- A reviewer who had not written early acknowledgement checked it against eight other features, and found no fault.
+- A temporary model with deposed leaders made 1.6 million decisions in 150,000 runs, and broke no promise.
+- The model did fail when each of five rules was removed. No code changed.
+
 ## The problem
 Reading had just found bugs wherever two features meet ([71](71-review-of-replica-moves.md), [83](83-review-of-the-grant-and-unsafe-recovery.md),
 [84](84-review-of-storage-after-unsafe-recovery.md)). So someone who had not written the [one-round commit](../decisions/35-acknowledge-after-one-raft-round.md) asked how its early

@@ -1,7 +1,8 @@
 # 94 The disaster recovery drill
 
-**Status: built.** It tests the command of [87](../decisions/87-offline-recovery-with-a-new-ledger-id.md) on real processes.
-- `meridian drill recover` runs the real command under the contract load, and judges the answers in each ledger and across them.
+**Status:** A report on commit `38779a4`. It tests the command of [87](../decisions/87-offline-recovery-with-a-new-ledger-id.md) on real processes.
+
+- `meridian drill recover` runs the real command at 40,000 transfers a second, and checks the answers in each ledger and across them.
 - At full size, service was back 11.8 to 16.1 s after the command, against a limit of 60 s. Six runs had no violation.
 - The process tests found one bug in the command: for a moment after a disaster, it said that there was nothing to recover.
 
