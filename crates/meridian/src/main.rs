@@ -5,6 +5,7 @@ mod commands;
 mod cores;
 #[cfg(test)]
 mod documents;
+mod help;
 mod labs;
 mod memory;
 mod orders;
@@ -20,7 +21,7 @@ use crate::report::Report;
 
 /// A clearing ledger for two sites and a witness.
 #[derive(Parser)]
-#[command(name = "meridian", version, after_help = AFTER_HELP)]
+#[command(name = "meridian", version, help_template = help::template(), after_help = AFTER_HELP)]
 struct CommandLine {
     /// Print exactly one JSON value on stdout, even for an error
     #[arg(long, global = true, display_order = 100)]
@@ -30,6 +31,8 @@ struct CommandLine {
 }
 
 const AFTER_HELP: &str = "\
+`meridian COMMAND --help` explains one command, with an example.
+
 Example:
   meridian lab up --dir lab --sample 1000
   meridian transfer --cluster lab/lab.json --debit 1 --credit 2 --amount 500
