@@ -54,9 +54,11 @@ pub fn run(Args { name, site, behind, highest, disaster, run, .. }: Args) -> any
 
 fn list() -> Report {
     let (mut json, mut text) = (Vec::new(), String::new());
-    for drill in Drill::value_variants().iter().filter_map(Drill::to_possible_value) {
+    let drills: Vec<_> = Drill::value_variants().iter().filter_map(Drill::to_possible_value).collect();
+    let width = drills.iter().map(|drill| drill.get_name().len()).max().unwrap_or_default();
+    for drill in drills {
         let (name, about) = (drill.get_name(), drill.get_help().map(ToString::to_string).unwrap_or_default());
-        text += &format!("{name:<14}{about}\n");
+        text += &format!("{name:<width$}  {about}\n");
         json.push(json!({ "name": name, "about": about }));
     }
     Report::new(&json, text)
