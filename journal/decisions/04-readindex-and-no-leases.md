@@ -7,41 +7,60 @@
 - Reads of one account are linearizable, but reads of several accounts are not one snapshot.
 
 ## The problem
-A read must reflect every transfer acknowledged before it began (P4), without trusting a clock. Two things stand in the
-way. A leader may have been deposed without knowing. And a transfer is acknowledged by its credit partition, before its
-debit partition has heard the ending (05).
+
+A balance read must reflect every transfer that was acknowledged before the read began (promise P4), and it may not
+trust a clock. Two things stand in the way:
+
+1. A leader may have been deposed without knowing it.
+2. A transfer is acknowledged by the partition of its credit account, before the partition of its debit account has
+   heard that it committed ([05](05-claim-and-reserve-in-parallel.md)).
 
 ## Is this node still the leader?
-| Option | Cost | Rests on |
+
+| Option | Cost | What its safety rests on |
 |---|---|---|
-| Put the read in the log | A replicated round, about 3.8 ms, and 10,000 more records a second | Raft |
-| **ReadIndex**: ask a quorum after the read arrives | One round trip between the sites for each batch, about 2 ms; no disk | Raft |
-| A lease | Nothing | Bounded drift, a clock that runs through pauses, promises kept across restarts and leader transfers |
+| Put the read in the log | A Raft round of about 3.8 ms, and 10,000 more log records a second | Raft |
+| **ReadIndex**: ask a quorum after the read arrives | One round trip between the sites for each batch of reads, about 2 ms, and no disk write | Raft |
+| A leader lease | Nothing | Bounded clock drift, a clock that runs through pauses, and leases that are honoured across restarts and leadership transfers |
 
-We did not time these against each other; the costs follow from the link and from 05. A lease would save 2 ms of a
-20 ms budget, and make a promise depend on clocks. raft-rs's `LeaseBased` checks no time at all: it counts ticks, which
-stop when the process is paused, so a woken leader answers from the past. etcd, TiKV and openraft have each had lease
-bugs around pauses or leader transfers. LeaseGuard is neater, and still trusts clocks.
+We did not time these against each other. The costs follow from the link's delay and from the measurements in
+[05](05-claim-and-reserve-in-parallel.md).
 
-ReadIndex has a trap too. raft-rs matches heartbeat answers to reads by the caller's context, and one match releases
-all earlier reads. If a retry reuses a context, late answers can release a read on a deposed leader; etcd had this bug.
-So we ask only on the leader, and never reuse a context, even across restarts.
+A lease would save 2 ms of a budget of 20 ms, and would make a promise depend on clocks. raft-rs's `LeaseBased` mode
+checks no time at all. It counts ticks, which stop when the process is paused, so a leader that wakes up answers from
+stale state. etcd, TiKV and openraft have each had lease bugs around pauses or leadership transfers. LeaseGuard is a
+neater design, but it still trusts clocks.
 
-In `spikes/witness`, reads needed neither the gate nor the grant to be right, and the witness's answers may count. They
-do need its silence after a start (03): without that, an old witness gave a stale read in 50 of 50 runs.
+ReadIndex has a trap too. raft-rs matches heartbeat responses to reads by a context that the caller supplies, and one
+match releases all earlier reads. If a retry reuses a context, late responses can release a read on a deposed leader.
+etcd had this bug. We therefore start a ReadIndex only on the leader, and never reuse a context, even across restarts.
 
-## Has the account heard of everything?
-An acknowledged debit may still be only a reservation. So a read takes the posted balance **as on its arrival**, waits
-for the reservations that it found there, and subtracts those that commit. The set is fixed, so a hot account cannot
-starve it: the simulated p99 was 6 ms at 6,000 debits a second.
+In the prototype `spikes/witness`, reads were correct without the witness's gate or the grant
+([02](02-two-voters-per-site-and-a-witness.md)), and the witness's responses may count towards a read's quorum. Reads do
+need the witness to stay silent after a start ([03](03-restarted-node-votes-only-after-recovery.md)). Without that rule,
+a witness with an old disk caused a stale read in 50 of 50 runs.
 
-## Wrong guesses
-- **Return the balance as at the end of the wait.** It looks fresher. But it then shows later credits without the later
-  debits still reserved: 27 of 100,000 histories in `spikes/join` had no legal order.
-- **Stamp transfers with a hybrid clock, and read as of a timestamp.** This was the first draft. With skewed clocks it
-  missed an acknowledged transfer in 7,662 of 400,000 modelled histories. It can be repaired with more waiting, but
+## Does the account reflect every acknowledged transfer?
+
+In the debit account's partition, an acknowledged debit may still be only a reservation. A read therefore does three
+things:
+
+1. It takes the posted balance **as it is when the read arrives**.
+2. It waits until the reservations that were open at that moment have committed or aborted.
+3. It subtracts those that committed.
+
+The set of reservations is fixed on arrival, so new debits on a hot account cannot starve the read. In simulation, the
+p99 of reads was 6 ms at 6,000 debits a second.
+
+## Our wrong guesses
+
+- **Return the balance as it is at the end of the wait.** That looks fresher. But it shows later credits without the
+  later debits that are still reserved. In the prototype `spikes/join`, 27 of 100,000 histories then had no legal order.
+- **Stamp transfers with a hybrid logical clock, and read as of a timestamp.** This was our first draft. With skewed
+  clocks, it missed an acknowledged transfer in 7,662 of 400,000 modelled histories. More waiting can repair it, but
   reads of one account turned out to need no timestamp at all.
 
 ## What is not promised
-Each account is linearizable. Reads of *different* accounts had no single order in 3% of those histories. Many accounts
-at one instant are the job of a cut-off.
+
+Each account is linearizable by itself. Reads of *different* accounts had no single order in 3% of those histories. To
+see many accounts at one instant, take a cut-off ([51](51-cut-off-by-chandy-lamport-snapshot.md)).
