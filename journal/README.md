@@ -170,7 +170,8 @@ Entries 02 to 09 rest on five throwaway prototypes. Their code and full tables a
 one virtual disk, over loopback. `p99` is the latency that 1% of requests exceed. P1 to P7 are [the promises](../docs/promises.md),
 and "the contract load" is [40,000 transfers a second over 30 million accounts](../docs/promises.md#the-contract-workload).
 
-The summaries and the ten entries above use the field's terms. The other entries keep the words in which they were written:
+The summaries and the ten entries under "Start here" use the field's terms, as [the glossary](../docs/glossary.md) defines them.
+The other entries keep the words in which they were written:
 
 | An entry may say | It means |
 |---|---|
