@@ -7,7 +7,7 @@ use super::degraded::lose_site_b;
 use super::scripts;
 use super::stage::{P0, append, raft};
 use crate::audit::{group, voters};
-use crate::dice::ms;
+use crate::dice::{ms, us};
 use crate::faults::{BadDisk, FOR_EVER};
 use crate::network::Envelope;
 use crate::nodes::*;
@@ -130,6 +130,9 @@ fn acknowledgement_is_forgotten_before_the_commit(world: &mut World) {
 /// The acknowledgement arrives after the leader has met a2's new boot.
 fn acknowledgement_of_an_old_boot_arrives_late(world: &mut World) {
     a2_acknowledges_and_forgets(world, |packet| raft(packet, A1, ALL - A2) || packet.goes(A2, A1));
+    // The pings go first, because an answer counts only after a ping of the same boot.
+    world.release(|packet| packet.goes(A2, A1) && packet.kind() == Some(PacketKind::Ping));
+    world.run(us(10));
     let late = world.release(|packet| packet.goes(A2, A1));
     world.require("the old boot has spoken", late > 0);
     elect_b2_if_it_may(world);
@@ -144,9 +147,13 @@ fn a2_acknowledges_and_forgets(world: &mut World, hold: fn(&Envelope) -> bool) {
     world.pay(B1);
     world.reach("a2 has the entry", |world| last_on_disk(world, A2) > before);
     world.wait(20..=25);
-    world.hold(|packet| raft(packet, A1, ALL));
+    // If a1 first heard of the new boot from another node, `Rule::CompareBoots` would stop the old boot's
+    // answers, and would hide the lack of the rules that these scripts are about.
+    world.hold(|packet| raft(packet, A1, ALL) || packet.goes(ALL - A2, A1));
     world.restart_on_bad_disk(A2);
     world.reach("a2 is admitted again", |world| world.member(A2).admitted);
+    world.hold(|packet| raft(packet, A1, ALL));
+    world.release(|packet| packet.goes(ALL - A2, A1));
     world.require("its floor is below the entry", world.member(A2).floor.index == before);
     world.hang_disk(A1.id(), ms(0));
     world.release(|packet| packet.goes(A1, B1));
