@@ -6,6 +6,7 @@ use replication::Site;
 use super::logs::group;
 use crate::failure::{check, fail};
 use crate::nodes::{DATA, Nodes, W};
+use crate::recovery::FIRST_LEDGER;
 use crate::tally::Seen;
 use crate::triggers::Event;
 use crate::world::World;
@@ -65,7 +66,8 @@ impl World<'_> {
 
     /// A recovery without the witness makes the grant in its place, and the survivors keep the record.
     fn is_granted(&self, site: Site, holders: Nodes) -> bool {
-        (holders | W).iter().any(|node| {
+        let recorders = if self.ledgers.active == FIRST_LEDGER { W } else { holders | W };
+        recorders.iter().any(|node| {
             let mut grants = self.disks_of(node).map(|disk| disk.grant());
             grants.any(|grant| grant.holder() == Some(site) && (W.has(node) || !grant.witnessed))
         })

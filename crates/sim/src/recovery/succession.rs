@@ -57,6 +57,11 @@ impl World<'_> {
     /// Returns false if the plan gives up even the opening of the accounts, on which the clients' checker relies.
     pub(super) fn found_ledger(&mut self, plan: &Plan, sealed: &SealedDisks) -> bool {
         let survivors: Nodes = plan.survivors.keys().map(|name| node_named(name)).collect();
+        // The audit waives the witness's record of a grant, and the wait for the witness, if the grant says so.
+        check!(
+            plan.start.grant.witnessed || !survivors.has(W.id()),
+            "the witness survives, and the plan makes a grant that does without it"
+        );
         if !self.ledgers.origins.contains_key(&plan.ledger) {
             let is_rolled_back =
                 sealed.any_is_rolled_back || survivors.iter().any(|it| self.is_rolled_back(it));
