@@ -7,7 +7,7 @@ use replication::simulation::Rule;
 
 use crate::dice::Dice;
 use crate::failure::{Failure, Kind};
-use crate::schedule::random_faults;
+use crate::schedule::{Chores, random_faults};
 use crate::scripts::Script;
 use crate::setup::Setup;
 use crate::tally::Tally;
@@ -18,6 +18,7 @@ use crate::world::World;
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     /// Without one, the cluster and its faults are random, and every fifth seed has recoveries.
+    /// Half of the seeds are sure to have backups, and a third to have changes of machines.
     pub script: Option<&'static Script>,
     /// A safety rule to go without, in order to see the simulator catch that.
     pub removed: Option<Rule>,
@@ -53,7 +54,9 @@ impl Plan {
                         world.clients.workload.add_operator(&mut world.dice);
                     }
                     world.begin();
-                    random_faults(&mut world, seed % 5 == 4);
+                    let chores =
+                        Chores { recoveries: seed % 5 == 4, cuts: seed % 4 >= 2, changes: seed % 3 == 2 };
+                    random_faults(&mut world, chores);
                 }
             }
             world.end();

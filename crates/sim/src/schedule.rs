@@ -75,8 +75,18 @@ struct Aim {
     span: Duration,
 }
 
-/// With `recoveries`, an operator runs `meridian recover` among them.
-pub fn random_faults(world: &mut World, recoveries: bool) {
+/// What an operator does between the faults, on top of the moves that the run has drawn.
+#[derive(Clone, Copy, Default)]
+pub struct Chores {
+    /// Runs `meridian recover`.
+    pub recoveries: bool,
+    /// Begins backups and inspections.
+    pub cuts: bool,
+    /// Replaces, adds and removes machines.
+    pub changes: bool,
+}
+
+pub fn random_faults(world: &mut World, Chores { recoveries, cuts, changes }: Chores) {
     let variety = world.dice.pick(&[15, 30, 60]);
     let weigh = |kind| match kind {
         Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(1..=3), kind),
@@ -102,7 +112,15 @@ pub fn random_faults(world: &mut World, recoveries: bool) {
         if world.dice.percent(30) {
             world.snapshot_disk(node);
         }
+        if cuts && world.dice.percent(30) {
+            world.ask_for_cut();
+            world.ask_for_inspection();
+        }
         make(world, kind, aim);
+        if changes && world.dice.percent(20) {
+            let node = self::aim(world).other;
+            world.change_at_random(node);
+        }
         if world.ghost.is_some() && world.dice.percent(15) {
             let friends = Nodes(world.dice.nonce());
             if world.dice.percent(30) {

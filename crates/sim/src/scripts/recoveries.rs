@@ -19,7 +19,7 @@ use crate::failure::{check, fail};
 use crate::faults::BadDisk;
 use crate::nodes::*;
 use crate::recovery::{Attempt, FIRST_LEDGER, Failed};
-use crate::schedule::random_faults;
+use crate::schedule::{Chores, random_faults};
 use crate::tally::Seen;
 use crate::world::World;
 
@@ -447,7 +447,7 @@ fn random_faults_and_changes_follow_a_recovery(world: &mut World) {
     world.back_up();
     let addition = world.addition().expect("there is room");
     make(world, &addition);
-    random_faults(world, false);
+    random_faults(world, Chores { changes: true, ..Chores::default() });
 }
 
 fn dead_machine_is_removed_beside_one_that_was_lost(world: &mut World) {
