@@ -73,4 +73,5 @@ We also removed each step alone, and ran the first three scripts with 40 seeds e
 20 without the second, and 44 without the third.
 
 The new rule hides part of another. Without the ordering of boots, `acknowledgement_of_an_old_boot_arrives_late` used to fail in every run,
-and now fails in 8 of 50.
+and then failed in only 8 of 50. The script now lets the leader meet the new boot before any peer names it, and delivers the old boot's
+pings before its acknowledgement. It fails in 50 of 50 again.

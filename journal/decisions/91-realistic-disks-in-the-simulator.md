@@ -34,6 +34,7 @@ as the real store would refuse them. The machine that was replaced may restart o
 **The operator.** Changes of machines, cuts and inspections are moves like any other. A change is a real call, made at one node or several,
 and often given up after one round. A quarter of the changes, cuts and inspections repeat old arguments. The audit checks that a repeat never strikes a later
 machine of the same name. Scripts still ask the replicator, because they need to tell one refusal from another.
+As moves alone, these acts came up about half as often as before, so some seeds also have them between the faults.
 
 ## How many disks may be lost
 The old limit was two disks, or one under a grant. `docs/failures.md` promised more: anything short of every copy of a commit. We tried
@@ -47,8 +48,10 @@ in one term. In the tenth, a commit's last copy was on a spare, which no census 
 | State the limit | None, and it is the limit of Raft itself |
 
 We stated the limit. The simulator now loses, in each partition, any two members' disks or a whole site's. While a site may hold the
-grant, it loses only one of that site's and the witness's, but may lose the other site's. A site that has ever held the grant never loses all three.
-That last rule is narrower than the promise, now that a restarted site waits for the witness, and should be tried without.
+grant, it loses only one of that site's and the witness's, but may lose the other site's.
+A site that has ever held the grant never loses all three. **That exception hides a defect that is not fixed yet.** Without it, 1 of 20,000 seeds
+was unsafe. The site's disks went back to the time when it served alone, and the link was cut. Its census reached the witness but did not
+compare the witness's log, so the site elected a leader that lacked later commits.
 
 ## What it found
 | Seeds | What stopped | The fix |
@@ -61,6 +64,8 @@ Each has a script that fails without its fix. Each needed a tiny bound, and none
 
 ## Our own mistakes
 - One seed had a bound on bytes in flight that was below the offered load, so no learner could keep up. We raised the smallest value.
+  With the old value, 1 of 4,000 seeds fails. In that run a partition had 7,700 things in flight, and was still working them off 100 s after the load
+  had stopped, while the other partition's learners copied one checkpoint after another. With the new value and that run's other bounds, 800 seeds pass.
 - Three seeds swapped a removed machine's disk under its running process, which was a bug in the new move.
 - A rolling restart seemed to hold a transfer up for 100 ms. We guessed that its claim had been ignored because the search of the archive was too old,
   built a fix, and the seed still failed. In fact the probe had lost its ID to a transfer of the load, which was itself still waiting. The script already excused

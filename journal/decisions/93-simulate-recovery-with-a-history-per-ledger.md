@@ -47,7 +47,8 @@ The first three have scripts, and the last has a unit test. Each fails without i
 
 To see whether the checks can fail, we broke the recovery in 17 ways, and gave each 300 runs with an operator and four seeds of each script.
 Chance caught 11, and a script one more. Three of the other five have unit tests: a deposed leader's tail that is kept, a late seal, and the
-conversion of any sealed folder, which now has a script too. Nothing here notices a first term that is one too low, or a grant that is wrongly called unwitnessed.
+conversion of any sealed folder, which now has a script too. Nothing here notices a first term that is one too low.
+A grant that is wrongly called unwitnessed went unnoticed too, until the audit checked that against the list of survivors.
 
 ## Wrong guesses
 - In 1 of 7,000 runs the witness lost its disk between the storing of the plan and its own conversion, and the audit found the grant on no disk of
