@@ -59,4 +59,4 @@ a peer. It now opens them only for reading.
 - The search cannot find damage that reaches the end of the log, such as a shortened file, because that is what a torn write looks like.
 - The checksums are not secret. A member who knows the layout could try to place bytes that form an intact batch among its own transfers.
   If those lay beyond the cut after a crash, the node would set a sound log aside. We have not tried to build such transfers.
-- A recovery still reads no archive, and a start sets the log aside if a whole segment is missing.
+- A recovery checks that no segment of an archive is missing, but reads none. Damage inside one is repaired from a peer later, if one has it.

@@ -14,10 +14,11 @@ use replication::disk::{LogWrite, StoredLog};
 use replication::offline::UpToDate;
 use replication::{Applied, GroupId};
 
+use crate::archive::Archive;
 use crate::checkpoint::Stack;
 use crate::control::Control;
 use crate::error::is_damage;
-use crate::files::{Reaper, give_to_owner_of, replace};
+use crate::files::{Reaper, give_to_owner_of, replace, sync_dir};
 use crate::folder::Folder;
 use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
 use crate::log::Log;
@@ -48,14 +49,16 @@ pub fn read(dir: &Path) -> Result<Contents, Error> {
     retry_if(in_use, || read_folder(&folder)).map(|contents| Contents { in_use, ..contents })
 }
 
-/// Finds damage in the body of a checkpoint, for which a start would set the whole log aside. Like [`read`], it
+/// Finds damage in the body of a checkpoint, or a gap in the archive below it, for which a start would set the
+/// whole log aside. Like [`read`], it
 /// changes nothing, and works while a node is using the folder.
 pub fn verify_checkpoints(dir: &Path) -> Result<(), Error> {
     let folder = Folder::unlocked(dir);
     let in_use = folder.is_in_use();
     let verify = |partition| {
-        let stack = Stack::open(&folder.checkpoints(), partition, None)?;
-        stack.iter().flat_map(Stack::files).try_for_each(|file| file.verify_checksums())
+        let Some(stack) = Stack::open(&folder.checkpoints(), partition, None)? else { return Ok(()) };
+        Archive::verify_len(&folder, partition, stack.header().archive_end)?;
+        stack.files().iter().try_for_each(|file| file.verify_checksums())
     };
     let verified = std::thread::scope(|scope| {
         let spawn = |partition| scope.spawn(move || retry_if(in_use, || verify(partition)));
@@ -149,13 +152,16 @@ impl Claim {
     }
 }
 
-/// The note is overwritten in place and never synced. If a power loss leaves an earlier one, or none, a recovery
-/// only overstates what may be lost.
+/// The note is synced, because a recovery often follows a power loss, and without the note it must say that
+/// transfers of any age may be lost. A torn note fails its checksum, and so only overstates the loss too.
 pub(crate) fn note_up_to_date(folder: &Folder, note: &UpToDate) -> io::Result<()> {
     let mut frames = FrameWriter::new(Vec::new())?;
     write_value(&mut frames, note)?;
     let file = File::options().write(true).create(true).truncate(false).open(folder.up_to_date())?;
-    file.write_all_at(&frames.finish()?, 0)
+    let is_new = file.metadata()?.len() == 0;
+    file.write_all_at(&frames.finish()?, 0)?;
+    file.sync_data()?;
+    if is_new { sync_dir(&folder.dir) } else { Ok(()) }
 }
 
 /// The end of an earlier, longer note may follow.

@@ -76,9 +76,7 @@ impl Archive {
             }
             index.cut_back(ArchivePosition(len))?;
         }
-        if len < checkpointed.0 {
-            return Err(damage(format!("the archive of partition {} breaks off at byte {len}", partition.0)));
-        }
+        require_len(partition, len, checkpointed)?;
         let trusted = checkpointed.max(index.through());
         let (appending, tending, damage) = Default::default();
         let [end, confirmed, synced] = [len, checkpointed.0, trusted.0].map(AtomicU64::new);
@@ -86,6 +84,15 @@ impl Archive {
         archive.cut_torn_tail(trusted)?;
         archive.index_from_segments()?;
         Ok(archive)
+    }
+
+    /// Fails as [`Self::open`] would if a segment is missing or short. It changes nothing and reads no segment.
+    pub fn verify_len(
+        folder: &Folder,
+        partition: PartitionId,
+        checkpointed: ArchivePosition,
+    ) -> io::Result<()> {
+        require_len(partition, Segments::at(folder.archive(partition)).unbroken_len()?, checkpointed)
     }
 
     fn cut_torn_tail(&self, mut sound: ArchivePosition) -> io::Result<()> {
@@ -265,4 +272,11 @@ pub fn sound_records(start: ArchivePosition, mut bytes: Vec<u8>) -> ArchiveBatch
     }
     bytes.truncate(len);
     ArchiveBatch { start, bytes, decisions }
+}
+
+fn require_len(partition: PartitionId, len: u64, checkpointed: ArchivePosition) -> io::Result<()> {
+    if len < checkpointed.0 {
+        return Err(damage(format!("the archive of partition {} breaks off at byte {len}", partition.0)));
+    }
+    Ok(())
 }

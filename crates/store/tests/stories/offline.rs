@@ -23,6 +23,15 @@ fn damage_to_the_body_of_any_file_of_a_checkpoint_is_found() {
     }
 }
 
+#[test]
+fn a_missing_segment_of_the_archive_is_found() {
+    let (mut machine, ..) = Machine::with_history(10);
+    machine.crash();
+    offline::verify_checkpoints(&machine.path("")).unwrap();
+    files_in(&machine.path("archive/0")).into_iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    assert!(matches!(offline::verify_checkpoints(&machine.path("")), Err(Error::Damaged { .. })));
+}
+
 /// Whoever has a checkpoint open for writing truncates it once it is replaced, though the node may still be sending it.
 #[test]
 fn a_reading_opens_no_checkpoint_for_writing() {
