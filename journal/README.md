@@ -64,6 +64,7 @@ These ten decisions explain the system, and are best read in this order.
 - [76 For a long history, merge old index runs eagerly and prefetch their pages](decisions/76-merge-old-runs-and-prefetch-reads.md)
 - [77 Skip needless full checkpoints, and grow log files a page at a time](decisions/77-fewer-full-checkpoints-and-true-write-counts.md)
 - [96 Tell log corruption from a torn write, and verify checkpoints before a recovery](decisions/96-tell-log-corruption-from-a-torn-write.md)
+- [97 A recovery keeps the requests that it cannot judge, even if that decides an ID anew](decisions/97-recovery-keeps-undecided-requests.md)
 
 ### Threads and latency
 
