@@ -136,6 +136,7 @@ These ten decisions explain the system, and are best read in this order.
 - [63 Tracing the remaining latency stalls](reports/63-tracing-the-remaining-stalls.md)
 - [86 The failure drills on the commit of the fourth audit](reports/86-drills-on-the-audited-commit.md)
 - [94 The disaster recovery drill](reports/94-recovery-drill.md)
+- [100 Speed before and after the safety work](reports/100-speed-after-the-safety-work.md)
 
 ### Independent audits
 
