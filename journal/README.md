@@ -64,7 +64,6 @@ These ten decisions explain the system, and are best read in this order.
 - [76 For a long history, merge old index runs eagerly and prefetch their pages](decisions/76-merge-old-runs-and-prefetch-reads.md)
 - [77 Skip needless full checkpoints, and grow log files a page at a time](decisions/77-fewer-full-checkpoints-and-true-write-counts.md)
 - [96 Tell log corruption from a torn write, and verify checkpoints before a recovery](decisions/96-tell-log-corruption-from-a-torn-write.md)
-- [97 A recovery keeps the requests that it cannot judge, even if that decides an ID anew](decisions/97-recovery-keeps-undecided-requests.md)
 
 ### Threads and latency
 
@@ -109,6 +108,7 @@ These ten decisions explain the system, and are best read in this order.
 - [72 A backup is the archive and a consistent cut without accounts](decisions/72-backup-is-the-archive-and-a-consistent-cut.md)
 - [73 A restore keeps the certificate authority, and takes a new cluster ID](decisions/73-restore-keeps-the-ca-and-changes-the-id.md)
 - [87 Disaster recovery is offline, and starts a ledger with a new ID](decisions/87-offline-recovery-with-a-new-ledger-id.md)
+- [97 A recovery keeps the requests that it cannot judge, even if that decides an ID anew](decisions/97-recovery-keeps-undecided-requests.md)
 
 ### Testing
 
@@ -165,7 +165,7 @@ These ten decisions explain the system, and are best read in this order.
 ## How to read an entry
 
 Below its summary, an entry tells what was known when it was written, and its file, type and test names are those of that time.
-Entries refer to each other by number. Decisions and reports share one series of numbers, in which 26, 37, 44 and 45 are unused.
+Entries refer to each other by number. Decisions and reports share one series of numbers, which has a few gaps.
 
 Entries 02 to 09 rest on five throwaway prototypes. Their code and full tables are under `spikes/` in commit `d19d5af`
 (`git worktree add ../prototypes d19d5af`). Unless an entry says otherwise, it was measured on one 32-core virtual machine with

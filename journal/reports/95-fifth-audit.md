@@ -1,8 +1,9 @@
 # 95 The fifth audit: disaster recovery under load
 
-**Status: done, with one finding open.** A reviewer who wrote none of the product extended [`audit/`](../../audit) to recoveries.
-- No acknowledged order was lost without a warning, none took effect twice, and no old machine gave a final answer.
-- One promise is not kept: the ID of a lost order is not always free, because the recovery may finish an attempt at it.
+**Status:** A report. Both findings are now closed: [97](../decisions/97-recovery-keeps-undecided-requests.md) withdraws the promise of a free ID, and the file that holds a recovery's time is now synced.
+
+- A reviewer who wrote none of the product extended [the independent checker](../../audit) to recoveries. No acknowledged request was lost without a warning, none took effect twice, and no old machine gave a final answer.
+- One promise was not kept: the ID of a lost request is not always free, because the recovery may finish an earlier attempt at it.
 - A true power loss erased the time that a recovery names, which no test that only kills processes could show.
 
 [docs/audit.md](../../docs/audit.md#the-latest-audit) has the runs and the counts.
