@@ -89,6 +89,7 @@ These ten decisions explain the system, and are best read in this order.
 - [55 Certificate revocations are a grow-only set that spreads by gossip](decisions/55-revocations-spread-by-gossip.md)
 - [57 The Java and Python clients return an unknown outcome as a value](decisions/57-clients-return-unknown-as-a-value.md)
 - [88 Every answer carries an ordered ledger ID, and a client stops when it changes](decisions/88-ordered-ledger-id-in-every-answer.md)
+- [98 The client shares a `wire` crate with the API, and links no server code](decisions/98-the-client-links-no-server-code.md)
 
 ### Operating a cluster
 

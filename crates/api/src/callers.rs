@@ -12,9 +12,8 @@ use std::time::SystemTime;
 use cluster::{Certificate, PolicyFile};
 use service::Caller;
 use tracing::info;
+use wire::{Class, Problem};
 
-use crate::Problem;
-use crate::problem::Class;
 use crate::share::{Room, Share};
 
 /// A caller may take no more seats than are still free, so there is always one for a newcomer.

@@ -19,11 +19,11 @@ use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 use tower::ServiceExt;
 use tracing::debug;
+use wire::{CONNECTION_WINDOW, Class, Problem};
 
 use crate::backend::Session;
 use crate::clerk::Clerk;
-use crate::problem::Class;
-use crate::{CONNECTION_WINDOW, Problem, ServedLedger, grpc, http, port};
+use crate::{ServedLedger, grpc, http, port};
 
 const REQUESTS_MAX: u32 = 128;
 /// A request's line and its headers together.
@@ -79,7 +79,7 @@ pub(crate) async fn refuse(stream: &mut TlsStream<TcpStream>, problem: Problem, 
         std::future::ready(Ok(if is_grpc(&request) {
             tonic::Status::new(code, &problem.message).into_http()
         } else {
-            ([(CONNECTION, "close")], problem.clone()).into_response()
+            ([(CONNECTION, "close")], http::ErrorResponse(problem.clone())).into_response()
         }))
     };
     let _ = speak(stream, TokioExecutor::new(), ledger, answer).await;

@@ -11,12 +11,11 @@ use futures_util::{Stream, stream};
 use ledger::Epoch;
 use service::{Call, FeedQuery, Reply, RetryReason};
 use tokio::time::{Instant, sleep_until};
+use wire::SIGN_OF_LIFE;
 
 use crate::backend::Session;
 
 const BEAT: Duration = Duration::from_millis(20);
-/// An empty page comes this often, which tells a quiet feed from a node that is gone.
-pub const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 
 struct Follower {
     session: Session,

@@ -10,12 +10,12 @@ use std::task::{Context, Poll, ready};
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tonic::{Request, Response, Status, Streaming};
+use wire::proto::ledger_server::{Ledger, LedgerServer};
+use wire::proto::{self, call, reply};
+use wire::{BATCH_MAX, Problem};
 
 use crate::backend::{Answer, Session};
 use crate::follow::follow;
-use crate::proto::ledger_server::{Ledger, LedgerServer};
-use crate::proto::{self, call, reply};
-use crate::{BATCH_MAX, Problem, wire};
 
 /// Room for `OPENINGS_MAX` openings of the greatest length, with a full batch of transfers beside them.
 const MESSAGE_BYTES_MAX: usize = 512 * 1024;
@@ -66,7 +66,7 @@ impl Ledger for Session {
 
     async fn follow_feed(&self, request: Request<proto::FeedQuery>) -> Result<Response<Pages>, Status> {
         let encode = |reply| Ok(proto::Reply { tag: 0, kind: Some(wire::encode_reply(reply)) });
-        Ok(Response::new(match wire::pages::decode_feed_query(request.into_inner()) {
+        Ok(Response::new(match wire::decode_feed_query(request.into_inner()) {
             Ok(query) => follow(self.clone(), query).map(encode).boxed(),
             Err(problem) => stream::iter([Ok(invalid(0, problem))]).boxed(),
         }))

@@ -4,8 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use ledger::{AuditEntry, Change, Cutoff, Deed, OrderId, Refusal};
 use serde_json::{Value, json};
-
-use crate::text;
+use wire::text;
 
 /// The last instant that RFC 3339 can write.
 const UNIX_MS_MAX: u64 = 253_402_300_799_999;

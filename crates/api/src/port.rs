@@ -20,11 +20,12 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tracing::{debug, warn};
+use wire::Problem;
 
 use crate::backend::Session;
 use crate::callers::{Callers, Seat};
 use crate::clerk::Staff;
-use crate::{Backend, Problem, ServedLedger, connection, http};
+use crate::{Backend, ServedLedger, connection, http};
 
 const HANDSHAKES_MAX: usize = 1_024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

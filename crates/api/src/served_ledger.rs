@@ -10,8 +10,9 @@ use axum::response::{IntoResponse, Response};
 use cluster::{Cluster, LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor};
 use serde_json::json;
 use uuid::Uuid;
+use wire::Problem;
 
-use crate::Problem;
+use crate::http::ErrorResponse;
 
 const REASON: &str = "ledger_changed";
 
@@ -94,7 +95,7 @@ impl Mismatch {
 impl IntoResponse for Mismatch {
     fn into_response(self) -> Response {
         match self {
-            Self::Malformed(problem) => problem.into_response(),
+            Self::Malformed(problem) => ErrorResponse(problem).into_response(),
             Self::Other { ledger, loss, message } => {
                 let mut body = json!({ "reason": REASON, "message": message, "ledger": ledger });
                 if let Some(loss) = loss {

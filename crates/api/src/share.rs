@@ -14,9 +14,8 @@ use std::time::{Duration, Instant};
 
 use cluster::Limit;
 use service::RetryReason;
+use wire::IN_FLIGHT_MAX;
 
-/// What one connection may have unanswered, or answered and not yet collected.
-pub(crate) const IN_FLIGHT_MAX: usize = 16_384;
 /// A caller that holds less than one part in this many is not to blame for a full node.
 const MODEST_PARTS: usize = 64;
 /// A member that has been quiet may send this much of its rate at once.

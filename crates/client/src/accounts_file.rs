@@ -9,8 +9,8 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use api::{Problem, text};
 use ledger::{AccountId, MemberId, Opening};
+use wire::{Problem, text};
 
 use crate::{Client, ImportError, Tally};
 

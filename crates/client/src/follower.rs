@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use api::{SIGN_OF_LIFE, proto, wire};
 use service::{FeedPage, FeedQuery, Reply};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
+use wire::{SIGN_OF_LIFE, proto};
 
 use crate::client::Failure;
 use crate::link::silent;

@@ -10,7 +10,7 @@ use crate::{CallError, Client, LedgerChanged, NoAnswer};
 pub enum ReadError {
     /// A final answer. Asking again in the same way is of no use, unless the ledger's contents change.
     #[error(transparent)]
-    Refused(#[from] api::Problem),
+    Refused(#[from] wire::Problem),
     #[error("no node could answer within {:?} ({})", .0.deadline, .0.last)]
     NoAnswer(#[from] NoAnswer),
     #[error(transparent)]
@@ -49,9 +49,9 @@ impl Client {
 
 pub(crate) fn refusal(reply: &Reply) -> Option<ReadError> {
     Some(ReadError::Refused(match *reply {
-        Reply::Forbidden => api::Problem::forbidden(),
-        Reply::UnknownAccount => api::Problem::unknown_account(),
-        Reply::UnknownCutoff => api::Problem::unknown_cutoff(),
+        Reply::Forbidden => wire::Problem::forbidden(),
+        Reply::UnknownAccount => wire::Problem::unknown_account(),
+        Reply::UnknownCutoff => wire::Problem::unknown_cutoff(),
         Reply::BadCursor(why) => why.into(),
         _ => return None,
     }))

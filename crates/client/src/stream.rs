@@ -7,8 +7,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use api::proto::ledger_client::LedgerClient;
-use api::{BATCH_MAX, proto, wire};
 use cluster::{Certificate, Cluster, LEDGER_HEADER, Node, Serial, Site};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
@@ -27,6 +25,8 @@ use tonic::Streaming;
 use tonic::body::Body;
 use tonic::client::GrpcService;
 use uuid::Uuid;
+use wire::proto::ledger_client::LedgerClient;
+use wire::{BATCH_MAX, proto};
 
 use crate::KnownLedger;
 use crate::link::silent;
@@ -147,7 +147,7 @@ impl Endpoint {
             Certificate::of_peer(secured.get_ref().1).ok_or_else(|| Broken("it is not a node".into()))?;
         let mut http = http2::Builder::new(TokioExecutor::new());
         let handshake =
-            http.initial_connection_window_size(api::CONNECTION_WINDOW).handshake(TokioIo::new(secured));
+            http.initial_connection_window_size(wire::CONNECTION_WINDOW).handshake(TokioIo::new(secured));
         let (requests, connection) = handshake.await.map_err(Broken::because)?;
         tokio::spawn(connection);
         Ok((requests, node.serial))

@@ -51,6 +51,7 @@ pub struct Serial(pub(crate) u128);
 
 impl Serial {
     /// The first bits are fixed so that every tool shows all 32 digits, and no sign.
+    #[cfg(feature = "authority")]
     pub(crate) fn random() -> Self {
         Self(rand::random::<u128>() >> 2 | 1 << 126)
     }

@@ -17,26 +17,7 @@ use crate::authority::{Authority, CERTIFICATE_DAYS};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace};
 use crate::node::check_layout;
-use crate::{Cluster, Credentials, Error, Identity, Node, Site, new_ledger_id};
-
-/// What must be chosen about a node before its cluster is created.
-#[derive(Clone, Debug, Eq, PartialEq)]
-pub struct NodePlan {
-    pub name: String,
-    pub site: Site,
-    pub api: String,
-    pub peer: String,
-}
-
-impl NodePlan {
-    /// With its files beside the cluster file.
-    pub(crate) fn lay_out(self, file: &Path) -> Node {
-        let Self { name, site, api, peer } = self;
-        let folder = file.with_file_name("nodes").join(&name);
-        let Credentials { cert, key } = Credentials::named(&folder, "node");
-        Node { name, site, since: 0, api, peer, cert, key, data: folder.join("data"), pid: None }
-    }
-}
+use crate::{Cluster, Credentials, Error, Identity, NodePlan, new_ledger_id};
 
 impl Cluster {
     /// Writes the cluster file `file`, and beside it the certificates and keys. It overwrites nothing.

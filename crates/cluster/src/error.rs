@@ -26,6 +26,7 @@ pub enum Error {
         "there is no key at {0}; run this on a machine that has one, and say whose with --as NAME or --member N"
     )]
     KeyElsewhere(PathBuf),
+    #[cfg(feature = "authority")]
     #[error("cannot make a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
 }

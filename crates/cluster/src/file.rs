@@ -56,6 +56,12 @@ pub struct Credentials {
     pub key: PathBuf,
 }
 
+impl Credentials {
+    pub(crate) fn named(folder: &Path, name: &str) -> Self {
+        Self { cert: folder.join(format!("{name}.pem")), key: folder.join(format!("{name}.key")) }
+    }
+}
+
 impl Cluster {
     pub fn load(file: &Path) -> Result<Self, Error> {
         const ACTION: &str = "read the cluster file";

@@ -11,6 +11,7 @@ use crate::Error;
 use crate::error::OfFile;
 
 pub(crate) const PUBLIC: u32 = 0o644;
+#[cfg(feature = "authority")]
 pub(crate) const SECRET: u32 = 0o600;
 
 /// A reader, or a start after a power loss, finds either the old or the new.
@@ -25,6 +26,7 @@ pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
 }
 
 /// The same for a reader, but without the wait for the disk. For what can be made again.
+#[cfg(feature = "authority")]
 pub(crate) fn replace_unsynced(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     draft(path, text, mode).and_then(|draft| Ok(draft.persist(path)?)).map(drop).of_file("write", path)
 }

@@ -12,7 +12,8 @@ use ledger::{MemberId, OperatorName};
 use crate::authority::{Authority, CERTIFICATE_DAYS, Issued};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace_unsynced};
-use crate::{Certificate, Cluster, Credentials, Error, Identity, Serial};
+use crate::node::check_layout;
+use crate::{Certificate, Cluster, Credentials, Error, Identity, NodePlan, Serial};
 
 impl Cluster {
     /// Gives a certificate to each of `members` that has none, and saves the cluster file.
@@ -42,6 +43,14 @@ impl Cluster {
         replace_unsynced(&files.cert, &cert, PUBLIC)?;
         self.members.insert(member, files.clone());
         self.save().map(|()| files)
+    }
+
+    /// Fails unless this machine could join, in place of any of its name, and be given a certificate here.
+    pub fn check_newcomer(&self, plan: &NodePlan) -> Result<(), Error> {
+        let mut next = self.clone();
+        next.nodes.retain(|node| node.name != plan.name);
+        next.nodes.push(plan.clone().lay_out(&self.file));
+        check_layout(&next).and_then(|()| Authority::load(self).map(drop))
     }
 
     fn enrol(&self, serial: Serial, cert: &str) -> Result<(), Error> {
@@ -114,11 +123,5 @@ impl Cluster {
 
     pub(crate) fn register(&self) -> PathBuf {
         self.folder().join("issued")
-    }
-}
-
-impl Credentials {
-    pub(crate) fn named(folder: &Path, name: &str) -> Self {
-        Self { cert: folder.join(format!("{name}.pem")), key: folder.join(format!("{name}.key")) }
     }
 }

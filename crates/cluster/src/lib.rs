@@ -3,9 +3,13 @@
 //! One JSON file describes a cluster to its nodes, its operators and its members, in production and in
 //! a lab alike. It holds no secret, only the paths of secrets, and each is read only when it is needed.
 //! So every machine gets the same file and just the keys that are its own.
+//!
+//! Creating a cluster and issuing certificates need the `authority` feature, which a bank's client leaves off.
 
+#[cfg(feature = "authority")]
 mod authority;
 mod certificate;
+#[cfg(feature = "authority")]
 mod create;
 mod error;
 mod exit;
@@ -13,6 +17,7 @@ mod explain;
 mod file;
 mod files;
 mod identity;
+#[cfg(feature = "authority")]
 mod issuing;
 mod ledger_id;
 mod machines;
@@ -21,18 +26,19 @@ mod objection;
 mod own;
 mod policy;
 mod policy_file;
+#[cfg(feature = "authority")]
 mod succession;
 mod tls;
 
+#[cfg(feature = "authority")]
 pub use authority::CERTIFICATE_DAYS;
 pub use certificate::{Certificate, Serial};
-pub use create::NodePlan;
 pub use error::Error;
 pub use exit::exit;
 pub use explain::explain;
 pub use file::{Cluster, Credentials};
 pub use identity::Identity;
 pub use ledger_id::{LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor, new_ledger_id};
-pub use node::{Node, Site, check_address, check_name, server_name};
+pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
 pub use policy::{Amendment, Decree, Eviction, Limit, LimitSet, Limited, Policy, Stamp};
 pub use policy_file::PolicyFile;

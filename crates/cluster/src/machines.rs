@@ -2,7 +2,6 @@
 
 use service::{NodeStatus, Status};
 
-use crate::authority::Authority;
 use crate::node::check_layout;
 use crate::{Cluster, Error, LedgerChanged, Loss, Node, NodePlan, Predecessor};
 
@@ -33,14 +32,6 @@ impl Cluster {
         let nodes = nodes.collect::<Result<_, _>>()?;
         let next = Self { nodes, topology_version: status.topology_version, ..self.clone() };
         check_layout(&next).map(|()| next)
-    }
-
-    /// Fails unless this machine could join, in place of any of its name, and be given a certificate here.
-    pub fn check_newcomer(&self, plan: &NodePlan) -> Result<(), Error> {
-        let mut next = self.clone();
-        next.nodes.retain(|node| node.name != plan.name);
-        next.nodes.push(plan.clone().lay_out(&self.file));
-        check_layout(&next).and_then(|()| Authority::load(self).map(drop))
     }
 
     fn entry_for(&self, NodeStatus { name, site, machine, .. }: &NodeStatus) -> Result<Node, Error> {

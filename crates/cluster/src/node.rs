@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use rustls::pki_types::ServerName;
@@ -50,9 +50,29 @@ impl Node {
     }
 
     /// Every name that its certificate vouches for.
+    #[cfg(feature = "authority")]
     pub(crate) fn certified_names(&self) -> Vec<String> {
         let hosts = [&self.api, &self.peer].into_iter().filter_map(|address| host(address));
         hosts.map(str::to_owned).chain([dns_name(&self.name)]).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+}
+
+/// What must be chosen about a node before its cluster is created.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct NodePlan {
+    pub name: String,
+    pub site: Site,
+    pub api: String,
+    pub peer: String,
+}
+
+impl NodePlan {
+    /// With its files beside the cluster file.
+    pub(crate) fn lay_out(self, file: &Path) -> Node {
+        let Self { name, site, api, peer } = self;
+        let folder = file.with_file_name("nodes").join(&name);
+        let Credentials { cert, key } = Credentials::named(&folder, "node");
+        Node { name, site, since: 0, api, peer, cert, key, data: folder.join("data"), pid: None }
     }
 }
 

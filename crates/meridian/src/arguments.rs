@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use api::text;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use client::{Client, Options};
 use cluster::{Cluster, Site};
 use ledger::MemberId;
 use service::Caller;
+use wire::text;
 
 #[derive(clap::Args)]
 pub struct ClusterArgs {

@@ -1,8 +1,9 @@
 //! What the commands that give an operator's order share: its ID, and how its outcome is told.
 
-use api::{Problem, office_json, text};
+use api::office_json;
 use client::{ChangeAnswer, Client, OfficeError};
 use ledger::{Change, OrderId, TransferId};
+use wire::{Problem, text};
 
 use crate::arguments::ClientArgs;
 use crate::commands::block_on;

@@ -1,7 +1,7 @@
 //! What a caller may ask of a node, and what comes back.
 //!
 //! The front, the client, the gateway and the history all speak these types. Their wire forms live
-//! in `api`, so that either can change without the other.
+//! in `wire` and `api`, so that either can change without the other.
 
 mod machines;
 mod pages;

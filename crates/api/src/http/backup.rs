@@ -16,11 +16,11 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
+use wire::{Class, Problem};
 
 use super::pages::parameters;
-use super::{Caller, SMALL_BYTES_MAX, request};
-use crate::problem::Class;
-use crate::{Backend, Problem};
+use super::{Caller, ErrorResponse, SMALL_BYTES_MAX, request};
+use crate::Backend;
 
 const BYTES_PER_SECOND: f64 = 64e6;
 
@@ -36,7 +36,7 @@ pub(super) fn routes() -> Router {
         .layer(Extension(Arc::new(Mutex::new(Instant::now()))))
 }
 
-async fn begin_cut(session: Caller, request: Request) -> Result<Json<Value>, Problem> {
+async fn begin_cut(session: Caller, request: Request) -> Result<Json<Value>, ErrorResponse> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Order {
@@ -49,12 +49,17 @@ async fn begin_cut(session: Caller, request: Request) -> Result<Json<Value>, Pro
     Ok(Json(json!({})))
 }
 
-async fn snapshot(session: Caller, turn: Turn, partition: Partition) -> Result<Vec<u8>, Problem> {
+async fn snapshot(session: Caller, turn: Turn, partition: Partition) -> Result<Vec<u8>, ErrorResponse> {
     let read = |backend: &dyn Backend, partition| Some(backend.snapshot(partition)?.to_bytes());
     step(session, turn, partition, "snapshot", read).await
 }
 
-async fn records(session: Caller, turn: Turn, partition: Partition, uri: Uri) -> Result<Vec<u8>, Problem> {
+async fn records(
+    session: Caller,
+    turn: Turn,
+    partition: Partition,
+    uri: Uri,
+) -> Result<Vec<u8>, ErrorResponse> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Parameters {
@@ -71,7 +76,7 @@ async fn step(
     partition: Partition,
     what: &str,
     read: impl FnOnce(&dyn Backend, PartitionId) -> Option<Vec<u8>> + Send + 'static,
-) -> Result<Vec<u8>, Problem> {
+) -> Result<Vec<u8>, ErrorResponse> {
     session.operator().ok_or_else(Problem::forbidden)?;
     let Path(partition) =
         partition.map_err(|_| Problem::invalid("invalid_partition", "a partition is a number"))?;
@@ -84,5 +89,5 @@ async fn step(
     };
     let missing =
         || Problem::new(Class::Retry, "not_here", format!("it has no {what} of partition {partition} now"));
-    tokio::task::spawn_blocking(read).await.ok().flatten().ok_or_else(missing)
+    Ok(tokio::task::spawn_blocking(read).await.ok().flatten().ok_or_else(missing)?)
 }

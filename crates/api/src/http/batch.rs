@@ -12,12 +12,11 @@ use ledger::{AccountId, Transfer, TransferId};
 use service::{Call, Reply, RetryReason};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
+use wire::{BATCH_MAX, Class, Problem};
 
 use super::request::{Batch, Order};
 use super::response::TransferResult;
 use crate::backend::{REPLY_TIMEOUT, Session};
-use crate::problem::Class;
-use crate::{BATCH_MAX, Problem};
 
 /// Nothing is started after this long. It lets a full batch from one account finish at 15 ms a transfer.
 const STARTING_TIME: Duration = Duration::from_secs(15);

@@ -7,16 +7,15 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
+use wire::{Class, Problem};
 
-use super::{Caller, status};
-use crate::Problem;
-use crate::problem::Class;
+use super::{Caller, ErrorResponse, status};
 
 pub(super) fn routes() -> Router {
     console::page().route("/console/views", get(views)).route_layer(middleware::from_fn(operators_only))
 }
 
-async fn operators_only(session: Caller, request: Request, next: Next) -> Result<Response, Problem> {
+async fn operators_only(session: Caller, request: Request, next: Next) -> Result<Response, ErrorResponse> {
     let refusal =
         || Problem::new(Class::Forbidden, "forbidden", "the console needs an operator's certificate");
     session.operator().ok_or_else(refusal)?;
@@ -24,7 +23,7 @@ async fn operators_only(session: Caller, request: Request, next: Next) -> Result
 }
 
 /// A list of one, so that the page reads a node and the door alike.
-async fn views(session: Caller, uri: Uri) -> Result<Json<Value>, Problem> {
+async fn views(session: Caller, uri: Uri) -> Result<Json<Value>, ErrorResponse> {
     let since = uri.query().and_then(|query| query.strip_prefix("since=")?.parse().ok()).unwrap_or(0);
     Ok(Json(json!({ "views": [monitor::recent(status(session).await?, since)] })))
 }

@@ -5,21 +5,22 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde_json::{Value, json};
 use service::{Call, Duty, Reply, RetryReason};
+use wire::{Class, Problem};
 
-use super::{Caller, status};
-use crate::Problem;
-use crate::problem::Class;
+use super::{Caller, ErrorResponse, status};
 
 /// False only where a restart would help. A node that is busy, behind or cut off is live.
-pub(super) async fn live(session: Caller) -> Result<Json<Value>, Problem> {
+pub(super) async fn live(session: Caller) -> Result<Json<Value>, ErrorResponse> {
     if session.call(Call::Status).await == Reply::Retry(RetryReason::OutcomeUnknown) {
-        return Err(Problem::new(Class::Retry, "not_live", "the node's deciding thread does not answer"));
+        return Err(
+            Problem::new(Class::Retry, "not_live", "the node's deciding thread does not answer").into()
+        );
     }
     Ok(Json(json!({ "live": true })))
 }
 
 /// Whether a load balancer should send transfers here.
-pub(super) async fn ready(session: Caller) -> Result<Json<Value>, Problem> {
+pub(super) async fn ready(session: Caller) -> Result<Json<Value>, ErrorResponse> {
     let status = status(session).await?;
     if status.is_ready() {
         return Ok(Json(json!({ "ready": true })));
@@ -31,7 +32,7 @@ pub(super) async fn ready(session: Caller) -> Result<Json<Value>, Problem> {
         Some(Duty::Serving) | None => "is not ready",
     };
     let why = [vec![format!("{} {state}", status.seen_by)], status.waiting_for].concat();
-    Err(Problem::new(Class::Retry, "not_ready", why.join("; ")))
+    Err(Problem::new(Class::Retry, "not_ready", why.join("; ")).into())
 }
 
 /// A node that is too busy to give its status still gives its counts, which then matter most.

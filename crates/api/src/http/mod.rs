@@ -29,16 +29,15 @@ use cluster::PolicyFile;
 use ledger::Invalid;
 use serde_json::Value;
 use service::{Call, Reply, Status};
+use wire::{Class, Problem, machine_change, text};
 
 use self::request::Order;
+pub(crate) use self::response::ErrorResponse;
 pub use self::response::{AccountJson, TransferResult};
 use self::response::{BatchResults, refusal};
 pub(crate) use self::unparsed::{Explaining, head_too_large, last_words};
 use crate::backend::Session;
-use crate::machines::machine_change;
-use crate::problem::Class;
 use crate::served_ledger::Mismatch;
-use crate::{Problem, text};
 
 const OPENAPI: &str = include_str!("../../../../proto/openapi.json");
 
@@ -59,7 +58,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .merge(pages::routes())
         .route("/v1/accounts", post(open_accounts))
         .route("/v1/accounts/{account}", get(account))
-        .route("/v1/status", get(|session| async { status(session).await.map(Json) }))
+        .route("/v1/status", get(|session| async { status(session).await.map(Json).map_err(ErrorResponse) }))
         .route("/v1/machines", post(change_machines))
         .merge(office::routes())
         .merge(backup::routes())
@@ -70,8 +69,8 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .route("/metrics", get(health::metrics))
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI)))
         .merge(console::routes())
-        .method_not_allowed_fallback(|request| refuse(request, no_method))
-        .fallback(|request| refuse(request, no_path))
+        .method_not_allowed_fallback(|request| refuse(request, ErrorResponse(no_method)))
+        .fallback(|request| refuse(request, ErrorResponse(no_path)))
         .with_state(())
 }
 
@@ -110,26 +109,26 @@ async fn transfers(session: Caller, request: Request) -> Result<Json<BatchResult
 async fn account(
     session: Caller,
     path: Result<Path<String>, PathRejection>,
-) -> Result<impl IntoResponse, Problem> {
+) -> Result<impl IntoResponse, ErrorResponse> {
     let account = text::account(&path.map_err(|_| Invalid::Account)?)?;
     match session.call(Call::Balance(account)).await {
         Reply::Account(account) => Ok(Json(AccountJson::from(account))),
-        other => Err(refusal(other)),
+        other => Err(refusal(other).into()),
     }
 }
 
-async fn open_accounts(session: Caller, request: Request) -> Result<Json<Value>, Problem> {
+async fn open_accounts(session: Caller, request: Request) -> Result<Json<Value>, ErrorResponse> {
     let call = request::openings(&request::body(request, OPENINGS_BYTES_MAX).await?)?;
     match session.call(call).await {
         Reply::Opened(results) => Ok(Json(response::opened(results))),
-        other => Err(refusal(other)),
+        other => Err(refusal(other).into()),
     }
 }
 
-async fn change_machines(session: Caller, request: Request) -> Result<Json<Box<Status>>, Problem> {
+async fn change_machines(session: Caller, request: Request) -> Result<Json<Box<Status>>, ErrorResponse> {
     match session.call(machine_change(&request::body(request, SMALL_BYTES_MAX).await?)?).await {
         Reply::MachinesChanged(status) => Ok(Json(status)),
-        other => Err(refusal(other)),
+        other => Err(refusal(other).into()),
     }
 }
 

@@ -9,13 +9,14 @@ use serde::Deserialize;
 use serde_json::Value;
 use service::{Call, Reply};
 use uuid::Uuid;
+use wire::{Problem, text};
 
 use super::request::{self, Field, object, string};
 use super::response::refusal;
-use super::{Caller, SMALL_BYTES_MAX};
-use crate::{Problem, office_json, text};
+use super::{Caller, ErrorResponse, SMALL_BYTES_MAX};
+use crate::office_json;
 
-type Response = Result<Json<Value>, Problem>;
+type Response = Result<Json<Value>, ErrorResponse>;
 
 pub(super) fn routes() -> Router {
     Router::new()
@@ -49,7 +50,7 @@ async fn cutoff(session: Caller, path: Result<Path<String>, PathRejection>) -> R
 fn show_cutoff(reply: Reply) -> Response {
     match reply {
         Reply::Cutoff(cutoff) => Ok(Json(office_json::cutoff(&cutoff))),
-        other => Err(refusal(other)),
+        other => Err(refusal(other).into()),
     }
 }
 
@@ -57,7 +58,7 @@ async fn make_change(session: Caller, request: Request) -> Response {
     let (id, change) = change(&request::body(request, SMALL_BYTES_MAX).await?)?;
     match session.call(Call::Order(Order::new(id, Action::Change(change)).into())).await {
         Reply::Changed { refusal, replayed } => Ok(Json(office_json::changed(id, change, refusal, replayed))),
-        other => Err(refusal(other)),
+        other => Err(refusal(other).into()),
     }
 }
 
@@ -106,11 +107,11 @@ async fn audit(session: Caller, RawQuery(query): RawQuery) -> Response {
         match pair.split_once('=') {
             Some(("after", number)) => after = text::number(number).ok_or_else(malformed)?,
             Some(("limit", number)) => limit = text::number(number).ok_or_else(malformed)?,
-            _ => return Err(malformed()),
+            _ => return Err(malformed().into()),
         }
     }
     match session.call(Call::Audit { after, limit }).await {
         Reply::Audit(entries) => Ok(Json(office_json::audit_page(&entries, after))),
-        other => Err(refusal(other)),
+        other => Err(refusal(other).into()),
     }
 }

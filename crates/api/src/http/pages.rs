@@ -18,13 +18,13 @@ use ledger::Rest;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use service::{Call, FeedQuery, Reply, StatementPage};
+use wire::{Problem, text};
 
-use super::Caller;
 use super::postings::{CSV_HEADER, DecisionJson, FeedJson, StatementJson, csv_row};
 use super::response::refusal;
+use super::{Caller, ErrorResponse};
 use crate::backend::Session;
 use crate::follow::follow;
-use crate::{Problem, text, wire};
 
 type Part = Result<Path<String>, PathRejection>;
 
@@ -35,14 +35,19 @@ pub(super) fn routes() -> Router {
         .route("/v1/accounts/{account}/statement", get(statement))
 }
 
-async fn look_up(session: Caller, id: Part) -> Result<Json<DecisionJson>, Problem> {
+async fn look_up(session: Caller, id: Part) -> Result<Json<DecisionJson>, ErrorResponse> {
     match session.call(Call::Lookup(text::id(&part(id))?)).await {
         Reply::Decision(decision) => Ok(Json(DecisionJson::from(*decision))),
-        other => Err(refusal(other)),
+        other => Err(refusal(other).into()),
     }
 }
 
-async fn feed(session: Caller, member: Part, uri: Uri, headers: HeaderMap) -> Result<Response, Problem> {
+async fn feed(
+    session: Caller,
+    member: Part,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, ErrorResponse> {
     #[derive(Default, Deserialize)]
     #[serde(default, deny_unknown_fields)]
     struct Parameters {
@@ -54,22 +59,22 @@ async fn feed(session: Caller, member: Part, uri: Uri, headers: HeaderMap) -> Re
     // A reader of events that reconnects repeats its first address, and adds how far it has come.
     let resumed = headers.get("last-event-id").filter(|_| is_live);
     let after = resumed.map_or(after, |cursor| String::from_utf8_lossy(cursor.as_bytes()).into());
-    let query = wire::pages::feed_query(text::member(&part(member))?, after, limit)?;
+    let query = wire::feed_query(text::member(&part(member))?, after, limit)?;
     if is_live {
         return events(session.0, query).await;
     }
     match session.call(Call::Feed(query)).await {
         Reply::Feed(page) => Ok(Json(FeedJson::from(&*page)).into_response()),
-        other => Err(refusal(other)),
+        other => Err(refusal(other).into()),
     }
 }
 
 /// A refusal at the start has its own status. A later one is the stream's last event.
-async fn events(session: Session, query: FeedQuery) -> Result<Response, Problem> {
+async fn events(session: Session, query: FeedQuery) -> Result<Response, ErrorResponse> {
     let (first, rest) = follow(session, query).boxed().into_future().await;
     let first = first.expect("a feed begins with a reply");
     if !matches!(first, Reply::Feed(_)) {
-        return Err(refusal(first));
+        return Err(refusal(first).into());
     }
     let event = |reply| {
         let event = match reply {
@@ -86,7 +91,7 @@ async fn statement(
     account: Part,
     uri: Uri,
     headers: HeaderMap,
-) -> Result<Response, Problem> {
+) -> Result<Response, ErrorResponse> {
     #[derive(Deserialize)]
     #[serde(rename_all = "lowercase")]
     enum Format {
@@ -109,7 +114,7 @@ async fn statement(
     match session.call(Call::Statement(Box::new(query))).await {
         Reply::Statement(page) if is_csv => Ok(csv(*page)),
         Reply::Statement(page) => Ok(Json(StatementJson::from(&*page)).into_response()),
-        other => Err(refusal(other)),
+        other => Err(refusal(other).into()),
     }
 }
 

@@ -3,8 +3,9 @@
 use ledger::{Decision, Movement, Rest, Transfer};
 use serde::Serialize;
 use service::{FeedPage, Reply, StatementPage};
+use wire::text;
 
-use crate::{TransferResult, text};
+use crate::TransferResult;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct DecisionJson {

@@ -12,9 +12,7 @@ use ledger::{Opening, Transfer};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use service::Call;
-
-use crate::problem::Class;
-use crate::{BATCH_MAX, Problem, text, wire};
+use wire::{BATCH_MAX, Class, Problem, text};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 

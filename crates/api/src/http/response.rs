@@ -8,9 +8,7 @@ use ledger::{Account, AccountStatus, DeclineReason, OpeningResult, Outcome};
 use serde::Serialize;
 use serde_json::{Value, json};
 use service::{Reply, RetryReason};
-
-use crate::Problem;
-use crate::problem::Class;
+use wire::{Class, Problem};
 
 /// How one transfer ended, or why it has not.
 #[derive(Clone, Debug, Serialize)]
@@ -45,7 +43,7 @@ impl TransferResult {
             Class::Retry | Class::NotFound | Class::WrongMethod => "retry",
         };
         Self {
-            status: class.into(),
+            status: status_of(class),
             id,
             outcome,
             reason: Some(reason),
@@ -116,24 +114,31 @@ pub(super) fn refusal(reply: Reply) -> Problem {
     }
 }
 
-impl From<Class> for StatusCode {
-    fn from(class: Class) -> Self {
-        match class {
-            Class::Invalid => Self::BAD_REQUEST,
-            Class::Revoked => Self::UNAUTHORIZED,
-            Class::Forbidden => Self::FORBIDDEN,
-            Class::NotFound => Self::NOT_FOUND,
-            Class::WrongMethod => Self::METHOD_NOT_ALLOWED,
-            Class::Conflict => Self::CONFLICT,
-            Class::Retry => Self::SERVICE_UNAVAILABLE,
-            Class::RateLimited => Self::TOO_MANY_REQUESTS,
-        }
+fn status_of(class: Class) -> StatusCode {
+    match class {
+        Class::Invalid => StatusCode::BAD_REQUEST,
+        Class::Revoked => StatusCode::UNAUTHORIZED,
+        Class::Forbidden => StatusCode::FORBIDDEN,
+        Class::NotFound => StatusCode::NOT_FOUND,
+        Class::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
+        Class::Conflict => StatusCode::CONFLICT,
+        Class::Retry => StatusCode::SERVICE_UNAVAILABLE,
+        Class::RateLimited => StatusCode::TOO_MANY_REQUESTS,
     }
 }
 
-impl IntoResponse for Problem {
+/// A [`Problem`] as an HTTP response: its class is the status, and the rest is the JSON body.
+pub(crate) struct ErrorResponse(pub Problem);
+
+impl<P: Into<Problem>> From<P> for ErrorResponse {
+    fn from(problem: P) -> Self {
+        Self(problem.into())
+    }
+}
+
+impl IntoResponse for ErrorResponse {
     fn into_response(self) -> Response {
-        respond(self.class.into(), self)
+        respond(status_of(self.0.class), self.0)
     }
 }
 

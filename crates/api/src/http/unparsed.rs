@@ -12,8 +12,7 @@ use bytes::{Buf, Bytes};
 use cluster::LEDGER_HEADER;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use uuid::Uuid;
-
-use crate::Problem;
+use wire::Problem;
 
 /// A whole HTTP/1.1 response, after which the connection is closed.
 pub(crate) fn last_words(status: u16, problem: &Problem, ledger: Uuid) -> Bytes {

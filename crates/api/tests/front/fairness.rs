@@ -2,9 +2,9 @@
 
 use axum::body::Body;
 use futures_util::stream;
-use meridian_api::proto::{self, reply, retry};
 use serde_json::json;
 use service::Caller;
+use wire::proto::{self, reply, retry};
 
 use crate::fake::{Behaviour, CALLS_MAX, World, member, until};
 use crate::grpc::{exchange, reads};

@@ -3,11 +3,10 @@ use std::time::Duration;
 use axum::body::Body;
 use futures_util::stream;
 use futures_util::{Stream, StreamExt, TryStreamExt};
-use meridian_api::proto::ledger_client::LedgerClient;
-use meridian_api::proto::{self, call, reply};
-use meridian_api::wire;
 use service::Call;
 use tonic::{Code, Streaming};
+use wire::proto::ledger_client::LedgerClient;
+use wire::proto::{self, call, reply};
 
 use crate::fake::{World, account, member, transfer, until};
 use crate::{Connection, order};

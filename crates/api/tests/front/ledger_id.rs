@@ -2,13 +2,13 @@
 
 use axum::body::Body;
 use hyper::HeaderMap;
-use meridian_api::{proto, wire};
 use prost::Message;
 use serde_json::{Value, json};
 use service::Call;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use uuid::Uuid;
+use wire::proto;
 
 use crate::fake::{LOSS, World, member, transfer};
 use crate::{Connection, order, request};

@@ -73,6 +73,6 @@ fn request(method: &str, path: &str) -> hyper::http::request::Builder {
 }
 
 fn order(id: u128, debit: u64, credit: u64, amount: u64) -> Value {
-    let id = api::text::of_id(ledger::TransferId(id));
+    let id = wire::text::of_id(ledger::TransferId(id));
     json!({ "id": id, "debit": debit.to_string(), "credit": credit.to_string(), "amount": amount.to_string() })
 }

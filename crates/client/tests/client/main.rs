@@ -1,5 +1,6 @@
 //! The client against real fronts, which refuse, lose replies, pause and die.
 
+mod dependencies;
 mod failover;
 #[path = "../../../api/tests/front/fake.rs"]
 mod fake;

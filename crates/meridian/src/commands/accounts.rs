@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::anyhow;
-use api::text;
 use client::{AccountsFile, CallError, Client, ImportError, Tally};
 use ledger::{AccountId, Amount, Balance, Change, MemberId, Opening, OverdraftLimit};
 use serde_json::json;
 use service::Call;
+use wire::text;
 
 use super::block_on;
 use crate::arguments::ClientArgs;

@@ -1,8 +1,9 @@
 //! `meridian balance`
 
-use api::{AccountJson, Problem, text};
+use api::AccountJson;
 use client::{BalanceAnswer, CallError};
 use ledger::{Account, AccountId};
+use wire::{Problem, text};
 
 use super::block_on;
 use crate::arguments::ClientArgs;

@@ -56,7 +56,7 @@ enum Action {
 #[derive(clap::Args)]
 struct Holders {
     /// A member's number; each of these options may be repeated
-    #[arg(long = "member", value_name = "N", group = "whom", value_parser = api::text::member)]
+    #[arg(long = "member", value_name = "N", group = "whom", value_parser = wire::text::member)]
     members: Vec<MemberId>,
     /// An operator's name, as the audit log will show it
     #[arg(long = "operator", value_name = "NAME", group = "whom")]

@@ -1,7 +1,8 @@
 //! `meridian cutoff`
 
-use api::{Problem, office_json, text};
+use api::office_json;
 use ledger::{Cutoff, Epoch};
+use wire::{Problem, text};
 
 use super::block_on;
 use crate::arguments::ClientArgs;

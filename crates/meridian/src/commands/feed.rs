@@ -3,10 +3,11 @@
 use std::io::{self, Write};
 
 use anyhow::Context;
-use api::{FeedJson, text};
+use api::FeedJson;
 use client::{Follower, ReadError};
 use ledger::Movement;
 use service::{Cursor, FeedPage, FeedQuery, PAGE_MAX};
+use wire::text;
 
 use super::block_on;
 use super::lookup::unread;

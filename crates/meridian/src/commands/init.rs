@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     partitions: Option<NonZeroU16>,
     /// Issue this member's certificate too; repeat it for several
-    #[arg(long = "member", value_name = "N", value_parser = api::text::member)]
+    #[arg(long = "member", value_name = "N", value_parser = wire::text::member)]
     members: Vec<MemberId>,
 }
 

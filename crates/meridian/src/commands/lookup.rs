@@ -1,8 +1,9 @@
 //! `meridian lookup`
 
-use api::{DecisionJson, Problem, text};
+use api::DecisionJson;
 use client::ReadError;
 use ledger::TransferId;
+use wire::{Problem, text};
 
 use super::block_on;
 use crate::arguments::ClientArgs;

@@ -1,7 +1,7 @@
 //! `meridian members`
 
-use api::text;
 use ledger::{Change, MemberId};
+use wire::text;
 
 use crate::orders::OrderArgs;
 use crate::report::Report;

@@ -1,9 +1,10 @@
 //! `meridian statement`
 
-use api::{CSV_HEADER, StatementJson, csv_row, text, wire};
+use api::{CSV_HEADER, StatementJson, csv_row};
 use client::{Client, ReadError};
 use ledger::{AccountId, Rest};
 use service::{PAGE_MAX, StatementPage, StatementQuery};
+use wire::text;
 
 use super::block_on;
 use super::feed::table;

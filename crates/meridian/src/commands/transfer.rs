@@ -1,9 +1,10 @@
 //! `meridian transfer`
 
-use api::{TransferResult, text};
+use api::TransferResult;
 use client::CallError;
 use ledger::{AccountId, Amount, Transfer, TransferId};
 use service::{Call, Reply, RetryReason};
+use wire::text;
 
 use super::block_on;
 use crate::arguments::ClientArgs;

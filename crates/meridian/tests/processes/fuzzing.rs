@@ -5,7 +5,6 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
-use api::{proto, wire};
 use fuzz::{Dice, kinds_in, spoil_bytes, spoil_json, spoil_protobuf, spoil_text};
 use ledger::{Action, Balance, Change, Opening, Order, Transfer, TransferId};
 use prost::Message;
@@ -13,6 +12,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rustls::{ClientConnection, StreamOwned};
 use service::{Call, Caller, Cursor, FeedQuery};
+use wire::proto;
 
 use crate::document::{Document, Example};
 use crate::harness::{PATIENCE, Room, member};
@@ -38,7 +38,7 @@ fn json(room: &Room, document: &Document) {
     let spoil = |example: &mut Example, dice: &mut Dice| match &mut example.body {
         Some(body) => {
             if let Some(id) = body.get_mut("id").filter(|_| dice.random_bool(0.9)) {
-                *id = api::text::of_id(TransferId(dice.random())).into();
+                *id = wire::text::of_id(TransferId(dice.random())).into();
             }
             spoil_json(body, dice);
         }
@@ -59,7 +59,7 @@ fn json(room: &Room, document: &Document) {
     // Among so many operations, an input whose only fault is its amount is too rare to leave to chance.
     let spoil_amount = |example: &mut Example, dice: &mut Dice| {
         let body = example.body.as_mut().expect("a transfer has one");
-        body["id"] = api::text::of_id(TransferId(dice.random())).into();
+        body["id"] = wire::text::of_id(TransferId(dice.random())).into();
         spoil_json(&mut body["amount"], dice);
     };
     let transfers = examples.iter().filter(|example| example.path == "/v1/transfers").cloned().collect();

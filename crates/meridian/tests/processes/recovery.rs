@@ -42,7 +42,7 @@ fn ask(room: &Room, words: &str) -> Value {
 }
 
 fn pay(room: &Room, id: u128, [debit, credit]: [u64; 2], amount: i64) -> Value {
-    let id = api::text::of_id(TransferId(id));
+    let id = wire::text::of_id(TransferId(id));
     ask(room, &format!("transfer --timeout 60 --debit {debit} --credit {credit} --amount {amount} --id {id}"))
 }
 

@@ -113,7 +113,7 @@ impl Installation {
     }
 
     fn pay(&self, number: u128) -> Value {
-        let id = api::text::of_id(TransferId(number + 1));
+        let id = wire::text::of_id(TransferId(number + 1));
         self.succeed(&format!("transfer --debit 1 --credit 2 --amount 1 --id {id} --timeout 60"))
     }
 

@@ -75,7 +75,7 @@ impl Picture<'_> {
             format!("curl https://{}/v1/transfers", serving.api),
             format!("--cacert {} --cert {}", ca.display(), cert.display()),
             format!("--key {} -H 'content-type: application/json'", key.display()),
-            format!(r#"-d '{{"id": "{}","#, api::text::of_id(self.demo.id)),
+            format!(r#"-d '{{"id": "{}","#, wire::text::of_id(self.demo.id)),
             r#""debit": "12", "credit": "34", "amount": "500"}'"#.to_owned(),
         ]
     }

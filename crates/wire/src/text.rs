@@ -54,6 +54,6 @@ fn whole<T: TryFrom<u64, Error = Invalid>>(text: &str, otherwise: Invalid) -> Re
 }
 
 /// The standard library is as strict as we are, but for the plus sign.
-pub(crate) fn number<T: std::str::FromStr>(text: &str) -> Option<T> {
+pub fn number<T: std::str::FromStr>(text: &str) -> Option<T> {
     text.parse().ok().filter(|_| !text.starts_with('+'))
 }

@@ -12,7 +12,7 @@ use crate::proto::{self, decision};
 const CURSOR_LEN_MAX: usize = 10_000;
 
 /// Both protocols come through here. A limit of 0, or one too large, gets the largest page.
-pub(crate) fn feed_query(member: MemberId, after: String, limit: u64) -> Result<FeedQuery, Problem> {
+pub fn feed_query(member: MemberId, after: String, limit: u64) -> Result<FeedQuery, Problem> {
     Ok(FeedQuery { member, after: cursor(after)?, limit: page_limit(limit) })
 }
 
@@ -47,7 +47,7 @@ impl From<&FeedQuery> for proto::FeedQuery {
     }
 }
 
-pub(crate) fn decode_feed_query(query: proto::FeedQuery) -> Result<FeedQuery, Problem> {
+pub fn decode_feed_query(query: proto::FeedQuery) -> Result<FeedQuery, Problem> {
     feed_query(u64::from(query.member).try_into()?, query.after, query.limit.into())
 }
 

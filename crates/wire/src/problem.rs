@@ -10,13 +10,13 @@ use service::{BadCursor, RetryReason};
 #[error("{message}")]
 pub struct Problem {
     #[serde(skip)]
-    pub(crate) class: Class,
+    pub class: Class,
     pub reason: &'static str,
     pub message: String,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum Class {
+pub enum Class {
     Invalid,
     Revoked,
     Forbidden,
@@ -28,15 +28,15 @@ pub(crate) enum Class {
 }
 
 impl Problem {
-    pub(crate) fn new(class: Class, reason: &'static str, message: impl Into<String>) -> Self {
+    pub fn new(class: Class, reason: &'static str, message: impl Into<String>) -> Self {
         Self { class, reason, message: message.into() }
     }
 
-    pub(crate) fn invalid(reason: &'static str, message: impl Into<String>) -> Self {
+    pub fn invalid(reason: &'static str, message: impl Into<String>) -> Self {
         Self::new(Class::Invalid, reason, message)
     }
 
-    pub(crate) fn too_many(what: &str, most: usize) -> Self {
+    pub fn too_many(what: &str, most: usize) -> Self {
         Self::invalid("batch_too_large", format!("a batch holds at most {most} {what}"))
     }
 

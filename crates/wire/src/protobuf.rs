@@ -1,7 +1,7 @@
 //! Calls and replies as protocol buffers, in both directions, so that node and client cannot disagree.
 
 mod office;
-pub(crate) mod pages;
+mod pages;
 
 use bytes::Bytes;
 use ledger::{
@@ -10,7 +10,7 @@ use ledger::{
 };
 use service::{Call, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
 
-pub use self::pages::statement_query;
+pub use self::pages::{decode_feed_query, feed_query, statement_query};
 use crate::Problem;
 use crate::machines::machine_change;
 use crate::proto::{self, account, call, changed, declined, opened, reply, retry};
@@ -37,7 +37,7 @@ pub fn encode_call(call: &Call) -> call::Kind {
     }
 }
 
-pub(crate) fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
+pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
     Ok(
         match call.ok_or_else(|| Problem::invalid("unknown_call", "this node knows no such kind of call"))? {
             call::Kind::Transfer(transfer) => Call::Transfer(decode_transfer(transfer)?),
@@ -81,7 +81,7 @@ fn decode_id(id: &[u8]) -> Result<TransferId, Problem> {
 }
 
 /// One bad opening spoils the call, which then says which it was.
-pub(crate) fn open_accounts<T, E: Into<Problem>>(
+pub fn open_accounts<T, E: Into<Problem>>(
     openings: Vec<T>,
     read: impl Fn(T) -> Result<Opening, E>,
 ) -> Result<Call, Problem> {
@@ -110,7 +110,7 @@ fn decode_opening(opening: proto::Opening) -> Result<Opening, Invalid> {
     )
 }
 
-pub(crate) fn encode_reply(reply: Reply) -> reply::Kind {
+pub fn encode_reply(reply: Reply) -> reply::Kind {
     match reply {
         Reply::Decided { outcome: Outcome::Settled, replayed } => {
             reply::Kind::Settled(proto::Settled { replayed })
