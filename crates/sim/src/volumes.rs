@@ -139,15 +139,9 @@ impl World<'_> {
         })
     }
 
-    /// The limits that follow from the times when a site serves alone, with three voters.
+    /// While a site serves alone, a commit or a term is on only two disks.
     fn site_may_lose(&self, site: Site, lost: Nodes) -> bool {
-        let voters_lost = (lost & (Nodes::of_site(site) | W)).count();
-        if self.may_hold_grant(site) {
-            // A commit or a term is then on only two disks.
-            return voters_lost <= 1;
-        }
-        // If all three go back to such a time, they take it for a power failure and serve alone again.
-        voters_lost <= 2 || !self.audit.sites_granted.contains(&site)
+        !self.may_hold_grant(site) || (lost & (Nodes::of_site(site) | W)).count() <= 1
     }
 
     /// The nodes that have yet to make up for a bad disk.

@@ -85,7 +85,6 @@ impl World<'_> {
         let grant = self.replicator(node).grant();
         if mem::replace(&mut view.grant, grant) != grant && W.has(node) {
             say!(self, Story, "the witness holds {grant:?}");
-            self.audit.sites_granted.extend(grant.holder());
             self.trace.tally.note(if grant.released { Seen::GrantReleased } else { Seen::Grant });
         }
         // An old disk may not know of the partitions that have moved to its machine.

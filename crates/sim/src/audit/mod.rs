@@ -24,7 +24,7 @@ use std::sync::Arc;
 use ledger::{Image, PartitionId};
 use node::disk::Job;
 use node::{Message, Time};
-use replication::{NodeId, Position, Site, Topology};
+use replication::{NodeId, Position, Topology};
 
 pub use self::logs::{View, group, voters};
 pub use self::truth::Truth;
@@ -40,8 +40,6 @@ pub struct Audit {
     inspections: inspections::Inspections,
     /// By version, as the first node that had it.
     pub topologies: BTreeMap<u64, Arc<Topology>>,
-    /// The sites to which the witness has ever given the grant.
-    pub sites_granted: Vec<Site>,
     truths: Vec<Truth>,
     /// How far a partition had committed at each time that it committed more.
     commits: BTreeMap<(PartitionId, Time), Position>,
@@ -59,7 +57,6 @@ impl Audit {
             truths: setup.placement.all().map(|id| Truth::new(setup.empty_ledger(id))).collect(),
             inspections: Default::default(),
             topologies: BTreeMap::new(),
-            sites_granted: Vec::new(),
             invariants: Default::default(),
             commits: BTreeMap::new(),
             leaders: BTreeMap::new(),

@@ -207,7 +207,6 @@ impl World<'_> {
 
         let mut audit = Audit::inheriting(&self.setup, truths);
         audit.topologies.insert(topology.version(), plan.start.topology.clone());
-        audit.sites_granted.extend(plan.start.grant.holder());
         let keep = |sent: &Sent| Sent {
             reply: sent.reply.clone().filter(|(at, _)| *at < void_from),
             ..sent.clone()
