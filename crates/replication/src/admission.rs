@@ -70,7 +70,10 @@ fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
         return None;
     }
     let answers = || cluster.live_reports(newest.possible_voters, group);
-    let floor = answers().map(|(_, report)| report.durable).max()?;
+    // The witness's log counts even if the newest log says that it is no voter. That log may be an earlier copy,
+    // from a time when one site served alone, and both sites may have committed more since.
+    let floor =
+        cluster.live_reports(awaited(cluster, group, newest), group).map(|(_, it)| it.durable).max()?;
     // After a restore or a recovery, a spare may be the only replica that has the whole log. The voters must not
     // elect one of their own shorter logs, which would start a second history.
     let floor =
