@@ -69,6 +69,16 @@ fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
     if !cluster.alive.covers(awaited(cluster, group, newest)) {
         return None;
     }
+    // A grant ends only after both sites vote again. A log in which a site votes alone without the grant is therefore
+    // an earlier copy, and a leader elected from it would overwrite what has been committed since. The witness
+    // may have got back a grant that nobody heard of, which it corrects once it is admitted.
+    let members = cluster.topology.members(group);
+    let votes_alone = |site| members.site(site).with(members.witness).covers(newest.possible_voters);
+    let is_outdated = |site| votes_alone(site) && cluster.grant.holder() != Some(site);
+    let trusts_grant = cluster.me != members.witness || cluster.grant.released;
+    if trusts_grant && crate::Site::BOTH.into_iter().any(is_outdated) {
+        return None;
+    }
     let answers = || cluster.live_reports(newest.possible_voters, group);
     // The witness's log counts even if the newest log says that it is no voter. That log may be an earlier copy,
     // from a time when one site served alone, and both sites may have committed more since.

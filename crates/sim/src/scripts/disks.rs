@@ -160,8 +160,12 @@ fn logs_keep_nothing_that_every_checkpoint_holds(world: &mut World) {
 fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
     lose_site_b(world);
     world.back_up();
+    // The witness's log may show nothing of that, and its grant is then the only evidence.
+    if world.dice.percent(50) {
+        world.hold(|packet| super::stage::append(packet, ALL, W));
+    }
     world.start(B);
-    world.reach("the cluster is back to normal", World::is_normal);
+    world.reach("the grant is released", |world| !world.any_grant_is_held());
     world.pay_until_settled(B1);
     world.wait(100..=200);
     world.require("the system promises to survive this", world.may_lose_disk(A));
