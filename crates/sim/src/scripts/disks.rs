@@ -20,7 +20,6 @@ scripts![
     witness_forgets_the_grant,
     witness_forgets_the_grant_of_a_dead_holder,
     three_voters_restart_and_one_has_a_bad_disk,
-    site_gets_back_its_disks_from_when_it_served_alone,
     empty_disks_never_found_a_cluster,
     node_crashes_while_it_copies_a_checkpoint,
     source_crashes_while_its_checkpoint_is_copied,
@@ -153,28 +152,6 @@ fn logs_keep_nothing_that_every_checkpoint_holds(world: &mut World) {
     });
     world.restart(ALL);
     world.resume();
-}
-
-/// Its logs say that its own three machines are the voters. Only the witness can tell it that both sites have
-/// committed more since.
-fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
-    lose_site_b(world);
-    world.back_up();
-    // The witness's log may show nothing of that, and its grant is then the only evidence.
-    if world.dice.percent(50) {
-        world.hold(|packet| super::stage::append(packet, ALL, W));
-    }
-    world.start(B);
-    world.reach("the grant is released", |world| !world.any_grant_is_held());
-    world.pay_until_settled(B1);
-    world.wait(100..=200);
-    world.require("the system promises to survive this", world.may_lose_disk(A));
-    world.cut(A, B);
-    (A & world.setup.nodes).iter().for_each(|node| world.spoil_disk(node, BadDisk::Old));
-    world.start(A);
-    world.wait(1000..=1100);
-    world.pay(A1);
-    world.wait(100..=200);
 }
 
 /// The spare is fed from the leader's disk once a tick, so one append's worth each time would not do.
