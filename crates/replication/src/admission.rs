@@ -66,39 +66,34 @@ fn marker(cluster: &Cluster, group: GroupId) -> Option<Position> {
 fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
     let founded = cluster.data_reports(group).map(|(_, report)| report).filter(|report| report.founded);
     let newest = founded.max_by_key(|report| (report.durable, report.committed))?;
-    if !cluster.alive.covers(awaited(cluster, group, newest)) {
+    let awaited = awaited(cluster, group, newest);
+    if !cluster.alive.covers(awaited) {
         return None;
     }
-    // A grant ends only after both sites vote again. A log in which a site votes alone without the grant is therefore
-    // an earlier copy, and a leader elected from it would overwrite what has been committed since. The witness
-    // may have got back a grant that nobody heard of, which it corrects once it is admitted.
-    let members = cluster.topology.members(group);
-    let votes_alone = |site| members.site(site).with(members.witness).covers(newest.possible_voters);
-    let is_outdated = |site| votes_alone(site) && cluster.grant.holder() != Some(site);
-    let trusts_grant = cluster.me != members.witness || cluster.grant.released;
-    if trusts_grant && crate::Site::BOTH.into_iter().any(is_outdated) {
-        return None;
-    }
-    let answers = || cluster.live_reports(newest.possible_voters, group);
-    // The witness's log counts even if the newest log says that it is no voter. That log may be an earlier copy,
-    // from a time when one site served alone, and both sites may have committed more since.
-    let floor =
-        cluster.live_reports(awaited(cluster, group, newest), group).map(|(_, it)| it.durable).max()?;
+    let answers = || cluster.live_reports(awaited, group);
+    let floor = answers().map(|(_, report)| report.durable).max()?;
     // After a restore or a recovery, a spare may be the only replica that has the whole log. The voters must not
     // elect one of their own shorter logs, which would start a second history.
     let floor =
         floor.max(newest.committed.min(Position::RESTORED)).max(cluster.topology.members(group).changed_at);
     // A witness that is ahead of every replica in sight knows of a log that is out of sight.
-    (answers().count() == newest.possible_voters.len() as usize && floor <= newest.durable).then_some(floor)
+    (answers().count() == awaited.len() as usize && floor <= newest.durable).then_some(floor)
 }
 
-/// The nodes that must be in contact for a census, given the report with the newest log.
+/// The nodes whose logs a census must compare, given the report with the newest log.
 ///
-/// The witness is among them even if a site serves alone with three voters of its own. When an operator has
-/// recovered the ledger without that site, the witness belongs to the new ledger and never answers. So the site
-/// cannot settle transfers in the old ledger when its power returns.
+/// The witness is among them even if a site serves alone with three voters of its own. That prevents two failures:
+///
+/// - All the site's disks have gone back to a time when it served alone, and it would elect a leader that lacks
+///   what has been committed since. The witness's position is then past those logs: see `Seat::record_closing`.
+/// - An operator has recovered the ledger without that site, and it would settle transfers in the old ledger when
+///   its power returns. The witness then belongs to the new ledger and never answers.
 pub fn awaited(cluster: &Cluster, group: GroupId, newest: &Report) -> NodeSet {
-    let needs_witness = cluster.grant.witnessed && cluster.tuning.keeps(Rule::ReachWitness);
-    let witness = needs_witness.then_some(cluster.topology.members(group).witness);
-    newest.possible_voters | witness.into_iter().collect()
+    let witness = cluster.topology.members(group).witness;
+    // After a recovery without the witness there may be none. The disks that say so may be earlier copies, though,
+    // so a witness gets the time to make contact.
+    let may_exist =
+        cluster.grant.witnessed || cluster.alive.has(witness) || cluster.now < cluster.tuning.detect;
+    let needs_witness = may_exist && cluster.tuning.keeps(Rule::ReachWitness);
+    newest.possible_voters | needs_witness.then_some(witness).into_iter().collect()
 }

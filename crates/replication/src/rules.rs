@@ -42,10 +42,12 @@ pub enum Rule {
     EarlierStay,
     /// A site that serves alone reaches the witness after a start.
     ReachWitness,
+    /// As a grant ends, the witness's position moves past every log in which the holder votes alone.
+    RecordClosing,
 }
 
 impl Rule {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::Gate,
         Self::Grant,
         Self::WitnessFilter,
@@ -64,6 +66,7 @@ impl Rule {
         Self::FreshMarker,
         Self::EarlierStay,
         Self::ReachWitness,
+        Self::RecordClosing,
     ];
 }
 

@@ -64,7 +64,11 @@ impl Witness {
             && cluster.tuning.keeps(Rule::Grant)
         {
             let flapping = self.last_held_at.is_some_and(|at| cluster.now < at + cluster.tuning.calm);
-            cluster.grant = grant::decide(cluster, flapping);
+            let next = grant::decide(cluster, flapping);
+            if next != cluster.grant && cluster.tuning.keeps(Rule::RecordClosing) {
+                self.seats.iter_mut().for_each(|seat| seat.record_closing(cluster));
+            }
+            cluster.grant = next;
         }
     }
 
@@ -125,6 +129,20 @@ impl Seat {
     pub fn report(&self) -> Report {
         let admitted = self.admission.is_admitted();
         Report { admitted, term: self.ballot.term, durable: self.durable, ..Report::default() }
+    }
+
+    /// Raises the position past the `Close` of the grant that is ending, in the same write that ends it.
+    ///
+    /// Without this, a site whose disks all went back to the time of that grant could elect a leader that lacks what
+    /// both sites have committed since. Those commits do not need the witness, so it may have been told of none.
+    /// Now its position is past every log from that time, and no census accepts such a log.
+    /// The position is a committed one, which the gate would have let through as well.
+    fn record_closing(&mut self, cluster: &Cluster) {
+        let reports = cluster.data_reports(self.group).map(|(_, report)| report);
+        let closed =
+            reports.filter(|report| cluster.grant.holder().is_some() && report.closed == cluster.grant.epoch);
+        self.ballot.position =
+            closed.map(|report| report.committed).fold(self.ballot.position, Position::max);
     }
 
     pub fn receive(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {

@@ -76,7 +76,16 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
         Rule::Vacate => &["replica_that_has_vacated_has_the_third_copy"],
         Rule::FreshMarker => &["replica_returns_to_a_marker_from_its_earlier_stay"],
         Rule::EarlierStay => &["acknowledgement_from_an_earlier_stay_arrives_late"],
-        Rule::ReachWitness => &["three_voters_restart_without_the_witness"],
+        Rule::ReachWitness => &[
+            "three_voters_restart_without_the_witness",
+            "site_gets_back_its_disks_from_a_recovery_without_the_witness",
+        ],
+        Rule::RecordClosing => &[
+            "site_gets_back_its_disks_from_when_it_served_alone",
+            "site_gets_back_its_old_disks_as_the_witness_restarts",
+            "site_gets_back_its_old_disks_while_the_other_site_holds_the_grant",
+            "site_gets_back_its_old_disks_as_it_is_given_the_grant_again",
+        ],
         Rule::ReadQuorum => &["read_at_a_leader_that_slept"],
     }
 }
