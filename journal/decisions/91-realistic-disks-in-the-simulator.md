@@ -3,7 +3,7 @@
 **Status:** Current. It extends the simulator of [30](30-deterministic-simulation-of-real-nodes.md) and [31](../reports/31-simulator-against-removed-rules.md). It records one defect that is not fixed yet, under "How many disks may be lost".
 
 - Each simulated node now has its own archive bytes, any disk that it ever had may return, nodes tick out of step, and the seed chooses 18 bounds.
-- That found three ways for the system to stop making progress, which are fixed, and none to give a wrong answer within the promise.
+- That found three ways for the system to stop making progress, and one to lose commits when a whole site's disks go back in time. All are fixed.
 - It also showed that the promise was too wide. A majority of voters must not lose their disks together, even if every commit keeps a copy.
 
 ## The problem
@@ -49,9 +49,32 @@ in one term. In the tenth, a commit's last copy was on a spare, which no census 
 
 We stated the limit. The simulator now loses, in each partition, any two members' disks or a whole site's. While a site may hold the
 grant, it loses only one of that site's and the witness's, but may lose the other site's.
-A site that has ever held the grant never loses all three. **That exception hides a defect that is not fixed yet.** Without it, 1 of 20,000 seeds
-was unsafe. The site's disks went back to the time when it served alone, and the link was cut. Its census reached the witness but did not
-compare the witness's log, so the site elected a leader that lacked later commits.
+
+## A site whose disks go back to when it served alone
+At first, a site that had ever held the grant never lost all three disks. That exception hid a defect: without it, 1 of 20,000 seeds was unsafe.
+The site's disks went back to the time when it served alone, and the link was cut. Its census reached the witness but did not compare the
+witness's log, so the site elected a leader that lacked later commits.
+
+Comparing that log is not enough. Commits in both sites do not need the witness, so it may have been told of none of them. We wrote five scripts
+(`sim/src/scripts/rollbacks.rs`), and four of them withhold those updates in about half of their runs. The table gives the failed runs out of 48.
+
+| What else happens | Compare the log only | Also refuse a log whose site lacks the grant | Also move the witness's position at the release |
+|---|---|---|---|
+| Nothing | 28 | 0 | 0 |
+| The witness restarts | 28 | 28 | 0 |
+| The other site has the grant, and the witness restarts | 28 | 28 | 0 |
+| The same site has just been given a later grant | 28 | 28 | 0 |
+
+Our first fix was the middle column. The grant is poor evidence: a restarted witness announces none, its own may be from an old disk, and a later
+grant to the same site looks like the old one. We chose the last column and deleted the check of the grant. As the witness releases a grant,
+it copies a committed position at or after each group's `Close` from the heartbeats, in the same write. That costs no message and no wait, and the
+census needs no second kind of evidence. We could have delayed the release until the leaders had told the witness of each `Close`, but that
+would lengthen the time in which the other site cannot take over.
+
+In the fifth script, the disks are from just after a recovery without the witness, so they say that there is no witness to wait for. It failed
+in 48 of 48 runs. A node with such a disk now gives the witness 180 ms to make contact, and compares its log if it does. None of the 48 fails.
+**If the site reaches neither the witness nor the other site, it still serves.** It sees exactly what it would see after a power failure in that
+period, when it must serve. `docs/failures.md` states that limit, and the simulator spares the third disk of a site that has such volumes.
 
 ## What it found
 | Seeds | What stopped | The fix |

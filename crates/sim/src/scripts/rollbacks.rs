@@ -24,6 +24,9 @@ scripts![
 fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
     back_up_site_a_while_it_serves_alone(world);
     roll_back_site_a(world);
+    world.expect_refusal_at(A);
+    world.hold(|_| false);
+    world.expect_service_at(B);
 }
 
 /// A restarted witness announces no grant at first, so site A does not hear of the release.
