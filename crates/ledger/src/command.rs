@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::inspection::Round;
-use crate::join::{DebitVote, HomeVote};
-use crate::office::Note;
+use crate::admin::AdminMessage;
+use crate::commit::coordinator::{ClaimVote, DebitVote};
+use crate::verify::Round;
 use crate::{
     AccountId, ArchivePosition, CutTag, Decision, Delivery, EndedDebit, InspectionId, Opening, OpeningResult,
     Order, OrderId, Outcome, PartitionId, Signature, Transfer, TransferId,
@@ -55,19 +55,19 @@ pub enum Prior {
 /// Travels over a channel, and so is applied exactly once.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) enum Message {
-    HomeVote(Request, HomeVote),
+    ClaimVote(Request, ClaimVote),
     DebitVote(Request, DebitVote),
-    EndClaim(TransferId, Outcome),
-    EndDebit {
+    FinishClaim(TransferId, Outcome),
+    FinishDebit {
         transfer: Transfer,
         settled: bool,
     },
     /// The sender's fence of this number, to be echoed.
-    Mark(PartitionId, u64),
-    Echo(u64),
-    Office(Note),
+    BarrierRequest(PartitionId, u64),
+    BarrierAck(u64),
+    Admin(AdminMessage),
     /// The sender has entered this round of inspection.
-    Inspect(PartitionId, Round),
+    VerifyMarker(PartitionId, Round),
     /// Says nothing. Its delivery brings the number of a new cut to a partition that is idle.
     Blank,
 }

@@ -9,19 +9,19 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::account_table::AccountTable;
-use crate::booking::{Cause, book};
+use crate::admin::cutoff::Positions;
+use crate::backup::cut::LatestCut;
 use crate::command::Message;
-use crate::cutoff::Positions;
-use crate::debits::Debits;
-use crate::feed::Feeds;
-use crate::fence::{self, Fence, Fenced};
-use crate::home::Home;
-use crate::inspection::Inspection;
-use crate::join::{DebitVote, HomeVote, Join, Meeting};
-use crate::post::Post;
-use crate::shortcuts::Shortcuts;
-use crate::snapshot::Cut;
+use crate::commit::barrier::{self, BarrierAction, Fence};
+use crate::commit::channels::Post;
+use crate::commit::coordinator::{ClaimVote, Coordinator, DebitVote, VoteResult};
+use crate::commit::id_claims::IdClaims;
+use crate::commit::reservations::Reservations;
+use crate::model::account_table::AccountTable;
+use crate::model::booking::{PostingSource, book};
+use crate::query::feed::Feeds;
+use crate::query::skip_links::SkipLinks;
+use crate::verify::VerifyState;
 use crate::{
     AccountId, ArchiveBatch, ArchiveDigest, Command, Decision, DeclineReason, Event, Expected, IdState,
     MemberId, Outcome, PartitionId, Placement, Prior, Record, Register, Request, Ruling, Sample, Snapshot,
@@ -36,27 +36,27 @@ pub struct Partition {
     pub(crate) records: ArchiveBatch,
     /// Of those that have.
     pub(crate) archive_digest: ArchiveDigest,
-    pub(crate) sample: Option<Box<Sample>>,
+    pub(crate) verify_image: Option<Box<Sample>>,
     pub(crate) snapshot: Option<Arc<Snapshot>>,
 }
 
 /// All but the accounts. It is small: its size follows the work in flight.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct State {
-    pub home: Home,
-    pub debits: Debits,
+    pub id_claims: IdClaims,
+    pub reservations: Reservations,
     pub feeds: Feeds,
-    pub shortcuts: Shortcuts,
-    pub join: Join,
-    pub fence: Fence,
+    pub skip_links: SkipLinks,
+    pub coordinator: Coordinator,
+    pub barrier: Fence,
     pub expected: Expected,
-    pub post: Post,
+    pub channels: Post,
     pub positions: Positions,
     pub suspended: BTreeSet<MemberId>,
     /// Empty in all partitions but one.
-    pub register: Register,
-    pub inspection: Inspection,
-    pub cut: Cut,
+    pub audit_log: Register,
+    pub verify: VerifyState,
+    pub cut: LatestCut,
 }
 
 impl Partition {
@@ -68,28 +68,28 @@ impl Partition {
     }
 
     /// All replicas of a partition must be given the same `recall`.
-    pub fn with_recall(id: PartitionId, placement: Placement, recall: usize) -> Self {
+    pub fn with_recall(id: PartitionId, placement: Placement, window_len: usize) -> Self {
         let state = State {
-            home: Home::new(recall),
-            debits: Debits::default(),
+            id_claims: IdClaims::new(window_len),
+            reservations: Reservations::default(),
             feeds: Feeds::default(),
-            shortcuts: Shortcuts::default(),
-            join: Join::default(),
-            fence: Fence::default(),
+            skip_links: SkipLinks::default(),
+            coordinator: Coordinator::default(),
+            barrier: Fence::default(),
             expected: Expected::default(),
-            post: Post::new(id, placement),
+            channels: Post::new(id, placement),
             positions: Positions::new(placement),
             suspended: BTreeSet::new(),
-            register: Register::default(),
-            inspection: Inspection::default(),
-            cut: Cut::default(),
+            audit_log: Register::default(),
+            verify: VerifyState::default(),
+            cut: LatestCut::default(),
         };
         Self {
             accounts: AccountTable::from_pages(Vec::new()),
             state,
             records: ArchiveBatch::default(),
             archive_digest: ArchiveDigest::default(),
-            sample: None,
+            verify_image: None,
             snapshot: None,
         }
     }
@@ -122,29 +122,29 @@ impl Partition {
             Command::Reserve(request) => self.reserve(request),
             Command::Deliver(delivery) => {
                 self.join_cut(delivery.cut);
-                self.state.post.accept(delivery);
+                self.state.channels.accept(delivery);
             }
             Command::Open(origin, openings, signature) => {
                 let results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
                 self.report_openings(&openings, &results, signature);
                 events.push(Event::Opened(origin, results));
             }
-            Command::Order(origin, order) => self.take_order(origin, *order, events),
+            Command::Order(origin, order) => self.submit_admin_op(origin, *order, events),
             Command::Cut(tag) => self.begin_cut(tag),
-            Command::Fence => self.fence(None),
+            Command::Fence => self.open_barrier(None),
             Command::Expect(account) => self.state.expected.add(account),
             Command::AgeExpected => self.state.expected.age(),
-            Command::Inspect(id) => self.begin_inspection(id),
+            Command::Inspect(id) => self.begin_verify(id),
         }
-        while let Some(message) = self.state.post.next_message() {
+        while let Some(message) = self.state.channels.next_message() {
             self.receive(message, events);
         }
     }
 
     fn claim(&mut self, request: Request, prior: Prior, events: &mut Vec<Event>) {
-        let vote = self.state.home.claim(request, prior);
-        vote.into_iter().for_each(|vote| self.state.post.send(Message::HomeVote(request, vote)));
-        if vote != Some(HomeVote::Granted) {
+        let vote = self.state.id_claims.claim(request, prior);
+        vote.into_iter().for_each(|vote| self.state.channels.send(Message::ClaimVote(request, vote)));
+        if vote != Some(ClaimVote::Granted) {
             match self.id_state(request.transfer.id) {
                 IdState::Ruled(ruling) => events.push(Event::Ruled { ruling, tell: Some(request.origin) }),
                 IdState::Claimed(_) => events.push(Event::Late(request)),
@@ -154,53 +154,64 @@ impl Partition {
     }
 
     fn reserve(&mut self, request: Request) {
-        let State { debits, post, suspended, .. } = &mut self.state;
+        let State { reservations, channels, suspended, .. } = &mut self.state;
         if let Some(account) = self.accounts.get(request.transfer.debit) {
-            debits.arrive(request);
-            debits.review(account.account(suspended), post.debit_votes());
+            reservations.arrive(request);
+            reservations.review(account.account(suspended), channels.debit_votes());
         } else {
-            post.send(Message::DebitVote(request, DebitVote::Declined(DeclineReason::UnknownAccount)));
+            channels.send(Message::DebitVote(request, DebitVote::Declined(DeclineReason::UnknownAccount)));
         }
     }
 
     fn receive(&mut self, message: Message, events: &mut Vec<Event>) {
-        let (transfer, meeting) = match message {
-            Message::HomeVote(request, vote) => (request.transfer, self.state.join.home_vote(request, vote)),
+        let (transfer, result) = match message {
+            Message::ClaimVote(request, vote) => {
+                (request.transfer, self.state.coordinator.claim_vote(request, vote))
+            }
             Message::DebitVote(request, vote) => {
-                (request.transfer, self.state.join.debit_vote(request, vote))
+                (request.transfer, self.state.coordinator.debit_vote(request, vote))
             }
-            Message::EndClaim(id, outcome) => return self.end_claim(id, outcome, events),
-            Message::EndDebit { transfer, settled } => return self.end_debit(transfer, settled, events),
-            Message::Office(note) => return self.read_note(note, events),
-            Message::Mark(from, number) => return self.state.post.send_to(from, Message::Echo(number)),
-            Message::Inspect(from, round) => return self.hear_of_inspection(from, round),
+            Message::FinishClaim(id, outcome) => return self.finish_claim(id, outcome, events),
+            Message::FinishDebit { transfer, settled } => {
+                return self.finish_debit(transfer, settled, events);
+            }
+            Message::Admin(admin_message) => return self.receive_admin_message(admin_message, events),
+            Message::BarrierRequest(from, number) => {
+                return self.state.channels.send_to(from, Message::BarrierAck(number));
+            }
+            Message::VerifyMarker(from, round) => return self.receive_verify_marker(from, round),
             Message::Blank => return,
-            Message::Echo(_) => return self.echo(events),
+            Message::BarrierAck(_) => return self.receive_barrier_ack(events),
         };
-        match meeting {
-            Meeting::Met(request, HomeVote::Granted, DebitVote::Reserved) if self.is_crowded_by(transfer) => {
-                self.fence(Some(Fenced::Credit(request)));
+        match result {
+            VoteResult::Matched(request, ClaimVote::Granted, DebitVote::Reserved)
+                if self.is_crowded_by(transfer) =>
+            {
+                self.open_barrier(Some(BarrierAction::Credit(request)));
             }
-            Meeting::Met(request, home, debit) => self.conclude(request, home, debit, events),
-            Meeting::Waits => events.push(Event::Lone(transfer)),
-            Meeting::Unchanged => {}
+            VoteResult::Matched(request, claim, debit) => self.commit_or_abort(request, claim, debit, events),
+            VoteResult::Waits => events.push(Event::Lone(transfer)),
+            VoteResult::Unchanged => {}
         }
     }
 
     /// Opens a fence or joins the open one. The action takes effect when it closes.
-    pub(crate) fn fence(&mut self, action: Option<Fenced>) {
-        let State { fence, post, .. } = &mut self.state;
-        if let Some(number) = fence.open(post.channels.len(), action) {
-            post.placement.all().for_each(|to| post.send_to(to, Message::Mark(post.id, number)));
+    pub(crate) fn open_barrier(&mut self, action: Option<BarrierAction>) {
+        let State { barrier, channels, .. } = &mut self.state;
+        if let Some(number) = barrier.open(channels.by_partition.len(), action) {
+            channels
+                .placement
+                .all()
+                .for_each(|to| channels.send_to(to, Message::BarrierRequest(channels.id, number)));
         }
     }
 
-    fn echo(&mut self, events: &mut Vec<Event>) {
-        for action in self.state.fence.echo() {
+    fn receive_barrier_ack(&mut self, events: &mut Vec<Event>) {
+        for action in self.state.barrier.count_ack() {
             match action {
-                Fenced::Change(id, change) => self.make_change(id, change),
-                Fenced::Credit(request) => {
-                    self.conclude(request, HomeVote::Granted, DebitVote::Reserved, events)
+                BarrierAction::Change(id, change) => self.make_change(id, change),
+                BarrierAction::Credit(request) => {
+                    self.commit_or_abort(request, ClaimVote::Granted, DebitVote::Reserved, events)
                 }
             }
         }
@@ -209,31 +220,39 @@ impl Partition {
     fn is_crowded_by(&self, transfer: Transfer) -> bool {
         self.accounts
             .get(transfer.credit)
-            .is_some_and(|account| fence::crowds(transfer.amount, account.balance))
+            .is_some_and(|account| barrier::crowds(transfer.amount, account.balance))
     }
 
     /// Whether [`Self::credit`] will settle it at any time before the next fence closes.
     pub(crate) fn is_sure_to_credit(&self, transfer: Transfer) -> bool {
         self.account(transfer.credit).is_some_and(|account| {
-            account.status.refusal().is_none() && fence::is_sure_to_fit(transfer.amount, account.balance)
+            account.status.refusal().is_none() && barrier::is_sure_to_fit(transfer.amount, account.balance)
         })
     }
 
     /// Uses up both votes, and sends an ending to each side that holds something.
-    fn conclude(&mut self, request: Request, home: HomeVote, debit: DebitVote, events: &mut Vec<Event>) {
+    fn commit_or_abort(
+        &mut self,
+        request: Request,
+        claim: ClaimVote,
+        debit: DebitVote,
+        events: &mut Vec<Event>,
+    ) {
         let Request { transfer, origin } = request;
-        let outcome = match (home, debit) {
-            (HomeVote::Granted, DebitVote::Reserved) => Some(self.credit(transfer)),
-            (HomeVote::Granted, DebitVote::Declined(reason)) => Some(Outcome::Declined(reason)),
-            (HomeVote::Denied, _) => None,
+        let outcome = match (claim, debit) {
+            (ClaimVote::Granted, DebitVote::Reserved) => Some(self.credit(transfer)),
+            (ClaimVote::Granted, DebitVote::Declined(reason)) => Some(Outcome::Declined(reason)),
+            (ClaimVote::Denied, _) => None,
         };
         if let Some(outcome) = outcome {
             let ruling = Ruling { decision: Decision { transfer, outcome }, origin: Some(origin) };
             events.push(Event::Ruled { ruling, tell: Some(origin) });
-            self.state.post.send(Message::EndClaim(transfer.id, outcome));
+            self.state.channels.send(Message::FinishClaim(transfer.id, outcome));
         }
         if debit == DebitVote::Reserved {
-            self.state.post.send(Message::EndDebit { transfer, settled: outcome == Some(Outcome::Settled) });
+            self.state
+                .channels
+                .send(Message::FinishDebit { transfer, settled: outcome == Some(Outcome::Settled) });
         }
     }
 
@@ -248,30 +267,36 @@ impl Partition {
         let Some(balance) = account.balance.credit(transfer.amount) else {
             return Outcome::Declined(DeclineReason::Overflow);
         };
-        let cause = Cause::Transfer(transfer, self.state.positions.epoch());
-        book(account, cause, balance, &mut self.state, &mut self.records);
-        self.state.debits.note_credit(account.id, transfer.amount);
-        self.state.debits.review(account.account(&self.state.suspended), self.state.post.debit_votes());
+        let source = PostingSource::Transfer(transfer, self.state.positions.open_cutoff());
+        book(account, source, balance, &mut self.state, &mut self.records);
+        self.state.reservations.note_credit(account.id, transfer.amount);
+        self.state
+            .reservations
+            .review(account.account(&self.state.suspended), self.state.channels.debit_votes());
         Outcome::Settled
     }
 
-    fn end_claim(&mut self, id: TransferId, outcome: Outcome, events: &mut Vec<Event>) {
-        let ruling = self.state.home.decide(id, outcome, self.records.end());
+    fn finish_claim(&mut self, id: TransferId, outcome: Outcome, events: &mut Vec<Event>) {
+        let ruling = self.state.id_claims.decide(id, outcome, self.records.end());
         self.records.push(&Record::Decided(ruling.decision));
         events.push(Event::Ruled { ruling, tell: None });
     }
 
-    fn end_debit(&mut self, transfer: Transfer, settled: bool, events: &mut Vec<Event>) {
-        let (ended, changes) = self.state.debits.end(transfer, settled);
+    fn finish_debit(&mut self, transfer: Transfer, settled: bool, events: &mut Vec<Event>) {
+        let (ended, changes) = self.state.reservations.end(transfer, settled);
         events.push(Event::DebitEnded(ended));
-        changes.into_iter().for_each(|(id, change)| self.fence(Some(Fenced::Change(id, change))));
+        changes
+            .into_iter()
+            .for_each(|(id, change)| self.open_barrier(Some(BarrierAction::Change(id, change))));
         let account = self.accounts.get_mut(transfer.debit).expect("it held a reservation");
         if settled {
             let balance = account.balance.debit(transfer.amount, account.limit).expect("it was reserved");
-            let committed_in = self.state.post.placement.of_account(transfer.credit);
-            let cause = Cause::Transfer(transfer, self.state.positions.epoch_of(committed_in));
-            book(account, cause, balance, &mut self.state, &mut self.records);
+            let committed_in = self.state.channels.placement.of_account(transfer.credit);
+            let source = PostingSource::Transfer(transfer, self.state.positions.cutoff_of(committed_in));
+            book(account, source, balance, &mut self.state, &mut self.records);
         }
-        self.state.debits.review(account.account(&self.state.suspended), self.state.post.debit_votes());
+        self.state
+            .reservations
+            .review(account.account(&self.state.suspended), self.state.channels.debit_votes());
     }
 }

@@ -10,11 +10,11 @@ use crate::{
 
 impl Partition {
     pub fn id(&self) -> PartitionId {
-        self.state.post.id
+        self.state.channels.id
     }
 
     pub fn placement(&self) -> Placement {
-        self.state.post.placement
+        self.state.channels.placement
     }
 
     /// The account as it stands here. Its balance is not a read: see [`crate::Reads`].
@@ -34,20 +34,20 @@ impl Partition {
     }
 
     pub fn id_state(&self, id: TransferId) -> IdState {
-        self.state.home.state(id)
+        self.state.id_claims.state(id)
     }
 
     /// [`Self::id_state`] knows of every decision from this position in the archive on.
     pub fn recalls_since(&self) -> ArchivePosition {
-        self.state.home.recalls_since()
+        self.state.id_claims.dedup_window_start()
     }
 
     pub fn channel(&self, other: PartitionId) -> &Channel {
-        &self.state.post.channels[other.index()]
+        &self.state.channels.by_partition[other.index()]
     }
 
     pub(crate) fn messages_received(&self) -> u64 {
-        self.state.post.channels.iter().map(Channel::received).sum()
+        self.state.channels.by_partition.iter().map(Channel::received).sum()
     }
 
     pub fn expected(&self) -> &Expected {
@@ -56,26 +56,27 @@ impl Partition {
 
     /// Whether an operator's change waits for some account's reservations.
     pub fn has_halted_an_account(&self) -> bool {
-        self.state.debits.is_any_halted()
+        self.state.reservations.is_any_halted()
     }
 
     pub fn lone_votes(&self) -> impl Iterator<Item = Transfer> {
-        self.state.join.lone()
+        self.state.coordinator.unmatched()
     }
 
     pub fn missing_half(&self, transfer: Transfer) -> Option<MissingHalf> {
-        self.state.join.missing_half(transfer)
+        self.state.coordinator.missing_half(transfer)
     }
 
     /// Open claims, held debits, lone votes, orders under way and messages not yet acknowledged.
     pub fn work_in_flight(&self) -> usize {
-        let State { home, debits, join, fence, post, register, .. } = &self.state;
-        let unacknowledged: u64 = post.channels.iter().map(|it| it.posted() - it.acknowledged()).sum();
-        home.open_claims()
-            + debits.held()
-            + join.lone().len()
-            + fence.waiting()
-            + register.orders_under_way()
+        let State { id_claims, reservations, coordinator, barrier, channels, audit_log, .. } = &self.state;
+        let unacknowledged: u64 =
+            channels.by_partition.iter().map(|it| it.posted() - it.acknowledged()).sum();
+        id_claims.open_claims()
+            + reservations.held()
+            + coordinator.unmatched().len()
+            + barrier.waiting()
+            + audit_log.ops_in_progress()
             + unacknowledged as usize
     }
 

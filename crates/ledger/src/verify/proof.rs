@@ -6,20 +6,18 @@
 //! a `sketch`, so nothing is kept for an account. The same pass gathers the `evidence` that replicas, and
 //! partitions, are compared by.
 
-mod evidence;
-
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::account_table::Row;
-use crate::inspection::Cut;
+use crate::model::account_table::Row;
 use crate::partition::State;
-use crate::sketch::Fact;
+use crate::verify::VerifyCut;
+use crate::verify::evidence::{Evidence, Flaw};
+use crate::verify::sketch::Fact;
 use crate::{
     AccountId, ArchivePosition, Balance, DamagedRecord, Image, MemberId, Outcome, PartitionId, Placement,
     Position, Posting, Record, Sample, Sketch, TransferId,
 };
-pub use evidence::{Evidence, Flaw, Legs, Milestones};
 
 const STEP_LEN: u64 = 64 << 10;
 
@@ -27,7 +25,7 @@ const STEP_LEN: u64 = 64 << 10;
 #[derive(Debug)]
 pub struct Proof {
     key: Placement,
-    cut: Cut,
+    cut: VerifyCut,
     next: ArchivePosition,
     links: Sketch,
     /// What the partition's running sums hold that the rows and the archive have not accounted for.
@@ -39,8 +37,8 @@ pub struct Proof {
 impl Proof {
     /// Visits every account, and lets go of the image. All of the archive counts towards the [`Legs`].
     pub fn of_image(image: Image) -> Self {
-        let (end, placement) = (image.archive_end(), image.state().post.placement);
-        let cut = Cut { credits_below: end, endings_below: placement.all().map(|_| end).collect() };
+        let (end, placement) = (image.archive_end(), image.state().channels.placement);
+        let cut = VerifyCut { credits_below: end, finishes_below: placement.all().map(|_| end).collect() };
         Self::begin(image, cut, || {})
     }
 
@@ -50,10 +48,10 @@ impl Proof {
         Self::begin(sample.image, sample.cut, rest)
     }
 
-    fn begin(image: Image, cut: Cut, mut rest: impl FnMut()) -> Self {
-        let State { post, positions, .. } = image.state();
+    fn begin(image: Image, cut: VerifyCut, mut rest: impl FnMut()) -> Self {
+        let State { channels, positions, .. } = image.state();
         let mut proof = Self {
-            key: post.placement,
+            key: channels.placement,
             cut,
             next: ArchivePosition(0),
             links: Sketch::default(),
@@ -170,7 +168,7 @@ impl Proof {
 
     /// Whether the debit or the decision at this position is of a credit before the cut.
     fn had_committed(&self, credit: AccountId, at: ArchivePosition) -> bool {
-        at < self.cut.endings_below[self.key.of_account(credit).index()]
+        at < self.cut.finishes_below[self.key.of_account(credit).index()]
     }
 
     fn link(&self, account: AccountId, member: MemberId, balance: Balance, at: ArchivePosition) -> Fact {

@@ -8,14 +8,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::join::DebitVote;
+use crate::commit::coordinator::DebitVote;
 use crate::{Account, AccountId, Amount, Change, DeclineReason, Map, OrderId, Request, Transfer};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct Debits {
+pub(crate) struct Reservations {
     holds: Map<Transfer, Hold>,
     /// Only for the accounts that have a reservation, or are halted.
-    lines: Map<AccountId, Line>,
+    queues: Map<AccountId, AccountQueue>,
     /// Reservations are numbered in the order in which they were made.
     next_number: u64,
 }
@@ -27,7 +27,7 @@ enum Hold {
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-struct Line {
+struct AccountQueue {
     reserved: i128,
     reservations: u32,
     /// The sum of the credits since the line formed.
@@ -42,12 +42,12 @@ struct Line {
 struct Parked {
     request: Request,
     credited_on_arrival: i128,
-    found: Found,
+    open_on_arrival: OpenReservations,
 }
 
 /// The reservations that were open on one account at some instant, and have yet to end.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-pub(crate) struct Found {
+pub(crate) struct OpenReservations {
     pub numbers_below: u64,
     pub left: u32,
 }
@@ -69,117 +69,117 @@ impl EndedDebit {
     }
 }
 
-impl Debits {
+impl Reservations {
     pub fn held(&self) -> usize {
         self.holds.len()
     }
 
-    pub fn found(&self, account: AccountId) -> Found {
-        let left = self.lines.get(&account).map_or(0, |line| line.reservations);
-        Found { numbers_below: self.next_number, left }
+    pub fn open_on(&self, account: AccountId) -> OpenReservations {
+        let left = self.queues.get(&account).map_or(0, |queue| queue.reservations);
+        OpenReservations { numbers_below: self.next_number, left }
     }
 
     /// The sum that is set aside on an account.
     pub fn reserved(&self, account: AccountId) -> i128 {
-        self.lines.get(&account).map_or(0, |line| line.reserved)
+        self.queues.get(&account).map_or(0, |queue| queue.reserved)
     }
 
-    pub fn accounts_with_lines(&self) -> Vec<AccountId> {
-        self.lines.keys().copied().collect()
+    pub fn accounts_with_queues(&self) -> Vec<AccountId> {
+        self.queues.keys().copied().collect()
     }
 
-    pub fn reservations(&self) -> Vec<Transfer> {
+    pub fn reserved_transfers(&self) -> Vec<Transfer> {
         self.holds.iter().filter(|(_, hold)| !matches!(hold, Hold::Parked)).map(|(&it, _)| it).collect()
     }
 
     pub fn forget_parked(&mut self) {
         self.holds.retain(|_, hold| !matches!(hold, Hold::Parked));
-        self.lines.values_mut().for_each(|line| line.parked.clear());
+        self.queues.values_mut().for_each(|queue| queue.parked.clear());
     }
 
     /// Puts a debit at the back of its account's line, unless it is parked or reserved already.
     pub fn arrive(&mut self, request: Request) {
         let indexmap::map::Entry::Vacant(hold) = self.holds.entry(request.transfer) else { return };
         hold.insert(Hold::Parked);
-        let line = self.lines.entry(request.transfer.debit).or_default();
-        let found = Found { numbers_below: self.next_number, left: line.reservations };
-        line.parked.push(Parked { request, credited_on_arrival: line.credited, found });
+        let queue = self.queues.entry(request.transfer.debit).or_default();
+        let open_on_arrival = OpenReservations { numbers_below: self.next_number, left: queue.reservations };
+        queue.parked.push(Parked { request, credited_on_arrival: queue.credited, open_on_arrival });
     }
 
     pub fn note_credit(&mut self, account: AccountId, amount: Amount) {
-        if let Some(line) = self.lines.get_mut(&account) {
-            line.credited += amount.wide();
+        if let Some(queue) = self.queues.get_mut(&account) {
+            queue.credited += amount.wide();
         }
     }
 
     /// The account must have a reservation. [`Self::end`] returns the change with the last of them.
     pub fn halt(&mut self, account: AccountId, order: OrderId, change: Change) {
-        self.lines[&account].halted_for.push((order, change));
+        self.queues[&account].halted_for.push((order, change));
     }
 
     pub fn resume(&mut self, account: AccountId, order: OrderId) {
-        if let Some(line) = self.lines.get_mut(&account) {
-            line.halted_for.retain(|&(other, _)| other != order);
+        if let Some(queue) = self.queues.get_mut(&account) {
+            queue.halted_for.retain(|&(other, _)| other != order);
         }
     }
 
     pub fn is_any_halted(&self) -> bool {
-        self.lines.values().any(|line| !line.halted_for.is_empty())
+        self.queues.values().any(|queue| !queue.halted_for.is_empty())
     }
 
     /// How [`Self::end`] will end it.
-    pub fn ending(&self, transfer: Transfer, settled: bool) -> EndedDebit {
+    pub fn preview_end(&self, transfer: Transfer, settled: bool) -> EndedDebit {
         EndedDebit::of(self.holds.get(&transfer).copied(), transfer, settled)
     }
 
     /// Also returns the changes that have no reservation left to wait for.
     pub fn end(&mut self, transfer: Transfer, settled: bool) -> (EndedDebit, Vec<(OrderId, Change)>) {
         let ended = EndedDebit::of(self.holds.swap_remove(&transfer), transfer, settled);
-        let line = &mut self.lines[&transfer.debit];
-        line.reserved -= transfer.amount.wide();
-        line.reservations -= 1;
-        for parked in &mut line.parked {
-            parked.found.left -= u32::from(ended.number < parked.found.numbers_below);
+        let queue = &mut self.queues[&transfer.debit];
+        queue.reserved -= transfer.amount.wide();
+        queue.reservations -= 1;
+        for parked in &mut queue.parked {
+            parked.open_on_arrival.left -= u32::from(ended.number < parked.open_on_arrival.numbers_below);
         }
-        (ended, if line.reservations == 0 { line.halted_for.clone() } else { Vec::new() })
+        (ended, if queue.reservations == 0 { queue.halted_for.clone() } else { Vec::new() })
     }
 
     /// Votes on the parked debits that can leave the line. Call it after each change to the account.
     pub fn review(&mut self, account: Account, mut vote: impl FnMut(Request, DebitVote)) {
-        let Some(line) = self.lines.get_mut(&account.id).filter(|line| line.halted_for.is_empty()) else {
+        let Some(queue) = self.queues.get_mut(&account.id).filter(|queue| queue.halted_for.is_empty()) else {
             return;
         };
         let spendable = account.balance.spendable(account.limit);
-        let mut barred = false;
-        line.parked.retain(|&Parked { request, credited_on_arrival, found }| {
+        let mut hold_back_later = false;
+        queue.parked.retain(|&Parked { request, credited_on_arrival, open_on_arrival }| {
             let amount = request.transfer.amount.wide();
             // Waiting for later credits too would keep a debit parked for as long as they flow.
-            let ceiling = spendable - (line.credited - credited_on_arrival);
+            let ceiling = spendable - (queue.credited - credited_on_arrival);
             let verdict = if let Some(reason) = account.status.refusal() {
                 DebitVote::Declined(reason)
-            } else if amount <= spendable - line.reserved && !barred {
+            } else if amount <= spendable - queue.reserved && !hold_back_later {
                 DebitVote::Reserved
             } else if amount > ceiling {
                 DebitVote::Declined(DeclineReason::InsufficientFunds)
             } else {
                 // Once only newcomers stand in its way, it lets no more pass, or it could starve.
-                barred |= found.left == 0;
+                hold_back_later |= open_on_arrival.left == 0;
                 return true;
             };
             if verdict == DebitVote::Reserved {
                 self.holds[&request.transfer] = Hold::Reserved { number: self.next_number };
                 self.next_number += 1;
-                line.reserved += amount;
-                line.reservations += 1;
+                queue.reserved += amount;
+                queue.reservations += 1;
             } else {
                 self.holds.swap_remove(&request.transfer);
             }
             vote(request, verdict);
             false
         });
-        if line.reservations == 0 {
-            assert!(line.parked.is_empty(), "a debit waits only for reservations");
-            self.lines.swap_remove(&account.id);
+        if queue.reservations == 0 {
+            assert!(queue.parked.is_empty(), "a debit waits only for reservations");
+            self.queues.swap_remove(&account.id);
         }
     }
 }

@@ -57,19 +57,19 @@ impl<R> Reads<R> {
     pub fn begin(
         &mut self,
         partition: &Partition,
-        foresight: &Foresight,
+        early_ack: &Foresight,
         id: AccountId,
         reader: R,
         answer: impl FnOnce(R, Option<Account>),
     ) {
-        let (account, found) = foresight.view(partition, id);
+        let (account, open) = early_ack.view(partition, id);
         let account = match account {
-            Some(account) if found.left > 0 => account,
+            Some(account) if open.left > 0 => account,
             account => return answer(reader, account),
         };
         let empty = || Queue { reads: VecDeque::new(), left: 0, posted: 0, posted_for_finished: 0 };
         let queue = self.queues.entry(id).or_insert_with(empty);
-        let (numbers_below, left) = (found.numbers_below, found.left - queue.left);
+        let (numbers_below, left) = (open.numbers_below, open.left - queue.left);
         queue.reads.push_back(Read {
             reader,
             account,
@@ -78,7 +78,7 @@ impl<R> Reads<R> {
             left,
             posted: 0,
         });
-        queue.left = found.left;
+        queue.left = open.left;
         self.count += 1;
     }
 

@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::feed::{FeedExcerpt, FeedReading};
-use crate::statement::{StatementExcerpt, StatementReading};
+use crate::query::feed::{FeedExcerpt, FeedReading};
+use crate::query::statement::{StatementExcerpt, StatementReading};
 use crate::{AccountId, ArchivePosition, Balance, Epoch, MemberId, Posting, Record, TransferId};
 
 /// A posting as its member sees it.

@@ -9,8 +9,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::booking::{Cause, book};
-use crate::office::Note;
+use crate::admin::AdminMessage;
+use crate::model::booking::{PostingSource, book};
 use crate::{
     Account, AccountId, AccountStatus, Amount, MemberId, OrderId, OverdraftLimit, Partition, Record,
 };
@@ -81,24 +81,25 @@ pub enum Refusal {
 impl Partition {
     pub(crate) fn make_change(&mut self, id: OrderId, change: Change) {
         let account = change.account().and_then(|account| self.account(account));
-        if let Some(account) = account.filter(|&account| self.hangs_on_reservations(change, account)) {
-            return self.state.debits.halt(account.id, id, change);
+        if let Some(account) = account.filter(|&account| self.depends_on_reservations(change, account)) {
+            return self.state.reservations.halt(account.id, id, change);
         }
         let refusal = self.change(id, change).err();
-        self.tell_keeper(Note::Changed(id, refusal));
-        let touched = change.account().map_or_else(|| self.state.debits.accounts_with_lines(), |it| vec![it]);
+        self.send_to_admin_partition(AdminMessage::Changed(id, refusal));
+        let touched =
+            change.account().map_or_else(|| self.state.reservations.accounts_with_queues(), |it| vec![it]);
         for account in touched {
-            self.state.debits.resume(account, id);
+            self.state.reservations.resume(account, id);
             if let Some(account) = self.account(account) {
-                self.state.debits.review(account, self.state.post.debit_votes());
+                self.state.reservations.review(account, self.state.channels.debit_votes());
             }
         }
     }
 
     /// A reserved debit may have committed, so the true balance is anywhere from `least` to `most`.
-    fn hangs_on_reservations(&self, change: Change, account: Account) -> bool {
+    fn depends_on_reservations(&self, change: Change, account: Account) -> bool {
         let most = i128::from(account.balance.0);
-        let least = most - self.state.debits.reserved(account.id);
+        let least = most - self.state.reservations.reserved(account.id);
         let straddles = |bound: i128| least < bound && bound <= most;
         match change {
             Change::Close(_) => straddles(0) || straddles(1),
@@ -154,8 +155,8 @@ impl Partition {
         require(status != AccountStatus::Closed, Refusal::AccountClosed)?;
         require(status == AccountStatus::Open, Refusal::AccountBlocked)?;
         let balance = account.balance.credit(amount).ok_or(Refusal::Overflow)?;
-        book(account, Cause::Funding(order), balance, &mut self.state, &mut self.records);
-        self.state.debits.note_credit(id, amount);
+        book(account, PostingSource::Funding(order), balance, &mut self.state, &mut self.records);
+        self.state.reservations.note_credit(id, amount);
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::account_table::{AccountTable, Page, Row, Rows};
+use crate::model::account_table::{AccountTable, Page, Row, Rows};
 use crate::partition::State;
 use crate::{ArchiveBatch, ArchiveDigest, ArchivePosition, Partition, PartitionId};
 
@@ -21,12 +21,12 @@ pub(crate) const VERSION: u8 = 9;
 
 #[derive(Clone, Debug)]
 pub struct Image {
-    head: Box<Head>,
+    header: Box<Header>,
     rows: Rows,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-struct Head {
+struct Header {
     state: State,
     archive_end: ArchivePosition,
     archive_digest: ArchiveDigest,
@@ -35,15 +35,15 @@ struct Head {
 
 impl Image {
     pub fn archive_end(&self) -> ArchivePosition {
-        self.head.archive_end
+        self.header.archive_end
     }
 
     pub fn partition(&self) -> PartitionId {
-        self.head.state.post.id
+        self.header.state.channels.id
     }
 
     pub(crate) fn state(&self) -> &State {
-        &self.head.state
+        &self.header.state
     }
 
     pub(crate) fn into_pages(self) -> impl Iterator<Item = Page> {
@@ -62,7 +62,7 @@ impl Image {
     /// of each page once that is written, so that the partition can change it in place again.
     pub fn write_changes(self, since: ArchivePosition, writer: &mut impl Write) -> io::Result<()> {
         writer.write_all(&[VERSION])?;
-        write_piece(writer, &(since, self.head))?;
+        write_piece(writer, &(since, self.header))?;
         self.rows.into_pages().try_for_each(|page| write_piece(writer, &changes(&page, since)))
     }
 
@@ -73,14 +73,14 @@ impl Image {
         if version != [VERSION] {
             return Err(invalid(format!("the ledger's image has version {}, not {VERSION}", version[0])));
         }
-        let (since, head): (ArchivePosition, Box<Head>) = read_piece(reader)?;
+        let (since, header): (ArchivePosition, Box<Header>) = read_piece(reader)?;
         let (reached, rows) = earlier.map(|it| (it.archive_end(), it.rows)).unwrap_or_default();
-        if !(since..=head.archive_end).contains(&reached) {
+        if !(since..=header.archive_end).contains(&reached) {
             return Err(invalid("the changes do not follow on from the image before them"));
         }
         let mut pages = rows.into_pages();
-        let read_page = |_| change(pages.next().unwrap_or_default(), read_piece(reader)?);
-        Ok(Self { rows: (0..head.pages).map(read_page).collect::<io::Result<Vec<_>>>()?.into(), head })
+        let read_page = |_| apply_changes(pages.next().unwrap_or_default(), read_piece(reader)?);
+        Ok(Self { rows: (0..header.pages).map(read_page).collect::<io::Result<Vec<_>>>()?.into(), header })
     }
 }
 
@@ -93,7 +93,7 @@ fn changes(page: &[Row], since: ArchivePosition) -> Changes {
     changed.map(|(place, &row)| (place - std::mem::replace(&mut next, place + 1), row)).collect()
 }
 
-fn change(mut page: Page, changes: Changes) -> io::Result<Page> {
+fn apply_changes(mut page: Page, changes: Changes) -> io::Result<Page> {
     let (rows, mut next) = (Arc::make_mut(&mut page), 0_usize);
     for (unchanged, row) in changes {
         let place = next.saturating_add(unchanged);
@@ -108,15 +108,15 @@ fn change(mut page: Page, changes: Changes) -> io::Result<Page> {
 }
 
 impl From<Image> for Partition {
-    fn from(Image { head, rows }: Image) -> Self {
-        let Head { state, archive_end, archive_digest, .. } = *head;
+    fn from(Image { header, rows }: Image) -> Self {
+        let Header { state, archive_end, archive_digest, .. } = *header;
         let accounts = AccountTable::from_pages(rows.into_pages().collect());
         Self {
             accounts,
             state,
             records: ArchiveBatch::at(archive_end),
             archive_digest,
-            sample: None,
+            verify_image: None,
             snapshot: None,
         }
     }
@@ -132,8 +132,9 @@ impl Partition {
     pub(crate) fn freeze(&self) -> Image {
         let rows = self.accounts.share();
         let (archive_end, archive_digest) = self.archive_so_far();
-        let head = Head { state: self.state.clone(), archive_end, archive_digest, pages: rows.page_count() };
-        Image { head: Box::new(head), rows }
+        let header =
+            Header { state: self.state.clone(), archive_end, archive_digest, pages: rows.page_count() };
+        Image { header: Box::new(header), rows }
     }
 
     /// Reads exactly what [`Image::write_to`] wrote.

@@ -7,26 +7,26 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use crate::command::Message;
-use crate::join::DebitVote;
+use crate::commit::coordinator::DebitVote;
 use crate::{Channel, Delivery, PartitionId, Placement, Register, Request};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Post {
     pub id: PartitionId,
     pub placement: Placement,
-    pub channels: Vec<Channel>,
+    pub by_partition: Vec<Channel>,
     #[serde(skip)]
     inbox: VecDeque<Message>,
 }
 
 impl Post {
     pub fn new(id: PartitionId, placement: Placement) -> Self {
-        let channels = placement.all().map(|_| Channel::default()).collect();
-        Self { id, placement, channels, inbox: VecDeque::new() }
+        let by_partition = placement.all().map(|_| Channel::default()).collect();
+        Self { id, placement, by_partition, inbox: VecDeque::new() }
     }
 
     pub fn accept(&mut self, delivery: Delivery) {
-        self.inbox.extend(self.channels[delivery.from().index()].accept(delivery));
+        self.inbox.extend(self.by_partition[delivery.from().index()].accept(delivery));
     }
 
     pub fn next_message(&mut self) -> Option<Message> {
@@ -35,13 +35,16 @@ impl Post {
 
     pub fn send(&mut self, message: Message) {
         let to = match message {
-            Message::HomeVote(request, _) | Message::DebitVote(request, _) => {
+            Message::ClaimVote(request, _) | Message::DebitVote(request, _) => {
                 self.placement.of_account(request.transfer.credit)
             }
-            Message::EndClaim(id, _) => self.placement.of_id(id),
-            Message::EndDebit { transfer, .. } => self.placement.of_account(transfer.debit),
-            Message::Office(_) => Register::KEEPER,
-            Message::Mark(..) | Message::Echo(_) | Message::Inspect(..) | Message::Blank => {
+            Message::FinishClaim(id, _) => self.placement.of_id(id),
+            Message::FinishDebit { transfer, .. } => self.placement.of_account(transfer.debit),
+            Message::Admin(_) => Register::KEEPER,
+            Message::BarrierRequest(..)
+            | Message::BarrierAck(_)
+            | Message::VerifyMarker(..)
+            | Message::Blank => {
                 unreachable!("a mark is addressed")
             }
         };
@@ -52,7 +55,7 @@ impl Post {
         if to == self.id {
             self.inbox.push_back(message);
         } else {
-            self.channels[to.index()].post(message);
+            self.by_partition[to.index()].enqueue(message);
         }
     }
 

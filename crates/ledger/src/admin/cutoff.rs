@@ -62,28 +62,28 @@ pub(crate) struct Positions {
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Sums {
-    pub epoch: Epoch,
+    pub cutoff_number: Epoch,
     pub members: Map<MemberId, Position>,
     pub issuer: i128,
 }
 
 impl Positions {
     pub fn new(placement: Placement) -> Self {
-        let now = Sums { epoch: Epoch(1), members: Map::default(), issuer: 0 };
-        Self { heard: placement.all().map(|_| now.epoch).collect(), now, closing: VecDeque::new() }
+        let now = Sums { cutoff_number: Epoch(1), members: Map::default(), issuer: 0 };
+        Self { heard: placement.all().map(|_| now.cutoff_number).collect(), now, closing: VecDeque::new() }
     }
 
-    pub fn epoch(&self) -> Epoch {
-        self.now.epoch
+    pub fn open_cutoff(&self) -> Epoch {
+        self.now.cutoff_number
     }
 
-    pub fn epoch_of(&self, sender: PartitionId) -> Epoch {
+    pub fn cutoff_of(&self, sender: PartitionId) -> Epoch {
         self.heard[sender.index()]
     }
 
     /// The latest epoch that will get no more postings here, or 0.
-    pub fn closed_epoch(&self) -> Epoch {
-        Epoch(self.closing.front().unwrap_or(&self.now).epoch.0 - 1)
+    pub fn closed_cutoff(&self) -> Epoch {
+        Epoch(self.closing.front().unwrap_or(&self.now).cutoff_number.0 - 1)
     }
 
     pub fn issuer(&self) -> i128 {
@@ -94,15 +94,17 @@ impl Positions {
         self.now.members.iter().map(|(&member, &position)| (member, position))
     }
 
-    pub fn post(&mut self, member: MemberId, change: i64, epoch: Epoch) {
-        for sums in self.closing.iter_mut().filter(|sums| sums.epoch >= epoch).chain([&mut self.now]) {
+    pub fn post(&mut self, member: MemberId, change: i64, cutoff_number: Epoch) {
+        for sums in
+            self.closing.iter_mut().filter(|sums| sums.cutoff_number >= cutoff_number).chain([&mut self.now])
+        {
             sums.members.entry(member).or_default().balance += i128::from(change);
         }
     }
 
     /// Moves money from the issuer to a member.
     pub fn issue(&mut self, member: MemberId, change: i64) {
-        self.post(member, change, self.now.epoch);
+        self.post(member, change, self.now.cutoff_number);
         self.now.issuer -= i128::from(change);
     }
 
@@ -112,15 +114,15 @@ impl Positions {
     }
 
     /// The caller tells every partition of the new epoch, this one included.
-    pub fn begin_next_epoch(&mut self) -> Epoch {
+    pub fn begin_next_cutoff(&mut self) -> Epoch {
         self.closing.push_back(self.now.clone());
-        self.now.epoch.0 += 1;
-        self.now.epoch
+        self.now.cutoff_number.0 += 1;
+        self.now.cutoff_number
     }
 
     /// Returns the final sums of an epoch, if `sender` was the last to leave it.
-    pub fn hear(&mut self, sender: PartitionId, epoch: Epoch) -> Option<Sums> {
-        self.heard[sender.index()] = epoch;
-        self.closing.pop_front_if(|sums| self.heard.iter().all(|&heard| heard > sums.epoch))
+    pub fn hear(&mut self, sender: PartitionId, cutoff_number: Epoch) -> Option<Sums> {
+        self.heard[sender.index()] = cutoff_number;
+        self.closing.pop_front_if(|sums| self.heard.iter().all(|&heard| heard > sums.cutoff_number))
     }
 }

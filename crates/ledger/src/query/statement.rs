@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::account_table::Row;
+use crate::model::account_table::Row;
 use crate::{AccountId, ArchivePosition, Balance, Epoch, MemberId, Movement, Partition, Posting, Record};
 
 /// The most records that one page visits, which bounds how long it keeps a disk.

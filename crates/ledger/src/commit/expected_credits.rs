@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::{AccountId, Map};
 
 /// One more ageing may be on its way through the log, ahead of a credit that is foreseen now.
-const AGE_TO_FORESEE_MAX: u8 = 1;
-const AGE_MAX: u8 = AGE_TO_FORESEE_MAX + 1;
+const EARLY_ACK_AGE_MAX: u8 = 1;
+const AGE_MAX: u8 = EARLY_ACK_AGE_MAX + 1;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Expected {
@@ -39,8 +39,8 @@ impl Expected {
         self.ageings
     }
 
-    pub(crate) fn allows_foresight(&self, account: AccountId) -> bool {
-        self.ages.get(&account).is_some_and(|&age| age <= AGE_TO_FORESEE_MAX)
+    pub(crate) fn allows_early_ack(&self, account: AccountId) -> bool {
+        self.ages.get(&account).is_some_and(|&age| age <= EARLY_ACK_AGE_MAX)
     }
 
     pub(crate) fn add(&mut self, account: AccountId) {

@@ -21,13 +21,13 @@ const CROWDED: i64 = ROOMY + ROOMY / 2;
 pub(crate) struct Fence {
     closed: u64,
     /// Zero while no fence is open.
-    echoes_missing: usize,
-    waiting: Vec<Fenced>,
+    acks_missing: usize,
+    waiting: Vec<BarrierAction>,
 }
 
 /// What takes effect only as a fence closes.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-pub(crate) enum Fenced {
+pub(crate) enum BarrierAction {
     /// It could leave no room for a foreseen credit.
     Credit(Request),
     Change(OrderId, Change),
@@ -44,33 +44,34 @@ impl Fence {
     }
 
     pub fn holds_a_credit(&self) -> bool {
-        self.waiting.iter().any(|action| matches!(action, Fenced::Credit(_)))
+        self.waiting.iter().any(|action| matches!(action, BarrierAction::Credit(_)))
     }
 
     pub fn forget_credits(&mut self) {
-        self.waiting.retain(|action| !matches!(action, Fenced::Credit(_)));
+        self.waiting.retain(|action| !matches!(action, BarrierAction::Credit(_)));
     }
 
     /// Returns the number of the mark to send to all partitions, unless one is out already. That one will
     /// do, since nobody foresees beyond its echoes until it has closed.
-    pub fn open(&mut self, partitions: usize, action: Option<Fenced>) -> Option<u64> {
+    pub fn open(&mut self, partitions: usize, action: Option<BarrierAction>) -> Option<u64> {
         self.waiting.extend(action);
-        (self.echoes_missing == 0).then(|| {
-            self.echoes_missing = partitions;
+        (self.acks_missing == 0).then(|| {
+            self.acks_missing = partitions;
             self.closed + 1
         })
     }
 
     /// Returns what has waited, if this was the last echo.
-    pub fn echo(&mut self) -> Vec<Fenced> {
-        self.echoes_missing -= 1;
-        if self.echoes_missing > 0 {
+    pub fn count_ack(&mut self) -> Vec<BarrierAction> {
+        self.acks_missing -= 1;
+        if self.acks_missing > 0 {
             return Vec::new();
         }
         self.closed += 1;
         // A foreseen credit can be among them after a change of leaders, and must find its room.
-        self.waiting
-            .sort_by_key(|action| !matches!(action, Fenced::Credit(it) if is_small(it.transfer.amount)));
+        self.waiting.sort_by_key(
+            |action| !matches!(action, BarrierAction::Credit(it) if is_small(it.transfer.amount)),
+        );
         mem::take(&mut self.waiting)
     }
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::Message;
 use crate::partition::State;
-use crate::{ArchiveDigest, ArchivePosition, Delivery, Partition, PartitionId, Placement, image};
+use crate::{ArchiveDigest, ArchivePosition, Delivery, Partition, PartitionId, Placement, checkpoint};
 
 /// Drawn at random by whoever asks for a cut. A snapshot that bears it was taken after the asking.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -25,7 +25,7 @@ pub struct CutTag(pub u64);
 
 /// The latest cut that a partition has had its part in.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct Cut {
+pub(crate) struct LatestCut {
     number: u64,
     /// Only the keeper knows it.
     tag: CutTag,
@@ -41,11 +41,11 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn partition(&self) -> PartitionId {
-        self.state.post.id
+        self.state.channels.id
     }
 
     pub fn placement(&self) -> Placement {
-        self.state.post.placement
+        self.state.channels.placement
     }
 
     /// Snapshots belong together if they have the same.
@@ -70,19 +70,21 @@ impl Snapshot {
     /// can be acknowledged on its votes alone, so a backup takes cuts until one covers its first.
     pub fn covers(cut: &[Self], earlier: &[Self]) -> bool {
         let has_all = |receiver: &Self| {
-            let sent = earlier.iter().map(|it| it.state.post.channels[receiver.partition().index()].posted());
-            sent.zip(&receiver.state.post.channels).all(|(sent, channel)| sent <= channel.received())
+            let sent = earlier
+                .iter()
+                .map(|it| it.state.channels.by_partition[receiver.partition().index()].posted());
+            sent.zip(&receiver.state.channels.by_partition).all(|(sent, channel)| sent <= channel.received())
         };
-        cut.iter().all(|snapshot| has_all(snapshot) && !snapshot.state.fence.holds_a_credit())
+        cut.iter().all(|snapshot| has_all(snapshot) && !snapshot.state.barrier.holds_a_credit())
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(image::VERSION, self)).expect("a vector takes any snapshot")
+        postcard::to_stdvec(&(checkpoint::VERSION, self)).expect("a vector takes any snapshot")
     }
 
     pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
         match bytes {
-            [image::VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(io::Error::other),
+            [checkpoint::VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(io::Error::other),
             _ => Err(io::Error::other("the snapshot is of another version of this program")),
         }
     }
@@ -103,8 +105,8 @@ impl Partition {
         if tag != self.state.cut.tag {
             self.state.cut.tag = tag;
             self.join_cut(self.state.cut.number + 1);
-            let post = &mut self.state.post;
-            post.placement.all().for_each(|to| post.send_to(to, Message::Blank));
+            let channels = &mut self.state.channels;
+            channels.placement.all().for_each(|to| channels.send_to(to, Message::Blank));
         }
     }
 
@@ -114,10 +116,10 @@ impl Partition {
         }
         self.state.cut.number = number;
         // The recent rulings are nearly all of the state, and the archive has them.
-        let forgetful = self.state.home.without_rulings(self.archive_end());
-        let home = std::mem::replace(&mut self.state.home, forgetful);
+        let without_window = self.state.id_claims.without_decisions(self.archive_end());
+        let id_claims = std::mem::replace(&mut self.state.id_claims, without_window);
         let state = self.state.clone();
-        self.state.home = home;
+        self.state.id_claims = id_claims;
         let (archive_end, archive_digest) = self.archive_so_far();
         self.snapshot = Some(Arc::new(Snapshot { state, archive_end, archive_digest }));
     }

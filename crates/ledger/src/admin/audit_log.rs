@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Any more are ignored, and come again.
-const UNDER_WAY_MAX: usize = 256;
+const IN_PROGRESS_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Register {
@@ -21,11 +21,11 @@ pub struct Register {
     /// Each finished order's place in `entries`, and the call that brought it about.
     finished: RedBlackTreeMapSync<OrderId, (usize, Origin)>,
     cutoffs: VectorSync<Cutoff>,
-    under_way: Map<OrderId, UnderWay>,
+    in_progress: Map<OrderId, InProgress>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-struct UnderWay {
+struct InProgress {
     order: Order,
     first_call: Origin,
     latest_call: Origin,
@@ -60,35 +60,41 @@ impl Register {
         (usize::try_from(number).unwrap_or(usize::MAX)..self.entries.len()).map(|place| self.entries[place])
     }
 
-    pub(crate) fn orders_under_way(&self) -> usize {
-        self.under_way.len()
+    pub(crate) fn ops_in_progress(&self) -> usize {
+        self.in_progress.len()
     }
 
     /// A new order needs so many `reports`. If it is for a cut-off, it ends `epoch`.
-    pub(crate) fn take(&mut self, call: Origin, order: Order, reports: usize, epoch: Epoch) -> Intake {
+    pub(crate) fn take(
+        &mut self,
+        call: Origin,
+        order: Order,
+        reports: usize,
+        cutoff_number: Epoch,
+    ) -> Intake {
         if self.finished.contains_key(&order.id) {
             return Intake::Finished;
         }
-        if let Some(known) = self.under_way.get_mut(&order.id) {
+        if let Some(known) = self.in_progress.get_mut(&order.id) {
             known.latest_call = call;
             return Intake::Waits;
         }
-        if self.under_way.len() >= UNDER_WAY_MAX {
+        if self.in_progress.len() >= IN_PROGRESS_MAX {
             return Intake::Waits;
         }
         let cutoff = (order.action == Action::CutOff).then(|| Cutoff {
-            number: epoch,
+            number: cutoff_number,
             asked_at_unix_ms: order.signature.at_unix_ms,
             ..Cutoff::default()
         });
-        let under_way =
-            UnderWay { order, first_call: call, latest_call: call, reports_left: reports, cutoff };
-        self.under_way.insert(order.id, under_way);
+        let in_progress =
+            InProgress { order, first_call: call, latest_call: call, reports_left: reports, cutoff };
+        self.in_progress.insert(order.id, in_progress);
         Intake::New
     }
 
-    pub(crate) fn add_position(&mut self, epoch: Epoch, member: MemberId, share: Position) {
-        let (_, cutoff) = self.cutoff_under_way(epoch);
+    pub(crate) fn add_position(&mut self, cutoff_number: Epoch, member: MemberId, share: Position) {
+        let (_, cutoff) = self.cutoff_in_progress(cutoff_number);
         cutoff.total += share.balance;
         let position = cutoff.positions.entry(member).or_default();
         position.balance += share.balance;
@@ -96,25 +102,25 @@ impl Register {
     }
 
     /// Returns the ID of the cut-off's order.
-    pub(crate) fn add_issuer(&mut self, epoch: Epoch, share: i128) -> OrderId {
-        let (id, cutoff) = self.cutoff_under_way(epoch);
+    pub(crate) fn add_issuer(&mut self, cutoff_number: Epoch, share: i128) -> OrderId {
+        let (id, cutoff) = self.cutoff_in_progress(cutoff_number);
         cutoff.total += share;
         *cutoff.issuer.get_or_insert(0) += share;
         id
     }
 
-    fn cutoff_under_way(&mut self, epoch: Epoch) -> (OrderId, &mut Cutoff) {
-        let mut cutoffs = self.under_way.iter_mut().filter_map(|(&id, it)| Some((id, it.cutoff.as_mut()?)));
-        cutoffs.find(|(_, cutoff)| cutoff.number == epoch).expect("only an order ends an epoch")
+    fn cutoff_in_progress(&mut self, cutoff_number: Epoch) -> (OrderId, &mut Cutoff) {
+        let mut cutoffs = self.in_progress.iter_mut().filter_map(|(&id, it)| Some((id, it.cutoff.as_mut()?)));
+        cutoffs.find(|(_, cutoff)| cutoff.number == cutoff_number).expect("only an order ends an epoch")
     }
 
     /// Counts one partition's report. After the last, returns the call that waits for the outcome.
     pub(crate) fn report(&mut self, id: OrderId, refusal: Option<Refusal>) -> Option<Origin> {
-        self.under_way[&id].reports_left -= 1;
-        if self.under_way[&id].reports_left > 0 {
+        self.in_progress[&id].reports_left -= 1;
+        if self.in_progress[&id].reports_left > 0 {
             return None;
         }
-        let UnderWay { order, first_call, latest_call, cutoff, .. } = self.under_way.swap_remove(&id)?;
+        let InProgress { order, first_call, latest_call, cutoff, .. } = self.in_progress.swap_remove(&id)?;
         let deed = match order.action {
             Action::Change(change) => Deed::Changed { id, change, refusal },
             Action::CutOff => {

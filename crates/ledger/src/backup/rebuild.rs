@@ -5,9 +5,9 @@
 //! Operators' orders are carried through, since some partitions may have obeyed them already.
 //! Invariant: every decision in the result is one that the ledger had made, and nothing is in flight.
 
-use crate::account_table::{AccountTable, Row};
 use crate::command::Message;
-use crate::join::Join;
+use crate::commit::coordinator::Coordinator;
+use crate::model::account_table::{AccountTable, Row};
 use crate::partition::State;
 use crate::{
     AccountId, ArchiveBatch, ArchiveDigest, ArchivePosition, Channel, Command, DamagedRecord, Partition,
@@ -47,7 +47,7 @@ impl Revival {
         let mut rest = records;
         while !rest.is_empty() {
             let (record, len) = Record::decode(rest, self.read)?;
-            self.fold(record)?;
+            self.apply_record(record)?;
             self.read.0 += len as u64;
             rest = &rest[len..];
         }
@@ -55,7 +55,7 @@ impl Revival {
         Ok(())
     }
 
-    fn fold(&mut self, record: Record) -> Result<(), BadCut> {
+    fn apply_record(&mut self, record: Record) -> Result<(), BadCut> {
         let (accounts, at) = (&mut self.accounts, self.read);
         match record {
             Record::Opened(opening) if accounts.get(opening.account).is_some() => {
@@ -86,7 +86,7 @@ impl Revival {
             state: snapshot.state,
             records: ArchiveBatch::at(read),
             archive_digest: digest,
-            sample: None,
+            verify_image: None,
             snapshot: None,
         })
     }
@@ -110,18 +110,18 @@ impl Partition {
 
     /// Parked debits too, or they would vote as the others end.
     fn forget_votes(&mut self) {
-        let State { post, join, debits, fence, .. } = &mut self.state;
-        post.channels.iter_mut().for_each(Channel::blank_out_votes);
-        *join = Join::default();
-        debits.forget_parked();
-        fence.forget_credits();
+        let State { channels, coordinator, reservations, barrier, .. } = &mut self.state;
+        channels.by_partition.iter_mut().for_each(Channel::blank_out_votes);
+        *coordinator = Coordinator::default();
+        reservations.forget_parked();
+        barrier.forget_credits();
     }
 
     /// Once every ending has come, whatever still holds an ID or funds had not committed.
     fn release_the_rest(&mut self) {
-        self.state.home.forget_claims();
-        for transfer in self.state.debits.reservations() {
-            self.state.post.send(Message::EndDebit { transfer, settled: false });
+        self.state.id_claims.forget_claims();
+        for transfer in self.state.reservations.reserved_transfers() {
+            self.state.channels.send(Message::FinishDebit { transfer, settled: false });
         }
     }
 }
@@ -135,5 +135,5 @@ fn deliver(all: &mut [Partition]) -> bool {
         all[to.index()].apply(Command::Deliver(delivery), &mut Vec::new());
     }
     let is_empty = |channel: &Channel| channel.acknowledged() == channel.posted();
-    !all.iter().flat_map(|partition| &partition.state.post.channels).all(is_empty)
+    !all.iter().flat_map(|partition| &partition.state.channels.by_partition).all(is_empty)
 }

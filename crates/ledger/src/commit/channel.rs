@@ -53,14 +53,14 @@ impl Channel {
         Delivery { from, first: numbers.start, messages, received: self.received, cut }
     }
 
-    pub(crate) fn post(&mut self, message: Message) {
+    pub(crate) fn enqueue(&mut self, message: Message) {
         self.outbox.push_back(message);
     }
 
     /// For a `revival`. The other messages keep their numbers.
     pub(crate) fn blank_out_votes(&mut self) {
         let votes =
-            self.outbox.iter_mut().filter(|it| matches!(it, Message::HomeVote(..) | Message::DebitVote(..)));
+            self.outbox.iter_mut().filter(|it| matches!(it, Message::ClaimVote(..) | Message::DebitVote(..)));
         votes.for_each(|vote| *vote = Message::Blank);
     }
 
@@ -96,8 +96,8 @@ impl Delivery {
     /// The accounts that applying it will need.
     pub(crate) fn accounts(&self) -> impl Iterator<Item = AccountId> {
         self.messages.iter().filter_map(|message| match message {
-            Message::HomeVote(request, _) | Message::DebitVote(request, _) => Some(request.transfer.credit),
-            Message::EndDebit { transfer, .. } => Some(transfer.debit),
+            Message::ClaimVote(request, _) | Message::DebitVote(request, _) => Some(request.transfer.credit),
+            Message::FinishDebit { transfer, .. } => Some(transfer.debit),
             _ => None,
         })
     }

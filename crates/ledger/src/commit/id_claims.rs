@@ -6,14 +6,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::join::HomeVote;
-use crate::recent::Recent;
+use crate::commit::coordinator::ClaimVote;
+use crate::commit::dedup_window::DedupWindow;
 use crate::{ArchivePosition, Decision, Map, Outcome, Prior, Request, Ruling, Transfer, TransferId};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub(crate) struct Home {
+pub(crate) struct IdClaims {
     claims: Map<TransferId, Request>,
-    recent: Recent,
+    dedup_window: DedupWindow,
 }
 
 /// What a home knows of an ID without asking its archive.
@@ -25,15 +25,15 @@ pub enum IdState {
     NotRecent,
 }
 
-impl Home {
+impl IdClaims {
     /// Remembers at least the last `recall` decisions.
-    pub fn new(recall: usize) -> Self {
-        Self { claims: Map::default(), recent: Recent::new(recall) }
+    pub fn new(window_len: usize) -> Self {
+        Self { claims: Map::default(), dedup_window: DedupWindow::new(window_len) }
     }
 
     /// The same claims, with every decision left to the archive, which reaches `end`.
-    pub fn without_rulings(&self, end: ArchivePosition) -> Self {
-        Self { claims: self.claims.clone(), recent: self.recent.emptied_at(end) }
+    pub fn without_decisions(&self, end: ArchivePosition) -> Self {
+        Self { claims: self.claims.clone(), dedup_window: self.dedup_window.emptied_at(end) }
     }
 
     pub fn forget_claims(&mut self) {
@@ -44,28 +44,30 @@ impl Home {
         self.claims.len()
     }
 
-    pub fn recalls_since(&self) -> ArchivePosition {
-        self.recent.since()
+    pub fn dedup_window_start(&self) -> ArchivePosition {
+        self.dedup_window.since()
     }
 
     pub fn state(&self, id: TransferId) -> IdState {
         if let Some(claim) = self.claims.get(&id) {
             return IdState::Claimed(claim.transfer);
         }
-        self.recent.get(id).map_or(IdState::NotRecent, IdState::Ruled)
+        self.dedup_window.get(id).map_or(IdState::NotRecent, IdState::Ruled)
     }
 
     /// There is no vote for a repeat of the open claim, nor when the archive's word is too old.
-    pub fn claim(&mut self, request: Request, prior: Prior) -> Option<HomeVote> {
+    pub fn claim(&mut self, request: Request, prior: Prior) -> Option<ClaimVote> {
         let id = request.transfer.id;
         match (self.state(id), prior) {
             (IdState::Claimed(holder), _) if holder == request.transfer => None,
-            (IdState::NotRecent, Prior::AbsentBelow(searched)) if searched < self.recent.since() => None,
+            (IdState::NotRecent, Prior::AbsentBelow(searched)) if searched < self.dedup_window.since() => {
+                None
+            }
             (IdState::NotRecent, Prior::AbsentBelow(_)) => {
                 self.claims.insert(id, request);
-                Some(HomeVote::Granted)
+                Some(ClaimVote::Granted)
             }
-            _ => Some(HomeVote::Denied),
+            _ => Some(ClaimVote::Denied),
         }
     }
 
@@ -74,7 +76,7 @@ impl Home {
         let Request { transfer, origin } =
             self.claims.swap_remove(&id).expect("only a granted claim is ended");
         let ruling = Ruling { decision: Decision { transfer, outcome }, origin: Some(origin) };
-        self.recent.push(ruling, position);
+        self.dedup_window.push(ruling, position);
         ruling
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: each is written to the archive and added to its member's position in the same step. So a
 //! cut-off and a feed cannot disagree.
 
-use crate::account_table::Row;
+use crate::model::account_table::Row;
 use crate::partition::State;
 use crate::{
     ArchiveBatch, Balance, Epoch, FeedMark, Opening, OpeningResult, OrderId, Partition, Posting, Record,
@@ -12,7 +12,7 @@ use crate::{
 
 impl Partition {
     pub(crate) fn open(&mut self, opening: Opening) -> OpeningResult {
-        let row = Row::opened(opening, self.records.end(), &self.state.post.placement);
+        let row = Row::opened(opening, self.records.end(), &self.state.channels.placement);
         match self.accounts.get(row.id) {
             Some(known) if (known.member, known.terms) == (row.member, row.terms) => {
                 OpeningResult::AlreadyOpen
@@ -29,7 +29,7 @@ impl Partition {
 }
 
 /// Why a balance changes.
-pub(crate) enum Cause {
+pub(crate) enum PostingSource {
     /// With the epoch in which it committed.
     Transfer(Transfer, Epoch),
     Funding(OrderId),
@@ -38,24 +38,24 @@ pub(crate) enum Cause {
 /// The only place where a balance changes.
 pub(crate) fn book(
     account: &mut Row,
-    cause: Cause,
+    source: PostingSource,
     balance: Balance,
-    State { positions, feeds, shortcuts, .. }: &mut State,
+    State { positions, feeds, skip_links, .. }: &mut State,
     records: &mut ArchiveBatch,
 ) {
     let Row { id, member, last_record: previous, .. } = *account;
     let change = balance.0 - account.balance.0;
-    let (transfer, epoch, counterparty) = match cause {
-        Cause::Transfer(transfer, epoch) => {
+    let (transfer, epoch, counterparty) = match source {
+        PostingSource::Transfer(transfer, epoch) => {
             positions.post(member, change, epoch);
             (transfer.id, epoch, Some(if transfer.debit == id { transfer.credit } else { transfer.debit }))
         }
-        Cause::Funding(id) => {
+        PostingSource::Funding(id) => {
             positions.issue(member, change);
-            (id, positions.epoch(), None)
+            (id, positions.open_cutoff(), None)
         }
     };
-    let late = epoch < positions.epoch();
+    let late = epoch < positions.open_cutoff();
     let posting = Posting {
         transfer,
         account: id,
@@ -66,7 +66,7 @@ pub(crate) fn book(
         late,
         counterparty,
         previous,
-        shortcut: shortcuts.post(id, epoch, previous, records.end()),
+        shortcut: skip_links.for_posting(id, epoch, previous, records.end()),
         mark: FeedMark::default(),
     };
     account.last_record = feeds.write(posting, records);

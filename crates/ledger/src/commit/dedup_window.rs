@@ -17,26 +17,26 @@ use crate::{ArchivePosition, Ruling, TransferId};
 const PAGE_LEN: usize = 256;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub(crate) struct Recent {
+pub(crate) struct DedupWindow {
     newer: Generation,
     older: Generation,
     generation_len: usize,
 }
 
-impl Recent {
+impl DedupWindow {
     /// Remembers at least the last `recall` rulings.
-    pub fn new(recall: usize) -> Self {
-        Self { newer: Generation::default(), older: Generation::default(), generation_len: recall }
+    pub fn new(window_len: usize) -> Self {
+        Self { newer: Generation::default(), older: Generation::default(), generation_len: window_len }
     }
 
     pub fn emptied_at(&self, position: ArchivePosition) -> Self {
-        let empty = Generation::from(Rulings { since: position, pages: Vec::new() });
+        let empty = Generation::from(Decisions { since: position, pages: Vec::new() });
         Self { newer: empty.clone(), older: empty, ..*self }
     }
 
     /// Every decision from this position of the archive on is here.
     pub fn since(&self) -> ArchivePosition {
-        self.older.rulings.since
+        self.older.decisions.since
     }
 
     pub fn get(&self, id: TransferId) -> Option<Ruling> {
@@ -47,7 +47,7 @@ impl Recent {
     pub fn push(&mut self, ruling: Ruling, position: ArchivePosition) {
         if self.newer.index.len() >= self.generation_len {
             mem::swap(&mut self.newer, &mut self.older);
-            self.newer.rulings = Rulings { since: position, pages: Vec::new() };
+            self.newer.decisions = Decisions { since: position, pages: Vec::new() };
             self.newer.index.clear();
         }
         self.newer.push(ruling, self.generation_len);
@@ -55,9 +55,9 @@ impl Recent {
 }
 
 #[derive(Clone, Default, Deserialize, Serialize)]
-#[serde(from = "Rulings", into = "Rulings")]
+#[serde(from = "Decisions", into = "Decisions")]
 struct Generation {
-    rulings: Rulings,
+    decisions: Decisions,
     /// Places among the rulings, found by ID.
     index: HashTable<u32>,
     hasher: RandomState,
@@ -65,12 +65,12 @@ struct Generation {
 
 /// Every decision from a position in the archive up to the next generation's.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-struct Rulings {
+struct Decisions {
     since: ArchivePosition,
     pages: Vec<Arc<Vec<Ruling>>>,
 }
 
-impl Rulings {
+impl Decisions {
     fn at(&self, place: u32) -> &Ruling {
         &self.pages[place as usize / PAGE_LEN][place as usize % PAGE_LEN]
     }
@@ -78,41 +78,41 @@ impl Rulings {
 
 impl Generation {
     fn get(&self, id: TransferId) -> Option<Ruling> {
-        let is_it = |&place: &u32| self.rulings.at(place).decision.transfer.id == id;
-        self.index.find(self.hasher.hash_one(id), is_it).map(|&place| *self.rulings.at(place))
+        let is_it = |&place: &u32| self.decisions.at(place).decision.transfer.id == id;
+        self.index.find(self.hasher.hash_one(id), is_it).map(|&place| *self.decisions.at(place))
     }
 
     fn push(&mut self, ruling: Ruling, final_len: usize) {
-        let Self { rulings, index, hasher } = self;
+        let Self { decisions, index, hasher } = self;
         let place = index.len();
         if place.is_multiple_of(PAGE_LEN) {
-            rulings.pages.push(Arc::new(Vec::with_capacity(PAGE_LEN)));
+            decisions.pages.push(Arc::new(Vec::with_capacity(PAGE_LEN)));
         }
-        Arc::make_mut(&mut rulings.pages[place / PAGE_LEN]).push(ruling);
-        let hash_of = |&place: &u32| hasher.hash_one(rulings.at(place).decision.transfer.id);
+        Arc::make_mut(&mut decisions.pages[place / PAGE_LEN]).push(ruling);
+        let hash_of = |&place: &u32| hasher.hash_one(decisions.at(place).decision.transfer.id);
         index.reserve(final_len.saturating_sub(place), hash_of);
         index.insert_unique(hash_of(&(place as u32)), place as u32, hash_of);
     }
 }
 
-impl From<Rulings> for Generation {
-    fn from(Rulings { since, pages }: Rulings) -> Self {
-        let mut generation = Self { rulings: Rulings { since, pages: Vec::new() }, ..Self::default() };
+impl From<Decisions> for Generation {
+    fn from(Decisions { since, pages }: Decisions) -> Self {
+        let mut generation = Self { decisions: Decisions { since, pages: Vec::new() }, ..Self::default() };
         let len = pages.iter().map(|page| page.len()).sum();
         pages.iter().flat_map(|page| page.iter()).for_each(|&ruling| generation.push(ruling, len));
         generation
     }
 }
 
-impl From<Generation> for Rulings {
+impl From<Generation> for Decisions {
     fn from(generation: Generation) -> Self {
-        generation.rulings
+        generation.decisions
     }
 }
 
 /// The index differs from run to run, and the simulator's traces must not.
 impl fmt::Debug for Generation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.rulings.fmt(formatter)
+        self.decisions.fmt(formatter)
     }
 }

@@ -16,8 +16,8 @@ use indexmap::IndexSet;
 use indexmap::map::Entry;
 
 use crate::command::Message;
-use crate::debits::Found;
-use crate::join::{DebitVote, HomeVote, Votes};
+use crate::commit::coordinator::{ClaimVote, DebitVote, Votes};
+use crate::commit::reservations::OpenReservations;
 use crate::{
     Account, AccountId, Balance, Decision, Delivery, EndedDebit, Event, Map, Outcome, Partition, Ruling,
     Transfer,
@@ -26,59 +26,59 @@ use crate::{
 #[derive(Debug)]
 pub struct Foresight {
     /// The fence that ends what earlier leaders foresaw.
-    first_fence: u64,
+    first_barrier: u64,
     /// No credit or ending is foreseen until this one has closed.
-    newest_fence: u64,
+    newest_barrier: u64,
     /// For each message in hand, the transfer on which it votes. Also how many messages came before them.
-    in_hand: VecDeque<Option<(Transfer, Side)>>,
+    unapplied: VecDeque<Option<(Transfer, Side)>>,
     applied: u64,
     votes: Map<Transfer, Votes>,
     /// Transfers with both votes, whose credit is not sure yet.
     unsure: Vec<Transfer>,
     /// Events that have been told, and that the log has yet to bring.
-    rulings: Map<Transfer, Outcome>,
-    endings: IndexSet<u64, foldhash::fast::RandomState>,
-    accounts: Map<AccountId, Ahead>,
+    decisions: Map<Transfer, Outcome>,
+    finished_debits: IndexSet<u64, foldhash::fast::RandomState>,
+    accounts: Map<AccountId, PendingChange>,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Side {
-    Home,
+    Claim,
     Debit,
 }
 
 /// What those events will do to one account.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-struct Ahead {
+struct PendingChange {
     change: i128,
-    endings: i64,
+    finished_debits: i64,
 }
 
 impl Foresight {
     /// The partition must have applied all that earlier leaders committed. Log a [`crate::Command::Fence`].
     pub fn new(partition: &Partition) -> Self {
-        let fence = partition.state.fence.closed() + 1;
+        let barrier = partition.state.barrier.closed() + 1;
         Self {
-            first_fence: fence,
-            newest_fence: fence,
-            in_hand: VecDeque::new(),
+            first_barrier: barrier,
+            newest_barrier: barrier,
+            unapplied: VecDeque::new(),
             applied: partition.messages_received(),
             votes: Map::default(),
             unsure: Vec::new(),
-            rulings: Map::default(),
-            endings: IndexSet::default(),
+            decisions: Map::default(),
+            finished_debits: IndexSet::default(),
             accounts: Map::default(),
         }
     }
 
     /// Until then, the expected accounts may lack acknowledged credits, and the list must not be aged.
     pub fn has_caught_up(&self, partition: &Partition) -> bool {
-        partition.state.fence.closed() >= self.first_fence
+        partition.state.barrier.closed() >= self.first_barrier
     }
 
     /// How many messages have been taken. All that is foreseen by now is applied once these are.
     pub fn taken(&self) -> u64 {
-        self.applied + self.in_hand.len() as u64
+        self.applied + self.unapplied.len() as u64
     }
 
     pub fn applied(&self) -> u64 {
@@ -91,29 +91,29 @@ impl Foresight {
         partition.prefetch_accounts(delivery.accounts());
         for &message in delivery.messages() {
             let vote = match message {
-                Message::HomeVote(request, HomeVote::Granted) => {
+                Message::ClaimVote(request, ClaimVote::Granted) => {
                     self.votes.entry(request.transfer).or_default().granted = Some(request.origin);
-                    Some((request.transfer, Side::Home))
+                    Some((request.transfer, Side::Claim))
                 }
                 Message::DebitVote(request, vote) => {
                     self.votes.entry(request.transfer).or_default().debit.get_or_insert(vote);
                     Some((request.transfer, Side::Debit))
                 }
-                Message::EndDebit { transfer, settled } if self.is_before_any_echo(partition) => {
-                    let ended = partition.state.debits.ending(transfer, settled);
-                    self.endings.insert(ended.number);
-                    self.count_ending(&ended, 1);
+                Message::FinishDebit { transfer, settled } if self.is_before_any_barrier_ack(partition) => {
+                    let ended = partition.state.reservations.preview_end(transfer, settled);
+                    self.finished_debits.insert(ended.number);
+                    self.count_finished_debit(&ended, 1);
                     events.push(Event::DebitEnded(ended));
                     None
                 }
-                Message::Echo(fence) => {
-                    self.newest_fence = self.newest_fence.max(fence);
+                Message::BarrierAck(barrier) => {
+                    self.newest_barrier = self.newest_barrier.max(barrier);
                     None
                 }
                 _ => None,
             };
-            self.in_hand.push_back(vote);
-            events.extend(vote.and_then(|(transfer, _)| self.foresee(transfer, partition)));
+            self.unapplied.push_back(vote);
+            events.extend(vote.and_then(|(transfer, _)| self.try_early_ack(transfer, partition)));
         }
     }
 
@@ -122,10 +122,10 @@ impl Foresight {
     pub fn follow(&mut self, partition: &Partition, events: &mut Vec<Event>) {
         let applied = partition.messages_received() - self.applied;
         self.applied += applied;
-        for (transfer, side) in self.in_hand.drain(..applied as usize).flatten() {
+        for (transfer, side) in self.unapplied.drain(..applied as usize).flatten() {
             let Entry::Occupied(mut votes) = self.votes.entry(transfer) else { continue };
             match side {
-                Side::Home => votes.get_mut().granted = None,
+                Side::Claim => votes.get_mut().granted = None,
                 Side::Debit => votes.get_mut().debit = None,
             }
             if *votes.get() == Votes::default() {
@@ -134,29 +134,33 @@ impl Foresight {
         }
         events.retain(|event| !self.forget(event));
         // A vote of this partition's own is never in hand, and its partner may be.
-        let lone =
+        let unmatched =
             events.iter().filter_map(|event| if let &Event::Lone(it) = event { Some(it) } else { None });
-        self.unsure.extend(lone);
+        self.unsure.extend(unmatched);
         for transfer in mem::take(&mut self.unsure) {
-            events.extend(self.foresee(transfer, partition));
+            events.extend(self.try_early_ack(transfer, partition));
         }
     }
 
     /// The account and its open reservations, as they are after all the events that have been told.
-    pub(crate) fn view(&self, partition: &Partition, id: AccountId) -> (Option<Account>, Found) {
-        let Ahead { change, endings } = self.accounts.get(&id).copied().unwrap_or_default();
+    pub(crate) fn view(&self, partition: &Partition, id: AccountId) -> (Option<Account>, OpenReservations) {
+        let PendingChange { change, finished_debits } = self.accounts.get(&id).copied().unwrap_or_default();
         let ahead = |account: Account| {
             let balance = (i128::from(account.balance.0) + change).try_into().expect("it is sure to fit");
             Account { balance: Balance(balance), ..account }
         };
-        let found = partition.state.debits.found(id);
-        (partition.account(id).map(ahead), Found { left: found.left - endings as u32, ..found })
+        let open = partition.state.reservations.open_on(id);
+        (
+            partition.account(id).map(ahead),
+            OpenReservations { left: open.left - finished_debits as u32, ..open },
+        )
     }
 
-    fn foresee(&mut self, transfer: Transfer, partition: &Partition) -> Option<Event> {
-        let (in_hand, lone) = (self.votes.get(&transfer)?, partition.state.join.votes(transfer));
-        let origin = lone.granted.or(in_hand.granted)?;
-        let outcome = match lone.debit.or(in_hand.debit)? {
+    fn try_early_ack(&mut self, transfer: Transfer, partition: &Partition) -> Option<Event> {
+        let (unapplied, unmatched) =
+            (self.votes.get(&transfer)?, partition.state.coordinator.votes(transfer));
+        let origin = unmatched.granted.or(unapplied.granted)?;
+        let outcome = match unmatched.debit.or(unapplied.debit)? {
             DebitVote::Declined(reason) => Outcome::Declined(reason),
             DebitVote::Reserved if self.is_sure_of_credit(transfer, partition) => Outcome::Settled,
             DebitVote::Reserved => {
@@ -164,7 +168,7 @@ impl Foresight {
                 return None;
             }
         };
-        if self.rulings.insert(transfer, outcome).is_some() {
+        if self.decisions.insert(transfer, outcome).is_some() {
             return None;
         }
         let decision = Decision { transfer, outcome };
@@ -174,13 +178,13 @@ impl Foresight {
 
     /// What comes behind an echo may be missing when that fence closes, and a new leader then serves. It may
     /// even be of a successor's reservation, if this leader is deposed and does not know.
-    fn is_before_any_echo(&self, partition: &Partition) -> bool {
-        partition.state.fence.closed() >= self.newest_fence
+    fn is_before_any_barrier_ack(&self, partition: &Partition) -> bool {
+        partition.state.barrier.closed() >= self.newest_barrier
     }
 
     fn is_sure_of_credit(&self, transfer: Transfer, partition: &Partition) -> bool {
-        self.is_before_any_echo(partition)
-            && partition.expected().allows_foresight(transfer.credit)
+        self.is_before_any_barrier_ack(partition)
+            && partition.expected().allows_early_ack(transfer.credit)
             && partition.is_sure_to_credit(transfer)
     }
 
@@ -188,12 +192,12 @@ impl Foresight {
     fn forget(&mut self, event: &Event) -> bool {
         match event {
             Event::Ruled { ruling: Ruling { decision, .. }, tell: Some(_) } => {
-                let Some(foreseen) = self.rulings.swap_remove(&decision.transfer) else { return false };
-                assert_eq!(foreseen, decision.outcome, "a ruling foreseen is the ruling made");
+                let Some(acknowledged) = self.decisions.swap_remove(&decision.transfer) else { return false };
+                assert_eq!(acknowledged, decision.outcome, "a ruling foreseen is the ruling made");
                 self.count_credit(*decision, -1);
             }
-            Event::DebitEnded(ended) if self.endings.swap_remove(&ended.number) => {
-                self.count_ending(ended, -1);
+            Event::DebitEnded(ended) if self.finished_debits.swap_remove(&ended.number) => {
+                self.count_finished_debit(ended, -1);
             }
             _ => return false,
         }
@@ -206,14 +210,17 @@ impl Foresight {
         }
     }
 
-    fn count_ending(&mut self, ended: &EndedDebit, times: i64) {
+    fn count_finished_debit(&mut self, ended: &EndedDebit, times: i64) {
         self.count(ended.account, -ended.posted.map_or(0, |amount| amount.wide()) * i128::from(times), times);
     }
 
-    fn count(&mut self, account: AccountId, change: i128, endings: i64) {
+    fn count(&mut self, account: AccountId, change: i128, finished_debits: i64) {
         let ahead = self.accounts.entry(account).or_default();
-        *ahead = Ahead { change: ahead.change + change, endings: ahead.endings + endings };
-        if *ahead == Ahead::default() {
+        *ahead = PendingChange {
+            change: ahead.change + change,
+            finished_debits: ahead.finished_debits + finished_debits,
+        };
+        if *ahead == PendingChange::default() {
             self.accounts.swap_remove(&account);
         }
     }

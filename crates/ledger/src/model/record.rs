@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::feed::FAN_OUT;
+use crate::query::feed::FAN_OUT;
 use crate::{
     AccountId, AccountStatus, Balance, Decision, Epoch, FeedMark, MemberId, Opening, OverdraftLimit,
     TransferId,

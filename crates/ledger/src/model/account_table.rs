@@ -64,7 +64,7 @@ impl Row {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Rows {
     pages: Vec<Page>,
-    aside: Vec<(usize, Row)>,
+    overlay: Vec<(usize, Row)>,
 }
 
 impl Rows {
@@ -77,10 +77,10 @@ impl Rows {
     }
 
     pub fn into_pages(self) -> impl Iterator<Item = Page> {
-        let Self { pages, mut aside } = self;
-        aside.sort_unstable_by_key(|&(number, _)| Reverse(number));
+        let Self { pages, mut overlay } = self;
+        overlay.sort_unstable_by_key(|&(number, _)| Reverse(number));
         pages.into_iter().enumerate().map(move |(place, mut page)| {
-            while let Some((number, row)) = aside.pop_if(|(number, _)| *number / PAGE_ROWS == place) {
+            while let Some((number, row)) = overlay.pop_if(|(number, _)| *number / PAGE_ROWS == place) {
                 Arc::make_mut(&mut page)[number % PAGE_ROWS] = row;
             }
             page
@@ -90,14 +90,14 @@ impl Rows {
 
 impl From<Vec<Page>> for Rows {
     fn from(pages: Vec<Page>) -> Self {
-        Self { pages, aside: Vec::new() }
+        Self { pages, overlay: Vec::new() }
     }
 }
 
 pub(crate) struct AccountTable {
     pages: Vec<Page>,
     /// By row number, the rows that changed while their page was shared. They outrank the page's.
-    aside: Map<usize, Row>,
+    overlay: Map<usize, Row>,
     /// Row numbers, found by account.
     shards: Vec<HashTable<u32>>,
     hasher: RandomState,
@@ -107,7 +107,7 @@ impl AccountTable {
     pub fn from_pages(pages: Vec<Page>) -> Self {
         let capacity = pages.len() * PAGE_ROWS / SHARDS;
         let shards = (0..SHARDS).map(|_| HashTable::with_capacity(capacity)).collect();
-        let mut table = Self { pages, aside: Map::default(), shards, hasher: RandomState::default() };
+        let mut table = Self { pages, overlay: Map::default(), shards, hasher: RandomState::default() };
         (0..table.len()).for_each(|number| table.index(number));
         table
     }
@@ -116,7 +116,7 @@ impl AccountTable {
     pub fn share(&self) -> Rows {
         Rows {
             pages: self.pages.clone(),
-            aside: self.aside.iter().map(|(&number, &row)| (number, row)).collect(),
+            overlay: self.overlay.iter().map(|(&number, &row)| (number, row)).collect(),
         }
     }
 
@@ -125,7 +125,7 @@ impl AccountTable {
     }
 
     pub fn get(&self, id: AccountId) -> Option<&Row> {
-        self.find(id).map(|number| self.aside.get(&number).unwrap_or_else(|| row(&self.pages, number)))
+        self.find(id).map(|number| self.overlay.get(&number).unwrap_or_else(|| row(&self.pages, number)))
     }
 
     /// For a change that writes no posting.
@@ -138,20 +138,20 @@ impl AccountTable {
     /// For a change that moves `last_record`.
     pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Row> {
         let number = self.find(id)?;
-        self.put_one_back();
+        self.merge_one_overlay_row();
         let stored = *row(&self.pages, number);
         Some(match Arc::get_mut(&mut self.pages[number / PAGE_ROWS]) {
-            Some(page) if !self.aside.contains_key(&number) => &mut page[number % PAGE_ROWS],
-            _ => self.aside.entry(number).or_insert(stored),
+            Some(page) if !self.overlay.contains_key(&number) => &mut page[number % PAGE_ROWS],
+            _ => self.overlay.entry(number).or_insert(stored),
         })
     }
 
-    fn put_one_back(&mut self) {
-        if let Some((&number, &row)) = self.aside.last()
+    fn merge_one_overlay_row(&mut self) {
+        if let Some((&number, &row)) = self.overlay.last()
             && let Some(page) = Arc::get_mut(&mut self.pages[number / PAGE_ROWS])
         {
             page[number % PAGE_ROWS] = row;
-            self.aside.pop();
+            self.overlay.pop();
         }
     }
 

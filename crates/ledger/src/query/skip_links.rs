@@ -17,7 +17,7 @@ const STRETCH_LEN: u64 = 2 << 20;
 const SPACING: u8 = 16;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct Shortcuts {
+pub(crate) struct SkipLinks {
     newer: Stretch,
     older: Stretch,
 }
@@ -30,18 +30,18 @@ struct Stretch {
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 struct Run {
-    epoch: Epoch,
+    cutoff_number: Epoch,
     /// The account's last record before it.
     after: ArchivePosition,
-    until_next_shortcut: u8,
+    until_next_link: u8,
 }
 
-impl Shortcuts {
+impl SkipLinks {
     /// Hears of a posting that is about to be written `here`, and returns its [`crate::Posting::shortcut`].
-    pub fn post(
+    pub fn for_posting(
         &mut self,
         account: AccountId,
-        epoch: Epoch,
+        cutoff_number: Epoch,
         previous: ArchivePosition,
         here: ArchivePosition,
     ) -> u64 {
@@ -54,16 +54,16 @@ impl Shortcuts {
         if previous < older.since {
             return 0;
         }
-        let fresh = Run { epoch, after: previous, until_next_shortcut: SPACING };
+        let fresh = Run { cutoff_number, after: previous, until_next_link: SPACING };
         let run = newer.runs.entry(account).or_insert_with(|| *older.runs.get(&account).unwrap_or(&fresh));
-        if run.epoch != epoch {
+        if run.cutoff_number != cutoff_number {
             *run = fresh;
         }
-        run.until_next_shortcut -= 1;
-        if run.until_next_shortcut > 0 {
+        run.until_next_link -= 1;
+        if run.until_next_link > 0 {
             return 0;
         }
-        run.until_next_shortcut = SPACING;
+        run.until_next_link = SPACING;
         previous.0 - run.after.0
     }
 }

@@ -6,6 +6,10 @@
 //! no trace that a member could see.
 //! Invariant: a partition yields its sample on hearing the last mark, which is one point in its log.
 
+pub(crate) mod evidence;
+pub(crate) mod proof;
+pub(crate) mod sketch;
+
 use serde::{Deserialize, Serialize};
 
 use crate::command::Message;
@@ -23,13 +27,13 @@ pub(crate) struct Round {
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct Inspection {
+pub(crate) struct VerifyState {
     round: Round,
     sent_at: ArchivePosition,
     heard_at: Vec<Option<ArchivePosition>>,
 }
 
-impl Inspection {
+impl VerifyState {
     pub fn round_number(&self) -> u64 {
         self.round.number
     }
@@ -37,10 +41,10 @@ impl Inspection {
 
 /// Which of a partition's records are about transfers that had committed by the instant.
 #[derive(Clone, Debug)]
-pub(crate) struct Cut {
+pub(crate) struct VerifyCut {
     pub credits_below: ArchivePosition,
     /// For debits and decisions, by the partition of their credit.
-    pub endings_below: Vec<ArchivePosition>,
+    pub finishes_below: Vec<ArchivePosition>,
 }
 
 /// A partition as an inspection found it. See [`crate::Proof`].
@@ -48,45 +52,48 @@ pub(crate) struct Cut {
 pub struct Sample {
     pub inspection: InspectionId,
     pub image: Image,
-    pub(crate) cut: Cut,
+    pub(crate) cut: VerifyCut,
 }
 
 impl Partition {
     /// The last one that has begun here.
     pub fn inspection(&self) -> InspectionId {
-        self.state.inspection.round.id
+        self.state.verify.round.id
     }
 
     /// The sample that was made since the last call, if any. Its records may not have been taken yet.
     pub fn take_sample(&mut self) -> Option<Box<Sample>> {
-        self.sample.take()
+        self.verify_image.take()
     }
 
-    pub(crate) fn begin_inspection(&mut self, id: InspectionId) {
+    pub(crate) fn begin_verify(&mut self, id: InspectionId) {
         if id != self.inspection() {
-            self.enter_round(Round { number: self.state.inspection.round.number + 1, id });
+            self.enter_round(Round { number: self.state.verify.round.number + 1, id });
         }
     }
 
-    pub(crate) fn hear_of_inspection(&mut self, sender: PartitionId, round: Round) {
-        if round.number > self.state.inspection.round.number {
+    pub(crate) fn receive_verify_marker(&mut self, sender: PartitionId, round: Round) {
+        if round.number > self.state.verify.round.number {
             self.enter_round(round);
         }
-        let (here, inspection) = (self.archive_end(), &mut self.state.inspection);
-        if round != inspection.round {
+        let (here, verify) = (self.archive_end(), &mut self.state.verify);
+        if round != verify.round {
             return;
         }
-        inspection.heard_at[sender.index()] = Some(here);
-        if let Some(endings_below) = inspection.heard_at.iter().copied().collect() {
-            let cut = Cut { credits_below: inspection.sent_at, endings_below };
-            self.sample = Some(Box::new(Sample { inspection: round.id, image: self.freeze(), cut }));
+        verify.heard_at[sender.index()] = Some(here);
+        if let Some(finishes_below) = verify.heard_at.iter().copied().collect() {
+            let cut = VerifyCut { credits_below: verify.sent_at, finishes_below };
+            self.verify_image = Some(Box::new(Sample { inspection: round.id, image: self.freeze(), cut }));
         }
     }
 
     fn enter_round(&mut self, round: Round) {
-        let (sent_at, post) = (self.archive_end(), &mut self.state.post);
-        let heard_at = post.placement.all().map(|_| None).collect();
-        post.placement.all().for_each(|to| post.send_to(to, Message::Inspect(post.id, round)));
-        self.state.inspection = Inspection { round, sent_at, heard_at };
+        let (sent_at, channels) = (self.archive_end(), &mut self.state.channels);
+        let heard_at = channels.placement.all().map(|_| None).collect();
+        channels
+            .placement
+            .all()
+            .for_each(|to| channels.send_to(to, Message::VerifyMarker(channels.id, round)));
+        self.state.verify = VerifyState { round, sent_at, heard_at };
     }
 }

@@ -33,9 +33,10 @@ pub struct Evidence {
 impl Evidence {
     pub(super) fn of(image: &Image, rest: impl FnMut()) -> Self {
         let (state, partition, archive_end) = (image.state(), image.partition(), image.archive_end());
-        let digest = Digest { hasher: SipHasher13::new_with_key(&state.post.placement.key), len: 0, rest };
+        let digest =
+            Digest { hasher: SipHasher13::new_with_key(&state.channels.placement.key), len: 0, rest };
         let digest = postcard::to_io(state, digest).expect("a digest takes any state").hasher.finish();
-        let round = state.inspection.round_number();
+        let round = state.verify.round_number();
         let (flaws, rows, archive, legs) = Default::default();
         Self {
             partition,

@@ -1,0 +1,147 @@
+//! The back office: how an operator's order goes through the partitions.
+//!
+//! ```text
+//!  gateway --> the register's keeper --> each partition concerned --> the keeper --> the answer
+//!              is the ID new?            a `change`, or a `cutoff`    the audit entry
+//! ```
+//!
+//! All but the first step go over the channels. So an order is carried out exactly once, whoever fails, and
+//! every partition sees the orders that concern it in the same order.
+
+pub(crate) mod admin_op;
+pub(crate) mod audit_log;
+pub(crate) mod change;
+pub(crate) mod cutoff;
+pub(crate) mod operator;
+
+use serde::{Deserialize, Serialize};
+
+use crate::admin::audit_log::Intake;
+use crate::command::Message;
+use crate::commit::barrier::BarrierAction;
+use crate::{
+    AccountId, Action, Change, Deed, Epoch, Event, MemberId, Opening, OpeningResult, Order, OrderId, Origin,
+    Partition, PartitionId, Position, Refusal, Register, Signature,
+};
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum AdminMessage {
+    Change(OrderId, Change),
+    Changed(OrderId, Option<Refusal>),
+    /// All that this partition sends from now on belongs to this epoch.
+    Entered(PartitionId, Epoch),
+    /// A partition's share of a cut-off is one of these for each member, and then the issuer's.
+    Position(Epoch, MemberId, Position),
+    Issuer(Epoch, i128),
+    Opened {
+        signature: Signature,
+        count: u32,
+        lowest: AccountId,
+        highest: AccountId,
+    },
+}
+
+impl Partition {
+    /// It is empty unless this is [`Register::KEEPER`].
+    pub fn register(&self) -> &Register {
+        &self.state.audit_log
+    }
+
+    /// The epoch in which a transfer would commit here now.
+    pub fn epoch(&self) -> Epoch {
+        self.state.positions.open_cutoff()
+    }
+
+    /// Every posting of this epoch or an earlier one is below [`Self::archive_end`]. It is 0 at first.
+    pub fn closed_epoch(&self) -> Epoch {
+        self.state.positions.closed_cutoff()
+    }
+
+    pub(crate) fn submit_admin_op(&mut self, origin: Origin, order: Order, events: &mut Vec<Event>) {
+        let Order { id, action, .. } = order;
+        let placement = self.state.channels.placement;
+        let account = if let Action::Change(change) = action { change.account() } else { None };
+        let concerned =
+            account.map_or_else(|| placement.all().collect(), |it| vec![placement.of_account(it)]);
+        match (
+            self.state.audit_log.take(origin, order, concerned.len(), self.state.positions.open_cutoff()),
+            action,
+        ) {
+            (Intake::New, Action::CutOff) => self.begin_next_cutoff(),
+            (Intake::New, Action::Change(change)) => {
+                self.send_to_each(concerned, AdminMessage::Change(id, change))
+            }
+            (Intake::Finished, _) => events.push(Event::Registered { id, tell: origin }),
+            (Intake::Waits, _) => {}
+        }
+    }
+
+    pub(crate) fn receive_admin_message(&mut self, message: AdminMessage, events: &mut Vec<Event>) {
+        match message {
+            AdminMessage::Change(id, change) => self.open_barrier(Some(BarrierAction::Change(id, change))),
+            AdminMessage::Changed(id, refusal) => self.count_report(id, refusal, events),
+            AdminMessage::Entered(sender, cutoff_number) => self.receive_entered(sender, cutoff_number),
+            AdminMessage::Position(cutoff_number, member, share) => {
+                self.state.audit_log.add_position(cutoff_number, member, share)
+            }
+            AdminMessage::Issuer(cutoff_number, share) => {
+                let id = self.state.audit_log.add_issuer(cutoff_number, share);
+                self.count_report(id, None, events);
+            }
+            AdminMessage::Opened { signature, count, lowest, highest } => {
+                self.state.audit_log.write(signature, Deed::Opened { count, lowest, highest });
+            }
+        }
+    }
+
+    /// Openings come by the million, so they go straight to their partitions, and the register hears afterwards.
+    pub(crate) fn report_openings(
+        &mut self,
+        openings: &[Opening],
+        results: &[OpeningResult],
+        signature: Signature,
+    ) {
+        let opened = openings.iter().zip(results).filter(|(_, result)| **result == OpeningResult::Opened);
+        let opened = opened.map(|(opening, _)| opening.account);
+        if let Some((lowest, highest)) = opened.clone().min().zip(opened.clone().max()) {
+            self.send_to_admin_partition(AdminMessage::Opened {
+                signature,
+                count: opened.count() as u32,
+                lowest,
+                highest,
+            });
+        }
+    }
+
+    fn count_report(&mut self, id: OrderId, refusal: Option<Refusal>, events: &mut Vec<Event>) {
+        events.extend(self.state.audit_log.report(id, refusal).map(|tell| Event::Registered { id, tell }));
+    }
+
+    fn begin_next_cutoff(&mut self) {
+        let cutoff_number = self.state.positions.begin_next_cutoff();
+        self.send_to_each(
+            self.state.channels.placement.all(),
+            AdminMessage::Entered(self.id(), cutoff_number),
+        );
+    }
+
+    fn receive_entered(&mut self, sender: PartitionId, cutoff_number: Epoch) {
+        if cutoff_number > self.state.positions.open_cutoff() {
+            self.begin_next_cutoff();
+        }
+        if let Some(sums) = self.state.positions.hear(sender, cutoff_number) {
+            for (&member, &share) in &sums.members {
+                self.send_to_admin_partition(AdminMessage::Position(sums.cutoff_number, member, share));
+            }
+            self.send_to_admin_partition(AdminMessage::Issuer(sums.cutoff_number, sums.issuer));
+        }
+    }
+
+    fn send_to_each(&mut self, partitions: impl IntoIterator<Item = PartitionId>, message: AdminMessage) {
+        partitions.into_iter().for_each(|to| self.state.channels.send_to(to, Message::Admin(message)));
+    }
+
+    pub(crate) fn send_to_admin_partition(&mut self, message: AdminMessage) {
+        self.state.channels.send(Message::Admin(message));
+    }
+}

@@ -1,0 +1,4 @@
+//! x
+
+pub(crate) mod cut;
+pub(crate) mod rebuild;
