@@ -1,10 +1,14 @@
-//! A partition frozen at one instant, for a checkpoint.
+//! A partition's whole state at one point in its log, which is what Raft calls a snapshot.
 //!
-//! Taking one shares the pages of accounts rather than copying them, so the partition carries on while
-//! another thread writes. The bytes are the same on every replica. Checksums are the store's job.
+//! An image shares the pages of accounts instead of copying them, so the partition carries on while
+//! another thread writes the image out. The bytes are the same on every replica. The store adds the
+//! checksums.
 //!
-//! Few accounts move between two checkpoints, so an image can be written as the changes since an earlier
-//! one. Invariant: a row that changes gets a later `last_record`, or is marked as `amended`.
+//! Few accounts change between two checkpoints, so an image can be written incrementally, as the
+//! changes since an earlier one.
+//!
+//! Invariant: a row that changes either gets a later `last_record` or is marked as `amended`.
+//! Otherwise an incremental checkpoint would leave the change out, and a restart would lose it.
 
 use std::cmp::Ordering;
 use std::io::{self, Read, Write};
@@ -58,8 +62,9 @@ impl Image {
         self.write_changes(ArchivePosition(0), writer)
     }
 
-    /// Writes enough to make this image from any earlier one whose archive reaches `since`. It lets go
-    /// of each page once that is written, so that the partition can change it in place again.
+    /// Writes what is needed to rebuild this image from any earlier one whose archive reaches
+    /// `since`. Each page is released once it is written, so that the partition can change it in
+    /// place again.
     pub fn write_changes(self, since: ArchivePosition, writer: &mut impl Write) -> io::Result<()> {
         writer.write_all(&[VERSION])?;
         write_piece(writer, &(since, self.header))?;
@@ -76,7 +81,7 @@ impl Image {
         let (since, header): (ArchivePosition, Box<Header>) = read_piece(reader)?;
         let (reached, rows) = earlier.map(|it| (it.archive_end(), it.rows)).unwrap_or_default();
         if !(since..=header.archive_end).contains(&reached) {
-            return Err(invalid("the changes do not follow on from the image before them"));
+            return Err(invalid("the incremental checkpoint does not continue the one before it"));
         }
         let mut pages = rows.into_pages();
         let read_page = |_| apply_changes(pages.next().unwrap_or_default(), read_piece(reader)?);
@@ -123,7 +128,8 @@ impl From<Image> for Partition {
 }
 
 impl Partition {
-    /// The records must have been taken, as the image counts on the archive to hold them.
+    /// Takes an image. Call [`Self::take_records`] first: the image assumes that the archive holds
+    /// every record so far, so a replica loaded from it would never write the ones left out.
     pub fn image(&self) -> Image {
         assert!(self.records.bytes.is_empty(), "an image would leave records out of the archive");
         self.freeze()

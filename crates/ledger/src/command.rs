@@ -1,4 +1,5 @@
-//! What goes into a partition's log, what partitions tell each other, and what comes out.
+//! A partition's inputs and outputs: the commands in its log, the messages that partitions send
+//! each other, and the events that it gives to the node.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,90 +11,100 @@ use crate::{
     Order, OrderId, Outcome, PartitionId, Signature, Transfer, TransferId,
 };
 
-/// Names the call that started some work, so that the answer finds its way back. The ledger only
-/// carries it: two requests with the same transfer are the same request.
+/// Identifies the client call that started some work, so that the answer can be routed back to it.
+/// The ledger only carries it along. It plays no part in deduplication.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Origin(#[serde(with = "postcard::fixint::le")] pub u64);
 
-/// A transfer whose caller is known to have the right to make it.
+/// A transfer whose caller has already been authorized to make it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Request {
     pub transfer: Transfer,
     pub origin: Origin,
 }
 
-/// Any command may be lost, delayed or repeated on its way into the log.
+/// What a partition's log holds. A command may be lost, delayed or duplicated on its way into the
+/// log.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Command {
-    /// For the ID's home.
+    /// Asks the ID's partition to claim the transfer's ID.
     Claim(Request, Prior),
-    /// For the debit account's partition.
+    /// Asks the debit account's partition to reserve the amount.
     Reserve(Request),
+    /// Brings messages from another partition's channel.
     Deliver(Delivery),
+    /// Opens accounts that belong to this partition.
     Open(Origin, Vec<Opening>, Signature),
-    /// For the partition that keeps the register.
+    /// Submits an admin operation to the admin partition.
     Order(Origin, Box<Order>),
-    /// A new leader's first command: see [`crate::Foresight`].
+    /// Opens a barrier. It is a new leader's first command: see [`crate::Foresight`].
     Fence,
-    /// For the credit account's partition: see [`crate::Expected`].
+    /// Tells the credit account's partition to expect a credit: see [`crate::Expected`].
     Expect(AccountId),
+    /// Ages the list of expected credits, and drops its oldest accounts.
     AgeExpected,
-    /// For the partition that keeps the register: see [`crate::Sample`].
+    /// Asks the admin partition to start a verification: see [`crate::Sample`].
     Inspect(InspectionId),
-    /// For the partition that keeps the register: see [`crate::Snapshot`].
+    /// Asks the admin partition to start a backup cut: see [`crate::Snapshot`].
     Cut(CutTag),
 }
 
-/// What the home's archive said of an ID. It is looked up before the claim is logged, since applying
-/// must never wait for a disk.
+/// The result of looking a transfer ID up in the archive. The lookup is made before the claim is
+/// logged, because applying a command must never wait for a disk.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Prior {
     Decided,
+    /// No decision for the ID lies below this offset.
     AbsentBelow(ArchivePosition),
 }
 
-/// Travels over a channel, and so is applied exactly once.
+/// A message between partitions. It travels over a channel, and so is applied exactly once.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) enum Message {
     ClaimVote(Request, ClaimVote),
     DebitVote(Request, DebitVote),
+    /// Gives the ID's partition the outcome to store.
     FinishClaim(TransferId, Outcome),
+    /// Tells the debit partition to post the reservation, or to release it.
     FinishDebit {
         transfer: Transfer,
         settled: bool,
     },
-    /// The sender's fence of this number, to be echoed.
+    /// The sender has opened the barrier with this number, and asks for an acknowledgement.
     BarrierRequest(PartitionId, u64),
     BarrierAck(u64),
     Admin(AdminMessage),
-    /// The sender has entered this round of inspection.
+    /// The sender has entered this round of verification.
     VerifyMarker(PartitionId, Round),
-    /// Says nothing. Its delivery brings the number of a new cut to a partition that is idle.
+    /// Has no effect. It exists so that there is a delivery to carry a new backup cut's number to
+    /// an idle partition.
     Blank,
 }
 
-/// A decision, and the call that brought it about. For any other call it is a replay.
+/// A decision, and the call that caused it. Any other call with that ID gets it as a replay.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Ruling {
     pub decision: Decision,
-    /// The archive does not keep this.
+    /// This is `None` if the decision was read from the archive, which does not keep the call.
     pub origin: Option<Origin>,
 }
 
+/// Something that applying a command caused, and that the node may have to act on.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Event {
-    /// This partition has made or learnt of a ruling, and the call `tell` is waiting for it.
+    /// This partition has made or learnt of a decision. `tell` is the call to answer, if any.
     Ruled {
         ruling: Ruling,
         tell: Option<Origin>,
     },
-    /// This call's claim came while another held the ID, whose ruling is still to come.
+    /// This call found its ID claimed by a transfer that has not been decided yet.
     Late(Request),
-    /// A vote waits for its partner. If that lasts, send the `missing_half`.
+    /// One of the transfer's votes has arrived without the other. If that lasts, the node resends
+    /// the request that [`crate::Partition::missing_half`] returns.
     Lone(Transfer),
     DebitEnded(EndedDebit),
     Opened(Origin, Vec<OpeningResult>),
-    /// The register has the outcome of the order with this ID, and the call `tell` is waiting for it.
+    /// The admin operation with this ID has finished, and `tell` is the call to answer.
     Registered {
         id: OrderId,
         tell: Origin,

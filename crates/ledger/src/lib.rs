@@ -1,19 +1,31 @@
-//! Money, accounts, and one partition's part in a transfer.
+//! A double-entry ledger, split into partitions that are each a deterministic state machine.
 //!
-//! A transfer involves up to three partitions, and takes two rounds of their logs:
+//! [`Partition::apply`] is the whole state machine. The same commands in the same order give the
+//! same state, events and archive on every replica. This crate knows nothing of Raft, sites, clocks
+//! or I/O.
+//!
+//! A transfer involves up to three partitions, which agree on it by two-phase commit:
 //!
 //! ```text
-//!            +--> the ID's home:    claim the ID      --+
-//!  gateway --+                                          +--> credit partition: commit
-//!            +--> debit partition:  reserve the funds --+        \--> an ending to each side
+//!            +--> ID's partition:  claim the ID      --+
+//!  gateway --+                                         +--> credit partition: commit or abort,
+//!            +--> debit partition: reserve the funds --+    then tell the other two
 //! ```
 //!
-//! The caller waits for the first round alone, since the two votes fix the outcome: see `foresight`.
+//! Each phase is one round of the partitions' logs. The client usually waits only for the first,
+//! because the two votes already fix the outcome (see `commit::early_ack`).
 //!
-//! [`Partition::apply`] is the whole state machine: the same commands in the same order give the
-//! same state, events and archive on every replica. Nothing here knows of Raft, sites, callers,
-//! clocks or I/O. Start reading at `partition`, then `home`, `debits` and `join` for the three roles.
-//! What operators do, from a block to a cut-off, starts at `office`.
+//! | Module | Subject |
+//! |---|---|
+//! | `partition`, `command` | The state machine, with its inputs and outputs. Start here |
+//! | `model` | Money, accounts, transfers and the records of the archive |
+//! | `commit` | Two-phase commit, and the deduplication that makes transfers idempotent |
+//! | `admin` | Operators' changes, cut-offs and the audit log |
+//! | `query` | Linearizable balance reads, feeds and statements |
+//! | `checkpoint` | Writing a partition's state out, and reading it back |
+//! | `backup` | Taking a consistent cut of all partitions, and rebuilding from one |
+//! | `verify` | Proving that the balances follow from the archive |
+//! | `view` | Accessors for the node that hosts a partition |
 
 mod admin;
 mod backup;
@@ -56,6 +68,7 @@ pub use verify::proof::Proof;
 pub use verify::sketch::{Sketch, Suspects};
 pub use verify::{InspectionId, Sample};
 
-/// Clients choose the keys, so the hash is seeded at random. The order of iteration follows from the
-/// insertions and removals alone, so replicas agree on it all the same.
+/// A map that iterates in the same order on every replica. The hash is seeded at random, so that
+/// clients cannot choose keys that collide. The order of iteration depends only on the insertions
+/// and removals, and not on the hash.
 type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;

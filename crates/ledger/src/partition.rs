@@ -1,8 +1,10 @@
-//! One partition as a state machine. It plays all three roles in a transfer: the home of some IDs, and
-//! the debit or credit side for its accounts.
+//! One partition as a state machine. It plays all three roles in two-phase commit: it claims the
+//! transfer IDs that hash to it, reserves debits on its accounts, and coordinates the transfers
+//! that credit its accounts.
 //!
-//! Invariant: over all partitions, balances plus issuers equal the debits that have been committed and
-//! are still only reserved. When nothing is in flight, that is zero.
+//! Invariant (double-entry): summed over all partitions, the accounts' and the issuer's balances
+//! equal the amounts whose credit has been posted while their debit is still only reserved. When no
+//! transfer is in flight, that sum is zero.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,19 +30,21 @@ use crate::{
     Transfer, TransferId,
 };
 
+/// One replica's copy of a partition. On a running node, only [`Self::apply`] changes its
+/// replicated state.
 #[derive(Debug)]
 pub struct Partition {
     pub(crate) accounts: AccountTable,
     pub(crate) state: State,
     /// Records that have not been taken for the archive yet.
     pub(crate) records: ArchiveBatch,
-    /// Of those that have.
+    /// The digest of the records that have been taken.
     pub(crate) archive_digest: ArchiveDigest,
     pub(crate) verify_image: Option<Box<Sample>>,
     pub(crate) snapshot: Option<Arc<Snapshot>>,
 }
 
-/// All but the accounts. It is small: its size follows the work in flight.
+/// Everything that is replicated, apart from the accounts. A checkpoint clones it whole.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct State {
     pub id_claims: IdClaims,
@@ -53,21 +57,23 @@ pub(crate) struct State {
     pub channels: Post,
     pub positions: Positions,
     pub suspended: BTreeSet<MemberId>,
-    /// Empty in all partitions but one.
+    /// This is empty except in the admin partition.
     pub audit_log: Register,
     pub verify: VerifyState,
     pub cut: LatestCut,
 }
 
 impl Partition {
-    /// How many decisions a home remembers at least, and so how old a word from the archive may be.
+    /// The least number of decisions that the dedup window holds. It limits how old the archive
+    /// lookup that comes with a claim may be.
     pub const RECALL: usize = 1 << 15;
 
     pub fn new(id: PartitionId, placement: Placement) -> Self {
         Self::with_recall(id, placement, Self::RECALL)
     }
 
-    /// All replicas of a partition must be given the same `recall`.
+    /// All replicas of a partition must be given the same `window_len`. Otherwise one could grant a
+    /// claim that another ignores, and they would diverge.
     pub fn with_recall(id: PartitionId, placement: Placement, window_len: usize) -> Self {
         let state = State {
             id_claims: IdClaims::new(window_len),
@@ -94,8 +100,9 @@ impl Partition {
         }
     }
 
-    /// Changes nothing. Fetching the accounts that many commands will need in one tight loop lets their
-    /// cache misses overlap, where `apply` would take them one after another.
+    /// Warms the CPU's cache with the accounts that these commands need, and changes no state.
+    /// Fetching them in one tight loop lets the cache misses overlap, whereas `apply` would take
+    /// them one after another.
     pub fn prefetch(&self, commands: &[Command]) {
         let mut accounts = Vec::new();
         for command in commands {
@@ -116,6 +123,8 @@ impl Partition {
         self.accounts.prefetch(accounts);
     }
 
+    /// Applies one committed command, and appends to `events` what the node must act on. Any
+    /// messages that the partition sends to itself are handled before this returns.
     pub fn apply(&mut self, command: Command, events: &mut Vec<Event>) {
         match command {
             Command::Claim(request, prior) => self.claim(request, prior, events),
@@ -141,6 +150,8 @@ impl Partition {
         }
     }
 
+    /// The prepare phase in the ID's partition. A repeat is answered at once if its decision is in
+    /// the dedup window. If the ID is still claimed, the node is told that the decision is to come.
     fn claim(&mut self, request: Request, prior: Prior, events: &mut Vec<Event>) {
         let vote = self.state.id_claims.claim(request, prior);
         vote.into_iter().for_each(|vote| self.state.channels.send(Message::ClaimVote(request, vote)));
@@ -153,6 +164,8 @@ impl Partition {
         }
     }
 
+    /// The prepare phase in the debit partition. The vote is sent at once unless the debit must be
+    /// parked.
     fn reserve(&mut self, request: Request) {
         let State { reservations, channels, suspended, .. } = &mut self.state;
         if let Some(account) = self.accounts.get(request.transfer.debit) {
@@ -195,7 +208,7 @@ impl Partition {
         }
     }
 
-    /// Opens a fence or joins the open one. The action takes effect when it closes.
+    /// Opens a barrier, or joins the one that is open. The action takes effect when it closes.
     pub(crate) fn open_barrier(&mut self, action: Option<BarrierAction>) {
         let State { barrier, channels, .. } = &mut self.state;
         if let Some(number) = barrier.open(channels.by_partition.len(), action) {
@@ -223,14 +236,19 @@ impl Partition {
             .is_some_and(|account| barrier::crowds(transfer.amount, account.balance))
     }
 
-    /// Whether [`Self::credit`] will settle it at any time before the next fence closes.
+    /// Whether [`Self::credit`] will settle the transfer if it is called at any time before the
+    /// next barrier closes.
     pub(crate) fn is_sure_to_credit(&self, transfer: Transfer) -> bool {
         self.account(transfer.credit).is_some_and(|account| {
             account.status.refusal().is_none() && barrier::is_sure_to_fit(transfer.amount, account.balance)
         })
     }
 
-    /// Uses up both votes, and sends an ending to each side that holds something.
+    /// The second phase: turns the two votes into an outcome, and sends a finish message to each
+    /// partition that holds a claim or a reservation for the transfer.
+    ///
+    /// A denied claim has no outcome, because the ID belongs to another attempt. Its reservation is
+    /// released, which is why a duplicate request never moves money twice.
     fn commit_or_abort(
         &mut self,
         request: Request,
@@ -256,7 +274,8 @@ impl Partition {
         }
     }
 
-    /// The commit point. It waits for no other transfer, so no cycle of transfers can form.
+    /// The commit point: posts the credit, or declines the transfer if the account cannot take it.
+    /// It never waits for another transfer, so transfers cannot deadlock.
     fn credit(&mut self, transfer: Transfer) -> Outcome {
         let Some(account) = self.accounts.get_mut(transfer.credit) else {
             return Outcome::Declined(DeclineReason::UnknownAccount);
@@ -276,21 +295,26 @@ impl Partition {
         Outcome::Settled
     }
 
+    /// Stores the outcome under the transfer's ID for ever, and ends the claim.
     fn finish_claim(&mut self, id: TransferId, outcome: Outcome, events: &mut Vec<Event>) {
         let ruling = self.state.id_claims.decide(id, outcome, self.records.end());
         self.records.push(&Record::Decided(ruling.decision));
         events.push(Event::Ruled { ruling, tell: None });
     }
 
+    /// Posts or releases a reservation, and then reconsiders whatever was waiting for it.
     fn finish_debit(&mut self, transfer: Transfer, settled: bool, events: &mut Vec<Event>) {
         let (ended, changes) = self.state.reservations.end(transfer, settled);
         events.push(Event::DebitEnded(ended));
         changes
             .into_iter()
             .for_each(|(id, change)| self.open_barrier(Some(BarrierAction::Change(id, change))));
-        let account = self.accounts.get_mut(transfer.debit).expect("it held a reservation");
+        let account = self.accounts.get_mut(transfer.debit).expect("a reserved account exists");
         if settled {
-            let balance = account.balance.debit(transfer.amount, account.limit).expect("it was reserved");
+            let balance =
+                account.balance.debit(transfer.amount, account.limit).expect("a reserved debit fits");
+            // The debit belongs to the cut-off in which its credit was posted, even if this
+            // partition has moved on. Otherwise a cut-off could hold one leg alone.
             let committed_in = self.state.channels.placement.of_account(transfer.credit);
             let source = PostingSource::Transfer(transfer, self.state.positions.cutoff_of(committed_in));
             book(account, source, balance, &mut self.state, &mut self.records);

@@ -1,4 +1,4 @@
-//! What the node around a partition needs to see of it.
+//! Accessors through which the node that hosts a partition reads its state and takes its records.
 
 use std::mem;
 
@@ -17,7 +17,8 @@ impl Partition {
         self.state.channels.placement
     }
 
-    /// The account as it stands here. Its balance is not a read: see [`crate::Reads`].
+    /// The account as it is stored here. The balance may lack acknowledged transfers, so it must
+    /// not be shown to a client. Use [`crate::Reads`] for that.
     pub fn account(&self, id: AccountId) -> Option<Account> {
         self.accounts.get(id).map(|row| row.account(&self.state.suspended))
     }
@@ -37,7 +38,8 @@ impl Partition {
         self.state.id_claims.state(id)
     }
 
-    /// [`Self::id_state`] knows of every decision from this position in the archive on.
+    /// The start of the dedup window: [`Self::id_state`] knows every decision from this offset in
+    /// the archive onwards.
     pub fn recalls_since(&self) -> ArchivePosition {
         self.state.id_claims.dedup_window_start()
     }
@@ -67,7 +69,8 @@ impl Partition {
         self.state.coordinator.missing_half(transfer)
     }
 
-    /// Open claims, held debits, lone votes, orders under way and messages not yet acknowledged.
+    /// Counts open claims, parked and reserved debits, unmatched votes, actions waiting at the
+    /// barrier, unfinished admin operations and unacknowledged messages.
     pub fn work_in_flight(&self) -> usize {
         let State { id_claims, reservations, coordinator, barrier, channels, audit_log, .. } = &self.state;
         let unacknowledged: u64 =

@@ -1,13 +1,15 @@
-//! What an operator may order, and what the audit log says of it afterwards.
+//! The operations that an operator can request, and the entries that they leave in the audit log.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Change, Epoch, OperatorName, Refusal, TransferId};
 
-/// Chosen by the operator and remembered for ever. It has the form of a transfer's ID, but does not use one up.
+/// The idempotency key of an admin operation, chosen by the operator and remembered for ever. It
+/// has the form of a transfer ID, but does not use one up.
 pub type OrderId = TransferId;
 
-/// Takes effect at most once, however often or late it is sent.
+/// An admin operation. It is idempotent: it takes effect at most once, however often or late it is
+/// sent.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Order {
     pub id: OrderId,
@@ -16,7 +18,7 @@ pub struct Order {
 }
 
 impl Order {
-    /// It is signed by the node that takes the call.
+    /// The node that takes the call fills in who asked, and when.
     pub fn new(id: OrderId, action: Action) -> Self {
         Self { id, action, signature: Signature::default() }
     }
@@ -28,8 +30,8 @@ pub enum Action {
     Change(Change),
 }
 
-/// Who asked, and when. The node that takes a call writes it, from the certificate and its own clock.
-/// It is for people to read, and decides nothing.
+/// Who asked, and when. The node that takes the call fills it in from the caller's certificate and
+/// its own clock. It is only for people to read, and no decision depends on it.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Signature {
     pub operator: OperatorName,
@@ -38,7 +40,7 @@ pub struct Signature {
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct AuditEntry {
-    /// From 1, with no gap.
+    /// Entries are numbered from 1, with no gaps.
     pub number: u64,
     pub signature: Signature,
     pub deed: Deed,
@@ -64,7 +66,8 @@ pub enum Deed {
 }
 
 impl Deed {
-    /// The order that it carried out. An opening needs none, as its account's number makes it safe to repeat.
+    /// The admin operation that this entry records. An opening has none, because the account's
+    /// number already makes it idempotent.
     pub fn order(self) -> Option<(OrderId, Action)> {
         match self {
             Self::Changed { id, change, .. } => Some((id, Action::Change(change))),

@@ -1,8 +1,14 @@
-//! The register: every order that an operator has given, with its outcome, and every cut-off.
+//! The audit log: every admin operation with its outcome, and every cut-off.
 //!
-//! One partition keeps it, so there is one audit log in one order, and one place that knows whether an ID is new.
-//! Invariant: an ID is taken up once, and its entry is written when the last partition has reported on it.
-//! It only grows, so it lives in persistent collections, which a checkpoint shares rather than copies.
+//! Only the admin partition keeps it. There is therefore one log in one order, and one place that
+//! deduplicates the operations' IDs.
+//!
+//! Invariant: an ID is accepted once, and its entry is written when the last partition concerned
+//! has reported. Accepting an ID twice would, for example, let a retried funding credit the account
+//! twice.
+//!
+//! The log only grows, so it lives in persistent collections, which a checkpoint shares instead of
+//! copying.
 
 use rpds::{RedBlackTreeMapSync, VectorSync};
 use serde::{Deserialize, Serialize};
@@ -12,13 +18,13 @@ use crate::{
     Refusal, Signature,
 };
 
-/// Any more are ignored, and come again.
+/// The most operations that may be in progress. Further ones are ignored until they are resent.
 const IN_PROGRESS_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Register {
     entries: VectorSync<AuditEntry>,
-    /// Each finished order's place in `entries`, and the call that brought it about.
+    /// For each finished operation, its place in `entries` and the call that caused it.
     finished: RedBlackTreeMapSync<OrderId, (usize, Origin)>,
     cutoffs: VectorSync<Cutoff>,
     in_progress: Map<OrderId, InProgress>,
@@ -30,19 +36,20 @@ struct InProgress {
     first_call: Origin,
     latest_call: Origin,
     reports_left: usize,
-    /// The shares so far, if the order is for a cut-off.
+    /// The sum of the partitions' shares so far, if the operation is a cut-off.
     cutoff: Option<Cutoff>,
 }
 
 pub(crate) enum Intake {
-    /// The caller carries it out.
+    /// The ID is new, and the caller must carry the operation out.
     New,
     Finished,
-    /// It is under way, or there is no room for it.
+    /// The operation is in progress, or there is no room for it.
     Waits,
 }
 
 impl Register {
+    /// The admin partition, which keeps the audit log.
     pub const KEEPER: PartitionId = PartitionId(0);
 
     /// What was done under an ID, and the call that brought it about.
@@ -50,7 +57,7 @@ impl Register {
         self.finished.get(&id).map(|&(place, origin)| (self.entries[place].deed, origin))
     }
 
-    /// With no number, the latest.
+    /// The cut-off with this number, or the latest if no number is given.
     pub fn cutoff(&self, number: Option<Epoch>) -> Option<&Cutoff> {
         let Some(Epoch(number)) = number else { return self.cutoffs.last() };
         self.cutoffs.get(usize::try_from(number.checked_sub(1)?).ok()?)
@@ -64,7 +71,8 @@ impl Register {
         self.in_progress.len()
     }
 
-    /// A new order needs so many `reports`. If it is for a cut-off, it ends `epoch`.
+    /// Accepts an operation unless its ID is known. It will finish after this many `reports`. If it
+    /// is a cut-off, it gets `cutoff_number`.
     pub(crate) fn take(
         &mut self,
         call: Origin,
@@ -101,7 +109,8 @@ impl Register {
         position.opening_balance += share.opening_balance;
     }
 
-    /// Returns the ID of the cut-off's order.
+    /// Adds a partition's share of the issuer's balance, and returns the ID of the operation that
+    /// asked for the cut-off.
     pub(crate) fn add_issuer(&mut self, cutoff_number: Epoch, share: i128) -> OrderId {
         let (id, cutoff) = self.cutoff_in_progress(cutoff_number);
         cutoff.total += share;
@@ -111,7 +120,9 @@ impl Register {
 
     fn cutoff_in_progress(&mut self, cutoff_number: Epoch) -> (OrderId, &mut Cutoff) {
         let mut cutoffs = self.in_progress.iter_mut().filter_map(|(&id, it)| Some((id, it.cutoff.as_mut()?)));
-        cutoffs.find(|(_, cutoff)| cutoff.number == cutoff_number).expect("only an order ends an epoch")
+        cutoffs
+            .find(|(_, cutoff)| cutoff.number == cutoff_number)
+            .expect("every cut-off has an admin operation")
     }
 
     /// Counts one partition's report. After the last, returns the call that waits for the outcome.
@@ -124,8 +135,10 @@ impl Register {
         let deed = match order.action {
             Action::Change(change) => Deed::Changed { id, change, refusal },
             Action::CutOff => {
-                // Each partition reports its epochs in order, so cut-offs finish in order.
-                self.cutoffs.push_back_mut(cutoff?);
+                // Each partition reports its cut-offs in order, so they finish in order.
+                let cutoff = cutoff?;
+                assert_eq!(cutoff.number.0, self.cutoffs.len() as u64 + 1, "a cut-off finished out of order");
+                self.cutoffs.push_back_mut(cutoff);
                 Deed::CutOff { id, cutoff: Epoch(self.cutoffs.len() as u64) }
             }
         };

@@ -1,9 +1,15 @@
-//! An operator's change to an account or a member, and when it is refused.
+//! An operator's change to an account or a member, and the reasons for refusing one.
 //!
-//! A change takes effect as a fence closes. A debit that is reserved by then still settles, as its credit may
-//! have been acknowledged already. If the outcome hangs on such debits, the change halts the account's line,
-//! waits for them to end, and goes through one more fence. They wait for no change, so no cycle can form.
-//! Invariant: no change leaves a reservation uncovered, or money in a closed account.
+//! A change takes effect when a barrier closes, so that it cannot decline a credit that was
+//! acknowledged early. A debit that is reserved by then still settles, because its credit may have
+//! been acknowledged too.
+//!
+//! If the change's result depends on such debits, it halts the account's queue, waits for them to
+//! finish, and goes through one more barrier. Reserved debits never wait for a change, so this
+//! cannot deadlock.
+//!
+//! Invariant: no change leaves a reservation without funds to cover it, or money in a closed
+//! account.
 
 use std::fmt;
 
@@ -20,18 +26,20 @@ pub enum Change {
     /// No money moves in or out until it is unblocked.
     Block(AccountId),
     Unblock(AccountId),
-    /// For good.
+    /// Closes the account permanently.
     Close(AccountId),
     SetLimit(AccountId, OverdraftLimit),
-    /// From the issuer.
+    /// Credits the account from the issuer.
     Fund(AccountId, Amount),
-    /// All the member's accounts act as blocked, those opened later too. Their own blocks are left alone.
+    /// All the member's accounts act as blocked, those opened later too. Their own blocks are left
+    /// alone.
     Suspend(MemberId),
     Reinstate(MemberId),
 }
 
 impl Change {
-    /// `None` if it is to a member, and so concerns every partition.
+    /// The account to be changed. It is `None` for a change to a member, which concerns every
+    /// partition.
     pub fn account(self) -> Option<AccountId> {
         match self {
             Self::Block(account)
@@ -96,7 +104,9 @@ impl Partition {
         }
     }
 
-    /// A reserved debit may have committed, so the true balance is anywhere from `least` to `most`.
+    /// Whether the change's result depends on how the account's open reservations end. Each may
+    /// already have committed in its credit partition, so the true balance is anywhere from `least`
+    /// to `most`.
     fn depends_on_reservations(&self, change: Change, account: Account) -> bool {
         let most = i128::from(account.balance.0);
         let least = most - self.state.reservations.reserved(account.id);
@@ -137,6 +147,7 @@ impl Partition {
     fn close(&mut self, id: AccountId) -> Result<(), Refusal> {
         let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.balance.0 == 0, Refusal::NotEmpty)?;
+        assert_eq!(self.state.reservations.reserved(id), 0, "a closed account could still be debited");
         account.status = AccountStatus::Closed;
         Ok(())
     }
@@ -145,6 +156,10 @@ impl Partition {
         let account = self.accounts.get_to_amend(id).ok_or(Refusal::UnknownAccount)?;
         require(account.status != AccountStatus::Closed, Refusal::AccountClosed)?;
         require(account.balance.spendable(limit) >= 0, Refusal::LimitInUse)?;
+        assert!(
+            account.balance.spendable(limit) >= self.state.reservations.reserved(id),
+            "the new limit must cover the open reservations"
+        );
         account.limit = limit;
         Ok(())
     }

@@ -1,12 +1,18 @@
-//! A cut-off: every member's position at one instant, taken while transfers flow.
+//! Cut-offs: every member's position at one instant, taken while transfers continue. The algorithm
+//! is a Chandy-Lamport snapshot over the channels.
 //!
-//! Time is divided into epochs, and cut-off N is all that happened in epochs up to N. A transfer belongs,
-//! with both its legs, to the epoch in which its credit's partition committed it.
+//! Each partition has one *open* cut-off, and cut-off N holds everything that happened while N or
+//! an earlier one was open. Both legs of a transfer belong to the cut-off that was open in the
+//! credit partition when it committed. Otherwise a cut-off could hold one leg without the other,
+//! and would not add up to zero.
 //!
-//! A partition that hears of a new epoch enters it at once, and says so on every channel before it says
-//! anything else. Channels keep order, so nothing of the old epoch can depend on the new one, and once a
-//! partition has heard from all the others, no debit of the old epoch is still to come. Nobody waits, and
-//! no account is visited: each member's sum is kept as the postings go by.
+//! A partition that hears of a new cut-off opens it at once, and says so on every channel before it
+//! sends anything else. Channels keep their order, so nothing in the old cut-off can depend on the
+//! new one. Once a partition has heard from all the others, no debit of the old cut-off is still to
+//! come.
+//!
+//! No transfer waits and no account is visited, because each member's sum is updated with every
+//! posting.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -15,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Map, MemberId, PartitionId, Placement};
 
-/// From 1. It is also the number of the cut-off that ends it.
+/// The number of a cut-off. The first is 1.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Epoch(pub u64);
 
@@ -29,14 +35,15 @@ impl fmt::Display for Epoch {
 pub struct Cutoff {
     pub number: Epoch,
     pub asked_at_unix_ms: u64,
-    /// The sum of every balance, the issuer's included. It is added up, not assumed.
+    /// The sum of every balance, including the issuer's. It should be zero, but it is really added
+    /// up so that an error would show.
     pub total: i128,
     /// The other side of all opening balances and fundings. A member is not shown it.
     pub issuer: Option<i128>,
     pub positions: BTreeMap<MemberId, Position>,
 }
 
-/// Sums over one member's accounts. Its postings make up the difference between the two.
+/// Sums over one member's accounts. The difference between the two is the sum of its postings.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Position {
     pub balance: i128,
@@ -50,13 +57,15 @@ impl Cutoff {
     }
 }
 
-/// One partition's sums, now and at the end of each epoch whose last debits may be on their way.
+/// One partition's sums: the current ones, and those of each earlier cut-off for which debits may
+/// still arrive.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Positions {
     now: Sums,
     /// Oldest first.
     closing: VecDeque<Sums>,
-    /// For each partition, the epoch in which it sent the last message that was applied here.
+    /// For each partition, the cut-off that was open there when it sent the last message applied
+    /// here.
     heard: Vec<Epoch>,
 }
 
@@ -81,7 +90,7 @@ impl Positions {
         self.heard[sender.index()]
     }
 
-    /// The latest epoch that will get no more postings here, or 0.
+    /// The latest cut-off that will get no more postings here, or 0.
     pub fn closed_cutoff(&self) -> Epoch {
         Epoch(self.closing.front().unwrap_or(&self.now).cutoff_number.0 - 1)
     }
@@ -94,7 +103,9 @@ impl Positions {
         self.now.members.iter().map(|(&member, &position)| (member, position))
     }
 
+    /// Adds a posting to the given cut-off and to every later one.
     pub fn post(&mut self, member: MemberId, change: i64, cutoff_number: Epoch) {
+        assert!(cutoff_number > self.closed_cutoff(), "a posting would change a finished cut-off");
         for sums in
             self.closing.iter_mut().filter(|sums| sums.cutoff_number >= cutoff_number).chain([&mut self.now])
         {
@@ -113,14 +124,15 @@ impl Positions {
         self.now.members[&member].opening_balance += i128::from(balance);
     }
 
-    /// The caller tells every partition of the new epoch, this one included.
+    /// Opens the next cut-off. The caller must announce it to every partition, including this one.
     pub fn begin_next_cutoff(&mut self) -> Epoch {
         self.closing.push_back(self.now.clone());
         self.now.cutoff_number.0 += 1;
         self.now.cutoff_number
     }
 
-    /// Returns the final sums of an epoch, if `sender` was the last to leave it.
+    /// Notes that `sender` has opened this cut-off. Returns the final sums of an earlier one, if
+    /// `sender` was the last partition to leave it.
     pub fn hear(&mut self, sender: PartitionId, cutoff_number: Epoch) -> Option<Sums> {
         self.heard[sender.index()] = cutoff_number;
         self.closing.pop_front_if(|sums| self.heard.iter().all(|&heard| heard > sums.cutoff_number))

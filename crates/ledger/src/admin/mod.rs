@@ -1,12 +1,13 @@
-//! The back office: how an operator's order goes through the partitions.
+//! How an admin operation, which is a change or a cut-off, travels through the partitions.
 //!
 //! ```text
-//!  gateway --> the register's keeper --> each partition concerned --> the keeper --> the answer
-//!              is the ID new?            a `change`, or a `cutoff`    the audit entry
+//!  gateway --> admin partition --> each partition concerned --> admin partition --> answer
+//!              is the ID new?      a `change` or a `cutoff`     writes the audit log
 //! ```
 //!
-//! All but the first step go over the channels. So an order is carried out exactly once, whoever fails, and
-//! every partition sees the orders that concern it in the same order.
+//! Every step between partitions goes over a channel. An operation is therefore carried out exactly
+//! once, whichever nodes fail, and all partitions see the operations that concern them in the same
+//! order.
 
 pub(crate) mod admin_op;
 pub(crate) mod audit_log;
@@ -28,7 +29,7 @@ use crate::{
 pub(crate) enum AdminMessage {
     Change(OrderId, Change),
     Changed(OrderId, Option<Refusal>),
-    /// All that this partition sends from now on belongs to this epoch.
+    /// Everything that the sender sends from now on belongs to the cut-off with this number.
     Entered(PartitionId, Epoch),
     /// A partition's share of a cut-off is one of these for each member, and then the issuer's.
     Position(Epoch, MemberId, Position),
@@ -42,17 +43,18 @@ pub(crate) enum AdminMessage {
 }
 
 impl Partition {
-    /// It is empty unless this is [`Register::KEEPER`].
+    /// The audit log. It is empty except in the admin partition.
     pub fn register(&self) -> &Register {
         &self.state.audit_log
     }
 
-    /// The epoch in which a transfer would commit here now.
+    /// The number of the cut-off to which a transfer would belong if it committed here now.
     pub fn epoch(&self) -> Epoch {
         self.state.positions.open_cutoff()
     }
 
-    /// Every posting of this epoch or an earlier one is below [`Self::archive_end`]. It is 0 at first.
+    /// The latest cut-off that is complete here, or 0. All its postings, and those of earlier ones,
+    /// lie below [`Self::archive_end`].
     pub fn closed_epoch(&self) -> Epoch {
         self.state.positions.closed_cutoff()
     }
@@ -94,7 +96,8 @@ impl Partition {
         }
     }
 
-    /// Openings come by the million, so they go straight to their partitions, and the register hears afterwards.
+    /// Tells the audit log which accounts were opened. Openings come by the million, so they go
+    /// straight to their partitions and the admin partition hears of them afterwards.
     pub(crate) fn report_openings(
         &mut self,
         openings: &[Opening],

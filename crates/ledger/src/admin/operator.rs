@@ -1,4 +1,4 @@
-//! The name by which an operator is held to account.
+//! The name under which an operator appears in the audit log.
 
 use std::fmt;
 use std::str::FromStr;
@@ -7,15 +7,17 @@ use serde::{Deserialize, Serialize};
 
 const LENGTH_MAX: usize = 32;
 
-/// It comes from the operator's certificate, never from a request. Its letters are few, so that no name
-/// can pass for another in a log, or leave a folder as a file's name.
+/// An operator's name. It comes from the certificate, never from a request. Few characters are
+/// allowed, so that a name cannot imitate another in a log, or escape from a directory when it is
+/// used as a file name.
 #[derive(Clone, Copy, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct OperatorName([u8; LENGTH_MAX]);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 #[error(
-    "an operator's name is up to {LENGTH_MAX} small letters, digits, hyphens and underscores, from a letter"
+    "an operator's name must start with a letter, and have at most {LENGTH_MAX} lowercase letters, \
+     digits, hyphens and underscores"
 )]
 pub struct BadOperatorName;
 

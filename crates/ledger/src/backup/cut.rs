@@ -1,13 +1,17 @@
-//! One consistent cut of the whole ledger, taken while transfers flow: what a backup is made of.
+//! A backup cut: a consistent cut of all partitions, taken while transfers continue.
 //!
-//! The register's keeper numbers each cut, and every delivery carries its sender's latest number. A partition
-//! that meets a higher one takes its snapshot *before* it applies that delivery. A marker among the messages
-//! would not do, since acknowledgements overtake those.
-//! Invariant: no snapshot knows of a message, or an acknowledgement, that was sent after the other end's
-//! snapshot. So every message is either applied in the cut or still in its sender's outbox there.
+//! The admin partition numbers each cut, and every delivery carries its sender's latest number. A
+//! partition that sees a higher number saves its state *before* it applies that delivery. A
+//! Chandy-Lamport marker among the messages would not be enough, because acknowledgements overtake
+//! messages.
 //!
-//! A snapshot holds no accounts, and so costs a live node next to nothing: `revival` refolds them from the
-//! archive. It is no part of a checkpoint, so a replica that has restarted may lack it.
+//! Invariant: no partition's part of a cut reflects a message or an acknowledgement that was sent
+//! after the other end saved its part. Every message is therefore either applied in the cut or
+//! still in its sender's outbox there. Otherwise a restore could lose one leg of a transfer.
+//!
+//! The saved state holds no accounts, so it costs a running node very little. `rebuild` recomputes
+//! them from the archive. It is not stored in checkpoints, so a replica that has restarted may lack
+//! it.
 
 use std::io;
 use std::ops::Range;
@@ -19,15 +23,16 @@ use crate::command::Message;
 use crate::partition::State;
 use crate::{ArchiveDigest, ArchivePosition, Delivery, Partition, PartitionId, Placement, checkpoint};
 
-/// Drawn at random by whoever asks for a cut. A snapshot that bears it was taken after the asking.
+/// A random number chosen by whoever asks for a cut. A cut that carries it was taken after the
+/// request.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct CutTag(pub u64);
 
-/// The latest cut that a partition has had its part in.
+/// The latest cut in which a partition has taken part.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct LatestCut {
     number: u64,
-    /// Only the keeper knows it.
+    /// Only the admin partition knows the tag.
     tag: CutTag,
 }
 
@@ -48,12 +53,12 @@ impl Snapshot {
         self.state.channels.placement
     }
 
-    /// Snapshots belong together if they have the same.
+    /// The cut's number. Parts with the same number belong together.
     pub fn cut(&self) -> u64 {
         self.state.cut.number
     }
 
-    /// Only the keeper's has one.
+    /// The cut's tag, which only the admin partition's part has.
     pub fn tag(&self) -> CutTag {
         self.state.cut.tag
     }
@@ -66,8 +71,11 @@ impl Snapshot {
         self.archive_digest
     }
 
-    /// Whether every transfer that had both its votes in the `earlier` cut has committed in this one. A transfer
-    /// can be acknowledged on its votes alone, so a backup takes cuts until one covers its first.
+    /// Whether every transfer that had both its votes in the `earlier` cut has been decided in this
+    /// one.
+    ///
+    /// A transfer can be acknowledged on its votes alone, so a single cut could lack an
+    /// acknowledged transfer. A backup therefore takes cuts until one covers its first.
     pub fn covers(cut: &[Self], earlier: &[Self]) -> bool {
         let has_all = |receiver: &Self| {
             let sent = earlier
@@ -85,13 +93,14 @@ impl Snapshot {
     pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
         match bytes {
             [checkpoint::VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(io::Error::other),
-            _ => Err(io::Error::other("the snapshot is of another version of this program")),
+            _ => Err(io::Error::other("the backup cut was written by an incompatible version of Meridian")),
         }
     }
 }
 
 impl Partition {
-    /// Its part of the latest cut, unless this replica was loaded from a checkpoint since.
+    /// This partition's part of the latest cut, unless the replica has been loaded from a
+    /// checkpoint since.
     pub fn snapshot(&self) -> Option<&Arc<Snapshot>> {
         self.snapshot.as_ref()
     }
@@ -115,7 +124,8 @@ impl Partition {
             return;
         }
         self.state.cut.number = number;
-        // The recent rulings are nearly all of the state, and the archive has them.
+        // The dedup window is nearly all of the state, and the archive has the same decisions, so
+        // it is left out.
         let without_window = self.state.id_claims.without_decisions(self.archive_end());
         let id_claims = std::mem::replace(&mut self.state.id_claims, without_window);
         let state = self.state.clone();

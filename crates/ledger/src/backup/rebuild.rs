@@ -1,9 +1,12 @@
-//! Makes a ledger again from the snapshots of one cut and the archives below them.
+//! Rebuilds a ledger from one backup cut and the archives up to it.
 //!
-//! Each partition refolds its accounts from its records. A transfer that had committed at the cut is then
-//! completed, and any other leaves no trace. To decide one now could contradict what its member was told later.
-//! Operators' orders are carried through, since some partitions may have obeyed them already.
-//! Invariant: every decision in the result is one that the ledger had made, and nothing is in flight.
+//! Each partition recomputes its accounts from its records. A transfer that had committed at the
+//! cut is then completed, and any other is dropped without a trace. Deciding such a transfer now
+//! could contradict what its member was told after the cut. Admin operations are always completed,
+//! because some partitions may have carried them out already.
+//!
+//! Invariant: every decision in the result is one that the original ledger made, and nothing is
+//! left in flight.
 
 use crate::command::Message;
 use crate::commit::coordinator::Coordinator;
@@ -20,11 +23,11 @@ pub enum BadCut {
     Damaged(#[from] DamagedRecord),
     #[error("account {0} is opened twice, or is used before it is opened")]
     Account(AccountId),
-    #[error("the records are not those that the snapshot was taken after")]
+    #[error("the archive's records do not match those recorded in the backup cut")]
     OtherRecords,
-    #[error("the snapshots of partitions {} and {} are not of one cut", .0.0, .1.0)]
+    #[error("the saved states of partitions {} and {} are from different backup cuts", .0.0, .1.0)]
     Apart(PartitionId, PartitionId),
-    #[error("what was in flight at the cut does not come to an end")]
+    #[error("some work that was in flight at the backup cut could not be finished")]
     Endless,
 }
 
@@ -93,7 +96,8 @@ impl Revival {
 }
 
 impl Partition {
-    /// Finishes what is in flight among all the partitions of a cut, in order. Take their records afterwards.
+    /// Completes or drops whatever was in flight at a cut. `all` must hold every partition, in
+    /// order of ID. Take their records afterwards.
     pub fn finish_cut(all: &mut [Self]) -> Result<(), BadCut> {
         for (sender, receiver) in all.iter().flat_map(|one| all.iter().map(move |other| (one, other))) {
             let (sent, received) = (sender.channel(receiver.id()), receiver.channel(sender.id()).received());
@@ -108,7 +112,8 @@ impl Partition {
         all.iter().all(|partition| partition.work_in_flight() == 0).then_some(()).ok_or(BadCut::Endless)
     }
 
-    /// Parked debits too, or they would vote as the others end.
+    /// Drops every vote, so that no new transfer can commit. Parked debits are dropped too, because
+    /// they would vote when the reservations ahead of them end.
     fn forget_votes(&mut self) {
         let State { channels, coordinator, reservations, barrier, .. } = &mut self.state;
         channels.by_partition.iter_mut().for_each(Channel::blank_out_votes);
@@ -117,7 +122,8 @@ impl Partition {
         barrier.forget_credits();
     }
 
-    /// Once every ending has come, whatever still holds an ID or funds had not committed.
+    /// Releases the remaining claims and reservations. Every finish message has been delivered by
+    /// now, so their transfers had not committed.
     fn release_the_rest(&mut self) {
         self.state.id_claims.forget_claims();
         for transfer in self.state.reservations.reserved_transfers() {
@@ -126,7 +132,7 @@ impl Partition {
     }
 }
 
-/// Hands over every outbox. Returns whether any is not yet empty.
+/// Delivers every outbox once. Returns whether any is still not empty.
 fn deliver(all: &mut [Partition]) -> bool {
     let ids: Vec<_> = all.iter().map(Partition::id).collect();
     for (from, to) in ids.iter().flat_map(|&from| ids.iter().map(move |&to| (from, to))) {

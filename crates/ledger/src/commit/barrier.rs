@@ -1,9 +1,12 @@
-//! Waiting for every vote that a leader may have answered on.
+//! A barrier, which waits for every vote on which a leader may have acknowledged a transfer early.
 //!
-//! A leader tells a transfer's outcome from its two votes, before its own log has them (`foresight`).
-//! Whatever could make that answer wrong waits here. The partition sends a mark down every channel, and
-//! closes the fence when each has echoed it. A leader stops foreseeing at the first echo that it sees.
-//! Invariant: all that was foreseen before a fence closed has met here by the time that it does.
+//! A leader answers from a transfer's two votes before its own log has them (`early_ack`). Anything
+//! that could make that answer wrong, such as blocking the account, waits here. The partition sends
+//! a request down every channel, and the barrier closes when every partition has acknowledged it. A
+//! leader stops acknowledging credits early when it sees the first such acknowledgement.
+//!
+//! Invariant: every transfer that was acknowledged early before a barrier closed has had its votes
+//! matched here by the time that it closes.
 
 use std::mem;
 
@@ -11,30 +14,31 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Balance, Change, OrderId, Request};
 
-/// Only a credit up to this amount is foreseen, and only to a balance up to [`ROOMY`].
+/// A credit is acknowledged early only up to this amount, and only to a balance up to [`ROOMY`].
 const SMALL: u64 = 1 << 36;
 const ROOMY: i64 = 1 << 62;
-/// Between these two, and again above this one, is room for 2^25 small credits: more than can be in flight.
+/// Between these two, and again above this one, is room for 2^25 small credits: more than can be in
+/// flight.
 const CROWDED: i64 = ROOMY + ROOMY / 2;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Fence {
     closed: u64,
-    /// Zero while no fence is open.
+    /// This is zero while no barrier is open.
     acks_missing: usize,
     waiting: Vec<BarrierAction>,
 }
 
-/// What takes effect only as a fence closes.
+/// An action that takes effect only when a barrier closes.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(crate) enum BarrierAction {
-    /// It could leave no room for a foreseen credit.
+    /// A credit that could make one that was acknowledged early overflow.
     Credit(Request),
     Change(OrderId, Change),
 }
 
 impl Fence {
-    /// How many fences have closed. They are numbered from 1.
+    /// How many barriers have closed. They are numbered from 1.
     pub fn closed(&self) -> u64 {
         self.closed
     }
@@ -51,8 +55,9 @@ impl Fence {
         self.waiting.retain(|action| !matches!(action, BarrierAction::Credit(_)));
     }
 
-    /// Returns the number of the mark to send to all partitions, unless one is out already. That one will
-    /// do, since nobody foresees beyond its echoes until it has closed.
+    /// Returns the number of the request to send to all partitions, unless a barrier is open
+    /// already. That one will do, since no leader acknowledges early past its acknowledgements
+    /// until it has closed.
     pub fn open(&mut self, partitions: usize, action: Option<BarrierAction>) -> Option<u64> {
         self.waiting.extend(action);
         (self.acks_missing == 0).then(|| {
@@ -61,14 +66,15 @@ impl Fence {
         })
     }
 
-    /// Returns what has waited, if this was the last echo.
+    /// Returns the actions that have waited, if this was the last acknowledgement.
     pub fn count_ack(&mut self) -> Vec<BarrierAction> {
         self.acks_missing -= 1;
         if self.acks_missing > 0 {
             return Vec::new();
         }
         self.closed += 1;
-        // A foreseen credit can be among them after a change of leaders, and must find its room.
+        // After a change of leader, a credit that was acknowledged early can be among them. It goes
+        // first, so that it is sure to fit.
         self.waiting.sort_by_key(
             |action| !matches!(action, BarrierAction::Credit(it) if is_small(it.transfer.amount)),
         );

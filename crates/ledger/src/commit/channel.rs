@@ -1,9 +1,12 @@
-//! One partition's end of its conversation with another, from log to log.
+//! One end of an ordered, exactly-once channel between two partitions' logs: a transactional
+//! outbox.
 //!
-//! The outbox is replicated state, so a message exists only once its cause has committed, and it
-//! outlives any leader. Messages are numbered; the receiver logs them and applies each once, in order.
-//! Invariant: a message leaves the outbox only after the receiver has applied it.
-//! Carrying deliveries between leaders, and again when they are lost, is the node's job.
+//! The outbox is replicated state, so a message exists only once the command that caused it has
+//! committed, and it survives a change of leader. Messages are numbered. The receiver logs them and
+//! applies each once, in order. The node carries deliveries between leaders, and resends lost ones.
+//!
+//! Invariant: a message leaves the outbox only after the receiver has applied it. Otherwise a lost
+//! delivery could leave a transfer with one leg.
 
 use std::collections::VecDeque;
 
@@ -26,7 +29,7 @@ pub struct Delivery {
     first: u64,
     messages: Vec<Message>,
     received: u64,
-    /// The sender's latest: see [`crate::Snapshot`].
+    /// The number of the sender's latest backup cut: see [`crate::Snapshot`].
     pub(crate) cut: u64,
 }
 
@@ -57,7 +60,7 @@ impl Channel {
         self.outbox.push_back(message);
     }
 
-    /// For a `revival`. The other messages keep their numbers.
+    /// Used by `backup::rebuild`. The other messages keep their numbers.
     pub(crate) fn blank_out_votes(&mut self) {
         let votes =
             self.outbox.iter_mut().filter(|it| matches!(it, Message::ClaimVote(..) | Message::DebitVote(..)));
@@ -102,7 +105,8 @@ impl Delivery {
         })
     }
 
-    /// Drops the messages before number `next`, or all if there would be a gap. Returns how many remain.
+    /// Drops the messages before number `next`, or all if there would be a gap. Returns how many
+    /// remain.
     pub fn keep_from(&mut self, next: u64) -> u64 {
         let repeats = next.checked_sub(self.first).unwrap_or(u64::MAX).min(self.message_count());
         self.messages.drain(..repeats as usize);

@@ -1,6 +1,7 @@
-//! A partition's post room: it sends each message down the right channel, and queues what has come.
+//! All of a partition's channels. This routes each outgoing message, and queues the incoming ones.
 //!
-//! A message to the partition itself goes straight to the inbox, and so is read within the same entry.
+//! A message to the partition itself goes straight to the inbox, so it is handled within the same
+//! log entry.
 
 use std::collections::VecDeque;
 
@@ -45,7 +46,7 @@ impl Post {
             | Message::BarrierAck(_)
             | Message::VerifyMarker(..)
             | Message::Blank => {
-                unreachable!("a mark is addressed")
+                unreachable!("this kind of message must be sent with `send_to`")
             }
         };
         self.send_to(to, message);

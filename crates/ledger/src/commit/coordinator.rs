@@ -1,8 +1,11 @@
-//! The credit side: where a transfer's two votes meet.
+//! The coordinator of two-phase commit. It runs in the credit partition, and matches a transfer's
+//! claim vote with its debit vote.
 //!
-//! Invariant: a claim or a reservation has exactly one vote, in a channel or here, or else exactly one
-//! ending on its way back. Only using up the vote makes the ending. So nothing is aborted by a timer,
-//! and when half of a transfer is lost, anyone may send that half again, as often as they like.
+//! Invariant: every open claim or reservation has exactly one vote, in a channel or here, or else
+//! exactly one finish message on its way back. Only consuming the vote produces that message.
+//!
+//! Nothing is aborted by a timeout, so an abort can never race with a commit. If one of the two
+//! prepare requests is lost, anyone may resend it, any number of times.
 
 use indexmap::map::Entry;
 use serde::{Deserialize, Serialize};
@@ -60,7 +63,9 @@ impl Coordinator {
         match self.unmatched.entry(request.transfer) {
             Entry::Occupied(unmatched) => match unmatched.swap_remove() {
                 (_, Unmatched::Debit(debit)) => VoteResult::Matched(request, vote, debit),
-                (_, Unmatched::Granted) => panic!("the home voted again on an open claim: {request:?}"),
+                (_, Unmatched::Granted) => {
+                    panic!("the ID's partition voted again on an open claim: {request:?}")
+                }
             },
             // A denial holds nothing. Should its partner come later, the resend fetches another.
             Entry::Vacant(_) if vote == ClaimVote::Denied => VoteResult::Unchanged,
@@ -85,7 +90,8 @@ impl Coordinator {
                 unmatched.swap_remove();
                 VoteResult::Matched(Request { transfer, origin }, ClaimVote::Granted, vote)
             }
-            // The first vote stands, so that the outcome does not depend on when the claim's arrives.
+            // The first vote stands, so that the outcome does not depend on when the claim's
+            // arrives.
             (_, Unmatched::Debit(DebitVote::Declined(_))) => {
                 VoteResult::Matched(request, ClaimVote::Denied, vote)
             }

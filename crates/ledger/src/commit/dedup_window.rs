@@ -1,8 +1,12 @@
-//! The rulings that a home still remembers: a newer and an older generation.
+//! The deduplication window: the most recent decisions, kept in memory.
 //!
-//! They are megabytes, and copying or growing that much at once stops a partition for longer than a
-//! transfer may take. So rulings lie in small pages that an image shares, and each index is made at its
-//! full size and used over and over.
+//! A transfer ID is looked up in the archive before its claim is logged. This window covers the
+//! decisions made between that lookup and the moment when the claim is applied. It has two
+//! generations, and the older is dropped when the newer is full.
+//!
+//! The window holds megabytes, and copying or growing that much at once would stall the partition.
+//! So decisions lie in small pages that a checkpoint shares, and each hash index is allocated at
+//! its full size and then reused.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -24,7 +28,7 @@ pub(crate) struct DedupWindow {
 }
 
 impl DedupWindow {
-    /// Remembers at least the last `recall` rulings.
+    /// Remembers at least the last `window_len` decisions.
     pub fn new(window_len: usize) -> Self {
         Self { newer: Generation::default(), older: Generation::default(), generation_len: window_len }
     }
@@ -34,7 +38,7 @@ impl DedupWindow {
         Self { newer: empty.clone(), older: empty, ..*self }
     }
 
-    /// Every decision from this position of the archive on is here.
+    /// The window holds every decision from this offset in the archive onwards.
     pub fn since(&self) -> ArchivePosition {
         self.older.decisions.since
     }
@@ -43,7 +47,7 @@ impl DedupWindow {
         self.newer.get(id).or_else(|| self.older.get(id))
     }
 
-    /// The decision is new, and lies at `position` in the archive.
+    /// Adds a new decision, which lies at `position` in the archive.
     pub fn push(&mut self, ruling: Ruling, position: ArchivePosition) {
         if self.newer.index.len() >= self.generation_len {
             mem::swap(&mut self.newer, &mut self.older);
@@ -58,7 +62,7 @@ impl DedupWindow {
 #[serde(from = "Decisions", into = "Decisions")]
 struct Generation {
     decisions: Decisions,
-    /// Places among the rulings, found by ID.
+    /// The hash index from a transfer ID to its place in `decisions`.
     index: HashTable<u32>,
     hasher: RandomState,
 }
@@ -110,7 +114,7 @@ impl From<Generation> for Decisions {
     }
 }
 
-/// The index differs from run to run, and the simulator's traces must not.
+/// Leaves out the index, whose random seed would make the simulator's traces differ between runs.
 impl fmt::Debug for Generation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.decisions.fmt(formatter)

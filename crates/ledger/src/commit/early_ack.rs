@@ -1,13 +1,15 @@
-//! What a leader can tell from the deliveries in its hand, a whole round before they commit.
+//! Early acknowledgement: answering the client after one Raft round instead of two.
 //!
-//! A message on a channel has committed where it was sent, so this leader or any later one will apply it.
-//! A granted claim meets the first debit vote on its transfer, in whatever order the channels are read.
-//! So two votes fix the outcome, provided that the account still takes the credit when they meet, and that
-//! is what the `fence` is for. None of this is replicated.
+//! A vote on a channel has already committed in the partition that sent it, so this leader or a
+//! later one is certain to apply it. A granted claim is matched with the first debit vote on its
+//! transfer, in whatever order the channels are read. The credit partition's leader therefore knows
+//! the outcome before it has logged the votes, provided that the account will still accept the
+//! credit. The `barrier` guarantees that. None of this state is replicated.
 //!
-//! Invariant: a ruling foreseen is the ruling made. Whatever is logged later is applied after it, and
-//! reads count it from now on. For the `expected` accounts, a new leader can promise neither until a
-//! fence has closed.
+//! Invariant: an outcome that is acknowledged early is the outcome that the log later produces.
+//! Whatever is logged afterwards is applied after it, and balance reads include it at once. A new
+//! leader does not know what its predecessor acknowledged, so for the accounts in
+//! `expected_credits` it can promise neither until a barrier has closed.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -25,17 +27,17 @@ use crate::{
 
 #[derive(Debug)]
 pub struct Foresight {
-    /// The fence that ends what earlier leaders foresaw.
+    /// The barrier after which everything that earlier leaders acknowledged has been applied.
     first_barrier: u64,
-    /// No credit or ending is foreseen until this one has closed.
+    /// No credit or finished debit is reported early until this barrier has closed.
     newest_barrier: u64,
-    /// For each message in hand, the transfer on which it votes. Also how many messages came before them.
+    /// For each message that is logged but not yet applied, the transfer on which it votes.
     unapplied: VecDeque<Option<(Transfer, Side)>>,
     applied: u64,
     votes: Map<Transfer, Votes>,
     /// Transfers with both votes, whose credit is not sure yet.
     unsure: Vec<Transfer>,
-    /// Events that have been told, and that the log has yet to bring.
+    /// Events that have been reported early, and that the log has yet to produce.
     decisions: Map<Transfer, Outcome>,
     finished_debits: IndexSet<u64, foldhash::fast::RandomState>,
     accounts: Map<AccountId, PendingChange>,
@@ -55,7 +57,8 @@ struct PendingChange {
 }
 
 impl Foresight {
-    /// The partition must have applied all that earlier leaders committed. Log a [`crate::Command::Fence`].
+    /// The partition must have applied all that earlier leaders committed. Log a
+    /// [`crate::Command::Fence`].
     pub fn new(partition: &Partition) -> Self {
         let barrier = partition.state.barrier.closed() + 1;
         Self {
@@ -71,12 +74,14 @@ impl Foresight {
         }
     }
 
-    /// Until then, the expected accounts may lack acknowledged credits, and the list must not be aged.
+    /// Until then, the expected accounts may lack acknowledged credits, and the list must not be
+    /// aged.
     pub fn has_caught_up(&self, partition: &Partition) -> bool {
         partition.state.barrier.closed() >= self.first_barrier
     }
 
-    /// How many messages have been taken. All that is foreseen by now is applied once these are.
+    /// How many messages have been taken. Once that many are applied, so is everything that has
+    /// been acknowledged early so far.
     pub fn taken(&self) -> u64 {
         self.applied + self.unapplied.len() as u64
     }
@@ -85,8 +90,8 @@ impl Foresight {
         self.applied
     }
 
-    /// Takes a delivery that is next on its channel and has just been logged. Adds the events that it
-    /// is sure to cause.
+    /// Takes a delivery that is next on its channel and has just been logged. Adds the events that
+    /// it is sure to cause.
     pub fn take(&mut self, delivery: &Delivery, partition: &Partition, events: &mut Vec<Event>) {
         partition.prefetch_accounts(delivery.accounts());
         for &message in delivery.messages() {
@@ -117,8 +122,8 @@ impl Foresight {
         }
     }
 
-    /// Takes the events of all that has been applied since the last call. Removes those that were told
-    /// ahead, and adds any that can be now.
+    /// Takes the events of all that has been applied since the last call. Removes those that were
+    /// told ahead, and adds any that can be now.
     pub fn follow(&mut self, partition: &Partition, events: &mut Vec<Event>) {
         let applied = partition.messages_received() - self.applied;
         self.applied += applied;
@@ -176,8 +181,9 @@ impl Foresight {
         Some(Event::Ruled { ruling: Ruling { decision, origin: Some(origin) }, tell: Some(origin) })
     }
 
-    /// What comes behind an echo may be missing when that fence closes, and a new leader then serves. It may
-    /// even be of a successor's reservation, if this leader is deposed and does not know.
+    /// A message that comes after a barrier's acknowledgement may be missing when that barrier
+    /// closes and a new leader starts to serve. It may even concern a successor's reservation, if
+    /// this leader has been deposed and does not know it.
     fn is_before_any_barrier_ack(&self, partition: &Partition) -> bool {
         partition.state.barrier.closed() >= self.newest_barrier
     }
@@ -193,7 +199,7 @@ impl Foresight {
         match event {
             Event::Ruled { ruling: Ruling { decision, .. }, tell: Some(_) } => {
                 let Some(acknowledged) = self.decisions.swap_remove(&decision.transfer) else { return false };
-                assert_eq!(acknowledged, decision.outcome, "a ruling foreseen is the ruling made");
+                assert_eq!(acknowledged, decision.outcome, "the log contradicts an early acknowledgement");
                 self.count_credit(*decision, -1);
             }
             Event::DebitEnded(ended) if self.finished_debits.swap_remove(&ended.number) => {

@@ -1,15 +1,19 @@
-//! The accounts that are about to be credited, logged in the first round beside the claim and the debit.
+//! The accounts that are about to be credited. They are logged in the first round, alongside the
+//! claim and the reservation.
 //!
-//! Only a credit to one of these is foreseen. So a new leader knows which balances may be short of an
-//! acknowledged credit, and serves all others at once, even while some partition cannot echo its fence.
-//! The list is aged by a command of the leader's, which logs one only when the last has been applied.
-//! Invariant: an account stays listed until every credit foreseen for it has been applied.
+//! Only a credit to a listed account is acknowledged early. A new leader therefore knows which
+//! balances may lack an acknowledged credit. It serves all the others at once, even while some
+//! partition cannot acknowledge its barrier. The leader ages the list with a command, and logs one
+//! only when the previous one has been applied.
+//!
+//! Invariant: an account stays listed until every credit that was acknowledged early for it has
+//! been applied. Otherwise a new leader could return a balance without a settled transfer.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Map};
 
-/// One more ageing may be on its way through the log, ahead of a credit that is foreseen now.
+/// One more ageing may be on its way through the log, ahead of a credit that is acknowledged now.
 const EARLY_ACK_AGE_MAX: u8 = 1;
 const AGE_MAX: u8 = EARLY_ACK_AGE_MAX + 1;
 

@@ -1,8 +1,12 @@
-//! An ID's home: the one place that decides whether the ID is still free (P2).
+//! Deduplication of transfer IDs, which is what makes a transfer idempotent (promise P2).
 //!
-//! Invariant: an ID is granted at most once, ever. It is refused while its claim is open, while its
-//! decision is among the recent ones held here, and after that by what the archive said of it. The last
-//! two overlap, or else the claim is ignored and comes again with a newer word from the archive.
+//! Each ID hashes to one partition, and only that partition decides whether the ID is still free.
+//! Claiming the ID is its prepare step in two-phase commit.
+//!
+//! Invariant: an ID is granted at most once, ever. If it were granted twice, a client's retry could
+//! move the money a second time. Three things refuse a used ID in turn: its open claim, then its
+//! decision in the dedup window, and after that the lookup in the archive that comes with every
+//! claim.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,12 +20,13 @@ pub(crate) struct IdClaims {
     dedup_window: DedupWindow,
 }
 
-/// What a home knows of an ID without asking its archive.
+/// What the ID's partition knows of an ID without looking in its archive.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum IdState {
     /// This transfer holds the ID, and is sure to be decided.
     Claimed(Transfer),
     Ruled(Ruling),
+    /// The ID is either free, or was decided before the dedup window begins.
     NotRecent,
 }
 
@@ -31,7 +36,8 @@ impl IdClaims {
         Self { claims: Map::default(), dedup_window: DedupWindow::new(window_len) }
     }
 
-    /// The same claims, with every decision left to the archive, which reaches `end`.
+    /// A copy with the same claims and an empty dedup window that begins at `end`, the end of the
+    /// archive.
     pub fn without_decisions(&self, end: ArchivePosition) -> Self {
         Self { claims: self.claims.clone(), dedup_window: self.dedup_window.emptied_at(end) }
     }
@@ -55,11 +61,16 @@ impl IdClaims {
         self.dedup_window.get(id).map_or(IdState::NotRecent, IdState::Ruled)
     }
 
-    /// There is no vote for a repeat of the open claim, nor when the archive's word is too old.
+    /// Claims the ID for this request if it is free, and returns the vote to send, if any.
     pub fn claim(&mut self, request: Request, prior: Prior) -> Option<ClaimVote> {
         let id = request.transfer.id;
         match (self.state(id), prior) {
+            // This is a repeat of the open claim, which has voted already. The coordinator relies
+            // on getting only one vote for an open claim.
             (IdState::Claimed(holder), _) if holder == request.transfer => None,
+            // The lookup is stale. The ID could have been decided in the gap between what was
+            // searched and the start of the dedup window, so a grant might be its second. The claim
+            // is ignored, and is resent with a newer lookup.
             (IdState::NotRecent, Prior::AbsentBelow(searched)) if searched < self.dedup_window.since() => {
                 None
             }
@@ -71,7 +82,8 @@ impl IdClaims {
         }
     }
 
-    /// Ends a claim. The caller writes the decision to the archive at `position`.
+    /// Ends a claim, and puts its decision in the dedup window. The caller must write the decision
+    /// to the archive at `position`.
     pub fn decide(&mut self, id: TransferId, outcome: Outcome, position: ArchivePosition) -> Ruling {
         let Request { transfer, origin } =
             self.claims.swap_remove(&id).expect("only a granted claim is ended");

@@ -1,10 +1,15 @@
-//! The debit side: reserving funds without locking the account (P3), and declining only what truly
-//! does not fit (P6).
+//! The debit partition's prepare step in two-phase commit: reserving funds without locking the
+//! account (promise P3), and declining only a debit that truly does not fit (promise P6).
 //!
-//! A reservation is a sum set aside, so any number of them can be open on a hot account. A debit that
-//! fits only if some of them are released can be neither reserved nor declined yet, and is parked.
-//! An operator's change can hang on them likewise. It halts the line, so that it waits for no newcomer.
-//! Invariant: an account's balance and limit cover all its reservations.
+//! A reservation sets an amount aside, so any number of them can be open on a hot account. A debit
+//! that fits only if some of them are released can be neither reserved nor declined yet. It is
+//! *parked* in the account's queue until they finish.
+//!
+//! An operator's change can depend on open reservations in the same way. It *halts* the queue, so
+//! that new debits cannot keep it waiting for ever.
+//!
+//! Invariant: an account's balance and overdraft limit cover all its reservations. Otherwise a
+//! transfer whose credit has committed could find no money to debit.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +19,7 @@ use crate::{Account, AccountId, Amount, Change, DeclineReason, Map, OrderId, Req
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Reservations {
     holds: Map<Transfer, Hold>,
-    /// Only for the accounts that have a reservation, or are halted.
+    /// There is a queue only for an account that has a reservation or is halted.
     queues: Map<AccountId, AccountQueue>,
     /// Reservations are numbered in the order in which they were made.
     next_number: u64,
@@ -30,11 +35,11 @@ enum Hold {
 struct AccountQueue {
     reserved: i128,
     reservations: u32,
-    /// The sum of the credits since the line formed.
+    /// The sum of the credits since the queue was created.
     credited: i128,
     /// Oldest first.
     parked: Vec<Parked>,
-    /// No debit leaves the line until all these have been made or refused.
+    /// No debit leaves the queue until all these changes have been made or refused.
     halted_for: Vec<(OrderId, Change)>,
 }
 
@@ -97,7 +102,7 @@ impl Reservations {
         self.queues.values_mut().for_each(|queue| queue.parked.clear());
     }
 
-    /// Puts a debit at the back of its account's line, unless it is parked or reserved already.
+    /// Puts a debit at the back of its account's queue, unless it is parked or reserved already.
     pub fn arrive(&mut self, request: Request) {
         let indexmap::map::Entry::Vacant(hold) = self.holds.entry(request.transfer) else { return };
         hold.insert(Hold::Parked);
@@ -127,12 +132,12 @@ impl Reservations {
         self.queues.values().any(|queue| !queue.halted_for.is_empty())
     }
 
-    /// How [`Self::end`] will end it.
+    /// What [`Self::end`] will return for this reservation.
     pub fn preview_end(&self, transfer: Transfer, settled: bool) -> EndedDebit {
         EndedDebit::of(self.holds.get(&transfer).copied(), transfer, settled)
     }
 
-    /// Also returns the changes that have no reservation left to wait for.
+    /// Removes a reservation. Also returns the changes that have no reservation left to wait for.
     pub fn end(&mut self, transfer: Transfer, settled: bool) -> (EndedDebit, Vec<(OrderId, Change)>) {
         let ended = EndedDebit::of(self.holds.swap_remove(&transfer), transfer, settled);
         let queue = &mut self.queues[&transfer.debit];
@@ -144,7 +149,8 @@ impl Reservations {
         (ended, if queue.reservations == 0 { queue.halted_for.clone() } else { Vec::new() })
     }
 
-    /// Votes on the parked debits that can leave the line. Call it after each change to the account.
+    /// Votes on the parked debits that can leave the queue. Call it after each change to the
+    /// account.
     pub fn review(&mut self, account: Account, mut vote: impl FnMut(Request, DebitVote)) {
         let Some(queue) = self.queues.get_mut(&account.id).filter(|queue| queue.halted_for.is_empty()) else {
             return;
@@ -162,7 +168,8 @@ impl Reservations {
             } else if amount > ceiling {
                 DebitVote::Declined(DeclineReason::InsufficientFunds)
             } else {
-                // Once only newcomers stand in its way, it lets no more pass, or it could starve.
+                // Once only later debits stand in this one's way, no more may overtake it, or it
+                // could starve.
                 hold_back_later |= open_on_arrival.left == 0;
                 return true;
             };
@@ -178,6 +185,7 @@ impl Reservations {
             false
         });
         if queue.reservations == 0 {
+            assert_eq!(queue.reserved, 0, "money is set aside without a reservation");
             assert!(queue.parked.is_empty(), "a debit waits only for reservations");
             self.queues.swap_remove(&account.id);
         }

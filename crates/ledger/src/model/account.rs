@@ -70,12 +70,12 @@ pub enum AccountStatus {
     Open,
     Blocked,
     Closed,
-    /// It is open, but its member is suspended.
+    /// The account is open, but its member is suspended.
     Suspended,
 }
 
 impl AccountStatus {
-    /// Why no money may move in or out, if so.
+    /// The reason why no money may move in or out, if there is one.
     pub(crate) fn refusal(self) -> Option<DeclineReason> {
         match self {
             Self::Open => None,
@@ -107,6 +107,7 @@ impl Opening {
     }
 }
 
+/// The result of opening an account. Opening is idempotent, with the account's number as the key.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum OpeningResult {
     Opened,

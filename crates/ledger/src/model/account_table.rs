@@ -1,8 +1,10 @@
-//! A partition's millions of accounts, in memory.
+//! A partition's accounts, of which there may be millions, in memory.
 //!
-//! Neither a checkpoint nor growth may stop the partition. So rows live in pages that a checkpoint can
-//! share, a row that changes meanwhile is kept aside, and the index is in many small shards that grow
-//! one at a time. Rows stay in the order of opening, which is the same on every replica.
+//! Neither taking a checkpoint nor growing the table may stall the partition. Rows therefore live
+//! in pages that a checkpoint can share, and a row that changes while its page is shared goes into
+//! an overlay. The hash index is split into small shards that grow one at a time.
+//!
+//! Rows stay in the order in which they were opened, which is the same on every replica.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -25,17 +27,20 @@ const SHARDS: usize = 256;
 
 pub(crate) type Page = Arc<Vec<Row>>;
 
-/// Flat rather than holding an `Account`, which saves 240 MB of padding at 30 million.
+/// One account as it is stored. Repeating the fields of `Account`, instead of holding one, saves
+/// 240 MB of padding at 30 million accounts.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub(crate) struct Row {
     pub id: AccountId,
     pub member: MemberId,
-    /// With every credit, and without the debits that are only reserved.
+    /// Includes every posted credit. Debits that are only reserved have not been subtracted.
     pub balance: Balance,
     pub limit: OverdraftLimit,
     pub status: AccountStatus,
+    /// Where the account's latest posting, or else its opening, is in the archive.
     pub last_record: ArchivePosition,
-    /// Whether it has ever changed without a posting, so that `last_record` does not say when it last did.
+    /// Whether the row has ever changed without a posting. If so, `last_record` does not show when
+    /// it last changed, and every incremental checkpoint includes it.
     pub amended: bool,
     /// A hash of the opening terms, which tells a repeated opening from a different one.
     pub terms: [u8; 4],
@@ -49,7 +54,8 @@ impl Row {
         Self { id, member, balance, limit, status: AccountStatus::Open, last_record, amended: false, terms }
     }
 
-    /// A suspension is the member's, so that it need not visit a million rows.
+    /// The account as its member sees it. A suspension is stored once for the member and applied
+    /// here, so that suspending a member need not visit its rows.
     pub fn account(&self, suspended: &BTreeSet<MemberId>) -> Account {
         let Self { id, member, balance, limit, mut status, .. } = *self;
         if status == AccountStatus::Open && suspended.contains(&member) {
@@ -59,8 +65,8 @@ impl Row {
     }
 }
 
-/// A table's rows at one instant. Putting back those that were aside copies their pages, so that is left
-/// to the thread that reads them.
+/// A table's rows at one instant. Merging the overlay into them copies pages, so that is left to
+/// the thread that reads them.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Rows {
     pages: Vec<Page>,
@@ -96,9 +102,10 @@ impl From<Vec<Page>> for Rows {
 
 pub(crate) struct AccountTable {
     pages: Vec<Page>,
-    /// By row number, the rows that changed while their page was shared. They outrank the page's.
+    /// The rows that changed while their page was shared, by row number. A row here overrides the
+    /// one in its page.
     overlay: Map<usize, Row>,
-    /// Row numbers, found by account.
+    /// The hash index from account ID to row number.
     shards: Vec<HashTable<u32>>,
     hasher: RandomState,
 }
@@ -128,14 +135,15 @@ impl AccountTable {
         self.find(id).map(|number| self.overlay.get(&number).unwrap_or_else(|| row(&self.pages, number)))
     }
 
-    /// For a change that writes no posting.
+    /// Returns the row for a change that writes no posting, and marks it as `amended`.
     pub fn get_to_amend(&mut self, id: AccountId) -> Option<&mut Row> {
         let row = self.get_mut(id)?;
         row.amended = true;
         Some(row)
     }
 
-    /// For a change that moves `last_record`.
+    /// Returns the row for a change. The caller must advance `last_record` if it changes the row,
+    /// or the next incremental checkpoint would miss the change.
     pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Row> {
         let number = self.find(id)?;
         self.merge_one_overlay_row();
@@ -155,8 +163,8 @@ impl AccountTable {
         }
     }
 
-    /// Finding a row is a chain of cache misses. Each link is taken for all the accounts before the next,
-    /// so that nothing waits for the miss before it.
+    /// Warms the CPU's cache. Finding a row takes a chain of cache misses, so this does each step
+    /// for all the accounts before the next step, which lets the misses overlap.
     pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
         let hashes: Vec<_> = ids.map(|id| self.hasher.hash_one(id)).collect();
         let likely = |&hash: &u64| self.shards[shard(hash)].find(hash, |_| true);
@@ -166,7 +174,7 @@ impl AccountTable {
         rows.iter().for_each(|row| _ = black_box((row.id, row.balance, row.status)));
     }
 
-    /// The account must be new.
+    /// Adds a row. The account must not be in the table already.
     pub fn push(&mut self, row: Row) {
         let number = self.len();
         if number.is_multiple_of(PAGE_ROWS) {

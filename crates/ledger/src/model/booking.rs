@@ -1,7 +1,10 @@
-//! The two ways in which money enters the books: an opening, and a posting.
+//! Double-entry bookkeeping: the two ways in which a balance is written, an opening and a posting.
 //!
-//! Invariant: each is written to the archive and added to its member's position in the same step. So a
-//! cut-off and a feed cannot disagree.
+//! Every entry has an opposite one. A transfer is a debit posting and a credit posting. The other
+//! side of an opening balance or a funding is the issuer.
+//!
+//! Invariant: each entry is written to the archive and added to its member's position in the same
+//! step. Otherwise a cut-off could disagree with the postings in the member's feed.
 
 use crate::model::account_table::Row;
 use crate::partition::State;
@@ -30,12 +33,13 @@ impl Partition {
 
 /// Why a balance changes.
 pub(crate) enum PostingSource {
-    /// With the epoch in which it committed.
+    /// A transfer, with the number of the cut-off that was open when it committed.
     Transfer(Transfer, Epoch),
     Funding(OrderId),
 }
 
-/// The only place where a balance changes.
+/// Posts the change from the account's balance to `balance`. A running partition changes a balance
+/// nowhere else.
 pub(crate) fn book(
     account: &mut Row,
     source: PostingSource,
@@ -47,6 +51,8 @@ pub(crate) fn book(
     let change = balance.0 - account.balance.0;
     let (transfer, epoch, counterparty) = match source {
         PostingSource::Transfer(transfer, epoch) => {
+            let leg = if transfer.debit == id { -transfer.amount.wide() } else { transfer.amount.wide() };
+            assert_eq!(i128::from(change), leg, "each leg must move exactly the transfer's amount");
             positions.post(member, change, epoch);
             (transfer.id, epoch, Some(if transfer.debit == id { transfer.credit } else { transfer.debit }))
         }

@@ -1,4 +1,4 @@
-//! x
+//! The ledger's data: money, accounts, transfers, and the records that are kept of them.
 
 pub(crate) mod account;
 pub(crate) mod account_table;

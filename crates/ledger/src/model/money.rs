@@ -1,5 +1,5 @@
-//! Money, in whole minor units. These types have no arithmetic operators: a sum either is checked
-//! or is 128 bits wide.
+//! Money, in whole minor units. These types have no arithmetic operators, so that an overflow
+//! cannot go unnoticed: every sum is either checked or 128 bits wide.
 
 use serde::{Deserialize, Serialize};
 

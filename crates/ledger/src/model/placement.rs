@@ -1,7 +1,7 @@
-//! Which partition an account lives in, and which is an ID's home.
+//! Sharding: which partition holds an account, and which one deduplicates a transfer ID.
 //!
-//! Real numbers are often counters or multiples, and a member may choose IDs with ill intent, so the
-//! hash is keyed with a secret of the cluster.
+//! The hash is keyed with a secret of the cluster. Otherwise regular account numbers, or IDs that a
+//! hostile member has chosen, could all fall into one partition.
 
 use std::num::NonZeroU16;
 
@@ -19,7 +19,7 @@ impl PartitionId {
     }
 }
 
-/// Fixed when a cluster is created.
+/// The hash key and the number of partitions. Both are fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Placement {
     pub key: [u8; 16],
@@ -39,12 +39,13 @@ impl Placement {
         (0..self.partitions.get()).map(PartitionId)
     }
 
-    /// Tells one key from another without giving it away.
+    /// A short value that tells one key from another without revealing it.
     pub fn fingerprint(&self) -> u32 {
         self.hash(b"fingerprint") as u32
     }
 
-    /// A tag that only the cluster can make. It tells nothing of where an account or an ID is placed.
+    /// A message authentication code that only the cluster can compute. It uses a derived key, so
+    /// it reveals nothing about where an account or an ID is placed.
     pub fn sign(&self, bytes: &[u8]) -> u64 {
         SipHasher13::new_with_keys(self.hash(b"sign 0"), self.hash(b"sign 1")).hash(bytes)
     }

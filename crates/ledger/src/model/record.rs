@@ -1,9 +1,10 @@
-//! What a partition writes down for ever: openings, postings, amendments and decisions.
+//! The records that a partition keeps for ever: openings, postings, amendments and decisions.
 //!
-//! The archive is one stream of bytes for each partition. It follows from the log alone, so it is the
-//! same on every replica, and a position in it means the same everywhere. A record is framed as
-//! `length (1 byte), body, CRC-32 (4 bytes)`. The checksum also covers the record's position, so a
-//! good record in the wrong place is found too.
+//! The archive is one append-only stream of bytes for each partition. It is derived from the log
+//! alone, so it is the same on every replica, and an offset in it means the same everywhere.
+//!
+//! A record is framed as `length (1 byte), body, CRC-32 (4 bytes)`. The checksum also covers the
+//! record's offset, so that an intact record in the wrong place is detected too.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,11 +22,12 @@ pub struct ArchivePosition(pub u64);
 pub enum Record {
     Opened(Opening),
     Posted(Posting),
-    /// Written by the ID's home, once for each ID.
+    /// A transfer's final outcome. The ID's partition writes one for each ID.
     Decided(Decision),
-    /// Part of a member's `feed`: how many bytes before this record each of its children begins.
+    /// A node in the index of a member's feed: how many bytes before this record each child begins.
     Index([u64; FAN_OUT]),
-    /// An account's terms after an operator's change. With these, the archive alone gives every account.
+    /// An account's terms after an operator's change. With these, the archive alone gives every
+    /// account.
     Amended {
         account: AccountId,
         status: AccountStatus,
@@ -44,15 +46,17 @@ pub struct Posting {
     pub balance: Balance,
     /// The first cut-off that includes it. Both legs of a transfer have the same.
     pub epoch: Epoch,
-    /// A debit that was posted after its partition had entered a later epoch.
+    /// Whether this is a debit that was posted after its partition had moved on to a later cut-off.
     pub late: bool,
-    /// The transfer's other account. For a funding there is none, and `transfer` is the operator's order.
+    /// The transfer's other account. A funding has none, and its `transfer` is the ID of the admin
+    /// operation.
     pub counterparty: Option<AccountId>,
     /// The account's previous posting, or its opening.
     pub previous: ArchivePosition,
-    /// So many bytes before `previous` is another of its records, after which all are of this `epoch`.
+    /// A skip link, or zero. This many bytes before `previous` lies another record of the account,
+    /// and all its postings since that record belong to the same cut-off as this one.
     pub shortcut: u64,
-    /// Of the member's feed in this partition, up to and including this posting.
+    /// The checksum of the member's feed in this partition, up to and including this posting.
     pub mark: FeedMark,
 }
 
@@ -81,12 +85,13 @@ fn checksum(framed: &[u8], at: ArchivePosition) -> [u8; CHECKSUM_LEN] {
     (crc32fast::hash(framed) ^ at.0 as u32 ^ (at.0 >> 32) as u32).to_le_bytes()
 }
 
-/// Stands for all of an archive's records so far, so that a copy can be told from another history's.
+/// A running digest of an archive's records, which tells a copy of it from a different history.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct ArchiveDigest(u64);
 
 impl ArchiveDigest {
-    /// Adds whole, sound records, by their checksums. A CRC over them would be blind, as each holds its own.
+    /// Adds whole, valid records by mixing in their checksums. A CRC over their bytes would not
+    /// work, because the CRC of data followed by its own CRC does not depend on the data.
     pub fn after(self, mut records: &[u8]) -> Self {
         let mut digest = self.0;
         while let Some(&len) = records.first()
@@ -107,7 +112,7 @@ impl ArchiveDigest {
 pub struct ArchiveBatch {
     pub start: ArchivePosition,
     pub bytes: Vec<u8>,
-    /// Where the decisions among them are, for the index.
+    /// Where the decisions among these records are, for the ID index.
     pub decisions: Vec<(TransferId, ArchivePosition)>,
 }
 

@@ -4,11 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Amount};
 
-/// Any 128 bits, chosen by the client and remembered for ever.
+/// The idempotency key of a transfer: any 128 bits, chosen by the client and remembered for ever.
+/// Resending a transfer under the same ID is idempotent.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct TransferId(#[serde(with = "id_bytes")] pub u128);
 
-/// As one string of bytes, which is copied whole. A number or an array would go a byte at a time.
+/// Serializes an ID as one string of bytes, which is copied whole. A number or an array would be
+/// written a byte at a time.
 mod id_bytes {
     use serde::{Deserializer, Serializer};
 
@@ -21,7 +23,7 @@ mod id_bytes {
     }
 }
 
-/// An order to move money. Its two accounts differ.
+/// A request to move money between two different accounts.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 #[non_exhaustive]
 pub struct Transfer {

@@ -1,24 +1,32 @@
-//! Balance reads that reflect every acknowledged transfer (P4).
+//! Linearizable balance reads: a read reflects every transfer that was acknowledged before it began
+//! (promise P4).
 //!
-//! A transfer is acknowledged at its credit, while its debit is still only reserved. So a read is worth
-//! the balance on arrival, less those reservations it found that go on to be posted. Taking the balance
-//! at the end of the wait instead would mix in later credits without the debits that came before them.
-//! Reads are not logged: they follow one replica's events, and are lost with it.
+//! A transfer is acknowledged while its debit is still only reserved, so the stored balance can be
+//! too high. A read therefore notes the balance when it arrives, waits for the reservations that
+//! are open at that moment, and subtracts those that are posted.
+//!
+//! It would be wrong to return the balance at the end of the wait instead. That balance could
+//! include a later credit without a debit that came before that credit.
+//!
+//! Reads are not logged. They follow one replica's events, and are lost if that replica fails.
 
 use std::collections::VecDeque;
 
 use crate::{Account, AccountId, Balance, EndedDebit, Foresight, Map, Partition};
 
-/// The reads that wait, each for a reader of type `R`.
+/// The reads that are waiting for reservations. `R` identifies the caller to be answered.
 #[derive(Debug)]
 pub struct Reads<R> {
     queues: Map<AccountId, Queue<R>>,
     count: usize,
 }
 
-/// A read finds all that earlier reads still wait for. So they finish in order, and each reservation is
-/// charged to the first read that found it. Visiting every read at every ending instead would be
-/// quadratic on a hot account, just when it has fallen behind.
+/// The waiting reads of one account.
+///
+/// A read waits for every reservation that earlier reads still wait for. Reads therefore finish in
+/// order, and each reservation is charged only to the first read that saw it. Visiting every read
+/// whenever a reservation ends would take quadratic time on a hot account, just when it has fallen
+/// behind.
 #[derive(Debug)]
 struct Queue<R> {
     reads: VecDeque<Read<R>>,
@@ -33,8 +41,9 @@ struct Queue<R> {
 struct Read<R> {
     reader: R,
     account: Account,
+    /// The read waits only for reservations with a lower number than this.
     numbers_below: u64,
-    /// The queue's `posted` on arrival, which the balance had already lost.
+    /// The queue's `posted` when the read arrived. `account` reflects that much already.
     posted_before: i128,
     /// Of the reservations charged to this read: how many are open, and the sum of those posted.
     left: u32,
@@ -52,8 +61,12 @@ impl<R> Reads<R> {
         self.count
     }
 
-    /// All that was acknowledged before the read began must be applied or foreseen, and `follow` must
-    /// have had all the events. An unknown account is answered with `None`.
+    /// Starts a read, and answers it at once if the account has no open reservation. An unknown
+    /// account is answered with `None`.
+    ///
+    /// To avoid a stale read, everything that was acknowledged before the read began must have been
+    /// applied or be known to `early_ack`, and [`Self::follow`] must have been given every finished
+    /// debit.
     pub fn begin(
         &mut self,
         partition: &Partition,
@@ -82,6 +95,8 @@ impl<R> Reads<R> {
         self.count += 1;
     }
 
+    /// Accounts for a finished reservation, and answers the reads that have nothing left to wait
+    /// for.
     pub fn follow(&mut self, ended: &EndedDebit, mut answer: impl FnMut(R, Option<Account>)) {
         let Some(queue) = self.queues.get_mut(&ended.account) else { return };
         let first_finder = queue.reads.partition_point(|read| read.numbers_below <= ended.number);

@@ -1,11 +1,12 @@
-//! One partition's part of a member's feed: its postings, numbered in the order of the archive.
+//! One partition's part of a member's feed: the member's postings, numbered in archive order.
 //!
-//! A reader must find posting number n without passing over other members' records, in a file that is
-//! only ever appended to. So after every 16 postings of a member comes an index record that says where
-//! they are, after every 16 of those another, and so on. Memory holds only what no index record covers yet.
+//! A reader must find posting number n in an append-only file, without scanning other members'
+//! records. So after every 16 postings of a member comes an index record that points to them, after
+//! every 16 of those comes another, and so on. Memory holds only the roots that no index record
+//! covers yet.
 //!
-//! Invariant: the numbers follow from the log alone. So a reader's place is a count, which means the same
-//! on every replica, and no count can lead to another member's posting.
+//! Invariant: the numbers are derived from the log alone. A cursor can therefore be a count, which
+//! means the same on every replica, and no forged count can lead to another member's posting.
 
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,8 @@ pub(crate) struct Feeds(Map<MemberId, Index>);
 struct Index {
     count: u64,
     mark: FeedMark,
-    /// Oldest first: as many trees of each size as `count` has in that digit, in base `FAN_OUT`.
+    /// The roots of the index trees, oldest first. Write `count` in base `FAN_OUT`: each digit is
+    /// the number of trees of that size.
     roots: Vec<ArchivePosition>,
 }
 
@@ -35,7 +37,7 @@ struct Tree {
     root: ArchivePosition,
 }
 
-/// How far a reader has come.
+/// A cursor in one partition's feed: how many postings the reader has seen, and their checksum.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct FeedPlace {
     count: u64,
@@ -48,8 +50,11 @@ impl FeedPlace {
     }
 }
 
-/// A checksum of all of a feed's postings so far. If a recovery replaces any that a reader has passed, the
-/// count alone would hide a gap, and so might the last of them, which can come about again.
+/// A checksum of all of a feed's postings so far.
+///
+/// A disaster recovery can replace postings that a reader has already seen. A count alone would
+/// hide that, and the reader would silently miss the replacements. Comparing only the last posting
+/// is not enough either, because the same posting can be made again.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct FeedMark([u8; 4]);
 
@@ -62,7 +67,8 @@ impl FeedMark {
     }
 }
 
-/// Asks for the postings after a place: all of them if they are at most `room`, or else `share` of them.
+/// Asks for the postings after a cursor: all of them if there are at most `room`, or else `share`
+/// of them.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct FeedRequest {
     pub member: MemberId,
@@ -76,7 +82,7 @@ pub struct FeedExcerpt {
     pub partition: PartitionId,
     pub after: FeedPlace,
     pub movements: Vec<Movement>,
-    /// If these are the last postings so far: the last cut-off of which no more will come.
+    /// If these are the newest postings, this is the latest cut-off that will get no more.
     pub complete_through: Option<Epoch>,
 }
 
@@ -91,7 +97,8 @@ pub struct FeedReading {
 }
 
 impl Feeds {
-    /// Gives the posting its mark, writes it, and returns where.
+    /// Writes the posting with its feed checksum, and any index records that it completes. Returns
+    /// the posting's offset.
     pub fn write(&mut self, posting: Posting, records: &mut ArchiveBatch) -> ArchivePosition {
         let Index { count, mark, roots } = self.0.entry(posting.member).or_default();
         *mark = mark.after(&posting.into());
@@ -121,7 +128,8 @@ impl Index {
 }
 
 impl Partition {
-    /// `None` if this replica has not been at that place: it is behind, or the place is in a lost history.
+    /// Plans a scan of a feed. Returns `None` if this replica has not reached the cursor, either
+    /// because it is behind or because the cursor is from a discarded history.
     pub fn plan_feed(&self, FeedRequest { member, after, room, share }: FeedRequest) -> Option<FeedReading> {
         let index = self.state.feeds.0.get(&member);
         let end = index.map(|&Index { count, mark, .. }| FeedPlace { count, mark }).unwrap_or_default();
@@ -154,7 +162,8 @@ impl FeedReading {
     ) -> Option<Excerpt> {
         let Self { member, end, mut trees, mut excerpt } = self;
         let after = excerpt.after;
-        // It begins one early, with the posting that the mark is of.
+        // The scan starts one posting before the cursor, to compare that posting's checksum with
+        // the cursor's.
         while let Some(Tree { first, len, root }) = trees.pop().filter(|tree| tree.first < end) {
             if first + len < after.count {
                 continue;

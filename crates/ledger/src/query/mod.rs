@@ -1,4 +1,7 @@
-//! x
+//! Reads. None of them is logged or changes a partition.
+//!
+//! `balance` gives linearizable balances from memory. `scan` reads postings from the archive, for a
+//! member's `feed` or an account's `statement`.
 
 pub(crate) mod balance;
 pub(crate) mod feed;

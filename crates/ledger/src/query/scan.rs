@@ -1,7 +1,8 @@
-//! Reading postings back from an archive, for a member's `feed` or an account's `statement`.
+//! Scans of the archive for postings, for a member's `feed` or an account's `statement`.
 //!
-//! The partition plans a reading from what it holds in memory, and a disk's thread runs it. Records
-//! never change, so the reading needs nothing more from the partition, and gives the same on any replica.
+//! The partition plans a scan from what it holds in memory, and a thread of the store runs it.
+//! Records never change, so the scan needs nothing more from the partition, and gives the same
+//! result on any replica.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,8 @@ use crate::{AccountId, ArchivePosition, Balance, Epoch, MemberId, Posting, Recor
 pub struct Movement {
     pub transfer: TransferId,
     pub account: AccountId,
-    /// `None` for a funding: the money came from the issuer, and `transfer` is the operator's order.
+    /// This is `None` for a funding. The money then came from the issuer, and `transfer` is the ID
+    /// of the admin operation.
     pub counterparty: Option<AccountId>,
     /// Negative for a debit.
     pub change: i64,
@@ -38,13 +40,14 @@ pub enum Reading {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Excerpt {
     Feed(FeedExcerpt),
-    /// The reader's place is not in this history: a recovery or a restore has given it up.
+    /// The cursor is not in this history, because a disaster recovery or a restore discarded
+    /// postings that the reader had seen.
     PlaceLost,
     Statement(StatementExcerpt),
 }
 
 impl Reading {
-    /// Whose postings it is of.
+    /// The member whose postings are scanned.
     pub fn member(&self) -> MemberId {
         match self {
             Self::Feed(reading) => reading.member,
@@ -52,12 +55,14 @@ impl Reading {
         }
     }
 
-    /// Whether it is for a follower that keeps up. Others may be long, and of records that are cold.
+    /// Whether the scan reaches the end of a feed, as it does for a client that keeps up. Other
+    /// scans may be long, and may read records that are not cached.
     pub fn is_live(&self) -> bool {
         matches!(self, Self::Feed(reading) if reading.reaches_the_end())
     }
 
-    /// `None` if a record cannot be had, or is not the one that should be there.
+    /// Runs the scan. Returns `None` if a record cannot be read, or is not the one that should be
+    /// there.
     pub fn run(self, record_at: &mut impl FnMut(ArchivePosition) -> Option<Record>) -> Option<Excerpt> {
         match self {
             Self::Feed(reading) => reading.run(record_at),

@@ -1,10 +1,13 @@
-//! Lets a `statement` pass over all that a busy account did in a later epoch, in a few steps.
+//! Skip links, which let a `statement` pass over a busy account's later cut-offs in a few steps.
 //!
-//! Some postings point back to where their *run* began: the account's unbroken row of postings in one epoch.
-//! Knowing that for every account would cost a word in each of millions of rows. So it is remembered only
-//! while an account posts again within a stretch of the archive. A pause that long ends its run. So a walk
-//! takes a few steps for each cut-off and each such pause, however busy the account is between them.
-//! Invariant: an account that is listed here has been updated by each of its postings since its run began.
+//! A *run* is an unbroken series of one account's postings in one cut-off. Some postings point back
+//! to where their run began. Tracking that for every account would cost a word in each of millions
+//! of rows, so a run is remembered only while the account posts again within a stretch of the
+//! archive. A longer pause ends the run. A scan therefore takes a few steps for each cut-off and
+//! each such pause, however busy the account is.
+//!
+//! Invariant: a listed run has been updated by every posting of its account since it began.
+//! Otherwise a link could jump over another cut-off's postings, and a statement would omit them.
 
 use std::mem;
 
@@ -13,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{AccountId, ArchivePosition, Epoch, Map};
 
 const STRETCH_LEN: u64 = 2 << 20;
-/// Only one posting in so many carries the pointer, which spares the archive.
+/// Only one posting in this many carries a link, to keep the archive small.
 const SPACING: u8 = 16;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -31,13 +34,14 @@ struct Stretch {
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 struct Run {
     cutoff_number: Epoch,
-    /// The account's last record before it.
+    /// The account's last record before the run.
     after: ArchivePosition,
     until_next_link: u8,
 }
 
 impl SkipLinks {
-    /// Hears of a posting that is about to be written `here`, and returns its [`crate::Posting::shortcut`].
+    /// Notes a posting that is about to be written `here`, and returns its
+    /// [`crate::Posting::shortcut`].
     pub fn for_posting(
         &mut self,
         account: AccountId,

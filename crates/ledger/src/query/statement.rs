@@ -1,26 +1,31 @@
-//! One account's postings between two cut-offs, newest first, by following each to the one before it.
+//! A statement: one account's postings between two cut-offs, newest first. Each posting points to
+//! the one before it.
 //!
-//! A debit is posted a little after its transfer commits, so it may be *late*: written after postings of
-//! the next cut-off. A statement leaves those out, and their balances with them. So it first works out the
-//! closing balance, and runs its own balance back from there. It passes over later cut-offs by `shortcuts`.
-//! Invariant: the opening balance plus the postings shown is the closing balance.
+//! A debit is posted a little after its transfer commits, so it may be *late*: written after
+//! postings of the next cut-off. The balance stored with a late debit then includes postings that
+//! the statement leaves out. A statement therefore first works out the closing balance, and
+//! computes its own running balance backwards from there. It passes over later cut-offs by
+//! `skip_links`.
+//!
+//! Invariant: the opening balance plus the postings shown equals the closing balance.
 
 use serde::{Deserialize, Serialize};
 
 use crate::model::account_table::Row;
 use crate::{AccountId, ArchivePosition, Balance, Epoch, MemberId, Movement, Partition, Posting, Record};
 
-/// The most records that one page visits, which bounds how long it keeps a disk.
+/// The most records that one page visits, which bounds how long it occupies the disk.
 const STEPS_MAX: usize = 4096;
 
-/// What came after one cut-off, up to and with another. Cut-off 0 is the beginning.
+/// The postings after one cut-off, up to and including another. Cut-off 0 is the beginning.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Period {
     pub after: Epoch,
     pub through: Option<Epoch>,
 }
 
-/// Where the next page goes on. It names a position in the archive, so it must not come from a stranger.
+/// The cursor from which the next page continues. It holds a raw offset in the archive, so one that
+/// comes from a client must be authenticated before it is used.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct StatementPlace {
     at: ArchivePosition,
@@ -29,12 +34,10 @@ pub struct StatementPlace {
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 enum Stage {
-    /// Looks for a balance that holds nothing from after the period. It keeps the sum of the late debits
-    /// that it passes, and the newest one's position.
-    Seeking {
-        late: i64,
-        newest: Option<ArchivePosition>,
-    },
+    /// Looking for a stored balance that includes nothing from after the period. This keeps the sum
+    /// of the late debits passed on the way, and the offset of the newest.
+    Seeking { late: i64, newest: Option<ArchivePosition> },
+    /// Listing postings. This is the running balance after the next one to be listed.
     Listing(Balance),
 }
 
@@ -57,7 +60,7 @@ pub struct StatementExcerpt {
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Rest<Place> {
     From(Place),
-    /// Nothing does. This was the balance before the oldest posting.
+    /// The statement is complete. This was the balance before its oldest posting.
     OpeningBalance(Balance),
 }
 

@@ -1,4 +1,5 @@
-//! What a proof leaves of one replica: small enough to send, whatever the size of the partition.
+//! The result of a proof on one replica. It is small enough to send, however large the partition
+//! is.
 
 use std::hash::Hasher;
 use std::io::{self, Write};
@@ -12,11 +13,12 @@ use crate::{AccountId, ArchivePosition, Image, MemberId, PartitionId, Placement,
 const MILESTONES_MAX: usize = 512;
 const DIGEST_STEP_LEN: usize = 16 << 10;
 
-/// All sound replicas give the same for the same point in their log.
+/// All healthy replicas give the same evidence for the same point in their log.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Evidence {
     pub partition: PartitionId,
-    /// How many inspections had begun. Two operators at once can make one ID stand for two instants.
+    /// How many verifications had begun. If two operators verify at once, one ID can stand for two
+    /// instants, and this tells them apart.
     pub round: u64,
     pub accounts: u64,
     pub postings: u64,
@@ -24,7 +26,8 @@ pub struct Evidence {
     /// Empty if the balances follow from the postings.
     pub flaws: Vec<Flaw>,
     pub rows: Sketch,
-    /// A digest of all that is in memory beside the accounts: recent IDs, work in flight, the register.
+    /// A digest of everything in memory besides the accounts, such as the dedup window, the work in
+    /// flight and the audit log.
     pub state: u64,
     pub archive: Milestones,
     pub legs: Legs,
@@ -53,7 +56,7 @@ impl Evidence {
     }
 }
 
-/// Hashes what is written to it, with a rest after each step.
+/// Hashes what is written to it, and calls `rest` after each step.
 struct Digest<Rest> {
     hasher: SipHasher13,
     len: usize,
@@ -92,14 +95,15 @@ pub enum Flaw {
     Issuer,
 }
 
-/// One partition's share of the transfers that had committed by some instant. Over all, each part is nothing.
+/// One partition's share of the transfers that had committed by some instant. Double-entry
+/// bookkeeping requires each field to add up to zero over all partitions.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Legs {
     /// The balances, the issuer's included, without the legs of later transfers.
     pub net: i128,
-    /// Credits less debits, under the account that paid.
+    /// Credit postings minus debit postings, filed under the debit account.
     pub unmatched: Sketch,
-    /// Likewise credits less the decisions that say `settled`.
+    /// Credit postings minus the decisions that say `settled`, filed in the same way.
     pub undecided: Sketch,
 }
 

@@ -1,10 +1,14 @@
-//! One instant of the whole ledger, at which every replica yields an image to be checked.
+//! Online verification: picks one consistent instant of the whole ledger, at which every replica
+//! yields an image for `proof` to check.
 //!
-//! The register's keeper sends a mark down every channel, and so does each partition when it first hears of
-//! it. Channels keep order. So the credits that a partition made before it sent its marks are exactly those
-//! whose debits and decisions the others wrote before they heard from it. Unlike a cut-off, this leaves
+//! The instant is a Chandy-Lamport snapshot. The admin partition sends a marker down every channel,
+//! and so does each other partition when it first receives one. Channels keep their order. The
+//! credits that a partition posted before it sent its markers are therefore exactly those whose
+//! debits and decisions the others wrote before its marker arrived. Unlike a cut-off, this leaves
 //! no trace that a member could see.
-//! Invariant: a partition yields its sample on hearing the last mark, which is one point in its log.
+//!
+//! Invariant: a partition yields its image when the last marker arrives. That is the same point in
+//! the log on every replica, so healthy replicas are never reported as different.
 
 pub(crate) mod evidence;
 pub(crate) mod proof;
@@ -15,11 +19,11 @@ use serde::{Deserialize, Serialize};
 use crate::command::Message;
 use crate::{ArchivePosition, Image, Partition, PartitionId};
 
-/// Chosen at random by whoever asks for an inspection.
+/// A random number chosen by whoever asks for a verification.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct InspectionId(pub u64);
 
-/// A later round ends an earlier one that is still open.
+/// One verification. A later round cancels an earlier one that is still open.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Round {
     number: u64,
@@ -43,11 +47,11 @@ impl VerifyState {
 #[derive(Clone, Debug)]
 pub(crate) struct VerifyCut {
     pub credits_below: ArchivePosition,
-    /// For debits and decisions, by the partition of their credit.
+    /// The same bound for debits and decisions, indexed by the transfer's credit partition.
     pub finishes_below: Vec<ArchivePosition>,
 }
 
-/// A partition as an inspection found it. See [`crate::Proof`].
+/// A partition as it was at a verification's instant. See [`crate::Proof`].
 #[derive(Clone, Debug)]
 pub struct Sample {
     pub inspection: InspectionId,
@@ -56,12 +60,13 @@ pub struct Sample {
 }
 
 impl Partition {
-    /// The last one that has begun here.
+    /// The latest verification that has begun here.
     pub fn inspection(&self) -> InspectionId {
         self.state.verify.round.id
     }
 
-    /// The sample that was made since the last call, if any. Its records may not have been taken yet.
+    /// The image that was made since the last call, if any. Its records may not have been taken for
+    /// the archive yet.
     pub fn take_sample(&mut self) -> Option<Box<Sample>> {
         self.verify_image.take()
     }

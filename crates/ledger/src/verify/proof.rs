@@ -1,10 +1,14 @@
-//! Proves that a partition's balances follow from its archive, in one pass and in constant memory.
+//! Proves that a partition's balances follow from its archive, in one pass and without memory for
+//! each account.
 //!
-//! An opening leaves a link: this account held this balance as of this record. A posting takes up the link
-//! that it points back to, and leaves its own. The account's row takes up the last. If every link that was
-//! left is taken up, each account has one unbroken chain from its opening to its balance. The links go into
-//! a `sketch`, so nothing is kept for an account. The same pass gathers the `evidence` that replicas, and
-//! partitions, are compared by.
+//! An opening produces a *link*, which says that this account held this balance as of this record.
+//! A posting consumes the link that it points back to, and produces its own. The account's row
+//! consumes the last. If every link is consumed, each account has one unbroken chain from its
+//! opening to its balance.
+//!
+//! The links are added to a `sketch` and removed from it, so they need not be stored. The same pass
+//! gathers the `evidence` by which replicas are compared, and by which the double-entry rule is
+//! checked across partitions.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,29 +25,33 @@ use crate::{
 
 const STEP_LEN: u64 = 64 << 10;
 
-/// Give [`Self::read`] what it has [`Self::wanted`] until it wants no more, and then [`Self::finish`].
+/// A proof in progress. Pass [`Self::read`] the bytes that [`Self::wanted`] asks for until it
+/// returns `None`, and then call [`Self::finish`].
 #[derive(Debug)]
 pub struct Proof {
     key: Placement,
     cut: VerifyCut,
     next: ArchivePosition,
     links: Sketch,
-    /// What the partition's running sums hold that the rows and the archive have not accounted for.
+    /// The part of the partition's running sums that the rows and the archive have not yet
+    /// explained. It must end at zero.
     positions: BTreeMap<MemberId, Position>,
     issuer: i128,
     evidence: Evidence,
 }
 
 impl Proof {
-    /// Visits every account, and lets go of the image. All of the archive counts towards the [`Legs`].
+    /// Starts a proof by visiting every account, and releases the image. The whole archive counts
+    /// towards the [`Legs`].
     pub fn of_image(image: Image) -> Self {
         let (end, placement) = (image.archive_end(), image.state().channels.placement);
         let cut = VerifyCut { credits_below: end, finishes_below: placement.all().map(|_| end).collect() };
         Self::begin(image, cut, || {})
     }
 
-    /// Likewise, but the legs are those of the inspection's instant, which match over all partitions.
-    /// It calls `rest` after each fraction of a millisecond's work.
+    /// Starts a proof in which only the transfers that had committed at the verification's instant
+    /// count towards the [`Legs`], so that they match over all partitions. It calls `rest` after
+    /// each fraction of a millisecond's work.
     pub fn of_sample(sample: Sample, rest: impl FnMut()) -> Self {
         Self::begin(sample.image, sample.cut, rest)
     }
@@ -80,7 +88,8 @@ impl Proof {
         Some(self.next.0..self.evidence.archive_end.0.min(self.next.0 + STEP_LEN)).filter(|it| !it.is_empty())
     }
 
-    /// Takes the bytes that were wanted, or as many of them as exist. After an error it can prove nothing.
+    /// Takes the bytes that were wanted, or as many of them as exist. After an error it can prove
+    /// nothing.
     pub fn read(&mut self, bytes: &[u8]) -> Result<(), DamagedRecord> {
         let mut rest = bytes;
         loop {
@@ -145,7 +154,7 @@ impl Proof {
 
     fn take_posting(&mut self, posting: Posting, at: ArchivePosition) {
         let Posting { transfer, account, member, change, balance, previous, .. } = posting;
-        // A balance that would not fit is not the one that any link holds.
+        // If this overflows, no link can hold the earlier balance, so there is none to remove.
         if let Some(before) = balance.0.checked_sub(change) {
             self.links.remove(self.link(account, member, Balance(before), previous));
         }
@@ -166,7 +175,8 @@ impl Proof {
         }
     }
 
-    /// Whether the debit or the decision at this position is of a credit before the cut.
+    /// Whether the debit or the decision at this offset belongs to a transfer that committed before
+    /// the cut.
     fn had_committed(&self, credit: AccountId, at: ArchivePosition) -> bool {
         at < self.cut.finishes_below[self.key.of_account(credit).index()]
     }

@@ -1,9 +1,10 @@
-//! Compares two huge collections of facts about accounts in a few kilobytes, and names the accounts that differ.
+//! Compares two huge sets of facts about accounts in a few kilobytes, and names the accounts that
+//! differ. Its nearest relative is the invertible Bloom lookup table.
 //!
-//! A fact is hashed with the cluster's key. One collection adds its hashes and the other subtracts them, each
-//! in the cell of its account, so equal collections leave every cell at zero in whatever order they come.
-//! A cell also sums each hash times its account's number. If only one of its accounts is wrong, dividing
-//! the two sums gives that number back. A difference goes unnoticed about once in 2^60.
+//! A fact is hashed with the cluster's key. One set adds its hashes and the other subtracts them,
+//! each in the cell of its account, so equal sets leave every cell at zero in any order. A cell
+//! also sums each hash times its account's number. If only one account in a cell is wrong, dividing
+//! the two sums gives its number. A difference goes unnoticed about once in 2^60.
 
 use std::fmt;
 
@@ -16,7 +17,7 @@ const CELLS: usize = 256;
 const HASH_BITS: u32 = 60;
 const NAMED_IN_TEXT_MAX: usize = 10;
 
-/// In rows, since serde knows no longer arrays.
+/// The cells are stored in rows, because serde supports no array longer than 32.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Sketch(Box<[[Cell; 32]; CELLS / 32]>);
 
