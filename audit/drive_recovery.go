@@ -20,6 +20,9 @@ const (
 	// The members go back this much further than they are told to, which shows whether they were told the truth.
 	resendMargin = int64(2 * time.Second)
 
+	// No account has this number, and only a cancellation names it.
+	cancellationAccount = nobodysAccount - 1
+
 	oldestLedger = "00000000-0000-7000-8000-000000000001"
 	newestLedger = "ffffffff-ffff-7fff-bfff-ffffffffffff"
 )
@@ -87,7 +90,7 @@ func (b *MemberBooks) enter(c *Call) {
 		if entry.sent = min(entry.sent, c.Sent); c.final() {
 			entry.answered = min(entry.answered, c.Answered)
 		}
-		if c.HTTP == 200 {
+		if c.HTTP == 200 && c.Label != cancellation {
 			b.lastAnswer = max(b.lastAnswer, c.Answered)
 		}
 	case c.kind() == "statement" && c.Got.Next != "":
@@ -110,13 +113,62 @@ func (b *MemberBooks) reopen(since int64) (orders []Call, statement Call) {
 	return orders, b.statement
 }
 
+// unwanted chooses half of the trades that were not answered before the given time. It leaves out the smallest and the
+// largest amounts, which belong to parts that cannot go on without their payments. Those that waited longest for an
+// answer come first, because they are the likeliest to be unfinished in the new ledger.
+func (b *MemberBooks) unwanted(since int64) (trades []BookEntry) {
+	b.lock.Lock()
+	defer b.lock.Unlock()
+	isTaken := map[string]bool{}
+	for _, entry := range slices.Backward(b.orders) { // A cancellation comes after the transfer that it cancels.
+		isTrade := entry.kind == "transfer" && entry.ask.Amount >= 10 && entry.ask.Amount < baton
+		if entry.ask.Credit == cancellationAccount {
+			isTaken[entry.ask.ID] = true
+		} else if isTrade && entry.answered >= since && !isTaken[entry.ask.ID] && rand.IntN(2) == 0 {
+			trades, isTaken[entry.ask.ID] = append(trades, *entry), true
+		}
+	}
+	slices.SortFunc(trades, func(x, y BookEntry) int { return cmp.Compare(y.answered-y.sent, x.answered-x.sent) })
+	return trades
+}
+
+// cancel begins as soon as any node names the new ledger, so that it races with the attempts that the recovery left
+// unfinished. The cancelled transfers are later sent again all the same, and must then be conflicts.
+func (d *Driver) cancel(ledger string, trades []BookEntry) {
+	d.memory.Lock()
+	accounts := slices.Clone(d.accounts)
+	d.memory.Unlock()
+	var all sync.WaitGroup
+	turns := make(chan struct{}, 128)
+	for _, trade := range trades {
+		if trade.who > suspendedMember || !slices.Contains(accounts, Account{trade.ask.Debit, trade.who}) {
+			continue
+		}
+		turns <- struct{}{}
+		all.Go(func() {
+			call := Call{Kind: "transfer", Label: cancellation, Who: trade.who, Named: ledger, Ask: trade.ask}
+			call.Ask.Credit = cancellationAccount
+			if answer := d.insist(call, d.anyNode()); answer.HTTP == 409 {
+				call.Kind, call.Ask = "lookup", Ask{ID: trade.ask.ID}
+				d.insist(call, d.across(answer.Node))
+			}
+			<-turns
+		})
+	}
+	all.Wait()
+}
+
 func (d *Driver) followLedgers(dir string) {
 	for refusal := range d.books.changes {
 		if refusal.Named != d.books.ledger() {
 			continue
 		}
-		time.Sleep(2 * time.Second) // Every call to the old ledger has then been answered or has timed out.
-		orders, statement := d.books.reopen(riskBegins(refusal.Got.Loss, refusal.Got.ResendSince))
+		since := riskBegins(refusal.Got.Loss, refusal.Got.ResendSince)
+		together(
+			func() { d.cancel(refusal.Ledger, d.books.unwanted(since)) },
+			func() { time.Sleep(2 * time.Second) }, // Every call to the old ledger has then been answered or has timed out.
+		)
+		orders, statement := d.books.reopen(since)
 		fmt.Fprintf(os.Stderr, "ledger %s may have lost: %s %s; sending %d orders again\n",
 			refusal.Ledger, refusal.Got.Loss, refusal.Got.ResendSince, len(orders))
 		d.survey(refusal.Ledger, orders)

@@ -18,7 +18,9 @@ const (
 	tellsTheLoss        = "ledger: a 412 tells of the loss as the command did"
 	keepsWhatItPromised = "recovery: it keeps all that was acknowledged before the time that it names"
 	keepsOutcomes       = "recovery: an ID that is kept has its outcome"
-	freesLostIDs        = "recovery: the ID of a lost order is free"
+	keepsWhatBothSaved  = "recovery: it keeps all that was acknowledged while both sites served"
+	holdsWhatWasSent    = "recovery: an ID is free, or holds a transfer that was sent under it"
+	decidesOnce         = "recovery: what the new ledger holds never changes"
 	decidesAnew         = "recovery: a lost order is decided anew"
 	oldLedgerWasSound   = "recovery: the old ledger kept its promises to its end"
 	oldMachinesAreMute  = "recovery: an old machine gives no final answer"
@@ -130,11 +132,15 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 		}
 	}
 
-	// An answer can be lost though its ID is not free: the survivors had begun an attempt at it as they were cut off,
-	// and the new ledger finished that attempt with another result. That breaks one rule. The history then keeps
-	// the attempts without their answers, so that the one fault does not break many others.
+	// An answer can be given up though its ID is not free: the survivors had begun an attempt at it as they were cut
+	// off, and the new ledger finished that attempt. Even if the result is the same, it took effect later than the old
+	// answer said. The history then keeps the attempts with that content, without their answers, so the other rules must
+	// be able to explain the new result.
 	isMissing, lookups := readSurvey(recovery, history)
-	decidedOtherwise := map[Ask]bool{}
+	v.judgeHeldTransfers(recovery, history, lookups)
+	v.judgeCancellations(recovery, history, oldAnswers, isMissing)
+	wasSavedInBothSites := savedInBothSites(recovery, history)
+	isHeld := map[Ask]bool{}
 	for subject, first := range oldAnswers {
 		missing, wasAsked := isMissing[subject]
 		held := cmp.Or(lookups[subject], newAnswers[subject])
@@ -147,11 +153,16 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 			v.require(!missing, keepsWhatItPromised, first, recovery)
 			v.require(missing || haveOneResult(first, held), keepsOutcomes, first, held)
 			isMissing[subject] = false
+		case wasSavedInBothSites(first):
+			v.require(!missing && haveOneResult(first, held), keepsWhatBothSaved, first, held, recovery)
+			isMissing[subject] = false
 		case missing:
 			v.counts[lostAndAcknowledged]++
 			v.require(newAnswers[subject] != nil, decidesAnew, first)
-		case !v.require(haveOneResult(first, held), freesLostIDs, first, "became", held):
-			isMissing[subject], decidedOtherwise[held.content()] = true, true
+		case held != first:
+			v.counts[fmt.Sprint("recoveries: orders of the lost period that the new ledger held, with the old result: ", haveOneResult(first, held))]++
+			v.require(held.Kind != "change" || held.Got.Replayed, decidesOnce, held)
+			isMissing[subject], isHeld[held.content()] = true, true
 		}
 	}
 	history = v.judgeFeedCursors(recovery, since, history)
@@ -162,6 +173,8 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 	// Whatever was read in the old ledger since that time may have seen something that is lost.
 	isGivenUp := func(c *Call) bool {
 		switch {
+		case c.isCancellationIn(recovery):
+			return c.hasLostItsAccount(isMissing)
 		case !isOld(c) || slices.Contains([]string{"feed", "verify", "policy", "recover"}, c.Kind):
 			return false
 		case c.isOrder():
@@ -176,12 +189,52 @@ func (v *Verdict) judgeRecovery(recovery Recovery, history []*Call, cuts []Cut) 
 		}
 		if !isGivenUp(c) {
 			kept = append(kept, c)
-		} else if c.isOrder() && decidedOtherwise[c.Ask] {
+		} else if c.isOrder() && isHeld[c.Ask] {
 			kept = append(kept, &Call{Kind: c.Kind, Who: c.Who, Node: c.Node, Sent: c.Sent, Named: c.Named, Ask: c.Ask})
 		}
 	}
 	v.judgeEndedLedger(old, cuts)
 	return kept
+}
+
+// savedInBothSites returns whether an answer was given before the link was cut. The clock of the fault is too coarse for
+// that, because only the last milliseconds before the cut are in doubt. But a survivor could not answer after the cut, so
+// the link was still whole when the last new transfer that a survivor answered was sent.
+func savedInBothSites(recovery Recovery, history []*Call) func(*Call) bool {
+	isFromASurvivor := func(c *Call) bool { return c.Ledger == recovery.Old && !slices.Contains(recovery.Lost, c.Node) }
+	var linkWasWhole int64
+	for _, c := range history {
+		if c.kind() == "transfer" && c.HTTP == 200 && !c.Got.Replayed && isFromASurvivor(c) {
+			linkWasWhole = max(linkWasWhole, c.Sent)
+		}
+	}
+	return func(c *Call) bool {
+		return recovery.WasNormalUntilCut && (c.Answered < linkWasWhole || isFromASurvivor(c))
+	}
+}
+
+// judgeHeldTransfers takes the transfers that the survey found in the new ledger, whatever the old ledger had answered.
+func (v *Verdict) judgeHeldTransfers(recovery Recovery, history []*Call, lookups map[key]*Call) {
+	wasSent := map[Ask]bool{}
+	for _, c := range history {
+		held := lookups[c.subject()]
+		switch {
+		case held == nil || c.Backup > 0 || !c.subject().isTransfer:
+		case c.Named < recovery.New:
+			if wasRefused := c.HTTP == 400 || c.HTTP == 403; c.Kind == "transfer" && !wasRefused {
+				wasSent[c.Ask] = true
+			}
+		case c.Named > recovery.New:
+		case c.HTTP == 200:
+			isDoneAnew := c.Kind == "transfer" && !c.Got.Replayed && c.Sent > held.Answered
+			v.require(haveOneResult(c, held) && !isDoneAnew, decidesOnce, c, held)
+		case c.HTTP == 409:
+			v.require(c.Ask != held.content(), decidesOnce, c, held)
+		}
+	}
+	for _, held := range lookups {
+		v.require(wasSent[held.content()], holdsWhatWasSent, held, recovery)
+	}
 }
 
 // content is the order that an answer is about.
@@ -198,7 +251,7 @@ func haveOneResult(a, b *Call) bool {
 }
 
 // readSurvey returns whether each order that the members asked the new ledger about was missing, and the lookups
-// of the transfers that were not.
+// of the transfers that were not. A transfer was missing too if a member's cancellation could take its ID.
 func readSurvey(recovery Recovery, history []*Call) (isMissing map[key]bool, lookups map[key]*Call) {
 	isMissing, lookups, isLogged := map[key]bool{}, map[key]*Call{}, map[key]bool{}
 	for _, c := range history {
@@ -216,6 +269,10 @@ func readSurvey(recovery Recovery, history []*Call) (isMissing map[key]bool, loo
 		}
 	}
 	for _, c := range history {
+		if c.isCancellationIn(recovery) && c.HTTP == 200 {
+			isMissing[c.subject()] = true
+			delete(lookups, c.subject())
+		}
 		if (c.Kind == "change" || c.Kind == "cutoff") && c.Backup == 0 && c.Named < recovery.New {
 			isMissing[c.subject()] = !isLogged[c.subject()]
 		}

@@ -57,11 +57,14 @@ func (l *Lab) awaitServingAlone(site string) {
 }
 
 // serveAlone cuts the other site off from everything, and lets this one acknowledge transfers for a while.
-func (l *Lab) serveAlone(site string) {
+// It returns whether both sites still served just before the link was cut.
+func (l *Lab) serveAlone(site string) (wasNormal bool) {
 	l.do("cut", otherSite(site)+":witness")
+	wasNormal = l.status().Mode == "normal"
 	l.do("cut", "a:b")
 	l.awaitServingAlone(site)
 	time.Sleep(1500 * time.Millisecond)
+	return wasNormal
 }
 
 // losePowerAnd kills every machine, and gives some of them up. Later one survivor gets back a disk of the old ledger.
@@ -78,7 +81,7 @@ func (l *Lab) losePowerAnd(lost ...string) {
 	l.require(dryRun.Status == 0 && maps.Equal(before, l.fingerprint()), "recovery: a dry run changes nothing", dryRun)
 
 	recovery := l.recoverWithout(lost)
-	l.require(recovery.Loss == "nothing", saysWhatTheTableSays, recovery)
+	l.require(recovery.Loss == "nothing", saysWhatTheTableSays, recovery, dryRun)
 	l.carryOn(recovery)
 	if _, normal := l.leader(); normal {
 		l.do("kill", survivor)
@@ -90,10 +93,12 @@ func (l *Lab) losePowerAnd(lost ...string) {
 }
 
 func (l *Lab) loseTheHolder(node string) {
-	l.serveAlone(siteOf(node))
+	wasNormal := l.serveAlone(siteOf(node))
 	l.do("kill", siteOf(node))
 	l.do("heal")
-	l.carryOn(l.recoverWithout(l.site(siteOf(node))))
+	recovery := l.recoverWithout(l.site(siteOf(node)))
+	recovery.WasNormalUntilCut = wasNormal
+	l.carryOn(recovery)
 }
 
 func (l *Lab) loseAllButTwoOfTheHolder(node string) {

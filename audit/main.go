@@ -51,6 +51,7 @@ var (
 	cluster  = flag.String("cluster", "", "for drive, recovered and restore: the cluster file, with members 201 to 207; 207 is revoked for good")
 	earlier  = flag.String("earlier", "", "for recovered: the cluster file from before the recovery")
 	lost     = flag.String("lost", "", "for recovered: the machines that were given up and now run again, as in a1,a2,a3")
+	wasCut   = flag.Bool("cut", false, "for recovered: both sites served until the link was cut, and then the lost site served alone")
 	cleanUp  = func() {}
 )
 
@@ -105,6 +106,7 @@ func run() bool {
 func recordRecoveryByHand() {
 	said := string(must(io.ReadAll(os.Stdin)))
 	recovery := newRecovery(readClusterFile(*earlier).ID, readClusterFile(*cluster).ID, strings.Split(*lost, ","), said)
+	recovery.WasNormalUntilCut = *wasCut
 	recordRecovery(*dir, recovery)
 	questionOldMachines(*cluster, *dir, recovery, recovery.Lost)
 }
@@ -149,7 +151,9 @@ func addLoad(file, dir string, until time.Time) bool {
 				"--rate", strconv.Itoa(*load), "--seconds", left, "--history", name+".history")
 			judging := meridian("check", name+".history")
 			check(os.WriteFile(name+".txt", fmt.Appendln(nil, bench, judging), 0o644))
-			if judging.Status != 0 {
+			// The next disaster can end a ledger before its run has had one answer, and then there is nothing to judge.
+			endedTooSoon := readClusterFile(file).ID != present && strings.Contains(judging.Complaint, "holds no final answer")
+			if judging.Status != 0 && !endedTooSoon {
 				hasFailed.Store(true)
 			}
 		})

@@ -47,8 +47,6 @@ func (p *Plot) rule(kind string, fits func(*Call) bool, outcome, reason string) 
 // plant uses the errors of recoveries on a record in which a recovery lost something, and the others on any other.
 func plant(calls []*Call, cuts []Cut) bool {
 	clean := judgeQuickly(calls, cuts)
-	// A record may break this one rule, which docs/audit.md lists as open. A planted error must then break it once more.
-	delete(clean.broken, freesLostIDs)
 	if len(clean.broken) > 0 {
 		return clean.print()
 	}
@@ -73,7 +71,7 @@ func plant(calls []*Call, cuts []Cut) bool {
 			if planting.rule == linearizable {
 				verdict.judgeLinearizability()
 			}
-			caught[i] = verdict.misses[planting.rule] > clean.misses[planting.rule]
+			caught[i] = verdict.misses[planting.rule] > 0
 			fmt.Printf("planted, and caught: %-5v  %s\n", caught[i], planting.rule)
 			<-turns
 		})

@@ -31,11 +31,39 @@ var recoveryPlantings = []Planting{
 		entries[slices.IndexFunc(entries, isOrder)].ID = ""
 	}},
 	{keepsOutcomes, func(p *Plot) { p.edit("survey lookup", p.wasPromised).Got.Outcome = "declined" }},
-	{freesLostIDs, func(p *Plot) { // A lost ID turns up with content that nobody sent.
-		lost := p.lostTransfer()
-		c := p.edit("survey lookup", func(c *Call) bool { return c.Ask.ID == lost.Ask.ID && c.HTTP == 404 })
-		c.HTTP, c.Got = 200, Got{ID: lost.Ask.ID, Outcome: "settled", Debit: lost.Ask.Debit, Credit: lost.Ask.Credit, Amount: 1}
+	// The last payment that a survivor acknowledged before the cut is missing, or has another outcome.
+	{keepsWhatBothSaved, func(p *Plot) { p.lastSavedInBothSites().HTTP = 404 }},
+	{keepsWhatBothSaved, func(p *Plot) { p.lastSavedInBothSites().Got.Outcome = "declined" }},
+	// A lost ID turns up with content that nobody sent.
+	{holdsWhatWasSent, func(p *Plot) { p.findLost("settled", "").Got.Amount = 1 }},
+	// It turns up as declined and later settles, or it turns up as settled and is then done anew.
+	{decidesOnce, func(p *Plot) { p.findLost("declined", "insufficient_funds") }},
+	{decidesOnce, func(p *Plot) { p.findLost("settled", "") }},
+	// It turns up with an outcome that never changes, but which the history of the new ledger cannot explain.
+	{"API: a decline's reason is true", func(p *Plot) {
+		found := p.findLost("declined", "account_closed")
+		for i, c := range p.calls {
+			if c.Ask.ID == found.Ask.ID && c.HTTP == 200 && c.Named >= found.Named {
+				c = p.own(i)
+				c.Got.Outcome, c.Got.Reason, c.Got.Replayed = found.Got.Outcome, found.Got.Reason, true
+			}
+		}
 	}},
+	{cancellationIsAnswered, func(p *Plot) { p.edit("transfer", cancels(200)).Got.Outcome = "settled" }},
+	{cancellationIsAnswered, func(p *Plot) { c := p.edit("transfer", cancels(200)); c.HTTP, c.Got.Outcome = 403, "forbidden" }},
+	// A cancelled transfer settles as it is sent again, and then one has settled although no answer says so.
+	{cancellationIsFinal, func(p *Plot) {
+		cancelled := p.edit("transfer", cancels(200))
+		c := p.edit("transfer", func(c *Call) bool { return c.Ask.ID == cancelled.Ask.ID && c.HTTP == 409 && c.Named == cancelled.Named })
+		c.HTTP, c.Got.Outcome, c.Got.Reason = 200, "settled", ""
+	}},
+	{"P1, P3: every node ends with the exact balances", func(p *Plot) {
+		cancelled := p.edit("transfer", cancels(200)).Ask
+		p.edit("read", func(c *Call) bool {
+			return c.Label == "last" && c.HTTP == 200 && c.Ask.Account == cancelled.Debit
+		}).Got.Balance -= cancelled.Amount
+	}},
+	{conflictHasAnOutcome, func(p *Plot) { p.edit("lookup", cancels(200)).HTTP = 404 }},
 	{decidesAnew, func(p *Plot) {
 		lost := p.lostTransfer()
 		for i, c := range p.calls {
@@ -75,6 +103,30 @@ var recoveryPlantings = []Planting{
 
 func tellsOfALoss(c *Call) bool { return c.HTTP == 412 && c.Got.Loss == "since" }
 
+func cancels(status int) func(*Call) bool {
+	return func(c *Call) bool { return c.Label == cancellation && c.HTTP == status && !c.Got.Replayed }
+}
+
+// findLost makes a survey find a transfer that was lost, and returns that lookup.
+func (p *Plot) findLost(outcome, reason string) *Call {
+	lost := p.lostTransfer().Ask
+	c := p.edit("survey lookup", func(c *Call) bool { return c.Ask.ID == lost.ID && c.HTTP == 404 })
+	c.HTTP, c.Got = 200, Got{ID: lost.ID, Outcome: outcome, Reason: reason, Debit: lost.Debit, Credit: lost.Credit, Amount: lost.Amount}
+	return c
+}
+
+// lastSavedInBothSites returns the survey's lookup of the last transfer that a survivor settled before the link was cut.
+func (p *Plot) lastSavedInBothSites() *Call {
+	said := p.recovery(func(c *Call) bool { return c.Recovery.WasNormalUntilCut })
+	var id string
+	for _, c := range p.calls {
+		if c.kind() == "transfer" && c.Got.Outcome == "settled" && !c.Got.Replayed && c.Ledger == said.Old && !slices.Contains(said.Lost, c.Node) {
+			id = c.Ask.ID
+		}
+	}
+	return p.edit("survey lookup", func(c *Call) bool { return c.Ask.ID == id && c.Named == said.New && c.HTTP == 200 })
+}
+
 func (p *Plot) lastLedger() string {
 	recoveries := p.clean.byKind["recover"]
 	return recoveries[len(recoveries)-1].Recovery.New
@@ -90,7 +142,13 @@ func (p *Plot) recovery(fits func(*Call) bool) *Recovery {
 
 // lostTransfer returns the answer that settled a relay's payment in a ledger that then lost it.
 func (p *Plot) lostTransfer() *Call {
-	return p.edit("transfer", func(c *Call) bool { return isBaton(c) && !c.Got.Replayed && c.Ledger < p.fate(c).Ledger })
+	wasMissing := map[string]bool{}
+	for _, c := range p.clean.byKind["survey lookup"] {
+		wasMissing[c.Ask.ID] = wasMissing[c.Ask.ID] || c.HTTP == 404
+	}
+	return p.edit("transfer", func(c *Call) bool {
+		return isBaton(c) && !c.Got.Replayed && wasMissing[c.Ask.ID] && c.Ledger < p.fate(c).Ledger
+	})
 }
 
 func (p *Plot) lossyRecovery() *Recovery {

@@ -24,9 +24,10 @@ const (
 
 // The labels of calls that have to do with a recovery.
 const (
-	survey     = "survey"      // It asks what the new ledger holds, before anything is sent again.
-	oldMachine = "old machine" // It goes to a machine that was given up, and has been started again.
-	oldCursor  = "old cursor"  // It goes on with a statement that an earlier ledger began.
+	survey       = "survey"       // It asks what the new ledger holds, before anything is sent again.
+	oldMachine   = "old machine"  // It goes to a machine that was given up, and has been started again.
+	oldCursor    = "old cursor"   // It goes on with a statement that an earlier ledger began.
+	cancellation = "cancellation" // It uses up a transfer's ID in a new ledger, or looks the ID up after a conflict.
 )
 
 // Call is one attempt at one node.
@@ -120,6 +121,8 @@ type Recovery struct {
 	Loss, ResendSince string
 	// Whether the audit knows that the lost machines acknowledged nothing alone, though the command cannot know it.
 	IsHarmless bool
+	// Whether both sites served until the link was cut, after which the lost site served alone.
+	WasNormalUntilCut bool
 }
 
 // riskBegins returns the time from which an acknowledged call may be missing.

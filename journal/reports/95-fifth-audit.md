@@ -1,6 +1,6 @@
 # 95 The fifth audit: disaster recovery under load
 
-**Status:** A report. Both findings are now closed: [97](../decisions/97-recovery-keeps-undecided-requests.md) withdraws the promise of a free ID, and the file that holds a recovery's time is now synced.
+**Status:** A report. Both findings are now closed: [97](../decisions/97-recovery-keeps-undecided-requests.md) withdraws the promise of a free ID, and the file that holds a recovery's time is now synced. [A second reviewer](#the-second-reviewer) agreed, and replaced the rule that had failed.
 
 - A reviewer who wrote none of the product extended [the independent checker](../../audit) to recoveries. No acknowledged request was lost without a warning, none took effect twice, and no old machine gave a final answer.
 - One promise was not kept: the ID of a lost request is not always free, because the recovery may finish an earlier attempt at it.
@@ -47,3 +47,21 @@ our reading the same cause could make the command warn or refuse needlessly. We 
   The API allows `retry` after 15 seconds, which would explain it, but the evidence was cut short. The probe is unchanged and now prints its
   outcomes in brief. It passed when the attacks ran apart from the other labs, as `audit run` runs them.
 - Two probes expected the route `/v1/losses`, which has gone. They now require 404, from an operator too.
+
+## The second reviewer
+The authors answered the failing rule by changing the promise, so a reviewer who wrote neither was asked whether that only hid a bug.
+
+It does not. The old promise could have been kept, by cutting each log back to its last known commit and naming an earlier time. But the
+survivors cannot tell an acknowledged entry from a superseded one, so that would discard settled transfers that are on their disks, and P1 comes
+first. Cutting back only when the witness shows that the lost site held the grant would not save the promise, because the witness may be lost too.
+The price remains real: a member can find a declined transfer settled, and a cancellation then reveals that and cannot undo it.
+
+[The new rules](../../docs/audit.md#a-rule-that-was-replaced) held on the three records that had broken the old one. Their first run under
+load broke six rules, for four reasons:
+
+| What broke | Why | What we did |
+|---|---|---|
+| P6: a cancellation was declined for funds, though a credit of 677 had been acknowledged | The lost site had settled that credit alone. The new ledger finished an earlier attempt with the same outcome, but only just after the cancellation | The checker had trusted an old answer whenever the new one agreed. It now takes every such answer as never given, as the promise says |
+| Three cancellations were `forbidden` | The recovery had given up the opening of their debit accounts | The guide now describes this answer. The checker allows it only if that opening is missing |
+| The background load failed its check | The next disaster came before that run had had one answer, so its checker had nothing to judge | A run without any answer is excused, but only in a ledger that has been replaced |
+| The command warned of a loss where the table says that there is none | A node had just rejoined with an empty disk, and had not yet noted that it had caught up | This is the system's fault, and [is open](../../docs/audit.md#open). The rule is unchanged |

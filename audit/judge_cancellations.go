@@ -1,0 +1,66 @@
+package main
+
+// docs/integration.md tells a member who no longer wants a transfer paid to use up its ID in the new ledger, with a
+// credit account that does not exist. These rules hold the two answers to what the guide says that they mean.
+// A cancelled transfer that moved money without any answer would break the rules on balances and feeds.
+
+import "fmt"
+
+const (
+	cancellationIsAnswered = "cancellation: it is declined, or it is a conflict"
+	cancellationIsFinal    = "cancellation: once it is declined, the transfer never settles"
+	conflictHasAnOutcome   = "cancellation: after a conflict, a lookup gives the outcome"
+)
+
+func (c *Call) isCancellationIn(recovery Recovery) bool {
+	return c.Kind == "transfer" && c.Label == cancellation && c.Named == recovery.New
+}
+
+// hasLostItsAccount is whether a transfer was forbidden because the recovery gave up the opening of its debit account.
+func (c *Call) hasLostItsAccount(isMissing map[key]bool) bool {
+	return c.HTTP == 403 && isMissing[key{false, fmt.Sprint(c.Ask.Debit)}]
+}
+
+func (v *Verdict) judgeCancellations(recovery Recovery, history []*Call, oldAnswers map[key]*Call, isMissing map[key]bool) {
+	answers, later := map[key]*Call{}, map[key][]*Call{} // the first final answer, if there is one
+	for _, c := range history {
+		if first := answers[c.subject()]; c.isCancellationIn(recovery) && (first == nil || !first.final()) {
+			answers[c.subject()] = c
+		}
+	}
+	for _, c := range history {
+		if answers[c.subject()] != nil && c.Named == recovery.New && c.Backup == 0 && c.final() {
+			later[c.subject()] = append(later[c.subject()], c)
+		}
+	}
+	for id, answer := range answers {
+		if answer.hasLostItsAccount(isMissing) {
+			v.counts["cancellations that were forbidden, because their account was lost"]++
+			continue
+		}
+		if !v.require(answer.Got.Outcome == "declined" || answer.HTTP == 409, cancellationIsAnswered, answer) {
+			continue
+		}
+		if oldAnswers[id] == nil {
+			v.counts["cancellations of transfers that had no answer: "+answer.Got.Outcome]++
+		} else {
+			v.counts["cancellations of transfers that had an answer: "+answer.Got.Outcome]++
+		}
+		wasLookedUp := false
+		for _, c := range later[id] {
+			switch {
+			case answer.HTTP == 200 && c.HTTP == 200:
+				v.require(haveOneResult(c, answer), cancellationIsFinal, c, answer)
+			case answer.HTTP == 200 && c.Sent > answer.Answered:
+				v.require(c.HTTP != 404, cancellationIsFinal, c, answer)
+			case c.Kind == "lookup" && c.Label == cancellation:
+				isDecided := c.Got.Outcome == "settled" || c.Got.Outcome == "declined"
+				v.require(c.HTTP == 200 && isDecided && c.content() != answer.Ask, conflictHasAnOutcome, c, answer)
+				wasLookedUp = true
+			}
+		}
+		if answer.HTTP == 409 {
+			v.require(wasLookedUp, conflictHasAnOutcome, answer)
+		}
+	}
+}
