@@ -1,6 +1,6 @@
 # 91 The simulator models forked archives, returning disks and tiny bounds
 
-**Status:** Current. It extends the simulator of [30](30-deterministic-simulation-of-real-nodes.md) and [31](../reports/31-simulator-against-removed-rules.md). It records one defect that is not fixed yet, under "How many disks may be lost".
+**Status:** Current. It extends the simulator of [30](30-deterministic-simulation-of-real-nodes.md) and [31](../reports/31-simulator-against-removed-rules.md).
 
 - Each simulated node now has its own archive bytes, any disk that it ever had may return, nodes tick out of step, and the seed chooses 18 bounds.
 - That found three ways for the system to stop making progress, and one to lose commits when a whole site's disks go back in time. All are fixed.
