@@ -120,7 +120,8 @@ fn an_index_that_leads_to_the_decisions_of_other_ids_is_rebuilt() {
     let [(mut machine, ours), (stranger, theirs)] = [false, true].map(|counting_ids| {
         let (mut machine, mut books, _) = Machine::with_history(1);
         books.counting_ids = counting_ids;
-        let decisions = machine.settle(&mut books, MANY);
+        // Ours is the longer, because a start discards an index that reaches beyond the archive.
+        let decisions = machine.settle(&mut books, if counting_ids { MANY } else { MANY + 100 });
         wait_for_a_run(&machine);
         machine.checkpoint(&books, 20);
         machine.crash();
