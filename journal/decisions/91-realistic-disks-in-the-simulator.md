@@ -3,7 +3,7 @@
 **Status:** Current. It extends the simulator of [30](30-deterministic-simulation-of-real-nodes.md) and [31](../reports/31-simulator-against-removed-rules.md).
 
 - Each simulated node now has its own archive bytes, any disk that it ever had may return, nodes tick out of step, and the seed chooses 18 bounds.
-- That found three ways for the system to stop making progress, and one to lose commits when a whole site's disks go back in time. All are fixed.
+- That found seven ways for the system to stop making progress, and one to lose commits when a whole site's disks go back in time. All are fixed, but a saturated partition can still keep a replica from catching up.
 - It also showed that the promise was too wide. A majority of voters must not lose their disks together, even if every commit keeps a copy.
 
 ## The problem
@@ -84,6 +84,42 @@ period, when it must serve. `docs/failures.md` states that limit, and the simula
 | 2 of 17,600 | Callers' retries filled the lookup queue just before every chase, while the partition took no new work | Claims have extra room in that queue |
 
 Each has a script that fails without its fix. Each needed a tiny bound, and none has been seen on real processes.
+
+## What longer soaks found
+A few seeds in 100,000 still ended stuck. To get more cases, we forced their bounds and the heaviest load on every seed for a while.
+There were four causes. Each has a script that fails without its fix, and no bound or timeout of the random runs was changed.
+
+**A channel moved only when its sender timed out.** A leader with a full backlog dropped a delivery, which voided every later one, and the sender
+started again after 200 ms. With a backlog of 300 bytes, 9 of every 16 messages got in, or 36 a second. Callers' retries had put about 3,000 votes
+on that channel, because each repeat of a declined debit votes again. Only `work_in_flight_max` limits that, and the run had production's 200,000.
+A leader now always logs a channel's new messages. The sender's window bounds them, at 8,192 messages a channel in production.
+We could have had the receiver ask for a resend, but that needs a new message and still sends everything twice.
+
+**A learner got one window a tick, and a voter one in each round trip.** So the voters let the log grow faster than a learner could ever be fed.
+What a tick could not send now follows as soon as an answer or a read from the disk allows. The ration for catching up still applies.
+
+**A backlog that was full for a moment cost a replica its standing.** With a limit of 400 bytes, a healthy follower is often full between two replays.
+Each such report restarted the time for which it must be level, so voters were swapped several times a second and leaders never returned. We deleted that
+condition. A replica that stays full is sent nothing, so it soon fails the test that remains: it must have applied what was committed 1 to 2 failure timeouts ago.
+
+**A leader dropped log that a level replica would need.** With 500 bytes retained, the log had moved on by the end of nearly every copy of a checkpoint.
+For a peer that is up, a leader now also keeps what it committed in those same 1 to 2 failure timeouts. Production's 1 GiB is far more than that.
+A limit remains: if every copy takes longer than the retained log lasts, the replica catches up only when the load falls. We did not slow the callers down
+for it, because a spare's slow disk would then become an outage.
+
+| Forced on the heaviest load | Before | After |
+|---|---|---|
+| 1,200 bytes in flight and a full backlog of 400 | 4 of 150 seeds stuck, with only the first two fixes | 1 of 900, which is described below |
+| The same with 500 bytes retained: simulated time for 200 seeds | 2,065 s without the last fix | 1,076 to 1,096 s |
+
+**The run that remains** also applies one entry at a time. Its callers resend after 25 ms, and its leader remembers only one debit and has production's backlog.
+So repeats kept partition 0 at 1,300 entries a second, with 1,100 entries uncommitted. That was all that its voters could take, so a replica that
+was behind had no speed to spare. Nothing slows the callers down for a replica that is catching up.
+With all of that run's bounds forced, 2 of 100 seeds end stuck. **This is not fixed.** A cure must refuse new work before the voters are saturated.
+
+We also tried to ping at once when a backlog stops being full, and to call it full only after a whole tick. With either or both, 1 of those 100 seeds
+still ended stuck, so we kept neither.
+The first fix let the script for the chases pass without their back-off. That script now gets its slow channel from the sender's window, and fails without the back-off again.
 
 ## Our own mistakes
 - One seed had a bound on bytes in flight that was below the offered load, so no learner could keep up. We raised the smallest value.

@@ -55,8 +55,8 @@ A grant that is wrongly called unwitnessed went unnoticed too, until the audit c
   the witness's. The same state follows if it loses the disk just after its conversion, which the system survives. The audit now counts the two alike.
 - Our first fix took a ledger to have served once each partition had an entry of a new term. In 1 of 8,000 runs, a leader wrote such an entry
   and was deposed at once. The entry must now be committed.
-- One run of 5,000 never became normal, and we left it unexplained. Its leader kept 500 bytes of log under 300 requests a second, and its followers
-  copied one checkpoint after another. Later changes to the schedule have given that seed another run.
+- One run of 5,000 never became normal, and at first we left it unexplained. Its leader kept 500 bytes of log under 300 requests a second, and its followers
+  copied one checkpoint after another. [91](91-realistic-disks-in-the-simulator.md) has the likely cause and its fix.
 - We expected a survivor to answer from an entry that only its own disk has, since the conversion marks the whole kept log as committed.
   It does not, because a gateway starts no call until the partition's leader has committed in its own term. A script now guards that.
 - One run lost a site 4 ms after the leader had added that site's second voter, and before the first had heard of it. The cluster waited, as Raft must.

@@ -106,12 +106,16 @@ impl Leader {
     }
 
     /// Logs what is new in a delivery, and at once tells what will come of it.
+    ///
+    /// New messages are logged even if the backlog is full. To drop one would void all that follow it, and stop
+    /// the channel until its sender timed out. Each sender's limit on unacknowledged messages bounds them.
     pub fn take(&mut self, mut delivery: Delivery, ledger: &Partition, config: &Config, mail: &mut Mail) {
-        if self.backlog.bytes() < self.bounds.backlog_bytes
-            && !delivery.is_ahead_of(ledger.channel(delivery.from()))
-        {
+        if delivery.is_ahead_of(ledger.channel(delivery.from())) {
+            return;
+        }
+        self.courier.take(&mut delivery);
+        if delivery.message_count() > 0 || self.backlog.bytes() < self.bounds.backlog_bytes {
             let mut events = Vec::new();
-            self.courier.take(&mut delivery);
             self.foresight.take(&delivery, ledger, &mut events);
             self.backlog.push(&Command::Deliver(delivery));
             events.into_iter().for_each(|event| self.act_on(event, ledger, config, mail));

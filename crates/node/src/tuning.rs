@@ -47,7 +47,7 @@ pub struct Bounds {
     pub apply_bytes: usize,
     /// A leader drops new work while this much waits to be proposed.
     pub backlog_bytes_for_new_work: usize,
-    /// Beyond this, it drops even the work that finishes a transfer.
+    /// Beyond this, it drops all work but a channel's new messages, which their sender limits.
     pub backlog_bytes: usize,
     /// How many of the latest debits a leader is sure to remember, so as not to log them again.
     pub reserves_remembered: usize,

@@ -2,7 +2,8 @@
 //!
 //! The log is kept back to every member's checkpoint. Then whichever of them is fetched, the entries
 //! after it are still there when the fetch is done.
-//! Invariant: beyond what its own checkpoint needs, a replica keeps at most `retain_bytes_max`.
+//! Invariant: beyond what its own checkpoint needs, a replica keeps at most `retain_bytes_max`, or as leader
+//! what it has committed within twice `Tuning::detect`, if that is more.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -64,12 +65,17 @@ impl Replica {
         if log.appended_bytes() > measured + tuning.retain_absent_bytes / STEPS {
             catch_up.milestones.push_back((log.last().index, log.appended_bytes()));
         }
+        // A replica that lacks only later entries counts as level. If a leader dropped those, it would send a healthy
+        // replica to copy a checkpoint, and to copy another as soon as it had that one.
+        let horizon = self.leader.as_ref().map_or(u64::MAX, |leader| leader.horizon());
         let needed_by = |node| {
             let report = cluster.report(node, self.group);
             let needed = report.map_or(0, |report| report.checkpoint.max(report.fetching));
-            let bound =
-                if cluster.alive.has(node) { tuning.retain_bytes_max } else { tuning.retain_absent_bytes };
-            needed.max(catch_up.index_back(log, bound))
+            needed.max(if cluster.alive.has(node) {
+                catch_up.index_back(log, tuning.retain_bytes_max).min(horizon)
+            } else {
+                catch_up.index_back(log, tuning.retain_absent_bytes)
+            })
         };
         let own = catch_up.checkpoint.min(log.applied().index);
         let needed = self.members.data().without(self.me).iter().map(needed_by).fold(own, u64::min);

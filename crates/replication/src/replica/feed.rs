@@ -1,9 +1,9 @@
 //! Sending the log to the other data replicas.
 //!
 //! Voters get each entry at once, before the leader's own sync and without waiting for earlier answers.
-//! So does the site without the grant. Other learners get one append a tick. What is already committed is
-//! catching up, and is rationed so that live traffic keeps its latency. The ration includes the log's growth,
-//! so catching up always ends.
+//! So does the site without the grant. Other learners are sent the new entries once a tick. What is already
+//! committed is catching up, and is rationed so that live traffic keeps its latency. The ration includes the log's
+//! growth, so catching up always ends.
 //! Invariant: a follower never has much more than `Tuning::in_flight_bytes_max` unanswered.
 
 use std::collections::VecDeque;
@@ -114,7 +114,7 @@ impl Feed {
         {
             // It reads on into the window. That moves meanwhile, so a read up to its start would never reach it.
             let to = log.applied().index + 1;
-            // A learner is sent one read a tick. If that were less than the log grows, it would never catch up.
+            // One read covers the tick's ration, so that a slow disk does not keep a learner behind the log's growth.
             let bytes_max =
                 self.earned.min(cluster.tuning.in_flight_bytes_max).max(append_bytes_max) as usize;
             let read = LogRead { group: source.group, from: self.next, to, bytes_max };
@@ -175,6 +175,7 @@ impl Replica {
             committed,
             unreadable: self.catch_up.unreadable,
         };
+        let last_at_tick = leader.last_at_tick();
         for feed in &mut leader.feeds {
             if feed.next <= log.base().index || !leader.listening.has(feed.node) {
                 feed.probe_from(feed.next.max(log.base().index + 1));
@@ -185,7 +186,10 @@ impl Replica {
             // The site without the grant may have to go on from what it has, if the holder is destroyed. Fed on
             // each leader's own tick, it could get a credit in one log before the debit in another.
             let is_eager = self.facts.voters.all().has(feed.node) || cluster.is_excluded(feed.node);
-            let due = tick || leader.hurried || is_eager;
+            // What a tick could not send follows as soon as it can. A learner that waited for the next tick would get
+            // one `in_flight_bytes_max` a tick, while the voters let the log grow by that much in each round trip.
+            let is_overdue = feed.next <= last_at_tick;
+            let due = tick || leader.hurried || is_eager || is_overdue;
             let has_room = || {
                 cluster.report(feed.node, self.group).is_some_and(|report| report.backlog != Backlog::Full)
             };
@@ -239,7 +243,7 @@ impl Replica {
         for feed in self.leader.iter_mut().flat_map(|leader| &mut leader.feeds) {
             if feed.next == read.from && feed.read.is_empty() {
                 feed.read.extend(entries.iter().cloned());
-                feed.reading = false;
+                (feed.reading, self.stirred) = (false, true);
             }
         }
     }

@@ -14,7 +14,6 @@ use crate::cluster::Cluster;
 use crate::facts::Control;
 use crate::log::Log;
 use crate::members::Members;
-use crate::report::Backlog;
 use crate::topology::NodeId;
 use crate::voters::NodeSet;
 
@@ -84,6 +83,16 @@ impl Leader {
             self.standings.push(Standing { node, level_since: None, last_level: Time::ZERO, marked: None });
         }
         self.standings.iter_mut().for_each(|standing| standing.marked = None);
+    }
+
+    /// The end of the log as of the last tick.
+    pub fn last_at_tick(&self) -> u64 {
+        self.ticked.1
+    }
+
+    /// The index that a replica must have stored and applied to count as level.
+    pub fn horizon(&self) -> u64 {
+        self.horizons[0]
     }
 
     pub fn feed(&mut self, node: NodeId) -> Option<&mut Feed> {
@@ -177,9 +186,8 @@ impl Replica {
         leader.listening = cluster.listening(self.group);
         let keeps_up = |feed: &&Feed| {
             let report = cluster.report(feed.node, self.group);
-            let applies = report.is_some_and(|report| {
-                report.applied >= leader.horizons[0] && report.backlog != Backlog::Full
-            });
+            // A full backlog does not count by itself. It may last a moment, and the replica lags if it lasts longer.
+            let applies = report.is_some_and(|report| report.applied >= leader.horizons[0]);
             applies && feed.matched >= leader.horizons[0]
         };
         let witness = (leader.gate.acknowledged > 0).then_some(self.members.witness);

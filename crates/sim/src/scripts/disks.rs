@@ -25,6 +25,9 @@ scripts![
     source_crashes_while_its_checkpoint_is_copied,
     logs_keep_nothing_that_every_checkpoint_holds,
     spare_catches_up_from_a_log_that_grows_by_several_appends_a_tick,
+    spares_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_flight,
+    replica_whose_backlog_fills_for_moments_gets_its_role_back,
+    spare_catches_up_although_each_copy_outlasts_the_retained_log,
     leaders_leave_a_slow_disk,
     leaders_leave_a_hung_disk,
     unreadable_archive_doubles_nothing,
@@ -167,6 +170,56 @@ fn spare_catches_up_from_a_log_that_grows_by_several_appends_a_tick(world: &mut 
     world.start(A3);
     world.reach("a leader reads its log back", |world| world.trace.tally.of(Seen::LogReadBack) > read_back);
     world.expect("a3 is level under the load", World::is_normal);
+}
+
+/// The voters get that much in each round trip, so a spare that got it only once a tick would fall ever further behind.
+fn spares_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_flight(world: &mut World) {
+    let tuning = &mut world.setup.tuning.replication;
+    (tuning.in_flight_bytes_max, tuning.append_bytes_max) = (200, 100);
+    (tuning.window_bytes, tuning.retain_absent_bytes) = (0, u64::MAX);
+    world.setup.request_gap = ms(2);
+    world.restart(ALL);
+    world.wait(2000..=2100);
+    world.expect("the spares are level under the load", World::is_normal);
+}
+
+/// A few entries fill a follower's backlog until its next replay. A replica gets its role back only after it has been
+/// level for a second, so those moments must not count against it.
+fn replica_whose_backlog_fills_for_moments_gets_its_role_back(world: &mut World) {
+    let tuning = &mut world.setup.tuning.replication;
+    (tuning.large_backlog_bytes, tuning.full_backlog_bytes) = (100, 200);
+    tuning.retain_absent_bytes = u64::MAX;
+    world.setup.request_gap = ms(2);
+    world.restart(ALL);
+    world.reach("a backlog is full", |world| world.trace.tally.of(Seen::FullBacklog) > 0);
+    world.kill(A1);
+    world.settle();
+    world.start(A1);
+    world.expect("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
+}
+
+/// While the spare copies a checkpoint, the log grows by many times what is retained, and the leader writes newer ones.
+fn spare_catches_up_although_each_copy_outlasts_the_retained_log(world: &mut World) {
+    let tuning = &mut world.setup.tuning;
+    (tuning.replication.retain_absent_bytes, tuning.replication.retain_bytes_max) = (500, 500);
+    tuning.checkpoint_after_bytes = 500;
+    world.setup.request_gap = ms(2);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.kill(A3);
+    world.wait(1000..=1100);
+    world.start(A3);
+    let is_copying =
+        |world: &World| world.machine(A3.id()).disk.any(|task| matches!(task, Task::Fetch { .. }));
+    world.reach("a3 copies a checkpoint", is_copying);
+    let mut copies = 0;
+    while copies < 20 && world.run_until(ms(500), is_copying) {
+        let ends = world.now + ms(100);
+        world.machine_mut(A3.id()).disk.end_fetch_at(ends);
+        world.run(ms(100));
+        copies += 1;
+    }
+    world.expect("a3 is level after a few copies", |world| copies < 20 && world.is_normal());
 }
 
 fn leaders_leave_a_slow_disk(world: &mut World) {

@@ -21,6 +21,7 @@ scripts![
     deposed_leader_hears_the_end_of_a_debit_that_it_logged,
     statement_follows_a_debit_whose_ending_a_lost_leader_held,
     chases_do_not_outrun_a_slow_channel,
+    channel_drains_into_a_leader_whose_backlog_is_full,
 ];
 
 /// The partition `to` gets a new leader, which the votes from the partition `from` do not reach.
@@ -178,17 +179,16 @@ fn let_the_ending_reach_a1(world: &mut World, transfer: Transfer) {
     world.resume();
 }
 
-/// Partition 0 takes only a few messages each time that they are sent again. Every chase of a lone vote adds
+/// Partition 0 gets only sixteen messages in each sweep. Every chase of a lone vote adds
 /// one more behind them, so the channel drains only if the chases slow down.
 fn chases_do_not_outrun_a_slow_channel(world: &mut World) {
     let tuning = &mut world.setup.tuning;
-    (tuning.chase_after, tuning.bounds.backlog_bytes, tuning.bounds.delivery_messages) = (ms(1), 300, 2);
-    (tuning.entry_gap, tuning.bounds.backlog_bytes_for_new_work) = (ms(4), 150);
+    (tuning.chase_after, tuning.bounds.delivery_messages) = (ms(1), 1);
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
     world.level_out();
     world.hold(|packet| delivery(packet, P1, P0));
-    for _ in 0..15 {
+    for _ in 0..80 {
         // The second loses the ID to the first, and its home denies it anew whenever it is chased.
         let first = world.clients.workload.probe_transfer(P1);
         let mut second = world.clients.workload.probe_transfer_between(P2, P0);
@@ -200,5 +200,29 @@ fn chases_do_not_outrun_a_slow_channel(world: &mut World) {
     }
     world.require("votes are chased", world.trace.tally.of(Seen::ClaimChased) > 0);
     world.hold(|_| false);
+    world.expect("no vote is lone", |world| world.audit.truth(P0).ledger.lone_votes().next().is_none());
     world.await_quiet();
+}
+
+/// Each burst of deliveries is several times what partition 0's backlog holds. If its leader dropped the rest, the
+/// channel would move two messages for each timeout of its sender.
+fn channel_drains_into_a_leader_whose_backlog_is_full(world: &mut World) {
+    let bounds = &mut world.setup.tuning.bounds;
+    (bounds.backlog_bytes, bounds.backlog_bytes_for_new_work, bounds.delivery_messages) = (100, 100, 1);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.level_out();
+    world.hold(|packet| delivery(packet, P1, P0));
+    let unacknowledged = |world: &World| {
+        let channel = world.audit.truth(P1).ledger.channel(P0);
+        channel.posted() - channel.acknowledged()
+    };
+    for _ in 0..300 {
+        let transfer = world.clients.workload.probe_transfer_between(P1, P0);
+        world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
+        world.wait(1..=2);
+    }
+    world.require("many votes wait in the channel", unacknowledged(world) >= 200);
+    world.hold(|_| false);
+    world.expect("the channel is empty", |world| unacknowledged(world) == 0);
 }
