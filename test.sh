@@ -123,6 +123,7 @@ needs_go() {
 
 # Sets MERIDIAN to the program under test, unless the caller has. A plain `cargo build` leaves out
 # the features that only the tests' dependencies turn on, and so would compile most crates again.
+# Unlike the shipped program, this one therefore has the feature `simulation`, which it never uses.
 build_meridian() {
   [ -z "${MERIDIAN:-}" ] || return 0
   cargo test --workspace --locked --no-run

@@ -1,6 +1,6 @@
 # 79 The first clean-up of the code
 
-**Status:** A report. It describes the code as it then was.
+**Status:** A report. It describes the code as it then was. [99](../decisions/99-simulator-is-a-separate-program.md) later made the simulator a separate program.
 
 - The clean-up split the largest modules by subject, and left four things to decide.
 - The simulator stayed in the one program for the time being, and so did its own type for a set of nodes.

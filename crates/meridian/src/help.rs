@@ -13,7 +13,7 @@ const GROUPS: &[(&str, &str)] = &[
     ("Watch and inspect", "status console verify audit"),
     ("Maintenance", "drain evict machines certs limits"),
     ("Backup and disaster recovery", "backup restore recover"),
-    ("Measure and test", "bench drill check simulate"),
+    ("Measure and test", "bench drill check"),
     ("Shell", "completions"),
 ];
 

@@ -1,6 +1,7 @@
 //! The safety rules, by name, so that a simulator can remove one and see its checks fail.
 //!
-//! The one program holds the simulator too. No file, flag or message sets this, and a real node checks so as it starts.
+//! The switch exists only under the Cargo feature `simulation`, which the shipped `meridian` program is built without.
+//! A build with `--workspace` does turn the feature on, so a real node also checks as it starts that it keeps every rule.
 
 use crate::Tuning;
 

@@ -75,10 +75,7 @@ impl Plan {
         let script = self.script.iter().map(|script| format!(" --script {}", script.name));
         let removed = self.removed.iter().map(|rule| format!(" --without {}", rule_name(*rule)));
         let machines = self.machines.iter().map(|machines| format!(" --machines {machines}"));
-        format!(
-            "meridian simulate --seed {seed}{}",
-            script.chain(removed).chain(machines).collect::<String>()
-        )
+        format!("meridian-sim --seed {seed}{}", script.chain(removed).chain(machines).collect::<String>())
     }
 }
 

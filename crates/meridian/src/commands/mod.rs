@@ -25,7 +25,6 @@ mod node;
 mod pack;
 mod recover;
 mod restore;
-mod simulate;
 mod statement;
 mod status;
 mod transfer;
@@ -68,7 +67,6 @@ pub enum Command {
     Bench(bench::Args),
     Drill(drill::Args),
     Check(check::Args),
-    Simulate(simulate::Args),
     Node(node::NodeArgs),
     Witness(node::WitnessArgs),
     Completions(completions::Args),
@@ -106,7 +104,6 @@ impl Command {
             Self::Bench(args) => bench::run(args),
             Self::Drill(args) => drill::run(args),
             Self::Check(args) => check::run(args),
-            Self::Simulate(args) => simulate::run(args),
             Self::Node(args) => node::run_node(args),
             Self::Witness(args) => node::run_witness(args),
             Self::Completions(args) => completions::run(args),
