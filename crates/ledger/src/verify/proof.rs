@@ -42,7 +42,7 @@ pub struct Proof {
 
 impl Proof {
     /// Starts a proof by visiting every account, and releases the image. The whole archive counts
-    /// towards the [`Legs`].
+    /// towards the [`Legs`](crate::Legs).
     pub fn of_image(image: Image) -> Self {
         let (end, placement) = (image.archive_end(), image.state().channels.placement);
         let cut = VerifyCut { credits_below: end, finishes_below: placement.all().map(|_| end).collect() };
@@ -50,7 +50,7 @@ impl Proof {
     }
 
     /// Starts a proof in which only the transfers that had committed at the verification's instant
-    /// count towards the [`Legs`], so that they match over all partitions. It calls `rest` after
+    /// count towards the [`Legs`](crate::Legs), so that they match over all partitions. It calls `rest` after
     /// each fraction of a millisecond's work.
     pub fn of_sample(sample: Sample, rest: impl FnMut()) -> Self {
         Self::begin(sample.image, sample.cut, rest)
