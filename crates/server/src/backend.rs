@@ -10,12 +10,12 @@ use service::{Call, Caller, OtherVerification, Verification, VerificationOrder};
 use store::Store;
 
 use crate::inbox::{Arrival, Inbox};
-use crate::inspector::Inspector;
+use crate::verifier::Verifier;
 
 pub(crate) struct Backend {
     pub inbox: Arc<Inbox>,
     pub store: Arc<Store>,
-    pub inspector: Inspector,
+    pub verifier: Verifier,
 }
 
 impl api::Backend for Backend {
@@ -28,7 +28,7 @@ impl api::Backend for Backend {
     }
 
     fn verify(&self, order: VerificationOrder) -> Result<Verification, OtherVerification> {
-        let progress = self.inspector.ask(order)?;
+        let progress = self.verifier.ask(order)?;
         if order.begin && !progress.awaited.is_empty() {
             self.inbox.push(Arrival::Input(Input::Inspect(order.id)));
         }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use replication::{NodeId, Topology};
 use rustls::{ClientConnection, StreamOwned};
 
-use crate::gossip::Pass;
-use crate::hello::Purpose;
+use crate::gossip::RevocationGuard;
+use crate::handshake::Purpose;
 use crate::inbox::Arrival;
 use crate::link::Link;
 use crate::peers::{HANDSHAKE_TIMEOUT, Host, set_timeout};
@@ -33,7 +33,7 @@ impl Host {
             let (alive, dropped) = mpsc::channel();
             let link = self
                 .dial(&route, Purpose::Messages)
-                .and_then(|(it, pass)| Link::new(it.sock, it.conn.into(), pass, alive));
+                .and_then(|(it, guard)| Link::new(it.sock, it.conn.into(), guard, alive));
             match link {
                 Ok(link) => {
                     self.hand_over(peer, link, &dropped);
@@ -58,7 +58,7 @@ impl Host {
     }
 
     /// Nobody dials a machine that has been replaced or removed. So one that is left alone asks why.
-    pub(crate) fn ask_when_lonely(&self) {
+    pub(crate) fn ask_when_isolated(&self) {
         for turn in 0_usize.. {
             sleep(ASK_EVERY);
             let nodes: Vec<_> = self.directory.topology().iter().flat_map(|it| it.nodes()).collect();
@@ -95,16 +95,20 @@ impl Host {
         }
     }
 
-    pub(crate) fn dial(&self, route: &(String, String), purpose: Purpose) -> io::Result<(Dialled, Pass)> {
+    pub(crate) fn dial(
+        &self,
+        route: &(String, String),
+        purpose: Purpose,
+    ) -> io::Result<(Dialled, RevocationGuard)> {
         let mut stream = self.greet(route, purpose)?;
         if purpose == Purpose::Copy {
-            return self.gossip.admit(&stream.conn, &stream.sock).map(|pass| (stream, pass));
+            return self.gossip.admit(&stream.conn, &stream.sock).map(|guard| (stream, guard));
         }
         let introduction = self.directory.introduce(&mut stream)?;
-        let pass = self.gossip.admit(&stream.conn, &stream.sock)?;
+        let guard = self.gossip.admit(&stream.conn, &stream.sock)?;
         self.identify(&route.0, &introduction)?;
         self.gossip.tell(&mut stream).and_then(|()| self.gossip.hear(&mut stream))?;
-        Ok((stream, pass))
+        Ok((stream, guard))
     }
 
     fn greet(&self, (name, address): &(String, String), purpose: Purpose) -> io::Result<Dialled> {
@@ -116,7 +120,7 @@ impl Host {
         let tls = ClientConnection::new(self.client_tls.clone(), name).map_err(io::Error::other)?;
         let mut stream = StreamOwned::new(tls, socket?);
         set_timeout(&stream.sock, HANDSHAKE_TIMEOUT)?;
-        self.hello.exchange(&mut stream, Some(purpose), |it, release| self.note(&it.conn, release))?;
+        self.handshake.exchange(&mut stream, Some(purpose), |it, release| self.note(&it.conn, release))?;
         Ok(stream)
     }
 }

@@ -8,7 +8,7 @@ use node::Message;
 use serde_json::json;
 
 use crate::gossip::read_policy;
-use crate::hello::{Hello, Purpose};
+use crate::handshake::{Handshake, Purpose};
 use crate::link::read_frames;
 
 /// The other end, which says what it has to say and hears anything.
@@ -41,14 +41,14 @@ fn messages(bytes: &[u8]) -> io::Result<Vec<Message>> {
 
 #[test]
 fn fuzz_the_hello() {
-    let (hello, mut silent) = (
-        Hello { cluster: *b"this very ledger", layout: *b"same", placement_key: *b"keys" },
+    let (handshake, mut silent) = (
+        Handshake { cluster: *b"this very ledger", layout: *b"same", placement_key: *b"keys" },
         Peer(&[], Vec::new()),
     );
-    hello.exchange(&mut silent, Some(Purpose::Messages), |_, _| {}).unwrap_err();
+    handshake.exchange(&mut silent, Some(Purpose::Messages), |_, _| {}).unwrap_err();
     let ours = silent.1;
     let hear = |bytes: &Vec<u8>| {
-        let heard = hello.exchange(&mut Peer(bytes, Vec::new()), None, |_, _| {});
+        let heard = handshake.exchange(&mut Peer(bytes, Vec::new()), None, |_, _| {});
         let claim = || &bytes[5 + usize::from(bytes[3])..][..20];
         assert!(
             heard.is_err() || (bytes[0] == ours[0] && claim() == b"this very ledgersame"),

@@ -48,11 +48,11 @@ impl Gossip {
     }
 
     /// Gives the node the orders that are in the policy: at once, and after each change.
-    pub fn instruct(&self, inbox: Arc<Inbox>) {
+    pub fn forward_maintenance(&self, inbox: Arc<Inbox>) {
         let mut changes = self.policy.watch();
         let mut given = Orders::default();
         let mut give = move |policy: &Policy| {
-            let orders = setup::orders(policy);
+            let orders = setup::maintenance(policy);
             if given != orders {
                 tracing::warn!(event = "orders", "{orders}");
                 inbox.push(Arrival::Input(node::Input::Orders(orders.clone())));
@@ -68,7 +68,7 @@ impl Gossip {
     }
 
     /// Refuses a peer whose certificate is revoked, and otherwise watches for that.
-    pub fn admit(&self, tls: &CommonState, socket: &TcpStream) -> io::Result<Pass> {
+    pub fn admit(&self, tls: &CommonState, socket: &TcpStream) -> io::Result<RevocationGuard> {
         let Certificate { identity, serial, .. } =
             Certificate::of_peer(tls).ok_or_else(|| invalid("it has no certificate of this cluster"))?;
         if self.policy.current().is_revoked(serial) {
@@ -80,7 +80,7 @@ impl Gossip {
             policy.revocation_of(serial).await;
             let _ = watched.shutdown(Shutdown::Both);
         });
-        Ok(Pass { socket, watch: watch.abort_handle() })
+        Ok(RevocationGuard { socket, watch: watch.abort_handle() })
     }
 
     /// The dialler tells and then hears. If both told first, two long lists could wait for each other.
@@ -117,24 +117,24 @@ fn invalid(why: impl Into<String>) -> io::Error {
 
 /// While this is kept, the socket is shut down if the peer's certificate is revoked. It can also stand in
 /// for the socket.
-pub(crate) struct Pass {
+pub(crate) struct RevocationGuard {
     socket: Arc<TcpStream>,
     watch: AbortHandle,
 }
 
-impl Drop for Pass {
+impl Drop for RevocationGuard {
     fn drop(&mut self) {
         self.watch.abort();
     }
 }
 
-impl Read for Pass {
+impl Read for RevocationGuard {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         self.socket.as_ref().read(into)
     }
 }
 
-impl Write for Pass {
+impl Write for RevocationGuard {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.socket.as_ref().write(bytes)
     }

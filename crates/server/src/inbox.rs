@@ -30,52 +30,52 @@ pub(crate) enum Arrival {
 
 pub(crate) struct Inbox {
     queue: Mutex<Queue>,
-    bell: OwnedFd,
+    wakeup: OwnedFd,
 }
 
 #[derive(Default)]
 struct Queue {
     arrivals: Vec<Arrival>,
-    engine_sleeps: bool,
+    loop_sleeps: bool,
 }
 
 impl Inbox {
     pub fn new() -> io::Result<Self> {
         Ok(Self {
             queue: Mutex::default(),
-            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            wakeup: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
         })
     }
 
     pub fn push(&self, arrival: Arrival) {
         let mut queue = self.lock();
         queue.arrivals.push(arrival);
-        let sleeps = std::mem::take(&mut queue.engine_sleeps);
+        let sleeps = std::mem::take(&mut queue.loop_sleeps);
         drop(queue);
         if sleeps {
-            rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("the bell's count cannot overflow");
+            rustix::io::write(&self.wakeup, &1u64.to_ne_bytes()).expect("the bell's count cannot overflow");
         }
     }
 
     /// Returns whether the engine may sleep, which it may if nothing waits. It must then watch the bell.
     pub fn prepare_to_sleep(&self) -> bool {
         let mut queue = self.lock();
-        queue.engine_sleeps = queue.arrivals.is_empty();
-        queue.engine_sleeps
+        queue.loop_sleeps = queue.arrivals.is_empty();
+        queue.loop_sleeps
     }
 
-    pub fn bell(&self) -> BorrowedFd<'_> {
-        self.bell.as_fd()
+    pub fn wakeup(&self) -> BorrowedFd<'_> {
+        self.wakeup.as_fd()
     }
 
-    pub fn silence_bell(&self) {
-        let _ = rustix::io::read(&self.bell, &mut [0; 8]);
+    pub fn clear_wakeup(&self) {
+        let _ = rustix::io::read(&self.wakeup, &mut [0; 8]);
     }
 
     /// Swaps what has arrived into `arrivals`, which is empty.
     pub fn take(&self, arrivals: &mut Vec<Arrival>) {
         let mut queue = self.lock();
-        queue.engine_sleeps = false;
+        queue.loop_sleeps = false;
         std::mem::swap(&mut queue.arrivals, arrivals);
     }
 

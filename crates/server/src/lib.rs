@@ -9,27 +9,27 @@
 //! One thread, the `engine`, owns the node and every peer's socket, so a Raft message costs no hand-over
 //! between threads. It never waits for anything but its next input. Nothing here decides an answer.
 
+mod api_workers;
+mod apply_workers;
 mod backend;
-mod beat;
+mod batch_interval;
 mod dialling;
-mod directory;
-mod engine;
-mod front;
+mod event_loop;
 #[cfg(test)]
 mod fuzzing;
 mod gossip;
-mod hello;
+mod handshake;
 mod inbox;
-mod inspector;
 mod link;
+mod peer_directory;
 mod peers;
 mod releases;
-mod replayers;
-mod seedbed;
+mod restore_target;
 mod setup;
 mod signals;
 mod survivor;
 mod up_to_date;
+mod verifier;
 
 use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
@@ -45,14 +45,14 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use store::Store;
 
 use crate::backend::Backend;
-use crate::directory::Directory;
-use crate::engine::Engine;
+use crate::event_loop::EventLoop;
 use crate::inbox::{Arrival, Inbox};
-use crate::inspector::Inspector;
+use crate::peer_directory::PeerDirectory;
 use crate::peers::Peers;
-pub use crate::seedbed::Seedbed;
-use crate::setup::Charter;
+pub use crate::restore_target::Seedbed;
+use crate::setup::ClusterIdentity;
 pub use crate::survivor::{Service, Survivor, adopt, roster};
+use crate::verifier::Verifier;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -67,8 +67,9 @@ pub struct Options {
 
 /// Makes the data folder of each of a new cluster's nodes. An empty folder never founds a cluster.
 pub fn found(cluster: &Cluster) -> Result<()> {
-    let format =
-        |node: &cluster::Node| Ok(store::format(&node.data, &Charter::new(cluster, node)?.identity(node))?);
+    let format = |node: &cluster::Node| {
+        Ok(store::format(&node.data, &ClusterIdentity::new(cluster, node)?.identity(node))?)
+    };
     cluster.nodes.iter().try_for_each(format)
 }
 
@@ -77,27 +78,27 @@ pub fn found(cluster: &Cluster) -> Result<()> {
 pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     allow_all_open_files();
     let me = cluster.node(&options.name)?;
-    let charter = Charter::new(cluster, me)?;
+    let cluster_identity = ClusterIdentity::new(cluster, me)?;
     let policy = PolicyFile::open(options.data.as_ref().unwrap_or(&me.data));
     let policy = Arc::new(policy.context("cannot use the data folder; check its path and its owner")?);
     let api_tls = cluster.api_server_tls(me)?;
     let inbox = Arc::new(Inbox::new()?);
-    let directory = Directory::new(cluster, me, &options.via);
-    let peers = Peers::new(cluster, directory, charter.hello(), policy.clone(), inbox.clone())?;
+    let directory = PeerDirectory::new(cluster, me, &options.via);
+    let peers = Peers::new(cluster, directory, cluster_identity.handshake(), policy.clone(), inbox.clone())?;
     let has_started = signals::watch(inbox.clone())?;
 
     let (done, fatal) = (inbox.clone(), inbox.clone());
     let data = options.data.as_ref().unwrap_or(&me.data).clone();
     let (store, stored) = Store::open(
         &data,
-        &charter.identity(me),
+        &cluster_identity.identity(me),
         &setup::likely_partitions(cluster, me)?,
         peers.clone(),
         move |job| done.push(Arrival::Input(node::Input::Disk(job))),
         move |error| fatal.push(Arrival::DiskFailed(error)),
     )?;
     let topology = setup::topology(cluster, stored.log.topology(), &peers.0)?;
-    let (placement, tuning) = (charter.placement, Tuning::default());
+    let (placement, tuning) = (cluster_identity.placement, Tuning::default());
     assert!(tuning.replication.keeps_every_rule(), "only a simulated node may lack a safety rule");
     let id = peers.0.directory.place_in(&topology)?;
     let config = Config { me: id, ledger_id: cluster.id.as_u128(), placement, tuning };
@@ -109,10 +110,10 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     // Only now, so that while the disk is being read, callers are refused at once and go elsewhere.
     let api_port = listen(&me.api, options.listen, "members")?;
     let peer_port = listen(&me.peer, options.listen, "peers")?;
-    let inspector = Inspector::start(store.clone());
-    let backend = Backend { inbox: inbox.clone(), store: store.clone(), inspector: inspector.clone() };
+    let verifier = Verifier::start(store.clone());
+    let backend = Backend { inbox: inbox.clone(), store: store.clone(), verifier: verifier.clone() };
     let (_workers, replies) =
-        front::start(api_port, api_tls, policy, api::ServedLedger::of(cluster), backend)?;
+        api_workers::start(api_port, api_tls, policy, api::ServedLedger::of(cluster), backend)?;
     peers.follow(id, topology.clone().into());
     peers.start(peer_port, store.clone());
     let certificate = me.cert.clone();
@@ -124,7 +125,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
 
     let node = Node::start(config, topology, rand::random(), stored, Time::ZERO);
     // Freeing the ledgers would take seconds, and closing the store could wait for a hung disk.
-    ManuallyDrop::new(Engine::new(id, node, inbox, store, replies, inspector, peers)).run()?;
+    ManuallyDrop::new(EventLoop::new(id, node, inbox, store, replies, verifier, peers)).run()?;
     tracing::info!("stopped");
     Ok(())
 }

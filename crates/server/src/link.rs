@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use node::Message;
 use rustix::event::{PollFd, PollFlags};
 
-use crate::gossip::Pass;
+use crate::gossip::RevocationGuard;
 
 const FRAME_LEN_MAX: usize = 64 << 20;
 const UNSENT_BYTES_MAX: usize = 32 << 20;
@@ -24,8 +24,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// Every node has something for every other at each beat, so packets would grow with the square of the
 /// cluster. With the gap, they grow about as the cluster does. A link that has been quiet writes at once.
 pub(crate) fn write_gap(nodes: usize) -> Duration {
-    const NODES_AT_THE_BEAT: usize = 7;
-    Duration::from_micros(60) * nodes.saturating_sub(NODES_AT_THE_BEAT) as u32
+    const NODES_WITHOUT_A_GAP: usize = 7;
+    Duration::from_micros(60) * nodes.saturating_sub(NODES_WITHOUT_A_GAP) as u32
 }
 
 pub(crate) struct Link {
@@ -35,7 +35,7 @@ pub(crate) struct Link {
     outgoing: Vec<u8>,
     heard: Instant,
     next_write: Instant,
-    _pass: Pass,
+    _guard: RevocationGuard,
     /// The thread that made the link waits for this to be dropped.
     _maker: mpsc::Sender<()>,
 }
@@ -44,7 +44,7 @@ impl Link {
     pub fn new(
         socket: TcpStream,
         mut tls: rustls::Connection,
-        pass: Pass,
+        guard: RevocationGuard,
         maker: mpsc::Sender<()>,
     ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
@@ -56,7 +56,7 @@ impl Link {
             outgoing: Vec::new(),
             heard: Instant::now(),
             next_write: Instant::now(),
-            _pass: pass,
+            _guard: guard,
             _maker: maker,
         })
     }

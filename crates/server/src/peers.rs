@@ -18,11 +18,11 @@ use replication::{GroupId, Location, NodeId, Topology};
 use rustls::{ClientConfig, CommonState, ServerConfig, ServerConnection, StreamOwned};
 use store::Store;
 
-use crate::directory::{Directory, Introduction, Stranger};
 use crate::gossip::Gossip;
-use crate::hello::{Hello, Purpose, Release};
+use crate::handshake::{Handshake, Purpose, Release};
 use crate::inbox::{Arrival, Inbox};
 use crate::link::Link;
+use crate::peer_directory::{Introduction, PeerDirectory, PeerRejected};
 use crate::releases::Releases;
 use crate::spawn;
 
@@ -38,8 +38,8 @@ const ACCEPT_GAP: Duration = Duration::from_millis(1);
 pub(crate) struct Peers(pub Arc<Host>);
 
 pub(crate) struct Host {
-    pub directory: Directory,
-    pub hello: Hello,
+    pub directory: PeerDirectory,
+    pub handshake: Handshake,
     pub gossip: Gossip,
     pub releases: Releases,
     pub inbox: Arc<Inbox>,
@@ -48,27 +48,27 @@ pub(crate) struct Host {
     pub client_tls: Arc<ClientConfig>,
     server_tls: Arc<ServerConfig>,
     /// The IDs for which dialling has been started.
-    tended: Mutex<BTreeSet<NodeId>>,
+    dialled: Mutex<BTreeSet<NodeId>>,
     complained: Mutex<Option<Instant>>,
 }
 
 impl Peers {
     pub fn new(
         cluster: &Cluster,
-        directory: Directory,
-        hello: Hello,
+        directory: PeerDirectory,
+        handshake: Handshake,
         policy: Arc<PolicyFile>,
         inbox: Arc<Inbox>,
     ) -> Result<Self> {
         Ok(Self(Arc::new(Host {
-            hello,
+            handshake,
             gossip: Gossip::start(policy)?,
             releases: Releases::default(),
             inbox,
             links: 0.into(),
             server_tls: cluster.peer_server_tls(&directory.me)?,
             client_tls: cluster.peer_client_tls(&directory.me)?,
-            tended: Mutex::default(),
+            dialled: Mutex::default(),
             complained: Mutex::default(),
             directory,
         })))
@@ -76,9 +76,9 @@ impl Peers {
 
     /// Call it with each version of the topology, from the first on.
     pub fn follow(&self, me: NodeId, topology: Arc<Topology>) {
-        let mut tended = self.0.tended.lock().expect("nothing panics while holding it");
+        let mut dialled = self.0.dialled.lock().expect("nothing panics while holding it");
         self.0.directory.follow(topology.clone());
-        for peer in topology.nodes().filter(|&peer| peer != me && tended.insert(peer)) {
+        for peer in topology.nodes().filter(|&peer| peer != me && dialled.insert(peer)) {
             let (teller, dialler) = (self.0.clone(), self.0.clone());
             self.0.gossip.on_each_change(move || teller.tell_policy(peer));
             if peer > me {
@@ -88,53 +88,54 @@ impl Peers {
     }
 
     pub fn start(&self, port: TcpListener, store: Arc<Store>) {
-        self.0.gossip.instruct(self.0.inbox.clone());
+        self.0.gossip.forward_maintenance(self.0.inbox.clone());
         let (host, asker) = (self.0.clone(), self.0.clone());
-        spawn("ask", move || asker.ask_when_lonely());
+        spawn("ask", move || asker.ask_when_isolated());
         spawn("accept", move || {
             let mut handshakes = VecDeque::<Weak<TcpStream>>::new();
             loop {
                 sleep(ACCEPT_GAP);
                 let Ok((socket, _)) = port.accept() else { continue };
-                let Ok(handshake) = socket.try_clone().map(Arc::new) else { continue };
-                handshakes.push_back(Arc::downgrade(&handshake));
+                let Ok(unauthenticated) = socket.try_clone().map(Arc::new) else { continue };
+                handshakes.push_back(Arc::downgrade(&unauthenticated));
                 if handshakes.len() > HANDSHAKES_MAX
                     && let Some(stalled) = handshakes.pop_front().and_then(|oldest| oldest.upgrade())
                 {
                     let _ = stalled.shutdown(Shutdown::Both);
                 }
                 let (host, store) = (host.clone(), store.clone());
-                spawn("guest", move || host.welcome(socket, handshake, &store));
+                spawn("guest", move || host.accept_peer(socket, unauthenticated, &store));
             }
         });
     }
 }
 
 impl Host {
-    fn welcome(&self, socket: TcpStream, handshake: Arc<TcpStream>, store: &Store) {
+    fn accept_peer(&self, socket: TcpStream, unauthenticated: Arc<TcpStream>, store: &Store) {
         let from = socket.peer_addr();
         // Connections that merely break are the dialler's to report.
-        if let (Err(error), Ok(from)) = (self.serve(socket, handshake, store), from)
+        if let (Err(error), Ok(from)) = (self.serve(socket, unauthenticated, store), from)
             && error.kind() == io::ErrorKind::InvalidData
-            && self.may_complain()
+            && self.may_log_refusal()
         {
             tracing::warn!("turned away {from} at the peers' port: {}", cluster::explain(&error));
         }
     }
 
     /// For as long as `handshake` is held, the socket can be closed through it.
-    fn serve(&self, socket: TcpStream, handshake: Arc<TcpStream>, store: &Store) -> io::Result<()> {
+    fn serve(&self, socket: TcpStream, unauthenticated: Arc<TcpStream>, store: &Store) -> io::Result<()> {
         set_timeout(&socket, HANDSHAKE_TIMEOUT)?;
         let tls = ServerConnection::new(self.server_tls.clone()).map_err(io::Error::other)?;
         let mut stream = StreamOwned::new(tls, socket);
-        let purpose = self.hello.exchange(&mut stream, None, |it, release| self.note(&it.conn, release))?;
+        let purpose =
+            self.handshake.exchange(&mut stream, None, |it, release| self.note(&it.conn, release))?;
         let no_peer = || io::Error::new(io::ErrorKind::InvalidData, "it is not one of this node's peers");
         let (name, purpose) = node_name(&stream.conn).zip(purpose).ok_or_else(no_peer)?;
         // A replaced machine's certificate is revoked, and it should still learn what has become of it.
         let introduction =
             (purpose != Purpose::Copy).then(|| self.directory.introduce(&mut stream)).transpose()?;
-        let pass = self.gossip.admit(&stream.conn, &stream.sock)?;
-        drop(handshake);
+        let guard = self.gossip.admit(&stream.conn, &stream.sock)?;
+        drop(unauthenticated);
         let Some(introduction) = introduction else {
             self.holds_data(&name).then_some(()).ok_or_else(no_peer)?;
             return set_timeout(&stream.sock, COPY_TIMEOUT).and_then(|()| store.serve(stream));
@@ -143,7 +144,7 @@ impl Host {
         self.gossip.answer(&mut stream)?;
         if purpose == Purpose::Messages {
             let (alive, dropped) = mpsc::channel();
-            self.hand_over(peer, Link::new(stream.sock, stream.conn.into(), pass, alive)?, &dropped);
+            self.hand_over(peer, Link::new(stream.sock, stream.conn.into(), guard, alive)?, &dropped);
         }
         Ok(())
     }
@@ -156,16 +157,16 @@ impl Host {
 
     /// Stops this node, if the other end knows that it has been replaced or removed.
     pub(crate) fn identify(&self, name: &str, introduction: &Introduction) -> io::Result<NodeId> {
-        self.directory.identify(name, introduction).map_err(|stranger| {
-            if matches!(stranger, Stranger::ThisNode(_)) {
+        self.directory.identify(name, introduction).map_err(|rejection| {
+            if matches!(rejection, PeerRejected::ThisNode(_)) {
                 self.inbox.push(Arrival::Retired);
             }
-            io::Error::new(io::ErrorKind::InvalidData, stranger.to_string())
+            io::Error::new(io::ErrorKind::InvalidData, rejection.to_string())
         })
     }
 
     /// A stranger, or a node that is revoked, may knock many times a second for ever.
-    fn may_complain(&self) -> bool {
+    fn may_log_refusal(&self) -> bool {
         let mut last = self.complained.lock().expect("nothing panics while holding it");
         let is_due = last.is_none_or(|at| at.elapsed() >= COMPLAINT_GAP);
         if is_due {
@@ -192,9 +193,9 @@ pub(crate) fn set_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<(
 impl store::Peers for Peers {
     fn connect(&self, node: NodeId) -> io::Result<Box<dyn store::Stream>> {
         let route = self.0.directory.locate(node).ok_or_else(|| io::Error::other("it has been removed"))?;
-        let (stream, pass) = self.0.dial(&route, Purpose::Copy)?;
+        let (stream, guard) = self.0.dial(&route, Purpose::Copy)?;
         set_timeout(&stream.sock, COPY_TIMEOUT)?;
-        Ok(Box::new(StreamOwned::new(stream.conn, pass)))
+        Ok(Box::new(StreamOwned::new(stream.conn, guard)))
     }
 
     fn sources(&self, partition: PartitionId) -> Vec<NodeId> {

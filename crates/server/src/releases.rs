@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use service::{Duty, Status};
 
-use crate::hello::Release;
+use crate::handshake::Release;
 
 /// By name. Only peers with a node's certificate get in, which bounds it.
 #[derive(Default)]

@@ -8,19 +8,19 @@ use ledger::{PartitionId, Placement};
 use replication::{GroupId, Location, Orders, Topology};
 use uuid::Uuid;
 
-use crate::hello::Hello;
+use crate::handshake::Handshake;
 use crate::peers::Host;
 
 /// What never changes in a cluster's life. A data folder records it and peers compare it, since under another
 /// an ID would have a second home.
-pub(crate) struct Charter {
+pub(crate) struct ClusterIdentity {
     cluster: Uuid,
     /// The witness does not have the key, and gets zeros.
     pub placement: Placement,
     key: u32,
 }
 
-impl Charter {
+impl ClusterIdentity {
     pub fn new(cluster: &Cluster, me: &cluster::Node) -> Result<Self> {
         let known = (me.site != Site::Witness).then(|| cluster.placement()).transpose()?;
         let placement = known.unwrap_or(Placement { key: [0; 16], partitions: cluster.partitions });
@@ -34,9 +34,9 @@ impl Charter {
         store::Identity { cluster: self.cluster.to_string(), node, layout }
     }
 
-    pub fn hello(&self) -> Hello {
+    pub fn handshake(&self) -> Handshake {
         let layout = u32::from(self.placement.partitions.get()).to_le_bytes();
-        Hello { cluster: self.cluster.into_bytes(), layout, placement_key: self.key.to_le_bytes() }
+        Handshake { cluster: self.cluster.into_bytes(), layout, placement_key: self.key.to_le_bytes() }
     }
 }
 
@@ -49,7 +49,7 @@ pub(crate) fn location(site: Site) -> Location {
 }
 
 /// The topology with which the file's nodes would found a cluster.
-pub(crate) fn founders(cluster: &Cluster) -> Result<Topology> {
+pub(crate) fn initial_topology(cluster: &Cluster) -> Result<Topology> {
     let nodes = cluster.nodes.iter().map(|node| (node.name.clone(), location(node.site))).collect();
     Ok(Topology::new(nodes, cluster.partitions.get())?)
 }
@@ -60,7 +60,7 @@ pub(crate) fn holds(topology: &Topology, name: &str, PartitionId(number): Partit
 
 /// The store is sized for these before the topology is known. Only the witness has none.
 pub(crate) fn likely_partitions(cluster: &Cluster, me: &cluster::Node) -> Result<Vec<PartitionId>> {
-    let topology = founders(cluster)?;
+    let topology = initial_topology(cluster)?;
     let partitions = topology.groups().map(|group| PartitionId(group.0));
     let likely: Vec<_> = partitions.filter(|&partition| holds(&topology, &me.name, partition)).collect();
     Ok(if likely.is_empty() && me.site != Site::Witness { vec![PartitionId(0)] } else { likely })
@@ -68,7 +68,7 @@ pub(crate) fn likely_partitions(cluster: &Cluster, me: &cluster::Node) -> Result
 
 /// The disk's, or else the founders', or else a peer's.
 pub(crate) fn topology(cluster: &Cluster, stored: Option<Topology>, host: &Host) -> Result<Topology> {
-    let listed = (cluster.topology_version == 0).then(|| founders(cluster)).transpose()?;
+    let listed = (cluster.topology_version == 0).then(|| initial_topology(cluster)).transpose()?;
     ensure!(
         listed.iter().zip(&stored).all(|(listed, stored)| stored.version() > 0 || listed == stored),
         "the cluster file lists other nodes than this one's disk does, or in another order, and that cannot \
@@ -79,7 +79,7 @@ pub(crate) fn topology(cluster: &Cluster, stored: Option<Topology>, host: &Host)
         .unwrap_or_else(|| Arc::unwrap_or_clone(host.ask_for_topology(cluster.topology_version))))
 }
 
-pub(crate) fn orders(policy: &Policy) -> Orders {
+pub(crate) fn maintenance(policy: &Policy) -> Orders {
     let drained = policy.drained.iter().filter(|(_, decree)| decree.value).map(|(name, _)| name.clone());
     let evicted = policy.evicted.and_then(|decree| match decree.value {
         Eviction::A => Some(replication::Site::A),

@@ -11,7 +11,7 @@ use store::Identity;
 use store::offline::{Claim, Contents};
 use uuid::Uuid;
 
-use crate::setup::{self, Charter};
+use crate::setup::{self, ClusterIdentity};
 
 const RIVAL: &str = "another recovery is under way on this machine; let only one operator run the command";
 
@@ -109,14 +109,14 @@ impl Survivor<'_> {
         // A folder that `init` or `restore` made, and that no node has started on, has not stored its topology.
         let has_data = log.founding || !checkpoints.is_empty();
         let is_founder = has_data && self.cluster.topology_version == 0;
-        let founders = is_founder.then(|| setup::founders(self.cluster)).transpose()?;
-        let disk = DiskSummary::of(log, &checkpoints, self.is_witness()?, founders);
+        let initial_topology = is_founder.then(|| setup::initial_topology(self.cluster)).transpose()?;
+        let disk = DiskSummary::of(log, &checkpoints, self.is_witness()?, initial_topology);
         Ok(Folder { ledger, sealed, in_use, plan, up_to_date, disk })
     }
 
     fn identity(&self, ledger: Uuid) -> Result<Identity> {
         let me = self.cluster.node(self.name)?;
-        Ok(Identity { cluster: ledger.to_string(), ..Charter::new(self.cluster, me)?.identity(me) })
+        Ok(Identity { cluster: ledger.to_string(), ..ClusterIdentity::new(self.cluster, me)?.identity(me) })
     }
 
     fn is_witness(&self) -> Result<bool> {

@@ -47,7 +47,7 @@ pub fn give_to_owner_of(dir: &Path, path: &Path) -> io::Result<()> {
 }
 
 /// Syncs a growing file if a write to this range has completed a step, so that no sync has much to do.
-pub fn push_out(file: &File, written: Range<u64>) -> io::Result<()> {
+pub fn sync_incrementally(file: &File, written: Range<u64>) -> io::Result<()> {
     let [first, last] = [written.start, written.end].map(|offset| offset / STEP_LEN as u64);
     if first < last { file.sync_data() } else { Ok(()) }
 }

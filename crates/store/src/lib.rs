@@ -19,18 +19,18 @@
 mod archive;
 mod checkpoint;
 mod control;
+mod data_dir;
 mod error;
 mod files;
-mod folder;
 mod frame;
-mod inspect;
 mod log;
-mod moving;
+mod maintenance;
 pub mod offline;
-mod seedbed;
-mod shelves;
-mod shipping;
-mod upkeep;
+mod partitions;
+mod relocation;
+mod restore_target;
+mod state_transfer;
+mod verify;
 mod workers;
 
 use std::io::{self, Read, Write};
@@ -45,26 +45,27 @@ use service::ReplicaCheck;
 
 pub use archive::sound_records;
 use control::Control;
+use data_dir::DataDir;
+pub use data_dir::Identity;
 pub use error::Error;
 use files::Reaper;
-use folder::Folder;
-pub use folder::Identity;
-pub use inspect::{OnStep, check_folder, place_in_archive};
 use log::Log;
-pub use seedbed::Seedbed;
-use shelves::{Shelves, WITNESS_LOG_FILE_LEN};
-pub use shipping::{Peers, Stream};
+use partitions::{Storage, WITNESS_LOG_FILE_LEN};
+pub use restore_target::Seedbed;
+pub use state_transfer::{Peers, Stream};
+pub use verify::{OnStep, check_folder, place_in_archive};
 use workers::Queues;
 
 /// Makes the data folder of one of a new cluster's founders. The folder must be missing or empty.
 pub fn format(dir: &Path, identity: &Identity) -> Result<(), Error> {
-    let folder = Folder::claim(dir, identity)?;
-    if !folder.is_new {
-        return Err(Error::Occupied(folder.dir));
+    let data_dir = DataDir::claim(dir, identity)?;
+    if !data_dir.is_new {
+        return Err(Error::Occupied(data_dir.dir));
     }
     let (failed, failure) = std::sync::mpsc::channel();
-    let control = Control::new(folder.dir.clone(), drop, move |error| drop(failed.send(error)));
-    let found = || Log::open(&folder.log(), WITNESS_LOG_FILE_LEN, control, Reaper::start()?)?.mark_founding();
+    let control = Control::new(data_dir.dir.clone(), drop, move |error| drop(failed.send(error)));
+    let found =
+        || Log::open(&data_dir.log(), WITNESS_LOG_FILE_LEN, control, Reaper::start()?)?.mark_bootstrap();
     found().map_err(|cause| Error::disk(dir, cause))?;
     failure.try_recv().map_or(Ok(()), Err)
 }
@@ -72,7 +73,7 @@ pub fn format(dir: &Path, identity: &Identity) -> Result<(), Error> {
 /// Share it through an `Arc`. Dropping it abandons unfinished jobs as a crash would, waits for its
 /// threads, and frees the folder.
 pub struct Store {
-    shelves: Arc<Shelves>,
+    storage: Arc<Storage>,
     /// Taken only on drop.
     queues: Option<Queues>,
     threads: Vec<JoinHandle<()>>,
@@ -93,17 +94,18 @@ impl Store {
         on_fatal: impl Fn(Error) + Send + Sync + 'static,
     ) -> Result<(Self, Stored), Error> {
         let disk = |cause| Error::disk(dir, cause);
-        let folder = Folder::claim(dir, identity)?;
-        let control = Control::new(folder.dir.clone(), on_done, on_fatal);
-        let (shelves, stored) = Shelves::open(folder, partitions, Box::new(peers), control).map_err(disk)?;
-        let mut store = Self { shelves: Arc::new(shelves), queues: None, threads: Vec::new() };
-        store.queues = Some(Queues::start(&store.shelves, &mut store.threads).map_err(disk)?);
+        let data_dir = DataDir::claim(dir, identity)?;
+        let control = Control::new(data_dir.dir.clone(), on_done, on_fatal);
+        let (storage, stored) =
+            Storage::open(data_dir, partitions, Box::new(peers), control).map_err(disk)?;
+        let mut store = Self { storage: Arc::new(storage), queues: None, threads: Vec::new() };
+        store.queues = Some(Queues::start(&store.storage, &mut store.threads).map_err(disk)?);
         Ok((store, stored))
     }
 
     /// Like `Job::Hold`, for a node that has yet to start.
     pub fn hold(&self, partition: PartitionId) -> Result<(), Error> {
-        self.shelves.hold(partition).map_err(|cause| Error::disk(&self.shelves.folder.dir, cause))
+        self.storage.hold(partition).map_err(|cause| Error::disk(&self.storage.data_dir.dir, cause))
     }
 
     /// Never blocks, and never touches the disk.
@@ -114,40 +116,40 @@ impl Store {
     /// Answers a lookup on the caller's thread if memory alone shows that the ID is new, as it nearly
     /// always does. It never blocks. Submit the others.
     pub fn look_up_at_once(&self, lookup: &Lookup) -> Option<Finding> {
-        self.shelves.of(lookup.partition).archive.rule_out(lookup.id).map(Finding::AbsentBelow)
+        self.storage.of(lookup.partition).archive.rule_out(lookup.id).map(Finding::AbsentBelow)
     }
 
     pub fn partitions(&self) -> Vec<PartitionId> {
-        self.shelves.all().iter().map(|shelf| shelf.archive.partition).collect()
+        self.storage.all().iter().map(|partition_files| partition_files.archive.partition).collect()
     }
 
     /// Checks a partition's checkpoint and finishes its proof, on the caller's thread. It can take hours.
     pub fn check(&self, proof: Proof, bytes_per_second: u64, on_step: &mut OnStep) -> ReplicaCheck {
-        inspect::running(&self.shelves, proof, bytes_per_second, on_step)
+        verify::running(&self.storage, proof, bytes_per_second, on_step)
     }
 
     /// Records how current this folder is, for a disaster recovery. It may block.
     pub fn note_up_to_date(&self, note: &replication::offline::UpToDate) -> io::Result<()> {
-        offline::note_up_to_date(&self.shelves.folder, note)
+        offline::note_up_to_date(&self.storage.data_dir, note)
     }
 
     /// A step of sound records, for a backup. `None` unless the partition is here, and has some of them.
     pub fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>> {
-        let archive = &self.shelves.get(partition)?.archive;
+        let archive = &self.storage.get(partition)?.archive;
         let end = Some(wanted.end.min(archive.confirmed()))
             .filter(|&end| wanted.start < end || wanted.is_empty())?;
-        archive.read_sound(wanted.start, end).ok().map(|batch| batch.bytes)
+        archive.read_valid(wanted.start, end).ok().map(|batch| batch.bytes)
     }
 
     /// Answers a peer that called [`Peers::connect`], on the caller's thread. It can take minutes.
     pub fn serve(&self, stream: impl Read + Write) -> io::Result<()> {
-        shipping::serve(&self.shelves, stream)
+        state_transfer::serve(&self.storage, stream)
     }
 }
 
 impl Drop for Store {
     fn drop(&mut self) {
-        self.shelves.control.halt();
+        self.storage.control.halt();
         self.queues = None;
         // Their panics were caught and reported.
         self.threads.drain(..).for_each(|thread| drop(thread.join()));

@@ -17,12 +17,12 @@ use replication::{Applied, GroupId};
 use crate::archive::Archive;
 use crate::checkpoint::Stack;
 use crate::control::Control;
+use crate::data_dir::DataDir;
 use crate::error::is_damage;
 use crate::files::{Reaper, give_to_owner_of, replace, sync_dir};
-use crate::folder::Folder;
 use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
 use crate::log::Log;
-use crate::shelves::{LOG_FILE_LEN, WITNESS_LOG_FILE_LEN};
+use crate::partitions::{LOG_FILE_LEN, WITNESS_LOG_FILE_LEN};
 use crate::{Error, Identity};
 
 /// A running node may replace a checkpoint and compact its log between our reading of the one and the other.
@@ -44,28 +44,28 @@ pub struct Contents {
 
 /// Changes nothing, and works while a node is using the folder.
 pub fn read(dir: &Path) -> Result<Contents, Error> {
-    let folder = Folder::unlocked(dir);
-    let in_use = folder.is_in_use();
-    retry_if(in_use, || read_folder(&folder)).map(|contents| Contents { in_use, ..contents })
+    let data_dir = DataDir::unlocked(dir);
+    let in_use = data_dir.is_in_use();
+    retry_if(in_use, || read_folder(&data_dir)).map(|contents| Contents { in_use, ..contents })
 }
 
 /// Finds damage in the body of a checkpoint, or a gap in the archive below it, for which a start would set the
 /// whole log aside. Like [`read`], it
 /// changes nothing, and works while a node is using the folder.
 pub fn verify_checkpoints(dir: &Path) -> Result<(), Error> {
-    let folder = Folder::unlocked(dir);
-    let in_use = folder.is_in_use();
+    let data_dir = DataDir::unlocked(dir);
+    let in_use = data_dir.is_in_use();
     let verify = |partition| {
-        let Some(stack) = Stack::open(&folder.checkpoints(), partition, None)? else { return Ok(()) };
-        Archive::verify_len(&folder, partition, stack.header().archive_end)?;
+        let Some(stack) = Stack::open(&data_dir.checkpoints(), partition, None)? else { return Ok(()) };
+        Archive::verify_len(&data_dir, partition, stack.header().archive_end)?;
         stack.files().iter().try_for_each(|file| file.verify_checksums())
     };
     let verified = std::thread::scope(|scope| {
         let spawn = |partition| scope.spawn(move || retry_if(in_use, || verify(partition)));
-        let threads: Vec<_> = folder.partitions()?.into_iter().map(spawn).collect();
-        threads.into_iter().try_for_each(crate::shelves::join)
+        let threads: Vec<_> = data_dir.partitions()?.into_iter().map(spawn).collect();
+        threads.into_iter().try_for_each(crate::partitions::join)
     });
-    verified.map_err(|cause| reading_error(&folder, cause))
+    verified.map_err(|cause| reading_error(&data_dir, cause))
 }
 
 fn retry_if<T, E>(in_use: bool, read: impl Fn() -> Result<T, E>) -> Result<T, E> {
@@ -74,41 +74,41 @@ fn retry_if<T, E>(in_use: bool, read: impl Fn() -> Result<T, E>) -> Result<T, E>
     early.unwrap_or_else(read)
 }
 
-fn read_folder(folder: &Folder) -> Result<Contents, Error> {
-    let Some((identity, sealed)) = folder.identity()? else { return Ok(Contents::default()) };
+fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
+    let Some((identity, sealed)) = data_dir.identity()? else { return Ok(Contents::default()) };
     let read = || {
         // This comes before the log, so that it never speaks for entries that the reading lacks.
-        let up_to_date = read_if_present(&folder.up_to_date())?.and_then(|bytes| parse_note(&bytes).ok());
+        let up_to_date = read_if_present(&data_dir.up_to_date())?.and_then(|bytes| parse_note(&bytes).ok());
         let (reaper, scratch) = (Reaper::start()?, tempfile::tempdir()?);
         let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
-        for partition in folder.partitions()? {
-            let stack = Stack::open(&folder.checkpoints(), partition, None)?;
+        for partition in data_dir.partitions()? {
+            let stack = Stack::open(&data_dir.checkpoints(), partition, None)?;
             let (group, applied) = (GroupId(partition.0), stack.map(|it| it.header().applied.clone()));
             indexes.insert(group, applied.as_ref().map(|applied| applied.index));
             checkpoints.extend(applied.map(|applied| (group, applied)));
         }
-        let control = Control::new(folder.dir.clone(), drop, drop);
-        let log = Log::read_only(&std::path::absolute(folder.log())?, scratch.path(), control, reaper)?;
-        let (log, plan) = (log.load(&indexes)?, read_if_present(&folder.recovery())?);
+        let control = Control::new(data_dir.dir.clone(), drop, drop);
+        let log = Log::read_only(&std::path::absolute(data_dir.log())?, scratch.path(), control, reaper)?;
+        let (log, plan) = (log.load(&indexes)?, read_if_present(&data_dir.recovery())?);
         Ok(Contents { identity: Some(identity), sealed, in_use: false, plan, up_to_date, log, checkpoints })
     };
-    on_its_own_thread(read).map_err(|cause| reading_error(folder, cause))
+    on_its_own_thread(read).map_err(|cause| reading_error(data_dir, cause))
 }
 
-fn reading_error(folder: &Folder, cause: io::Error) -> Error {
+fn reading_error(data_dir: &DataDir, cause: io::Error) -> Error {
     match is_damage(&cause) {
-        true => Error::Damaged { dir: folder.dir.clone(), cause },
-        false => Error::disk(&folder.dir, cause),
+        true => Error::Damaged { dir: data_dir.dir.clone(), cause },
+        false => Error::disk(&data_dir.dir, cause),
     }
 }
 
 /// The right to change a folder. No node can start on it while this lives.
-pub struct Claim(Folder);
+pub struct Claim(DataDir);
 
 impl Claim {
     /// Fails if a node is using the folder. A missing folder is created.
     pub fn new(dir: &Path) -> Result<Self, Error> {
-        Folder::claim_for_recovery(dir).map(Self)
+        DataDir::claim_for_recovery(dir).map(Self)
     }
 
     pub fn read(&self) -> Result<Contents, Error> {
@@ -154,14 +154,14 @@ impl Claim {
 
 /// The note is synced, because a recovery often follows a power loss, and without the note it must say that
 /// transfers of any age may be lost. A torn note fails its checksum, and so only overstates the loss too.
-pub(crate) fn note_up_to_date(folder: &Folder, note: &UpToDate) -> io::Result<()> {
+pub(crate) fn note_up_to_date(data_dir: &DataDir, note: &UpToDate) -> io::Result<()> {
     let mut frames = FrameWriter::new(Vec::new())?;
     write_value(&mut frames, note)?;
-    let file = File::options().write(true).create(true).truncate(false).open(folder.up_to_date())?;
+    let file = File::options().write(true).create(true).truncate(false).open(data_dir.up_to_date())?;
     let is_new = file.metadata()?.len() == 0;
     file.write_all_at(&frames.finish()?, 0)?;
     file.sync_data()?;
-    if is_new { sync_dir(&folder.dir) } else { Ok(()) }
+    if is_new { sync_dir(&data_dir.dir) } else { Ok(()) }
 }
 
 /// The end of an earlier, longer note may follow.
@@ -175,5 +175,5 @@ fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
 
 /// A thread may read from only one log in its life, and the log's engine answers some damage with a panic.
 fn on_its_own_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
-    std::thread::scope(|scope| crate::shelves::join(scope.spawn(work)))
+    std::thread::scope(|scope| crate::partitions::join(scope.spawn(work)))
 }

@@ -16,12 +16,12 @@ use raft_engine::LogBatch;
 use replication::disk::{LogRead, LogWrite};
 use replication::{Applied, NodeId};
 
-use crate::archive::lookups::{look_up, recall};
-use crate::archive::reader::{self, Readings};
+use crate::archive::lookups::{look_up, read_decisions};
+use crate::archive::scans::{self, Scans};
 use crate::control::Pacer;
-use crate::moving::{self, Move};
-use crate::shelves::Shelves;
-use crate::{shipping, upkeep};
+use crate::partitions::Storage;
+use crate::relocation::{self, Move};
+use crate::{maintenance, state_transfer};
 
 /// The appender sleeps this long after each round, so that batches gather without waking it. A reading does.
 const APPEND_GAP: Duration = Duration::from_millis(10);
@@ -39,7 +39,7 @@ enum AppenderJob {
     /// It passes through the appender, so that it starts only after the batches before it are written.
     Checkpoint(CheckpointJob),
     /// Likewise.
-    Read(Readings),
+    Read(Scans),
     Move(Move),
 }
 
@@ -55,155 +55,157 @@ pub struct Queues {
 }
 
 impl Queues {
-    pub fn start(shelves: &Arc<Shelves>, threads: &mut Vec<JoinHandle<()>>) -> io::Result<Self> {
-        let mut crew = Crew { shelves, threads };
-        crew.spawn("store-index", upkeep::tend_indexes)?;
-        crew.spawn("store-scrub", upkeep::scrub_and_repair)?;
-        let log_reads = crew.queue("store-log-read", read_log)?;
+    pub fn start(storage: &Arc<Storage>, threads: &mut Vec<JoinHandle<()>>) -> io::Result<Self> {
+        let mut pool = ThreadPool { storage, threads };
+        pool.spawn("store-index", maintenance::maintain_indexes)?;
+        pool.spawn("store-scrub", maintenance::scrub_and_repair)?;
+        let log_reads = pool.queue("store-log-read", read_log)?;
         let purges = log_reads.clone();
-        let checkpoints = crew.queue("store-checkpoint", write_checkpoints)?;
-        let recalls = crew.queue("store-recall", recall)?;
-        let readers = [crew.queue("store-history", reader::serve)?, crew.queue("store-feed", reader::serve)?];
-        let sweeper = crew.queue("store-sweep", moving::sweep)?;
-        let moves = crew.queue("store-move", move |shelves, jobs| moving::serve(shelves, jobs, &sweeper))?;
-        let appends = crew.queue("store-append", move |shelves, jobs| {
-            append(shelves, jobs, &checkpoints, &readers, &moves)
+        let checkpoints = pool.queue("store-checkpoint", write_checkpoints)?;
+        let decision_reads = pool.queue("store-recall", read_decisions)?;
+        let readers = [pool.queue("store-history", scans::serve)?, pool.queue("store-feed", scans::serve)?];
+        let sweeper = pool.queue("store-sweep", relocation::sweep)?;
+        let moves =
+            pool.queue("store-move", move |storage, jobs| relocation::serve(storage, jobs, &sweeper))?;
+        let appends = pool.queue("store-append", move |storage, jobs| {
+            append(storage, jobs, &checkpoints, &readers, &moves)
         })?;
         Ok(Self {
-            appender: crew.threads.last().expect("it was just started").thread().clone(),
-            log_writes: crew.queue("store-log", move |shelves, jobs| write_log(shelves, jobs, &purges))?,
+            appender: pool.threads.last().expect("it was just started").thread().clone(),
+            log_writes: pool.queue("store-log", move |storage, jobs| write_log(storage, jobs, &purges))?,
             log_reads,
             appends,
-            lookups: crew.queue("store-lookup", move |shelves, jobs| look_up(shelves, jobs, &recalls))?,
-            fetches: crew.queue("store-fetch", fetch)?,
+            lookups: pool
+                .queue("store-lookup", move |storage, jobs| look_up(storage, jobs, &decision_reads))?,
+            fetches: pool.queue("store-fetch", fetch)?,
         })
     }
 
     pub fn submit(&self, job: Job) {
         match job {
-            Job::WriteLog(write) => pass(&self.log_writes, write),
-            Job::ReadLog(read) => pass(&self.log_reads, ReaderJob::Read(read)),
-            Job::Archive(partition, batch) => pass(&self.appends, AppenderJob::Append(partition, batch)),
-            Job::LookUp(lookups) => pass(&self.lookups, lookups),
-            Job::ReadArchive(readings) => {
-                pass(&self.appends, AppenderJob::Read(readings));
+            Job::WriteLog(write) => enqueue(&self.log_writes, write),
+            Job::ReadLog(read) => enqueue(&self.log_reads, ReaderJob::Read(read)),
+            Job::Archive(partition, batch) => enqueue(&self.appends, AppenderJob::Append(partition, batch)),
+            Job::LookUp(lookups) => enqueue(&self.lookups, lookups),
+            Job::ReadArchive(scans) => {
+                enqueue(&self.appends, AppenderJob::Read(scans));
                 self.appender.unpark();
             }
             Job::Checkpoint { partition, applied, image } => {
-                pass(&self.appends, AppenderJob::Checkpoint((partition, applied, image.into())));
+                enqueue(&self.appends, AppenderJob::Checkpoint((partition, applied, image.into())));
             }
-            Job::Hold(partition) => pass(&self.appends, AppenderJob::Move(Move::Hold(partition))),
-            Job::Release(partition) => pass(&self.appends, AppenderJob::Move(Move::Release(partition))),
-            Job::Fetch { partition, from } => pass(&self.fetches, (partition, from)),
+            Job::Hold(partition) => enqueue(&self.appends, AppenderJob::Move(Move::Hold(partition))),
+            Job::Release(partition) => enqueue(&self.appends, AppenderJob::Move(Move::Release(partition))),
+            Job::Fetch { partition, from } => enqueue(&self.fetches, (partition, from)),
         }
     }
 }
 
 /// A queue is closed only if the store has halted, and then no job is finished anyway.
-fn pass<T>(queue: &Sender<T>, job: T) {
+fn enqueue<T>(queue: &Sender<T>, job: T) {
     drop(queue.send(job));
 }
 
-struct Crew<'a> {
-    shelves: &'a Arc<Shelves>,
+struct ThreadPool<'a> {
+    storage: &'a Arc<Storage>,
     threads: &'a mut Vec<JoinHandle<()>>,
 }
 
-impl Crew<'_> {
+impl ThreadPool<'_> {
     fn spawn(
         &mut self,
         name: &'static str,
-        work: impl FnOnce(&Shelves) -> io::Result<()> + Send + 'static,
+        work: impl FnOnce(&Storage) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        let shelves = self.shelves.clone();
-        self.threads.push(self.shelves.control.spawn(name, move || work(&shelves))?);
+        let storage = self.storage.clone();
+        self.threads.push(self.storage.control.spawn(name, move || work(&storage))?);
         Ok(())
     }
 
     fn queue<T: Send + 'static>(
         &mut self,
         name: &'static str,
-        work: impl FnOnce(&Shelves, Receiver<T>) -> io::Result<()> + Send + 'static,
+        work: impl FnOnce(&Storage, Receiver<T>) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Sender<T>> {
         let (sender, jobs) = mpsc::channel();
-        self.spawn(name, move |shelves| work(shelves, jobs)).map(|()| sender)
+        self.spawn(name, move |storage| work(storage, jobs)).map(|()| sender)
     }
 }
 
-fn write_log(shelves: &Shelves, writes: Receiver<LogWrite>, reader: &Sender<ReaderJob>) -> io::Result<()> {
+fn write_log(storage: &Storage, writes: Receiver<LogWrite>, reader: &Sender<ReaderJob>) -> io::Result<()> {
     let mut batch = LogBatch::default();
     for write in writes {
-        shelves.control.check()?;
+        storage.control.check()?;
         let began = Instant::now();
-        let len = shelves.log.write(write, &mut batch)?;
-        shelves.control.logged.fetch_add(len as u64, Ordering::Relaxed);
-        shelves.control.done(Done::LogWritten(began.elapsed()));
-        if shelves.log.calls_for_purge() {
-            pass(reader, ReaderJob::Purge);
+        let len = storage.log.write(write, &mut batch)?;
+        storage.control.logged.fetch_add(len as u64, Ordering::Relaxed);
+        storage.control.done(Done::LogWritten(began.elapsed()));
+        if storage.log.is_purge_due() {
+            enqueue(reader, ReaderJob::Purge);
         }
     }
     Ok(())
 }
 
-fn read_log(shelves: &Shelves, jobs: Receiver<ReaderJob>) -> io::Result<()> {
+fn read_log(storage: &Storage, jobs: Receiver<ReaderJob>) -> io::Result<()> {
     for job in jobs {
-        shelves.control.check()?;
+        storage.control.check()?;
         match job {
-            ReaderJob::Read(read) => shelves.control.done(Done::LogRead(read, shelves.log.read(read)?)),
-            ReaderJob::Purge => shelves.log.purge()?,
+            ReaderJob::Read(read) => storage.control.done(Done::LogRead(read, storage.log.read(read)?)),
+            ReaderJob::Purge => storage.log.purge()?,
         }
     }
     Ok(())
 }
 
 fn append(
-    shelves: &Shelves,
+    storage: &Storage,
     jobs: Receiver<AppenderJob>,
     checkpoints: &Sender<CheckpointJob>,
-    [history, feed]: &[Sender<Readings>; 2],
+    [history, feed]: &[Sender<Scans>; 2],
     moves: &Sender<Move>,
 ) -> io::Result<()> {
     while let Ok(first) = jobs.recv() {
-        let mut readings = Readings::new();
+        let mut scans = Scans::new();
         for job in std::iter::once(first).chain(jobs.try_iter()) {
             match job {
                 AppenderJob::Append(partition, batch) => {
-                    shelves.of(partition).archive.append(&batch)?;
+                    storage.of(partition).archive.append(&batch)?;
                     if batch.start.0 / ARCHIVED_REPORT_LEN < batch.end().0 / ARCHIVED_REPORT_LEN {
-                        shelves.control.done(Done::Archived(partition, batch.end()));
+                        storage.control.done(Done::Archived(partition, batch.end()));
                     }
                 }
-                AppenderJob::Checkpoint(job) => pass(checkpoints, job),
-                AppenderJob::Move(job) => pass(moves, job),
-                AppenderJob::Read(more) => readings.extend(more),
+                AppenderJob::Checkpoint(job) => enqueue(checkpoints, job),
+                AppenderJob::Move(job) => enqueue(moves, job),
+                AppenderJob::Read(more) => scans.extend(more),
             }
         }
-        let (live, others) = readings.into_iter().partition::<Readings, _>(|(read, _)| read.live);
+        let (live, others) = scans.into_iter().partition::<Scans, _>(|(read, _)| read.live);
         [(feed, live), (history, others)]
             .into_iter()
             .filter(|(_, it)| !it.is_empty())
-            .for_each(|(to, it)| pass(to, it));
+            .for_each(|(to, it)| enqueue(to, it));
         thread::park_timeout(APPEND_GAP);
-        shelves.control.check()?;
+        storage.control.check()?;
     }
     Ok(())
 }
 
-fn write_checkpoints(shelves: &Shelves, jobs: Receiver<CheckpointJob>) -> io::Result<()> {
+fn write_checkpoints(storage: &Storage, jobs: Receiver<CheckpointJob>) -> io::Result<()> {
     for (partition, applied, image) in jobs {
-        let (shelf, index) = (&shelves.of(partition), applied.index);
-        let pacer = Pacer::ahead_of_log(&shelves.control, CHECKPOINT_BYTES_PER_SECOND);
-        shelf.checkpoints.write(applied, *image, &shelf.archive, pacer)?;
-        shelves.control.done(Done::Checkpointed { partition, index });
+        let (partition_files, index) = (&storage.of(partition), applied.index);
+        let pacer = Pacer::ahead_of_log(&storage.control, CHECKPOINT_BYTES_PER_SECOND);
+        partition_files.checkpoints.write(applied, *image, &partition_files.archive, pacer)?;
+        storage.control.done(Done::Checkpointed { partition, index });
     }
     Ok(())
 }
 
 /// One at a time, which bounds both the rate and the memory.
-fn fetch(shelves: &Shelves, jobs: Receiver<(PartitionId, NodeId)>) -> io::Result<()> {
+fn fetch(storage: &Storage, jobs: Receiver<(PartitionId, NodeId)>) -> io::Result<()> {
     for (partition, from) in jobs {
-        shelves.control.check()?;
-        shipping::fetch(shelves, partition, from)?;
+        storage.control.check()?;
+        state_transfer::fetch(storage, partition, from)?;
     }
     Ok(())
 }

@@ -8,26 +8,30 @@ use std::sync::mpsc::{Receiver, Sender};
 
 use node::disk::{Done, Finding, Lookup};
 
-use super::{Leads, Place};
-use crate::shelves::Shelves;
+use super::{Candidates, IndexResult};
+use crate::partitions::Storage;
 
 /// Enough to keep a disk busy, and few enough that the log's sync does not wait long behind them.
 const ROUND_LOOKUPS_MAX: usize = 32;
 
-pub type Recalls = Vec<(Lookup, Leads)>;
+pub type DecisionReads = Vec<(Lookup, Candidates)>;
 
 /// New IDs are answered here. Old ones go on to `recall`, so that no new transfer waits while a retry's
 /// record is read from a cold segment.
-pub fn look_up(shelves: &Shelves, jobs: Receiver<Vec<Lookup>>, recalls: &Sender<Recalls>) -> io::Result<()> {
+pub fn look_up(
+    storage: &Storage,
+    jobs: Receiver<Vec<Lookup>>,
+    decision_reads: &Sender<DecisionReads>,
+) -> io::Result<()> {
     while let Ok(mut lookups) = jobs.recv() {
         lookups.extend(jobs.try_iter().flatten());
         for round in lookups.chunks(ROUND_LOOKUPS_MAX) {
-            shelves.control.check()?;
-            let doubtful = sift(shelves, round);
-            let found = find(shelves, doubtful);
+            storage.control.check()?;
+            let remaining = check_filters(storage, round);
+            let found = find(storage, remaining);
             if !found.is_empty() {
                 // The queue is closed only if the store has halted.
-                drop(recalls.send(found));
+                drop(decision_reads.send(found));
             }
         }
     }
@@ -35,45 +39,45 @@ pub fn look_up(shelves: &Shelves, jobs: Receiver<Vec<Lookup>>, recalls: &Sender<
 }
 
 /// Answers those that the filters rule out, and returns the rest.
-fn sift(shelves: &Shelves, round: &[Lookup]) -> Vec<Lookup> {
-    round.iter().for_each(|lookup| shelves.of(lookup.partition).archive.prefetch(lookup.id));
-    let (mut answered, mut doubtful) = (Vec::with_capacity(round.len()), Vec::new());
+fn check_filters(storage: &Storage, round: &[Lookup]) -> Vec<Lookup> {
+    round.iter().for_each(|lookup| storage.of(lookup.partition).archive.prefetch(lookup.id));
+    let (mut answered, mut remaining) = (Vec::with_capacity(round.len()), Vec::new());
     for &lookup in round {
-        match shelves.of(lookup.partition).archive.sift_out(lookup.id) {
+        match storage.of(lookup.partition).archive.rule_out_reading_filters(lookup.id) {
             Some(position) => answered.push((lookup, Finding::AbsentBelow(position))),
-            None => doubtful.push(lookup),
+            None => remaining.push(lookup),
         }
     }
-    tell(shelves, answered);
-    doubtful
+    report(storage, answered);
+    remaining
 }
 
 /// Answers those for which the index has no lead, and returns the rest.
-fn find(shelves: &Shelves, lookups: Vec<Lookup>) -> Recalls {
+fn find(storage: &Storage, lookups: Vec<Lookup>) -> DecisionReads {
     let (mut answered, mut found) = (Vec::new(), Vec::new());
     for lookup in lookups {
-        match shelves.of(lookup.partition).archive.find(lookup.id) {
-            Place::At(leads) => found.push((lookup, leads)),
-            Place::NotBelow(position) => answered.push((lookup, Finding::AbsentBelow(position))),
-            Place::Unknown => answered.push((lookup, Finding::Unreadable)),
+        match storage.of(lookup.partition).archive.find(lookup.id) {
+            IndexResult::At(candidates) => found.push((lookup, candidates)),
+            IndexResult::NotBelow(position) => answered.push((lookup, Finding::AbsentBelow(position))),
+            IndexResult::Unknown => answered.push((lookup, Finding::Unreadable)),
         }
     }
-    tell(shelves, answered);
+    report(storage, answered);
     found
 }
 
-pub fn recall(shelves: &Shelves, jobs: Receiver<Recalls>) -> io::Result<()> {
+pub fn read_decisions(storage: &Storage, jobs: Receiver<DecisionReads>) -> io::Result<()> {
     for found in jobs {
-        let recall = |(lookup, leads): (Lookup, _)| {
-            (lookup, shelves.of(lookup.partition).archive.recall(lookup.id, leads))
+        let read_decision = |(lookup, candidates): (Lookup, _)| {
+            (lookup, storage.of(lookup.partition).archive.read_decision(lookup.id, candidates))
         };
-        tell(shelves, found.into_iter().map(recall).collect());
+        report(storage, found.into_iter().map(read_decision).collect());
     }
     Ok(())
 }
 
-fn tell(shelves: &Shelves, findings: Vec<(Lookup, Finding)>) {
+fn report(storage: &Storage, findings: Vec<(Lookup, Finding)>) {
     if !findings.is_empty() {
-        shelves.control.done(Done::LookedUp(findings));
+        storage.control.done(Done::LookedUp(findings));
     }
 }

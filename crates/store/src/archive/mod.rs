@@ -8,10 +8,10 @@
 //! peers get only the part that a checkpoint or the node has confirmed. The rest is compared first,
 //! and gives way where it differs.
 
-mod growth;
+mod append;
 mod index;
 pub mod lookups;
-pub mod reader;
+pub mod scans;
 mod segments;
 
 use std::collections::BTreeSet;
@@ -22,12 +22,12 @@ use ledger::{ArchiveBatch, ArchivePosition, PartitionId, Record, TransferId};
 use node::disk::Finding;
 use parking_lot::Mutex;
 
+use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::files::STEP_LEN;
-use crate::folder::Folder;
-pub use growth::Edition;
+pub use append::Generation;
 use index::Index;
-pub use index::{Leads, Runs};
+pub use index::{Candidates, Runs};
 pub use segments::Segments;
 
 /// An index that is further behind than this says `Unreadable`, since its "absent" would be of no use.
@@ -36,8 +36,8 @@ const INDEX_LAG_MAX: u64 = 1 << 20;
 const DAMAGE_NOTED_MAX: usize = 64;
 
 /// What the index says of an ID.
-pub enum Place {
-    At(Leads),
+pub enum IndexResult {
+    At(Candidates),
     NotBelow(ArchivePosition),
     Unknown,
 }
@@ -47,9 +47,9 @@ pub struct Archive {
     segments: Segments,
     index: Index,
     /// The node's batches and a fetch may append at the same time.
-    appending: Mutex<Edition>,
+    appending: Mutex<Generation>,
     /// Held while the index is changed on disk.
-    tending: Mutex<()>,
+    index_maintenance: Mutex<()>,
     end: AtomicU64,
     confirmed: AtomicU64,
     synced: AtomicU64,
@@ -60,27 +60,28 @@ pub struct Archive {
 impl Archive {
     /// Fails as damaged if the segments do not reach `checkpointed`.
     pub fn open(
-        folder: &Folder,
+        data_dir: &DataDir,
         partition: PartitionId,
         checkpointed: ArchivePosition,
         runs: Runs,
     ) -> io::Result<Self> {
-        let segments = Segments::open(folder.archive(partition))?;
+        let segments = Segments::open(data_dir.archive(partition))?;
         let index = Index::new(runs);
         let len = segments.unbroken_len()?;
         if len < checkpointed.max(index.through()).0 {
             let stranded = segments.files_beyond(len)?;
             if !stranded.is_empty() {
-                let place = folder.set_aside(&stranded)?;
+                let place = data_dir.set_aside(&stranded)?;
                 tracing::warn!(place = %place.display(), "set aside the segments that follow a missing one");
             }
-            index.cut_back(ArchivePosition(len))?;
+            index.truncate(ArchivePosition(len))?;
         }
         require_len(partition, len, checkpointed)?;
         let trusted = checkpointed.max(index.through());
-        let (appending, tending, damage) = Default::default();
+        let (appending, index_maintenance, damage) = Default::default();
         let [end, confirmed, synced] = [len, checkpointed.0, trusted.0].map(AtomicU64::new);
-        let archive = Self { partition, segments, index, appending, tending, end, confirmed, synced, damage };
+        let archive =
+            Self { partition, segments, index, appending, index_maintenance, end, confirmed, synced, damage };
         archive.cut_torn_tail(trusted)?;
         archive.index_from_segments()?;
         Ok(archive)
@@ -88,15 +89,15 @@ impl Archive {
 
     /// Fails as [`Self::open`] would if a segment is missing or short. It changes nothing and reads no segment.
     pub fn verify_len(
-        folder: &Folder,
+        data_dir: &DataDir,
         partition: PartitionId,
         checkpointed: ArchivePosition,
     ) -> io::Result<()> {
-        require_len(partition, Segments::at(folder.archive(partition)).unbroken_len()?, checkpointed)
+        require_len(partition, Segments::at(data_dir.archive(partition)).unbroken_len()?, checkpointed)
     }
 
     fn cut_torn_tail(&self, mut sound: ArchivePosition) -> io::Result<()> {
-        while let batch = self.read_sound(sound, self.end())?
+        while let batch = self.read_valid(sound, self.end())?
             && !batch.bytes.is_empty()
         {
             sound = batch.end();
@@ -128,30 +129,32 @@ impl Archive {
     }
 
     /// Reads no segment: if the ID may be there, `recall` does that.
-    pub fn find(&self, id: TransferId) -> Place {
+    pub fn find(&self, id: TransferId) -> IndexResult {
         let confirmed = self.confirmed();
-        let Some(Leads { mut positions, through }) = self.index.find(id) else { return Place::Unknown };
+        let Some(Candidates { mut positions, through }) = self.index.find(id) else {
+            return IndexResult::Unknown;
+        };
         positions.retain(|&position| position < confirmed);
         match positions[..] {
-            [] => of_use(through, confirmed).map_or(Place::Unknown, Place::NotBelow),
-            _ => Place::At(Leads { positions, through: through.min(confirmed) }),
+            [] => absent_below(through, confirmed).map_or(IndexResult::Unknown, IndexResult::NotBelow),
+            _ => IndexResult::At(Candidates { positions, through: through.min(confirmed) }),
         }
     }
 
     /// Like `find` for nearly every new ID, but it never reads or waits.
     pub fn rule_out(&self, id: TransferId) -> Option<ArchivePosition> {
         let confirmed = self.confirmed();
-        of_use(self.index.rule_out(id, Runs::rules_out)?, confirmed)
+        absent_below(self.index.rule_out(id, Runs::rules_out)?, confirmed)
     }
 
     /// Likewise, but it reads the filters that are not in memory, and starts what `find` will read next.
-    pub fn sift_out(&self, id: TransferId) -> Option<ArchivePosition> {
+    pub fn rule_out_reading_filters(&self, id: TransferId) -> Option<ArchivePosition> {
         let confirmed = self.confirmed();
-        of_use(self.index.rule_out(id, Runs::sifts_out)?, confirmed)
+        absent_below(self.index.rule_out(id, Runs::rules_out_reading_filters)?, confirmed)
     }
 
-    pub fn recall(&self, id: TransferId, leads: Leads) -> Finding {
-        for at in leads.positions {
+    pub fn read_decision(&self, id: TransferId, candidates: Candidates) -> Finding {
+        for at in candidates.positions {
             let end = self.end().0.min(at.0 + Record::LEN_MAX as u64);
             let bytes = self.segments.read(at.0..end).unwrap_or_default();
             match Record::decode(&bytes, at) {
@@ -160,12 +163,12 @@ impl Archive {
                 }
                 Ok((Record::Decided(other), _)) if self.index.collides(id, other.transfer.id) => continue,
                 // The index does not describe this archive, so its "absent" could let an ID settle twice.
-                Ok(_) => self.index.condemn(&damage("an ID leads to a record that is not its decision")),
+                Ok(_) => self.index.mark_corrupt(&damage("an ID leads to a record that is not its decision")),
                 Err(_) => self.note_damage(at),
             }
             return Finding::Unreadable;
         }
-        Finding::AbsentBelow(leads.through)
+        Finding::AbsentBelow(candidates.through)
     }
 
     /// Reads up to one step of whole, verified records. It is empty at the end of what is confirmed, and
@@ -175,7 +178,7 @@ impl Archive {
     }
 
     fn read(&self, from: ArchivePosition, end: ArchivePosition) -> io::Result<ArchiveBatch> {
-        let batch = self.read_sound(from, end)?;
+        let batch = self.read_valid(from, end)?;
         if batch.bytes.is_empty() && from < end {
             self.note_damage(from);
         }
@@ -184,7 +187,7 @@ impl Archive {
     }
 
     /// Up to one step of the records below `end`, as far as they are sound.
-    pub fn read_sound(&self, from: ArchivePosition, end: ArchivePosition) -> io::Result<ArchiveBatch> {
+    pub fn read_valid(&self, from: ArchivePosition, end: ArchivePosition) -> io::Result<ArchiveBatch> {
         let end = end.0.clamp(from.0, from.0.saturating_add(STEP_LEN as u64));
         match self.segments.read(from.0..end) {
             Err(error) if is_damage(&error) => Ok(ArchiveBatch::at(from)),
@@ -192,22 +195,22 @@ impl Archive {
         }
     }
 
-    pub fn is_index_level(&self) -> bool {
+    pub fn is_index_caught_up(&self) -> bool {
         self.end() <= self.index.through() && !self.index.is_full()
     }
 
     /// Does one step of the index's upkeep, and returns whether there may be more to do at once. Only
     /// one thread may call it.
-    pub fn tend_index(&self) -> io::Result<bool> {
-        let _tending = self.tending.lock();
-        if self.index.take_condemnation() {
-            self.index.cut_back(ArchivePosition(0))?;
+    pub fn maintain_index(&self) -> io::Result<bool> {
+        let _maintenance = self.index_maintenance.lock();
+        if self.index.take_corrupt_mark() {
+            self.index.truncate(ArchivePosition(0))?;
         }
         self.index_from_segments()?;
         let flushes = self.index.is_flush_due();
         let flushed = if flushes { self.index.flush(|through| self.sync(through)) } else { Ok(()) };
         match flushed.and_then(|()| self.index.merge()) {
-            Err(error) if is_damage(&error) => self.index.condemn(&error),
+            Err(error) if is_damage(&error) => self.index.mark_corrupt(&error),
             other => other?,
         }
         Ok(flushes)
@@ -255,7 +258,7 @@ impl Archive {
 }
 
 /// How far an index that reaches `through` can speak for what is confirmed, unless it lags too much.
-fn of_use(through: ArchivePosition, confirmed: ArchivePosition) -> Option<ArchivePosition> {
+fn absent_below(through: ArchivePosition, confirmed: ArchivePosition) -> Option<ArchivePosition> {
     (through.0 + INDEX_LAG_MAX >= confirmed.0).then(|| through.min(confirmed))
 }
 

@@ -11,7 +11,7 @@ use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 use parking_lot::Mutex;
 
-use crate::files::{create_dir, push_out, sync_dir};
+use crate::files::{create_dir, sync_dir, sync_incrementally};
 
 const SEGMENT_LEN: u64 = 32 << 20;
 
@@ -93,7 +93,7 @@ impl Segments {
             };
             let end = offset + part.len() as u64;
             file.write_all_at(&bytes[part], offset)?;
-            push_out(file, offset..end)?;
+            sync_incrementally(file, offset..end)?;
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use replication::Applied;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Pacer;
-use crate::files::{Reaper, push_out};
+use crate::files::{Reaper, sync_incrementally};
 use crate::frame::{self, FrameReader, FrameWriter};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -32,16 +32,16 @@ impl Header {
 
 pub struct Draft<'a> {
     header: Header,
-    pub image: FrameWriter<Trickle<'a>>,
+    pub image: FrameWriter<ThrottledWriter<'a>>,
     reaper: Reaper,
 }
 
 impl<'a> Draft<'a> {
     pub fn begin(path: &Path, header: Header, pacer: Pacer<'a>, reaper: Reaper) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
-        let mut trickle = Trickle { file, len: 0, pacer };
-        frame::write_value(&mut trickle, &header)?;
-        Ok(Self { header, image: FrameWriter::new(trickle)?, reaper })
+        let mut writer = ThrottledWriter { file, len: 0, pacer };
+        frame::write_value(&mut writer, &header)?;
+        Ok(Self { header, image: FrameWriter::new(writer)?, reaper })
     }
 
     pub fn finish(self) -> io::Result<CheckpointFile> {
@@ -51,18 +51,18 @@ impl<'a> Draft<'a> {
 }
 
 /// Writes a file at a steady rate, and pushes it out as it goes.
-pub struct Trickle<'a> {
+pub struct ThrottledWriter<'a> {
     file: File,
     len: u64,
     pacer: Pacer<'a>,
 }
 
-impl Write for Trickle<'_> {
+impl Write for ThrottledWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write_all(bytes)?;
         let written = self.len..self.len + bytes.len() as u64;
         self.len = written.end;
-        push_out(&self.file, written)?;
+        sync_incrementally(&self.file, written)?;
         self.pacer.spend(bytes.len()).map(|()| bytes.len())
     }
 

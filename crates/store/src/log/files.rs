@@ -242,12 +242,12 @@ mod tests {
         let (dir, reaper) = (tempfile::tempdir().unwrap(), Reaper::start().unwrap());
         let control = Control::new(dir.path().into(), drop, drop);
         let open_log = || Log::open(dir.path(), 1 << 20, control.clone(), reaper.clone()).unwrap();
-        open_log().mark_founding().unwrap();
+        open_log().mark_bootstrap().unwrap();
         let files = LogFiles { control: control.clone(), reaper: reaper.clone(), read_only: true };
         let file = files.open(dir.path().join("0000000000000001.raftlog"), Permission::ReadOnly).unwrap();
         let end_that_the_reader_found = file.file_size().unwrap();
 
-        (0..2).for_each(|_| open_log().mark_founding().unwrap());
+        (0..2).for_each(|_| open_log().mark_bootstrap().unwrap());
         file.truncate(end_that_the_reader_found).unwrap();
     }
 }

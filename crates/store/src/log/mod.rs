@@ -24,7 +24,7 @@ use replication::{GroupId, Position};
 use crate::control::Control;
 use crate::error::{damage, is_damage};
 use crate::files::{Reaper, create_dir, sync_dir};
-use crate::shelves::WITNESS_LOG_FILE_LEN;
+use crate::partitions::WITNESS_LOG_FILE_LEN;
 use chunks::{Chunk, Chunks};
 use files::LogFiles;
 
@@ -40,7 +40,7 @@ const NODE: u64 = u16::MAX as u64 + 1;
 const STATE: &[u8] = b"state";
 const COMPACTED_BELOW: &[u8] = b"compacted";
 /// It is kept in the log so that it is lost with the log.
-const FOUNDING: &[u8] = b"founding";
+const BOOTSTRAP: &[u8] = b"founding";
 
 struct Entries;
 
@@ -96,9 +96,9 @@ impl Log {
         Ok(Self { engine, chunks, kept_len, purge_at_len: kept_len.into(), entries_since_purge: 0.into() })
     }
 
-    pub fn mark_founding(&self) -> io::Result<()> {
+    pub fn mark_bootstrap(&self) -> io::Result<()> {
         let mut batch = LogBatch::default();
-        batch.put(NODE, FOUNDING.to_vec(), Vec::new()).map_err(to_io)?;
+        batch.put(NODE, BOOTSTRAP.to_vec(), Vec::new()).map_err(to_io)?;
         self.engine.write(&mut batch, true).map(drop).map_err(to_io)
     }
 
@@ -130,11 +130,11 @@ impl Log {
     pub fn read(&self, LogRead { group, from, to, bytes_max }: LogRead) -> io::Result<Vec<Entry>> {
         let mut entries = Vec::new();
         let read = self.read_into(&mut entries, group, from..to, Some(bytes_max));
-        pass_over_damage(read).map(|()| entries)
+        ignore_damage(read).map(|()| entries)
     }
 
     /// Says so once, and then not again until the purge has run.
-    pub fn calls_for_purge(&self) -> bool {
+    pub fn is_purge_due(&self) -> bool {
         let len = self.engine.get_used_size();
         self.purge_at_len.fetch_update(Relaxed, Relaxed, |due| (len > due).then_some(usize::MAX)).is_ok()
     }
@@ -164,7 +164,7 @@ impl Log {
             }
             Ok(())
         };
-        pass_over_damage(purge())?;
+        ignore_damage(purge())?;
         self.purge_at_len.store(self.kept_len.max(self.engine.get_used_size() * 3 / 2), Relaxed);
         Ok(())
     }
@@ -194,7 +194,7 @@ impl Log {
             groups.push(StoredGroup { group, state, entries });
         }
         groups.sort_by_key(|stored| stored.group);
-        let founding = self.engine.get(NODE, FOUNDING).is_some();
+        let founding = self.engine.get(NODE, BOOTSTRAP).is_some();
         Ok(StoredLog { founding, node_state: self.engine.get(NODE, STATE), groups })
     }
 
@@ -249,7 +249,7 @@ impl Log {
 }
 
 /// Entries that the node has long since applied are of no use to it, and compaction will drop them.
-fn pass_over_damage(result: io::Result<()>) -> io::Result<()> {
+fn ignore_damage(result: io::Result<()>) -> io::Result<()> {
     match result {
         Err(error) if is_damage(&error) => tracing::warn!(%error, "an old entry of the log is damaged"),
         other => other?,

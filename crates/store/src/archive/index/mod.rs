@@ -30,17 +30,17 @@ pub use runs::Runs;
 const FLUSH_AT_IDS: std::ops::Range<usize> = 64_000..96_000;
 /// It is due after this much archive too, which bounds what a start must read back.
 const FLUSH_AT_BYTES: u64 = 64 << 20;
-const RECENT_IDS_MAX: usize = 200_000;
+const MEMTABLE_IDS_MAX: usize = 200_000;
 
 /// If an ID is decided below `through`, that is at one of these positions.
-pub struct Leads {
+pub struct Candidates {
     pub positions: Vec<ArchivePosition>,
     pub through: ArchivePosition,
 }
 
 type Positions = HashMap<TransferId, ArchivePosition>;
 
-struct Recent {
+struct Memtable {
     through: ArchivePosition,
     flushed_through: ArchivePosition,
     flush_at_ids: usize,
@@ -50,7 +50,7 @@ struct Recent {
     unmerged: u64,
 }
 
-impl Recent {
+impl Memtable {
     fn after(through: ArchivePosition) -> Self {
         let (filling, flushing, unmerged) = Default::default();
         let flush_at_ids = rand::random_range(FLUSH_AT_IDS);
@@ -66,21 +66,21 @@ pub struct Index {
     /// Locked for writing only to cut the index back.
     runs: RwLock<Runs>,
     /// Never held across I/O.
-    recent: Mutex<Recent>,
+    memtable: Mutex<Memtable>,
     damaged: AtomicBool,
 }
 
 impl Index {
     pub fn new(runs: Runs) -> Self {
-        Self { recent: Recent::after(runs.through()).into(), runs: runs.into(), damaged: false.into() }
+        Self { memtable: Memtable::after(runs.through()).into(), runs: runs.into(), damaged: false.into() }
     }
 
     pub fn through(&self) -> ArchivePosition {
-        self.recent.lock().through
+        self.memtable.lock().through
     }
 
     pub fn is_full(&self) -> bool {
-        self.recent.lock().filling.len() >= RECENT_IDS_MAX
+        self.memtable.lock().filling.len() >= MEMTABLE_IDS_MAX
     }
 
     pub fn prefetch(&self, id: TransferId) {
@@ -88,13 +88,13 @@ impl Index {
     }
 
     /// `None` if the index cannot say.
-    pub fn find(&self, id: TransferId) -> Option<Leads> {
+    pub fn find(&self, id: TransferId) -> Option<Candidates> {
         let runs = self.runs.try_read()?;
-        let recent = self.recent.lock();
-        let (position, through) = (recent.get(id), recent.through);
-        drop(recent);
+        let memtable = self.memtable.lock();
+        let (position, through) = (memtable.get(id), memtable.through);
+        drop(memtable);
         let positions = position.map_or_else(|| runs.search(id), |position| Ok(vec![position]));
-        Some(Leads { positions: positions.inspect_err(|error| self.condemn(error)).ok()?, through })
+        Some(Candidates { positions: positions.inspect_err(|error| self.mark_corrupt(error)).ok()?, through })
     }
 
     /// Whether two IDs have the same hash, so that a search for one rightly leads to the other.
@@ -110,26 +110,26 @@ impl Index {
         is_not_stored: fn(&Runs, TransferId) -> bool,
     ) -> Option<ArchivePosition> {
         let runs = self.runs.try_read()?;
-        let through = self.recent.try_lock().filter(|recent| recent.get(id).is_none())?.through;
+        let through = self.memtable.try_lock().filter(|memtable| memtable.get(id).is_none())?.through;
         is_not_stored(&runs, id).then_some(through)
     }
 
     pub fn add(&self, batch: &ArchiveBatch) {
-        let mut recent = self.recent.lock();
-        let through = recent.through;
-        if (batch.start..batch.end()).contains(&through) && recent.filling.len() < RECENT_IDS_MAX {
+        let mut memtable = self.memtable.lock();
+        let through = memtable.through;
+        if (batch.start..batch.end()).contains(&through) && memtable.filling.len() < MEMTABLE_IDS_MAX {
             let new =
                 &batch.decisions[batch.decisions.partition_point(|&(_, position)| position < through)..];
-            recent.filling.extend(new.iter().copied());
-            recent.unmerged += new.len() as u64;
-            recent.through = batch.end();
+            memtable.filling.extend(new.iter().copied());
+            memtable.unmerged += new.len() as u64;
+            memtable.through = batch.end();
         }
     }
 
     pub fn is_flush_due(&self) -> bool {
-        let recent = self.recent.lock();
-        recent.filling.len() >= recent.flush_at_ids
-            || recent.through.0 - recent.flushed_through.0 >= FLUSH_AT_BYTES
+        let memtable = self.memtable.lock();
+        memtable.filling.len() >= memtable.flush_at_ids
+            || memtable.through.0 - memtable.flushed_through.0 >= FLUSH_AT_BYTES
     }
 
     /// Moves the recent IDs to disk, after `sync` has made the archive durable as far as they reach.
@@ -137,40 +137,44 @@ impl Index {
         // Room enough that the map does not grow while lookups wait for the lock.
         let filling = Positions::with_capacity(FLUSH_AT_IDS.end);
         let (flushing, through) = {
-            let mut recent = self.recent.lock();
-            let (flushing, unmerged) = (Arc::new(mem::take(&mut recent.filling)), recent.unmerged);
-            *recent =
-                Recent { filling, flushing: flushing.clone(), unmerged, ..Recent::after(recent.through) };
-            (flushing, recent.through)
+            let mut memtable = self.memtable.lock();
+            let (flushing, unmerged) = (Arc::new(mem::take(&mut memtable.filling)), memtable.unmerged);
+            *memtable = Memtable {
+                filling,
+                flushing: flushing.clone(),
+                unmerged,
+                ..Memtable::after(memtable.through)
+            };
+            (flushing, memtable.through)
         };
         sync(through)?;
         self.runs.read().add(flushing.iter().map(|(&id, &position)| (id, position)), through)?;
-        self.recent.lock().flushing = Arc::default();
+        self.memtable.lock().flushing = Arc::default();
         Ok(())
     }
 
     pub fn merge(&self) -> io::Result<()> {
-        let new_ids = mem::take(&mut self.recent.lock().unmerged);
+        let new_ids = mem::take(&mut self.memtable.lock().unmerged);
         self.runs.read().merge(new_ids)
     }
 
     /// Asks the indexer to throw the index away. An error that is not damage will recur there, and
     /// stop the node.
-    pub fn condemn(&self, error: &io::Error) {
+    pub fn mark_corrupt(&self, error: &io::Error) {
         if !self.damaged.swap(true, Ordering::SeqCst) {
             tracing::warn!(%error, "rebuilding a damaged index");
         }
     }
 
-    pub fn take_condemnation(&self) -> bool {
+    pub fn take_corrupt_mark(&self) -> bool {
         self.damaged.swap(false, Ordering::SeqCst)
     }
 
     /// Forgets all from this position on, and perhaps more.
-    pub fn cut_back(&self, to: ArchivePosition) -> io::Result<()> {
+    pub fn truncate(&self, to: ArchivePosition) -> io::Result<()> {
         let mut runs = self.runs.write();
-        let cut = runs.cut_back(to);
-        *self.recent.lock() = Recent::after(runs.through());
+        let cut = runs.truncate(to);
+        *self.memtable.lock() = Memtable::after(runs.through());
         cut
     }
 }

@@ -23,7 +23,7 @@ pub type Page = [u64; PAGE_WORDS];
 
 pub struct PageFile {
     pub file: File,
-    pub seal: u64,
+    pub salt: u64,
 }
 
 /// Advice to the kernel changes only speed, so its errors are passed over.
@@ -76,7 +76,7 @@ impl PageFile {
     }
 
     fn checksum(&self, body: &[u8], number: u64) -> [u8; WORD_LEN] {
-        (u64::from(crc32fast::hash(body)) ^ self.seal.wrapping_add(number)).to_le_bytes()
+        (u64::from(crc32fast::hash(body)) ^ self.salt.wrapping_add(number)).to_le_bytes()
     }
 }
 

@@ -63,13 +63,13 @@ pub struct Run {
 impl Run {
     pub fn open(path: PathBuf) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(&path)?;
-        let mut pages = PageFile { file, seal: 0 };
+        let mut pages = PageFile { file, salt: 0 };
         pages.forbid_reading_ahead();
-        let [VERSION, seal, page_count, key_low, key_high, start, end, ids, level, ..] = pages.read(0)?
+        let [VERSION, salt, page_count, key_low, key_high, start, end, ids, level, ..] = pages.read(0)?
         else {
             return Err(damage(format!("{} is of another version", path.display())));
         };
-        pages.seal = seal;
+        pages.salt = salt;
         let span = ArchivePosition(start)..ArchivePosition(end);
         Ok(Self { header: Header { key: [key_low, key_high], span, ids, level }, path, pages, page_count })
     }
@@ -139,18 +139,18 @@ fn entries_of(page: &Page) -> &[Entry] {
 pub struct Draft {
     header: Header,
     pages: PageFile,
-    filter: Stretch,
-    entries: Stretch,
+    filter: PageSequence,
+    entries: PageSequence,
     ids: u64,
 }
 
 /// Pages that are filled one after another.
-struct Stretch {
+struct PageSequence {
     writer: PageWriter,
     page: Page,
 }
 
-impl Stretch {
+impl PageSequence {
     fn at(first: u64) -> Self {
         Self { writer: PageWriter::at(first), page: [0; PAGE_WORDS] }
     }
@@ -174,8 +174,8 @@ impl Draft {
     pub fn begin(dir: &Path, header: Header) -> io::Result<Self> {
         let path = header.path(dir).with_extension("draft");
         let file = File::options().write(true).create(true).truncate(true).open(path)?;
-        let (filter, entries) = (Stretch::at(1), Stretch::at(header.first_entry_page()));
-        Ok(Self { header, pages: PageFile { file, seal: rand::random() }, filter, entries, ids: 0 })
+        let (filter, entries) = (PageSequence::at(1), PageSequence::at(header.first_entry_page()));
+        Ok(Self { header, pages: PageFile { file, salt: rand::random() }, filter, entries, ids: 0 })
     }
 
     pub fn span(&self) -> &Range<ArchivePosition> {
@@ -209,8 +209,8 @@ impl Draft {
         self.filter.end_at(self.header.first_entry_page(), &self.pages)?;
         self.entries.end_at(page_count, &self.pages)?;
 
-        let seal = std::mem::take(&mut self.pages.seal);
-        let fields = [VERSION, seal, page_count, key[0], key[1], span.start.0, span.end.0, ids, level];
+        let salt = std::mem::take(&mut self.pages.salt);
+        let fields = [VERSION, salt, page_count, key[0], key[1], span.start.0, span.end.0, ids, level];
         let mut header = [0; PAGE_WORDS];
         header[..fields.len()].copy_from_slice(&fields);
         self.pages.write(0, &[header])?;

@@ -30,11 +30,11 @@ pub struct Runs {
     filter_bytes_max: u64,
     reaper: Reaper,
     /// Oldest first. It is locked for writing only to swap what is ready, and never across I/O.
-    chain: RwLock<Vec<Link>>,
+    chain: RwLock<Vec<OpenRun>>,
     merges: Mutex<Vec<Merge>>,
 }
 
-struct Link {
+struct OpenRun {
     run: Run,
     filter: Option<Vec<Page>>,
 }
@@ -61,7 +61,7 @@ impl Runs {
         let (stored, mut strays) = (Self { dir, key, filter_bytes_max, reaper, chain, merges }, Vec::new());
         for run in runs {
             let joins = run.header.span.start == stored.through() && run.header.key == key;
-            let link = Link { run, filter: None };
+            let link = OpenRun { run, filter: None };
             if joins { stored.chain.write().push(link) } else { strays.push(link) }
         }
         stored.discard(strays).map(|()| stored)
@@ -75,7 +75,7 @@ impl Runs {
     /// Where the ID's decision may be. Other IDs can have the same hash.
     pub fn search(&self, id: TransferId) -> io::Result<Vec<ArchivePosition>> {
         let (hash, mut found) = (self.hash(id), Vec::new());
-        for Link { run, filter } in self.chain.read().iter() {
+        for OpenRun { run, filter } in self.chain.read().iter() {
             if run.may_hold(hash, filter.as_deref())? {
                 run.search(hash, &mut found)?;
             }
@@ -90,16 +90,16 @@ impl Runs {
     }
 
     /// Whether the filters show that the ID is not stored. If not, it starts the reads that `search` will need.
-    pub fn sifts_out(&self, id: TransferId) -> bool {
+    pub fn rules_out_reading_filters(&self, id: TransferId) -> bool {
         let (hash, chain) = (self.hash(id), self.chain.read());
-        let may_hold = |link: &&Link| link.run.may_hold(hash, link.filter.as_deref()).unwrap_or(true);
+        let may_hold = |link: &&OpenRun| link.run.may_hold(hash, link.filter.as_deref()).unwrap_or(true);
         chain.iter().filter(may_hold).inspect(|link| link.run.prefetch_entries(hash)).count() == 0
     }
 
     /// Whether memory alone shows that the ID is not stored. It never waits.
     pub fn rules_out(&self, id: TransferId) -> bool {
         let hash = self.hash(id);
-        let rules_out = |Link { run, filter }: &Link| {
+        let rules_out = |OpenRun { run, filter }: &OpenRun| {
             filter.is_some() && matches!(run.may_hold(hash, filter.as_deref()), Ok(false))
         };
         self.chain.try_read().is_some_and(|chain| chain.iter().all(rules_out))
@@ -142,7 +142,7 @@ impl Runs {
     }
 
     /// Durably forgets every run that reaches beyond this position.
-    pub fn cut_back(&mut self, to: ArchivePosition) -> io::Result<()> {
+    pub fn truncate(&mut self, to: ArchivePosition) -> io::Result<()> {
         self.merges.get_mut().drain(..).try_for_each(|merge| merge.draft.abandon())?;
         let cut = self.chain.write().extract_if(.., |link| link.run.header.span.end > to).collect();
         self.discard(cut)
@@ -151,20 +151,21 @@ impl Runs {
     /// Puts a run in the place of those that it covers. If their filters were in memory, so is its own.
     fn link(&self, run: Run) -> io::Result<()> {
         let span = run.header.span.clone();
-        let first_from = |chain: &[Link], at| chain.partition_point(|link| link.run.header.span.start < at);
+        let first_from =
+            |chain: &[OpenRun], at| chain.partition_point(|link| link.run.header.span.start < at);
         let chain = self.chain.read();
         let covered = first_from(&chain, span.start)..first_from(&chain, span.end);
         let were_in_memory = chain[covered.clone()].iter().all(|link| link.filter.is_some());
         drop(chain);
         let filter = were_in_memory.then(|| run.read_filter()).transpose()?;
-        let replaced = self.chain.write().splice(covered, [Link { run, filter }]).collect();
+        let replaced = self.chain.write().splice(covered, [OpenRun { run, filter }]).collect();
         self.discard(replaced)
     }
 
     /// Each filter in memory spares a lookup one read, so the smallest come first.
     fn fit_filters(&self) -> io::Result<()> {
         let mut bytes = 0;
-        let fits = |link: &&Link| {
+        let fits = |link: &&OpenRun| {
             bytes += link.run.header.filter_pages() * size_of::<Page>() as u64;
             bytes <= self.filter_bytes_max
         };
@@ -180,7 +181,7 @@ impl Runs {
         Ok(())
     }
 
-    fn discard(&self, links: Vec<Link>) -> io::Result<()> {
+    fn discard(&self, links: Vec<OpenRun>) -> io::Result<()> {
         if !links.is_empty() {
             links.iter().try_for_each(|link| fs_err::remove_file(&link.run.path))?;
             sync_dir(&self.dir)?;

@@ -29,7 +29,7 @@ fn expect_exactly(runs: &Runs, ids: u64) {
         let (id, position) = (TransferId(number.into()), (number < ids).then_some(ArchivePosition(number)));
         assert_eq!(runs.search(id).unwrap(), position.as_slice());
         assert!(position.is_none() || !runs.rules_out(id));
-        assert!(position.is_none() || !runs.sifts_out(id));
+        assert!(position.is_none() || !runs.rules_out_reading_filters(id));
     }
 }
 
@@ -70,7 +70,10 @@ fn a_history_that_has_outgrown_memory_stays_in_few_runs() {
         assert!(merged.count() <= 5, "each costs every lookup a read");
     }
     expect_exactly(&runs, 1_000 * RUN_IDS);
-    assert!((0..1_000).filter(|number| runs.sifts_out(TransferId(u128::MAX - number))).count() > 950);
+    assert!(
+        (0..1_000).filter(|number| runs.rules_out_reading_filters(TransferId(u128::MAX - number))).count()
+            > 950
+    );
 }
 
 #[test]
@@ -80,7 +83,7 @@ fn a_damaged_filter_on_disk_rules_nothing_out() {
     grow(&runs);
     let file = std::fs::File::options().write(true).open(&files(&dir)[0]).unwrap();
     file.write_all_at(&[0; 4096], 4096).unwrap();
-    assert!(!runs.sifts_out(TransferId(7)) && runs.search(TransferId(7)).is_err());
+    assert!(!runs.rules_out_reading_filters(TransferId(7)) && runs.search(TransferId(7)).is_err());
 }
 
 #[test]
@@ -97,7 +100,7 @@ fn a_cut_keeps_the_runs_before_it_and_no_other() {
     let dir = TempDir::new().unwrap();
     let mut runs = open(&dir, 0);
     (0..4).for_each(|_| grow(&runs));
-    runs.cut_back(ArchivePosition(3 * RUN_IDS - 1)).unwrap();
+    runs.truncate(ArchivePosition(3 * RUN_IDS - 1)).unwrap();
     assert_eq!(files(&dir).len(), 2);
     (0..9).for_each(|_| grow(&runs));
     expect_exactly(&open(&dir, 0), 11 * RUN_IDS);

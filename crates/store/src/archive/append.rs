@@ -14,38 +14,38 @@ use super::{Archive, sound_records};
 
 /// Counts the times that an archive was cut back. Within one edition it only grows.
 #[derive(Clone, Copy, Default, Eq, PartialEq)]
-pub struct Edition(u64);
+pub struct Generation(u64);
 
 impl Archive {
-    pub fn edition(&self) -> Edition {
+    pub fn generation(&self) -> Generation {
         *self.appending.lock()
     }
 
     /// Takes a batch of the node's own.
     pub fn append(&self, batch: &ArchiveBatch) -> io::Result<()> {
-        let mut edition = self.appending.lock();
+        let mut generation = self.appending.lock();
         if self.contradicts_confirmed(batch) {
             return Err(self.other_history());
         }
-        self.extend(batch, &mut edition)?;
+        self.extend(batch, &mut generation)?;
         self.confirmed.fetch_max(batch.end().0, Ordering::SeqCst);
         Ok(())
     }
 
     /// Takes a batch from a peer that agrees with all before it in this edition. Returns the edition
     /// that holds the batch, or nothing if the node has meanwhile shown the peer to be wrong.
-    pub fn append_copy(&self, batch: &ArchiveBatch, compared: Edition) -> io::Result<Option<Edition>> {
-        let mut edition = self.appending.lock();
-        if *edition != compared || self.contradicts_confirmed(batch) {
+    pub fn append_copy(&self, batch: &ArchiveBatch, compared: Generation) -> io::Result<Option<Generation>> {
+        let mut generation = self.appending.lock();
+        if *generation != compared || self.contradicts_confirmed(batch) {
             return Ok(None);
         }
-        self.extend(batch, &mut edition).map(|()| Some(*edition))
+        self.extend(batch, &mut generation).map(|()| Some(*generation))
     }
 
     /// Confirms a copy, unless the archive has been cut since it was made.
-    pub fn confirm_copy(&self, through: ArchivePosition, compared: Edition) -> bool {
-        let edition = self.appending.lock();
-        let is_whole = *edition == compared;
+    pub fn confirm_copy(&self, through: ArchivePosition, compared: Generation) -> bool {
+        let generation = self.appending.lock();
+        let is_whole = *generation == compared;
         if is_whole {
             self.confirmed.fetch_max(through.0, Ordering::SeqCst);
         }
@@ -53,14 +53,14 @@ impl Archive {
     }
 
     /// Bytes that are here already are not written again.
-    fn extend(&self, batch: &ArchiveBatch, edition: &mut Edition) -> io::Result<()> {
+    fn extend(&self, batch: &ArchiveBatch, generation: &mut Generation) -> io::Result<()> {
         assert!(batch.start <= self.end(), "a batch leaves a gap in the archive");
-        let doubtful = batch.start.max(self.confirmed())..batch.end().min(self.end());
-        if !doubtful.is_empty() {
-            let held = self.segments.read(doubtful.start.0..doubtful.end.0);
-            if !held.is_ok_and(|held| bytes_from(batch, doubtful.start).starts_with(&held)) {
-                edition.0 += 1;
-                self.cut_back(doubtful.start)?;
+        let unconfirmed = batch.start.max(self.confirmed())..batch.end().min(self.end());
+        if !unconfirmed.is_empty() {
+            let held = self.segments.read(unconfirmed.start.0..unconfirmed.end.0);
+            if !held.is_ok_and(|held| bytes_from(batch, unconfirmed.start).starts_with(&held)) {
+                generation.0 += 1;
+                self.truncate(unconfirmed.start)?;
             }
         }
         let end = self.end();
@@ -73,11 +73,11 @@ impl Archive {
     }
 
     /// The index goes first, so that no crash leaves it speaking for bytes that have been replaced.
-    fn cut_back(&self, to: ArchivePosition) -> io::Result<()> {
+    fn truncate(&self, to: ArchivePosition) -> io::Result<()> {
         let (partition, bytes) = (self.partition.0, self.end().0 - to.0);
         tracing::warn!(partition, bytes, "cutting off an end of the archive that the cluster does not have");
-        let _tending = self.tending.lock();
-        self.index.cut_back(to)?;
+        let _maintenance = self.index_maintenance.lock();
+        self.index.truncate(to)?;
         self.end.store(to.0, Ordering::SeqCst);
         self.synced.fetch_min(to.0, Ordering::SeqCst);
         self.damage.lock().retain(|&at| at < to);
@@ -100,7 +100,7 @@ impl Archive {
     }
 
     /// Whether the batch would change a sound record that is confirmed, even one that follows some damage.
-    pub fn differs_where_sound(&self, batch: &ArchiveBatch) -> bool {
+    pub fn changes_a_valid_record(&self, batch: &ArchiveBatch) -> bool {
         let end = self.confirmed().0.min(batch.end().0 + Record::LEN_MAX as u64);
         let held = self.segments.read_what_exists(batch.start.0..end).unwrap_or_default();
         let mut offset = 0;

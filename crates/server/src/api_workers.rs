@@ -12,11 +12,11 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 
 use crate::backend::Backend;
-use crate::beat::Beat;
+use crate::batch_interval::BatchInterval;
 
 thread_local! {
     /// A worker rests it out whenever it runs out of tasks.
-    static BEAT: RefCell<Beat> = Beat::new(Duration::from_micros(250)).into();
+    static BATCH_INTERVAL: RefCell<BatchInterval> = BatchInterval::new(Duration::from_micros(250)).into();
 }
 
 /// The port's cost follows wake-ups, so more workers than it needs only burn CPU.
@@ -28,7 +28,7 @@ pub(crate) type Replies = mpsc::UnboundedSender<Vec<(Responder, Reply)>>;
 
 /// The port is served for as long as the runtime is kept.
 pub(crate) fn start(
-    port: TcpListener,
+    listener: TcpListener,
     tls: Arc<rustls::ServerConfig>,
     policy: Arc<cluster::PolicyFile>,
     ledger: api::ServedLedger,
@@ -39,17 +39,17 @@ pub(crate) fn start(
         .worker_threads(workers)
         .thread_name("api")
         .enable_all()
-        .on_thread_park(|| BEAT.with_borrow(Beat::rest))
-        .on_thread_unpark(|| _ = BEAT.with_borrow_mut(Beat::begin))
+        .on_thread_park(|| BATCH_INTERVAL.with_borrow(BatchInterval::sleep_until_next))
+        .on_thread_unpark(|| _ = BATCH_INTERVAL.with_borrow_mut(BatchInterval::begin))
         .build()?;
-    port.set_nonblocking(true)?;
-    let port = runtime.block_on(async { tokio::net::TcpListener::from_std(port) })?;
-    runtime.spawn(api::serve(port, tls, policy, ledger, Arc::new(backend)));
+    listener.set_nonblocking(true)?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    runtime.spawn(api::serve(listener, tls, policy, ledger, Arc::new(backend)));
 
-    let (replies, mut turns): (Replies, _) = mpsc::unbounded_channel();
+    let (replies, mut batches): (Replies, _) = mpsc::unbounded_channel();
     runtime.spawn(async move {
-        while let Some(turn) = turns.recv().await {
-            turn.into_iter().for_each(|(responder, reply)| responder.send(reply));
+        while let Some(batch) = batches.recv().await {
+            batch.into_iter().for_each(|(responder, reply)| responder.send(reply));
         }
     });
     Ok((runtime, replies))

@@ -25,7 +25,7 @@ pub(crate) struct Introduction {
 
 /// Why a connection is of no use, although its certificate is good.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Stranger {
+pub(crate) enum PeerRejected {
     #[error(
         "this machine, {0}, has been replaced or removed, and takes no part any more. Disable its service, \
          and erase its data folder"
@@ -37,14 +37,14 @@ pub(crate) enum Stranger {
     OtherTopology,
 }
 
-pub(crate) struct Directory {
+pub(crate) struct PeerDirectory {
     cluster: Cluster,
     pub me: cluster::Node,
     via: BTreeMap<String, String>,
     topology: RwLock<Option<Arc<Topology>>>,
 }
 
-impl Directory {
+impl PeerDirectory {
     pub fn new(cluster: &Cluster, me: &cluster::Node, via: &BTreeMap<String, String>) -> Self {
         Self { cluster: cluster.clone(), me: me.clone(), via: via.clone(), topology: None.into() }
     }
@@ -111,22 +111,22 @@ impl Directory {
         &self,
         name: &str,
         Introduction { since, topology }: &Introduction,
-    ) -> Result<NodeId, Stranger> {
-        let ours = self.topology().ok_or(Stranger::OtherTopology)?;
+    ) -> Result<NodeId, PeerRejected> {
+        let ours = self.topology().ok_or(PeerRejected::OtherTopology)?;
         let later = match topology {
             Some(theirs) if ours.may_become(theirs) => theirs,
             Some(theirs) if theirs.version() >= ours.version() && *theirs != ours => {
-                return Err(Stranger::OtherTopology);
+                return Err(PeerRejected::OtherTopology);
             }
             _ => &ours,
         };
         let me = self.place_in(later)?;
         let peer = later.find(name).filter(|&peer| peer != me && later.has(peer, *since));
-        peer.ok_or_else(|| Stranger::OtherEnd(name.to_owned()))
+        peer.ok_or_else(|| PeerRejected::OtherEnd(name.to_owned()))
     }
 
-    pub fn place_in(&self, topology: &Topology) -> Result<NodeId, Stranger> {
+    pub fn place_in(&self, topology: &Topology) -> Result<NodeId, PeerRejected> {
         let me = topology.find(&self.me.name).filter(|&me| topology.has(me, self.me.since));
-        me.ok_or_else(|| Stranger::ThisNode(self.me.name.clone()))
+        me.ok_or_else(|| PeerRejected::ThisNode(self.me.name.clone()))
     }
 }

@@ -18,9 +18,9 @@ use crate::Peers;
 use crate::archive::{Archive, Runs};
 use crate::checkpoint::Checkpoints;
 use crate::control::Control;
+use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::files::Reaper;
-use crate::folder::Folder;
 use crate::log::Log;
 
 /// The memory for all of a node's ID filters, which is enough for 270 million IDs. Older ones are read.
@@ -32,104 +32,105 @@ pub const LOG_FILE_LEN: u64 = 64 << 20;
 pub const WITNESS_LOG_FILE_LEN: u64 = 256 << 10;
 
 /// What is kept of one partition, beside its log.
-pub struct Shelf {
+pub struct PartitionFiles {
     pub archive: Archive,
     pub checkpoints: Checkpoints,
 }
 
-pub struct Shelves {
+pub struct Storage {
     pub control: Arc<Control>,
     pub peers: Box<dyn Peers>,
     pub log: Log,
-    by_partition: RwLock<BTreeMap<PartitionId, Arc<Shelf>>>,
+    by_partition: RwLock<BTreeMap<PartitionId, Arc<PartitionFiles>>>,
     /// For each shelf.
     filter_bytes_max: u64,
     reaper: Reaper,
     /// Last, so that the folder is freed only after its files are closed.
-    pub folder: Folder,
+    pub data_dir: DataDir,
 }
 
-impl Shelves {
+impl Storage {
     /// Opens `expected`, and any other partition of which the folder has files.
     pub fn open(
-        folder: Folder,
+        data_dir: DataDir,
         expected: &[PartitionId],
         peers: Box<dyn Peers>,
         control: Arc<Control>,
     ) -> io::Result<(Self, Stored)> {
-        let mut partitions = folder.partitions()?;
+        let mut partitions = data_dir.partitions()?;
         partitions.extend(expected);
         let (filter_bytes_max, reaper) =
             (FILTER_BYTES_MAX / partitions.len().max(1) as u64, Reaper::start()?);
-        let start = Start {
-            folder: &folder,
+        let loader = Loader {
+            data_dir: &data_dir,
             partitions,
             filter_bytes_max,
             control: &control,
             reaper: reaper.clone(),
         };
-        let (log, by_partition, stored) = match start.load() {
+        let (log, by_partition, stored) = match loader.load() {
             Err(error) if is_damage(&error) => {
                 // The log goes first: checkpoints without a log are what a fetch leaves on an empty disk.
-                let place = folder.set_aside(&[folder.up_to_date(), folder.log(), folder.checkpoints()])?;
+                let place =
+                    data_dir.set_aside(&[data_dir.up_to_date(), data_dir.log(), data_dir.checkpoints()])?;
                 tracing::error!(
                     "the data folder is damaged ({error}). This node starts as from an empty disk, and will \
                      catch up from its peers. Its old files are in {}; delete them once it has caught up",
                     place.display()
                 );
-                start.load()?
+                loader.load()?
             }
             loaded => loaded?,
         };
         control.check()?;
         log.remove_forgotten_files()?;
         let by_partition = by_partition.into();
-        Ok((Self { control, peers, log, by_partition, filter_bytes_max, reaper, folder }, stored))
+        Ok((Self { control, peers, log, by_partition, filter_bytes_max, reaper, data_dir }, stored))
     }
 
-    pub fn get(&self, partition: PartitionId) -> Option<Arc<Shelf>> {
+    pub fn get(&self, partition: PartitionId) -> Option<Arc<PartitionFiles>> {
         self.by_partition.read().get(&partition).cloned()
     }
 
-    pub fn of(&self, partition: PartitionId) -> Arc<Shelf> {
+    pub fn of(&self, partition: PartitionId) -> Arc<PartitionFiles> {
         self.get(partition).expect("a job names only partitions that the node holds")
     }
 
-    pub fn all(&self) -> Vec<Arc<Shelf>> {
+    pub fn all(&self) -> Vec<Arc<PartitionFiles>> {
         self.by_partition.read().values().cloned().collect()
     }
 
     /// Makes an empty shelf, unless the partition has one.
     pub fn hold(&self, partition: PartitionId) -> io::Result<()> {
         if self.get(partition).is_none() {
-            let Self { folder, filter_bytes_max, control, reaper, .. } = self;
-            let checkpoints = Checkpoints::open(&folder.checkpoints(), partition, reaper.clone())?;
+            let Self { data_dir, filter_bytes_max, control, reaper, .. } = self;
+            let checkpoints = Checkpoints::open(&data_dir.checkpoints(), partition, reaper.clone())?;
             let (partitions, filter_bytes_max, reaper) = (BTreeSet::new(), *filter_bytes_max, reaper.clone());
-            let start = Start { folder, partitions, filter_bytes_max, control, reaper };
-            let (shelf, _) = start.load_shelf(partition, checkpoints)?;
-            self.by_partition.write().insert(partition, shelf.into());
+            let loader = Loader { data_dir, partitions, filter_bytes_max, control, reaper };
+            let (partition_files, _) = loader.load_partition(partition, checkpoints)?;
+            self.by_partition.write().insert(partition, partition_files.into());
         }
         Ok(())
     }
 
-    pub fn take(&self, partition: PartitionId) -> Option<Arc<Shelf>> {
+    pub fn take(&self, partition: PartitionId) -> Option<Arc<PartitionFiles>> {
         self.by_partition.write().remove(&partition)
     }
 }
 
-struct Start<'a> {
-    folder: &'a Folder,
+struct Loader<'a> {
+    data_dir: &'a DataDir,
     partitions: BTreeSet<PartitionId>,
     filter_bytes_max: u64,
     control: &'a Arc<Control>,
     reaper: Reaper,
 }
 
-impl Start<'_> {
+impl Loader<'_> {
     /// Reads the log and the partitions side by side.
-    fn load(&self) -> io::Result<(Log, BTreeMap<PartitionId, Arc<Shelf>>, Stored)> {
+    fn load(&self) -> io::Result<(Log, BTreeMap<PartitionId, Arc<PartitionFiles>>, Stored)> {
         let open = |&partition| {
-            Ok((partition, Checkpoints::open(&self.folder.checkpoints(), partition, self.reaper.clone())?))
+            Ok((partition, Checkpoints::open(&self.data_dir.checkpoints(), partition, self.reaper.clone())?))
         };
         let checkpoints = self.partitions.iter().map(open).collect::<io::Result<BTreeMap<_, _>>>()?;
         let indexes = checkpoints.iter().map(|(partition, checkpoints)| {
@@ -137,19 +138,19 @@ impl Start<'_> {
         });
         let indexes = indexes.collect();
         let waiting = Mutex::new(checkpoints.into_iter());
-        let load_shelves = || -> io::Result<Vec<_>> {
+        let load_partitions = || -> io::Result<Vec<_>> {
             let taken = iter::from_fn(|| waiting.lock().next());
-            taken.map(|(partition, checkpoints)| self.load_shelf(partition, checkpoints)).collect()
+            taken.map(|(partition, checkpoints)| self.load_partition(partition, checkpoints)).collect()
         };
         thread::scope(|scope| {
             let log = scope.spawn(|| self.load_log(&indexes));
-            let loaders: Vec<_> = (0..LOADERS).map(|_| scope.spawn(load_shelves)).collect();
-            let shelves: Vec<_> = loaders.into_iter().map(join).collect();
+            let loaders: Vec<_> = (0..LOADERS).map(|_| scope.spawn(load_partitions)).collect();
+            let loaded: Vec<_> = loaders.into_iter().map(join).collect();
             let (log, stored_log) = join(log)?;
             let (mut by_partition, mut checkpoints) = (BTreeMap::new(), Vec::new());
-            let shelves = shelves.into_iter().collect::<io::Result<Vec<_>>>()?;
-            for (shelf, checkpoint) in shelves.into_iter().flatten() {
-                by_partition.insert(shelf.archive.partition, Arc::new(shelf));
+            let loaded = loaded.into_iter().collect::<io::Result<Vec<_>>>()?;
+            for (partition_files, checkpoint) in loaded.into_iter().flatten() {
+                by_partition.insert(partition_files.archive.partition, Arc::new(partition_files));
                 checkpoints.extend(checkpoint);
             }
             Ok((log, by_partition, Stored { log: stored_log, checkpoints }))
@@ -158,22 +159,22 @@ impl Start<'_> {
 
     fn load_log(&self, checkpoint_indexes: &BTreeMap<GroupId, Option<u64>>) -> io::Result<(Log, StoredLog)> {
         let file_len = if self.partitions.is_empty() { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
-        let log = Log::open(&self.folder.log(), file_len, self.control.clone(), self.reaper.clone())?;
+        let log = Log::open(&self.data_dir.log(), file_len, self.control.clone(), self.reaper.clone())?;
         let stored = log.load(checkpoint_indexes)?;
         Ok((log, stored))
     }
 
-    fn load_shelf(
+    fn load_partition(
         &self,
         partition: PartitionId,
         checkpoints: Checkpoints,
-    ) -> io::Result<(Shelf, Option<Checkpoint>)> {
+    ) -> io::Result<(PartitionFiles, Option<Checkpoint>)> {
         let newest = checkpoints.newest();
         let checkpointed = newest.as_ref().map_or(ArchivePosition(0), |newest| newest.header().archive_end);
-        let runs = Runs::open(self.folder.index(partition), self.filter_bytes_max, self.reaper.clone())?;
-        let archive = Archive::open(self.folder, partition, checkpointed, runs)?;
+        let runs = Runs::open(self.data_dir.index(partition), self.filter_bytes_max, self.reaper.clone())?;
+        let archive = Archive::open(self.data_dir, partition, checkpointed, runs)?;
         let checkpoint = newest.map(|newest| newest.load(partition)).transpose()?;
-        Ok((Shelf { archive, checkpoints }, checkpoint))
+        Ok((PartitionFiles { archive, checkpoints }, checkpoint))
     }
 }
 

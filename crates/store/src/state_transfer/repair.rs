@@ -18,7 +18,7 @@ pub fn repair(archive: &Archive, peers: &dyn Peers) -> io::Result<bool> {
     for at in archive.damage_to_repair() {
         for source in peers.sources(partition) {
             if let Ok(batch) = ask(peers, source, partition, at)
-                && !archive.differs_where_sound(&batch)
+                && !archive.changes_a_valid_record(&batch)
             {
                 archive.repair(&batch)?;
                 tracing::info!(partition = partition.0, byte = at.0, from = source.0, "repaired the archive");

@@ -18,25 +18,25 @@ use service::{Call, Reply};
 use slab::Slab;
 use store::Store;
 
-use crate::beat::Beat;
-use crate::directory::Stranger;
-use crate::front::Replies;
+use crate::api_workers::Replies;
+use crate::apply_workers::ApplyWorkers;
+use crate::batch_interval::BatchInterval;
 use crate::inbox::{Arrival, Inbox};
-use crate::inspector::Inspector;
 use crate::link::{self, Link};
+use crate::peer_directory::PeerRejected;
 use crate::peers::Peers;
-use crate::replayers::Replayers;
 use crate::up_to_date::UpToDate;
+use crate::verifier::Verifier;
 
 /// A transfer meets about six turns, and waits half of this for each.
-const BEAT: Time = Time::from_micros(300);
+const BATCH_INTERVAL: Time = Time::from_micros(300);
 /// For so long after its start, a node whose callers are served elsewhere catches up without taking every core.
-const LEISURE: Time = Time::from_secs(15);
+const GENTLE_CATCH_UP: Time = Time::from_secs(15);
 /// The node's timers ask for a turn far more often than this.
-const STANDSTILL: Time = Time::from_millis(100);
+const STALL_THRESHOLD: Time = Time::from_millis(100);
 const READ_BUFFER_LEN: usize = 256 << 10;
 
-pub(crate) struct Engine {
+pub(crate) struct EventLoop {
     node: Node,
     started: Instant,
     inbox: Arc<Inbox>,
@@ -44,8 +44,8 @@ pub(crate) struct Engine {
     links: Links,
     responders: Slab<Responder>,
     replies: Replies,
-    replayers: Replayers,
-    inspector: Inspector,
+    apply_workers: ApplyWorkers,
+    verifier: Verifier,
     me: NodeId,
     peers: Peers,
 }
@@ -67,18 +67,18 @@ impl Links {
     }
 }
 
-impl Engine {
+impl EventLoop {
     pub fn new(
         me: NodeId,
         node: Node,
         inbox: Arc<Inbox>,
         store: Arc<Store>,
         replies: Replies,
-        inspector: Inspector,
+        verifier: Verifier,
         peers: Peers,
     ) -> Self {
         let links = Links { topology: node.replicator().topology().clone(), open: [].into() };
-        let replayers = Replayers::new(inbox.clone());
+        let apply_workers = ApplyWorkers::new(inbox.clone());
         Self {
             node,
             started: Instant::now(),
@@ -87,8 +87,8 @@ impl Engine {
             links,
             responders: Slab::new(),
             replies,
-            replayers,
-            inspector,
+            apply_workers,
+            verifier,
             me,
             peers,
         }
@@ -98,21 +98,21 @@ impl Engine {
         // By default Linux may stretch each wait by 50 µs, and a transfer meets several.
         rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1))?;
         let (mut buffer, mut arrivals, mut effects) = (vec![0; READ_BUFFER_LEN], Vec::new(), Vec::new());
-        let mut beat = Beat::new(BEAT);
+        let mut interval = BatchInterval::new(BATCH_INTERVAL);
         let mut up_to_date = UpToDate::start(self.store.clone());
         let mut write_gap = link::write_gap(self.links.topology.nodes().count());
         while !self.node.has_stopped() {
-            beat.rest();
+            interval.sleep_until_next();
             let mut readable = self.wait()?.into_iter();
-            let gap = beat.begin();
-            if gap > STANDSTILL {
+            let gap = interval.begin();
+            if gap > STALL_THRESHOLD {
                 tracing::warn!(
                     ms = gap.as_millis(),
                     "this node stood still: it was paused, starved or overloaded"
                 );
             }
             let instant = Instant::now();
-            up_to_date.follow(instant, gap > STANDSTILL, &self.node);
+            up_to_date.follow(instant, gap > STALL_THRESHOLD, &self.node);
             let now = instant - self.started;
             self.links.each(|peer, link| match readable.next() {
                 Some(true) => {
@@ -122,7 +122,7 @@ impl Engine {
             });
             self.inbox.take(&mut arrivals);
             arrivals.drain(..).try_for_each(|arrival| self.take(arrival, now))?;
-            self.turn(now, &mut effects);
+            self.iterate(now, &mut effects);
             self.links.each(|_, link| link.flush(instant, write_gap));
             if self.node.replicator().topology().version() != self.links.topology.version() {
                 self.follow_topology()?;
@@ -145,7 +145,7 @@ impl Engine {
         let rest = held_back.fold(self.node.wake_at(), Time::min).saturating_sub(self.started.elapsed());
         let rest = if !rest.is_zero() && self.inbox.prepare_to_sleep() { rest } else { Time::ZERO };
         let mut watched: Vec<_> = self.links.open.values().map(|link| link.interest()).collect();
-        watched.push(PollFd::from_borrowed_fd(self.inbox.bell(), PollFlags::IN));
+        watched.push(PollFd::from_borrowed_fd(self.inbox.wakeup(), PollFlags::IN));
         match poll(&mut watched, Some(&Timespec::try_from(rest)?)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(error) => return Err(error).context("cannot wait for the peers' sockets"),
@@ -153,7 +153,7 @@ impl Engine {
         let mut readable: Vec<_> =
             watched.iter().map(|it| !(it.revents() - PollFlags::OUT).is_empty()).collect();
         if readable.pop() == Some(true) {
-            self.inbox.silence_bell();
+            self.inbox.clear_wakeup();
         }
         Ok(readable)
     }
@@ -181,14 +181,16 @@ impl Engine {
                 let snapshot = ledger.and_then(|ledger| ledger.snapshot().cloned());
                 snapshot.into_iter().for_each(|snapshot| drop(reply.send(snapshot)));
             }
-            Arrival::Retired => return Err(Stranger::ThisNode(self.peers.0.directory.me.name.clone()).into()),
+            Arrival::Retired => {
+                return Err(PeerRejected::ThisNode(self.peers.0.directory.me.name.clone()).into());
+            }
             Arrival::Link(peer, link) => drop(self.links.open.insert(peer, link)),
         }
         Ok(())
     }
 
     /// Most lookups are answered from memory, and the node need not wait a beat to hear of those.
-    fn turn(&mut self, now: Time, effects: &mut Vec<Effect>) {
+    fn iterate(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let mut replies = Vec::new();
         loop {
             self.node.poll(now, effects);
@@ -232,11 +234,12 @@ impl Engine {
                     }
                 }
                 Effect::Disk(job) => self.store.submit(job),
-                Effect::Replay(replay) => {
-                    let has_time = self.started.elapsed() < LEISURE && self.node.replicator().is_draining();
-                    self.replayers.submit(replay, !has_time);
+                Effect::Replay(task) => {
+                    let has_time =
+                        self.started.elapsed() < GENTLE_CATCH_UP && self.node.replicator().is_draining();
+                    self.apply_workers.submit(task, !has_time);
                 }
-                Effect::Sample(sample) => self.inspector.take(sample),
+                Effect::Sample(sample) => self.verifier.take(sample),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
             }
         }

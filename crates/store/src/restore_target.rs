@@ -11,12 +11,12 @@ use replication::Applied;
 use crate::archive::{Archive, Runs};
 use crate::checkpoint::Checkpoints;
 use crate::control::{Control, Pacer};
+use crate::data_dir::DataDir;
 use crate::files::Reaper;
-use crate::folder::Folder;
 use crate::{Error, Identity};
 
 pub struct Seedbed {
-    folder: Folder,
+    data_dir: DataDir,
     control: Arc<Control>,
     reaper: Reaper,
 }
@@ -24,12 +24,12 @@ pub struct Seedbed {
 impl Seedbed {
     /// The folder must be missing or empty.
     pub fn new(dir: &Path, identity: &Identity) -> Result<Self, Error> {
-        let folder = Folder::claim(dir, identity)?;
-        if !folder.is_new {
-            return Err(Error::Occupied(folder.dir));
+        let data_dir = DataDir::claim(dir, identity)?;
+        if !data_dir.is_new {
+            return Err(Error::Occupied(data_dir.dir));
         }
         let reaper = Reaper::start().map_err(|cause| Error::disk(dir, cause))?;
-        Ok(Self { control: Control::new(folder.dir.clone(), drop, drop), folder, reaper })
+        Ok(Self { control: Control::new(data_dir.dir.clone(), drop, drop), data_dir, reaper })
     }
 
     /// `batches` are the whole of the image's archive.
@@ -39,15 +39,15 @@ impl Seedbed {
         image: Image,
         batches: impl Iterator<Item = Result<ArchiveBatch, E>>,
     ) -> Result<(), E> {
-        let (Self { folder, control, reaper }, partition) = (self, image.partition());
+        let (Self { data_dir, control, reaper }, partition) = (self, image.partition());
         // Nothing is looked up here, so no filter is kept in memory.
-        let runs = Runs::open(folder.index(partition), 0, reaper.clone())?;
-        let archive = Archive::open(folder, partition, ArchivePosition(0), runs)?;
+        let runs = Runs::open(data_dir.index(partition), 0, reaper.clone())?;
+        let archive = Archive::open(data_dir, partition, ArchivePosition(0), runs)?;
         for batch in batches {
             archive.append(&batch?)?;
-            while archive.tend_index()? {}
+            while archive.maintain_index()? {}
         }
-        let checkpoints = Checkpoints::open(&folder.checkpoints(), partition, reaper.clone())?;
+        let checkpoints = Checkpoints::open(&data_dir.checkpoints(), partition, reaper.clone())?;
         Ok(checkpoints.write(applied, image, &archive, Pacer::new(control, u64::MAX))?)
     }
 }

@@ -12,13 +12,13 @@ use node::disk::{Checkpoint, Done};
 use replication::NodeId;
 
 use super::{Offer, Request, Stream, receive_records};
-use crate::archive::Edition;
+use crate::archive::Generation;
 use crate::checkpoint::{Author, Stack};
 use crate::control::{Control, Pacer};
 use crate::error::is_damage;
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameReader};
-use crate::shelves::{Shelf, Shelves};
+use crate::partitions::{PartitionFiles, Storage};
 
 const PROGRESS_GAP: Duration = Duration::from_millis(250);
 const INDEX_POLL_GAP: Duration = Duration::from_millis(10);
@@ -26,19 +26,19 @@ const INDEX_POLL_GAP: Duration = Duration::from_millis(10);
 const ROUNDS_MAX: usize = 4;
 
 /// An error here is this node's own disk. Any trouble with the peer is `Done::FetchFailed`.
-pub fn fetch(shelves: &Shelves, partition: PartitionId, from: NodeId) -> io::Result<()> {
-    let (control, shelf) = (&*shelves.control, &*shelves.of(partition));
+pub fn fetch(storage: &Storage, partition: PartitionId, from: NodeId) -> io::Result<()> {
+    let (control, partition_files) = (&*storage.control, &*storage.of(partition));
     let progress = Progress { control, partition, bytes_done: 0, bytes_total: 0, report_at: Instant::now() };
-    let connected = shelves.peers.connect(from).map_err(Peer);
-    let (edition, agreed) = (shelf.archive.edition(), shelf.archive.confirmed());
-    let fetched =
-        connected.and_then(|stream| Fetch { control, shelf, stream, progress, edition, agreed }.run());
+    let connected = storage.peers.connect(from).map_err(Peer);
+    let (generation, agreed) = (partition_files.archive.generation(), partition_files.archive.confirmed());
+    let fetched = connected
+        .and_then(|stream| Fetch { control, partition_files, stream, progress, generation, agreed }.run());
     control.done(match fetched {
         Ok(checkpoint) => Done::Fetched(Box::new(checkpoint)),
         Err(Disk(error)) => return Err(error),
         Err(Peer(error)) => {
             tracing::warn!(partition = partition.0, from = from.0, %error, "could not fetch a checkpoint");
-            shelf.checkpoints.remove_draft(Author::Peer)?;
+            partition_files.checkpoints.remove_draft(Author::Peer)?;
             Done::FetchFailed(partition)
         }
     });
@@ -53,17 +53,17 @@ use Failure::{Disk, Peer};
 
 struct Fetch<'a> {
     control: &'a Control,
-    shelf: &'a Shelf,
+    partition_files: &'a PartitionFiles,
     stream: Box<dyn Stream>,
     progress: Progress<'a>,
     /// In this edition, our archive is the same as the source's up to `agreed`.
-    edition: Edition,
+    generation: Generation,
     agreed: ArchivePosition,
 }
 
 impl Fetch<'_> {
     fn run(mut self) -> Result<Checkpoint, Failure> {
-        let Shelf { archive, checkpoints } = self.shelf;
+        let PartitionFiles { archive, checkpoints } = self.partition_files;
         for _ in 0..ROUNDS_MAX {
             let offer = self.ask(Request::Offer(archive.partition)).map_err(Peer)?;
             self.check_history(offer.header.archive_end).map_err(Peer)?;
@@ -79,7 +79,7 @@ impl Fetch<'_> {
         drop(frame::write_value(&mut self.stream, &Request::Close));
         let blame = |error| if is_damage(&error) { Peer(error) } else { Disk(error) };
         let checkpoint = draft.load(archive.partition).map_err(blame)?;
-        if !archive.confirm_copy(draft.header().archive_end, self.edition) {
+        if !archive.confirm_copy(draft.header().archive_end, self.generation) {
             return Err(Peer(overtaken()));
         }
         let installed = checkpoints.install(draft, archive).map_err(Disk)?;
@@ -90,11 +90,11 @@ impl Fetch<'_> {
         frame::write_value(&mut self.stream, &request)?;
         let offer: Option<Offer> = frame::read_value(&mut self.stream)?;
         let offer = offer.ok_or_else(|| io::Error::other("the peer has no checkpoint yet"))?;
-        let stored = self.shelf.checkpoints.newest();
+        let stored = self.partition_files.checkpoints.newest();
         if stored.is_some_and(|stored| stored.header().applied.index > offer.header.applied.index) {
             return Err(outdated());
         }
-        let archive_len = offer.header.archive_end.0.saturating_sub(self.shelf.archive.end().0);
+        let archive_len = offer.header.archive_end.0.saturating_sub(self.partition_files.archive.end().0);
         self.progress.bytes_total =
             self.progress.bytes_done.saturating_add(archive_len).saturating_add(offer.len);
         self.progress.advance(0);
@@ -102,14 +102,14 @@ impl Fetch<'_> {
     }
 
     fn copy_archive(&mut self, to: ArchivePosition) -> Result<(), Failure> {
-        self.pass_over_what_is_here(to)?;
-        let archive = &self.shelf.archive;
+        self.skip_matching_prefix(to)?;
+        let archive = &self.partition_files.archive;
         let request = Request::Archive { partition: archive.partition, from: self.agreed, to };
         frame::write_value(&mut self.stream, &request).map_err(Peer)?;
         while self.agreed < to {
             let batch = receive_records(&mut self.stream, self.agreed).map_err(Peer)?;
-            let appended = archive.append_copy(&batch, self.edition).map_err(Disk)?;
-            (self.edition, self.agreed) = (appended.ok_or_else(|| Peer(overtaken()))?, batch.end());
+            let appended = archive.append_copy(&batch, self.generation).map_err(Disk)?;
+            (self.generation, self.agreed) = (appended.ok_or_else(|| Peer(overtaken()))?, batch.end());
             self.progress.advance(batch.bytes.len());
             self.wait_for_index().map_err(Disk)?;
         }
@@ -117,9 +117,9 @@ impl Fetch<'_> {
     }
 
     /// Every step is compared, since two histories may differ in the middle and end alike.
-    fn pass_over_what_is_here(&mut self, to: ArchivePosition) -> Result<(), Failure> {
-        let archive = &self.shelf.archive;
-        while let end = archive.read_sound(self.agreed, archive.end().min(to)).map_err(Disk)?.end()
+    fn skip_matching_prefix(&mut self, to: ArchivePosition) -> Result<(), Failure> {
+        let archive = &self.partition_files.archive;
+        while let end = archive.read_valid(self.agreed, archive.end().min(to)).map_err(Disk)?.end()
             && end > self.agreed
             && self.is_same(self.agreed, end).map_err(Peer)?
         {
@@ -134,11 +134,11 @@ impl Fetch<'_> {
     fn check_history(&mut self, offered: ArchivePosition) -> io::Result<()> {
         let to = self.agreed.min(offered);
         let is_same = self.is_same(ArchivePosition(to.0.saturating_sub(Record::LEN_MAX as u64)), to)?;
-        if is_same { Ok(()) } else { Err(self.shelf.archive.other_history()) }
+        if is_same { Ok(()) } else { Err(self.partition_files.archive.other_history()) }
     }
 
     fn is_same(&mut self, from: ArchivePosition, to: ArchivePosition) -> io::Result<bool> {
-        let archive = &self.shelf.archive;
+        let archive = &self.partition_files.archive;
         frame::write_value(
             &mut self.stream,
             &Request::Fingerprint { partition: archive.partition, from, to },
@@ -149,8 +149,8 @@ impl Fetch<'_> {
 
     /// Keeps the copy from outrunning the index, unless that is itself waiting for a repair.
     fn wait_for_index(&mut self) -> io::Result<()> {
-        let archive = &self.shelf.archive;
-        while !archive.is_index_level() && !archive.has_noted_damage() {
+        let archive = &self.partition_files.archive;
+        while !archive.is_index_caught_up() && !archive.has_noted_damage() {
             self.control.pause(INDEX_POLL_GAP)?;
             self.progress.advance(0);
         }
@@ -159,7 +159,8 @@ impl Fetch<'_> {
 
     fn copy_checkpoint(&mut self, offer: Offer) -> Result<Stack, Failure> {
         let unpaced = Pacer::new(self.control, u64::MAX);
-        let mut draft = self.shelf.checkpoints.draft(Author::Peer, offer.header, unpaced).map_err(Disk)?;
+        let mut draft =
+            self.partition_files.checkpoints.draft(Author::Peer, offer.header, unpaced).map_err(Disk)?;
         let mut image = FrameReader::new(&mut self.stream).map_err(Peer)?;
         let mut step = vec![0; STEP_LEN];
         while let len @ 1.. = image.read(&mut step).map_err(Peer)? {

@@ -10,28 +10,29 @@ use crate::checkpoint::{Header, Stack};
 use crate::control::Pacer;
 use crate::files::STEP_LEN;
 use crate::frame::{self, FrameWriter};
-use crate::shelves::Shelves;
+use crate::partitions::Storage;
 
-pub fn serve(shelves: &Shelves, mut stream: impl Read + Write) -> io::Result<()> {
-    let mut pacer = Pacer::new(&shelves.control, BYTES_PER_SECOND);
-    let shelf = |partition| shelves.get(partition).ok_or_else(|| io::Error::other("no such partition here"));
+pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()> {
+    let mut pacer = Pacer::new(&storage.control, BYTES_PER_SECOND);
+    let partition_files =
+        |partition| storage.get(partition).ok_or_else(|| io::Error::other("no such partition here"));
     loop {
         match frame::read_value(&mut stream)? {
             Request::Offer(partition) => {
-                send_offer(&mut stream, shelf(partition)?.checkpoints.newest().as_ref())?;
+                send_offer(&mut stream, partition_files(partition)?.checkpoints.newest().as_ref())?;
             }
             Request::Checkpoint(partition) => {
-                let newest = shelf(partition)?.checkpoints.newest();
+                let newest = partition_files(partition)?.checkpoints.newest();
                 send_offer(&mut stream, newest.as_ref())?;
                 if let Some(newest) = newest {
                     send_images(&mut stream, &newest, &mut pacer)?;
                 }
             }
             Request::Archive { partition, from, to } => {
-                send_records(&mut stream, &shelf(partition)?.archive, from..to, &mut pacer)?;
+                send_records(&mut stream, &partition_files(partition)?.archive, from..to, &mut pacer)?;
             }
             Request::Fingerprint { partition, from, to } => {
-                let archive = &shelf(partition)?.archive;
+                let archive = &partition_files(partition)?.archive;
                 let is_proper = from <= to && to <= archive.confirmed() && to.0 - from.0 <= STEP_LEN as u64;
                 frame::write_value(&mut stream, &is_proper.then(|| archive.fingerprint(from..to)).flatten())?;
             }

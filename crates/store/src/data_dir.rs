@@ -48,14 +48,14 @@ impl fmt::Display for Identity {
 }
 
 /// No other process can claim the folder while this lives.
-pub struct Folder {
+pub struct DataDir {
     pub dir: PathBuf,
     /// Whether it was missing or empty.
     pub is_new: bool,
     _lock: Option<std::fs::File>,
 }
 
-impl Folder {
+impl DataDir {
     pub fn claim(dir: &Path, identity: &Identity) -> Result<Self, Error> {
         let disk = |cause| Error::disk(dir, cause);
         let dir = std::path::absolute(dir).map_err(disk)?;
@@ -71,8 +71,8 @@ impl Folder {
 
     /// Claims any node's folder, and changes nothing in it.
     pub fn visit(dir: &Path) -> Result<(Self, Identity), Error> {
-        let folder = Self { dir: dir.to_owned(), is_new: false, _lock: Some(lock(dir)?) };
-        Ok((folder, read_identity(dir, FORMAT)?.identity))
+        let data_dir = Self { dir: dir.to_owned(), is_new: false, _lock: Some(lock(dir)?) };
+        Ok((data_dir, read_identity(dir, FORMAT)?.identity))
     }
 
     /// Like `visit`, for a folder that may be missing or empty.
@@ -253,11 +253,11 @@ mod tests {
 
     #[test]
     fn an_upgrade_can_be_rolled_back_until_a_release_writes_what_the_old_one_cannot_read() {
-        let (folder, old) = (tempfile::tempdir().unwrap(), Versions::only(1));
+        let (data_dir, old) = (tempfile::tempdir().unwrap(), Versions::only(1));
         let (learner, writer) = (Versions { reads_to: 2, ..old }, Versions { writes: 2, reads_to: 2, ..old });
         let identity = Identity { cluster: "ours".into(), node: "a1".into(), layout: "usual".into() };
-        write_identity(folder.path(), &identity, old.writes, false).unwrap();
-        let opens = |release| take_over(folder.path(), &identity, release).is_ok();
+        write_identity(data_dir.path(), &identity, old.writes, false).unwrap();
+        let opens = |release| take_over(data_dir.path(), &identity, release).is_ok();
 
         assert!(!opens(Versions::only(2)));
         assert!([learner, old, writer, learner].into_iter().all(opens));

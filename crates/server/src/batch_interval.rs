@@ -7,12 +7,12 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-pub(crate) struct Beat {
+pub(crate) struct BatchInterval {
     len: Duration,
     began: Instant,
 }
 
-impl Beat {
+impl BatchInterval {
     pub fn new(len: Duration) -> Self {
         Self { len, began: Instant::now() }
     }
@@ -23,7 +23,7 @@ impl Beat {
         self.began - last
     }
 
-    pub fn rest(&self) {
+    pub fn sleep_until_next(&self) {
         thread::sleep(self.len.saturating_sub(self.began.elapsed()));
     }
 }

@@ -24,7 +24,7 @@ const REST: Duration = Duration::from_micros(400);
 const NICENESS: i32 = 10;
 
 #[derive(Clone)]
-pub(crate) struct Inspector {
+pub(crate) struct Verifier {
     store: Arc<Store>,
     job: Arc<Mutex<Option<Job>>>,
     /// It holds at most one for each partition for longer than it takes to drop it.
@@ -40,18 +40,18 @@ struct Job {
     progress: Verification,
 }
 
-impl Inspector {
+impl Verifier {
     pub fn start(store: Arc<Store>) -> Self {
         let ((samples, to_visit), (proofs, to_read)) = (mpsc::channel(), mpsc::channel());
-        let inspector = Self { store, job: Arc::default(), samples };
-        let (visitor, reader) = (inspector.clone(), inspector.clone());
+        let verifier = Self { store, job: Arc::default(), samples };
+        let (visitor, reader) = (verifier.clone(), verifier.clone());
         in_background("verify-accounts", move || {
             to_visit.into_iter().filter_map(|it| visitor.visit(*it)).for_each(|it| drop(proofs.send(it)));
         });
         in_background("verify-disk", move || {
             to_read.into_iter().for_each(|(id, proof)| reader.read(id, proof))
         });
-        inspector
+        verifier
     }
 
     /// Never blocks.

@@ -14,7 +14,7 @@ use ledger::PartitionId;
 use node::disk::Done;
 
 use crate::files::Reaper;
-use crate::shelves::Shelves;
+use crate::partitions::Storage;
 
 const USERS_GAP: Duration = Duration::from_millis(20);
 
@@ -23,46 +23,46 @@ pub enum Move {
     Release(PartitionId),
 }
 
-pub fn serve(shelves: &Shelves, moves: Receiver<Move>, sweeper: &Sender<()>) -> io::Result<()> {
+pub fn serve(storage: &Storage, moves: Receiver<Move>, sweeper: &Sender<()>) -> io::Result<()> {
     for job in moves {
-        shelves.control.check()?;
-        shelves.control.done(match job {
-            Move::Hold(partition) => shelves.hold(partition).map(|()| Done::Held(partition))?,
-            Move::Release(partition) => release(shelves, partition).map(|()| Done::Released(partition))?,
+        storage.control.check()?;
+        storage.control.done(match job {
+            Move::Hold(partition) => storage.hold(partition).map(|()| Done::Held(partition))?,
+            Move::Release(partition) => release(storage, partition).map(|()| Done::Released(partition))?,
         });
         let _ = sweeper.send(());
     }
     Ok(())
 }
 
-fn release(shelves: &Shelves, partition: PartitionId) -> io::Result<()> {
-    let Some(shelf) = shelves.take(partition) else { return Ok(()) };
+fn release(storage: &Storage, partition: PartitionId) -> io::Result<()> {
+    let Some(partition_files) = storage.take(partition) else { return Ok(()) };
     // The upkeep, or a peer that copies from it, may still be at work there.
-    while Arc::strong_count(&shelf) > 1 {
-        shelves.control.pause(USERS_GAP)?;
+    while Arc::strong_count(&partition_files) > 1 {
+        storage.control.pause(USERS_GAP)?;
     }
-    shelf.checkpoints.remove_files_from(0)?;
-    drop(shelf);
-    shelves.folder.discard(&[shelves.folder.index(partition), shelves.folder.archive(partition)])
+    partition_files.checkpoints.remove_files_from(0)?;
+    drop(partition_files);
+    storage.data_dir.discard(&[storage.data_dir.index(partition), storage.data_dir.archive(partition)])
 }
 
 /// Frees what has been discarded, gradually, since an archive may be terabytes.
-pub fn sweep(shelves: &Shelves, calls: Receiver<()>) -> io::Result<()> {
+pub fn sweep(storage: &Storage, calls: Receiver<()>) -> io::Result<()> {
     for () in calls {
-        let discarded = shelves.folder.discarded();
+        let discarded = storage.data_dir.discarded();
         if discarded.exists() {
-            empty(shelves, &discarded)?;
+            empty(storage, &discarded)?;
         }
     }
     Ok(())
 }
 
-fn empty(shelves: &Shelves, dir: &Path) -> io::Result<()> {
+fn empty(storage: &Storage, dir: &Path) -> io::Result<()> {
     for entry in fs_err::read_dir(dir)? {
-        shelves.control.check()?;
+        storage.control.check()?;
         let path = entry?.path();
         if path.is_dir() {
-            empty(shelves, &path).and_then(|()| fs_err::remove_dir(&path))?;
+            empty(storage, &path).and_then(|()| fs_err::remove_dir(&path))?;
         } else {
             let file = File::options().write(true).open(&path)?;
             fs_err::remove_file(&path).and_then(|()| Reaper::shrink(&file))?;

@@ -11,29 +11,29 @@ use ledger::{ArchivePosition, PartitionId, Reading, Record};
 use node::disk::{ArchiveRead, Done};
 
 use super::Archive;
-use crate::shelves::Shelves;
+use crate::partitions::Storage;
 
 const BLOCK_LEN: u64 = 8 << 10;
 const BLOCKS_MAX: usize = 512;
 
-pub type Readings = Vec<(ArchiveRead, Reading)>;
+pub type Scans = Vec<(ArchiveRead, Reading)>;
 
 /// A reading must come only after the batches that it is about have been appended.
-pub fn serve(shelves: &Shelves, jobs: Receiver<Readings>) -> io::Result<()> {
-    while let Ok(mut readings) = jobs.recv() {
-        readings.extend(jobs.try_iter().flatten());
+pub fn serve(storage: &Storage, jobs: Receiver<Scans>) -> io::Result<()> {
+    while let Ok(mut scans) = jobs.recv() {
+        scans.extend(jobs.try_iter().flatten());
         let (mut blocks, mut done) = (Blocks::default(), Vec::new());
-        for (read, reading) in readings {
-            shelves.control.check()?;
-            let archive = &shelves.of(read.partition).archive;
-            done.push((read, reading.run(&mut |at| blocks.record(archive, at))));
+        for (read, scan) in scans {
+            storage.control.check()?;
+            let archive = &storage.of(read.partition).archive;
+            done.push((read, scan.run(&mut |at| blocks.record(archive, at))));
             // One that may be long does not wait for the rest of its round.
             if !read.live {
-                shelves.control.done(Done::ArchiveRead(std::mem::take(&mut done)));
+                storage.control.done(Done::ArchiveRead(std::mem::take(&mut done)));
             }
         }
         if !done.is_empty() {
-            shelves.control.done(Done::ArchiveRead(done));
+            storage.control.done(Done::ArchiveRead(done));
         }
     }
     Ok(())

@@ -14,10 +14,10 @@ use crate::Error;
 use crate::archive::{Archive, Segments};
 use crate::checkpoint::{self, Header};
 use crate::control::{Control, Pacer};
+use crate::data_dir::DataDir;
 use crate::error::is_damage;
-use crate::folder::Folder;
 use crate::frame::{self, FrameReader};
-use crate::shelves::Shelves;
+use crate::partitions::Storage;
 
 /// A sample is a little ahead of the archive. One that stays ahead for this long has a stuck disk.
 const APPEND_WAIT_STEP: Duration = Duration::from_millis(20);
@@ -26,20 +26,21 @@ const APPEND_WAIT_STEPS_MAX: usize = 1500;
 /// Hears of each step that is read, and ends the check by returning an error.
 pub type OnStep<'a> = dyn FnMut(StoredPart, usize) -> io::Result<()> + 'a;
 
-pub fn running(shelves: &Shelves, proof: Proof, bytes_per_second: u64, on_step: &mut OnStep) -> ReplicaCheck {
-    let mut pacer = Pacer::new(&shelves.control, bytes_per_second);
+pub fn running(storage: &Storage, proof: Proof, bytes_per_second: u64, on_step: &mut OnStep) -> ReplicaCheck {
+    let mut pacer = Pacer::new(&storage.control, bytes_per_second);
     let on_step = &mut |part, len| pacer.spend(len).and_then(|()| on_step(part, len));
     let partition = proof.partition();
-    Reader::new(&shelves.folder, partition, on_step).check(|reader| {
-        let shelf = shelves.get(partition).ok_or_else(|| io::Error::other("it is no longer here"))?;
-        let (_held, files) = shelf.checkpoints.open_afresh();
+    Reader::new(&storage.data_dir, partition, on_step).check(|reader| {
+        let partition_files =
+            storage.get(partition).ok_or_else(|| io::Error::other("it is no longer here"))?;
+        let (_held, files) = partition_files.checkpoints.open_afresh();
         for (place, file) in files.into_iter().enumerate() {
             reader
                 .read_checkpoint_file(place, file, |_, images| io::copy(images, &mut io::sink()).map(drop))?;
         }
-        wait_for_appends(&shelves.control, &shelf.archive, proof.archive_end())?;
+        wait_for_appends(&storage.control, &partition_files.archive, proof.archive_end())?;
         let damaged = reader.read_archive(proof)?;
-        damaged.into_iter().for_each(|at| shelf.archive.note_damage(at));
+        damaged.into_iter().for_each(|at| partition_files.archive.note_damage(at));
         Ok(())
     })
 }
@@ -57,10 +58,10 @@ fn wait_for_appends(control: &Control, archive: &Archive, end: ArchivePosition) 
 /// Checks each partition of a stopped node as far as its checkpoint. What follows, a start makes again
 /// from the log. It changes nothing, and keeps the node from starting meanwhile. Also returns its name.
 pub fn check_folder(dir: &Path, on_step: &mut OnStep) -> Result<(String, Vec<ReplicaCheck>), Error> {
-    let (folder, identity) = Folder::visit(dir)?;
-    let partitions = folder.partitions().map_err(|cause| Error::disk(dir, cause))?;
+    let (data_dir, identity) = DataDir::visit(dir)?;
+    let partitions = data_dir.partitions().map_err(|cause| Error::disk(dir, cause))?;
     let check = |partition| {
-        Reader::new(&folder, partition, on_step).check(|reader| match reader.read_checkpoint()? {
+        Reader::new(&data_dir, partition, on_step).check(|reader| match reader.read_checkpoint()? {
             _ if !reader.check.damage.is_empty() => Ok(()),
             Some(image) => reader.read_archive(Proof::of_image(image)).map(drop),
             None => Err(io::Error::other("it has no checkpoint yet, and so no balances on disk")),
@@ -71,20 +72,20 @@ pub fn check_folder(dir: &Path, on_step: &mut OnStep) -> Result<(String, Vec<Rep
 
 /// The file that holds a byte of an archive, within the data folder, and the offset there.
 pub fn place_in_archive(partition: PartitionId, at: ArchivePosition) -> (String, u64) {
-    let (file, offset) = Segments::at(Folder::archive_within(partition)).place_of(at.0);
+    let (file, offset) = Segments::at(DataDir::archive_within(partition)).place_of(at.0);
     (file.display().to_string(), offset)
 }
 
 struct Reader<'a, 'b> {
-    folder: &'a Folder,
+    data_dir: &'a DataDir,
     on_step: &'a mut OnStep<'b>,
     check: ReplicaCheck,
 }
 
 impl<'a, 'b> Reader<'a, 'b> {
-    fn new(folder: &'a Folder, partition: PartitionId, on_step: &'a mut OnStep<'b>) -> Self {
+    fn new(data_dir: &'a DataDir, partition: PartitionId, on_step: &'a mut OnStep<'b>) -> Self {
         Self {
-            folder,
+            data_dir,
             on_step,
             check: ReplicaCheck { partition, damage: Vec::new(), evidence: None, trouble: None },
         }
@@ -98,7 +99,7 @@ impl<'a, 'b> Reader<'a, 'b> {
     /// Returns where the first damaged record is, if there is one.
     fn read_archive(&mut self, mut proof: Proof) -> io::Result<Option<ArchivePosition>> {
         let partition = self.check.partition;
-        let segments = Segments::at(self.folder.archive(partition));
+        let segments = Segments::at(self.data_dir.archive(partition));
         while let Some(range) = proof.wanted() {
             if let Err(DamagedRecord(at)) = proof.read(&segments.read_what_exists(range.clone())?) {
                 let (file, offset) = place_in_archive(partition, at);
@@ -147,7 +148,7 @@ impl<'a, 'b> Reader<'a, 'b> {
         match read {
             Err(error) if is_damage(&error) => {
                 let path = self.checkpoint_path(place);
-                let file = path.strip_prefix(&self.folder.dir).unwrap_or(&path).display().to_string();
+                let file = path.strip_prefix(&self.data_dir.dir).unwrap_or(&path).display().to_string();
                 self.check.damage.push(Damage { part: StoredPart::Checkpoint, file, offset });
                 Ok(())
             }
@@ -156,7 +157,7 @@ impl<'a, 'b> Reader<'a, 'b> {
     }
 
     fn checkpoint_path(&self, place: usize) -> PathBuf {
-        checkpoint::path(&self.folder.checkpoints(), self.check.partition, place)
+        checkpoint::path(&self.data_dir.checkpoints(), self.check.partition, place)
     }
 }
 

@@ -5,7 +5,7 @@ use cluster::Cluster;
 use ledger::{ArchiveBatch, Partition, PartitionId};
 use replication::{Applied, GroupId, Topology};
 
-use crate::setup::{self, Charter};
+use crate::setup::{self, ClusterIdentity};
 
 pub struct Seedbed {
     topology: Topology,
@@ -15,8 +15,8 @@ pub struct Seedbed {
 
 impl Seedbed {
     pub fn new(cluster: &Cluster, node: &cluster::Node) -> Result<Self> {
-        let folder = store::Seedbed::new(&node.data, &Charter::new(cluster, node)?.identity(node))?;
-        Ok(Self { topology: setup::founders(cluster)?, name: node.name.clone(), folder })
+        let folder = store::Seedbed::new(&node.data, &ClusterIdentity::new(cluster, node)?.identity(node))?;
+        Ok(Self { topology: setup::initial_topology(cluster)?, name: node.name.clone(), folder })
     }
 
     pub fn holds(&self, partition: PartitionId) -> bool {

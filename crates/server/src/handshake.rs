@@ -59,7 +59,7 @@ pub(crate) enum Purpose {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Hello {
+pub(crate) struct Handshake {
     /// A restored cluster has the authority of the old one, so a certificate does not tell the two apart.
     pub cluster: [u8; 16],
     pub layout: [u8; 4],
@@ -67,7 +67,7 @@ pub(crate) struct Hello {
     pub placement_key: [u8; 4],
 }
 
-impl Hello {
+impl Handshake {
     /// Both ends call this. Returns the purpose that the other end gave, which only a dialler does.
     /// `note` hears its release, even if that is refused.
     pub fn exchange<Stream: Read + Write>(
