@@ -1,4 +1,4 @@
-//! Runs the members' port on a few tokio workers.
+//! Runs the client API on a few tokio workers.
 
 use std::cell::RefCell;
 use std::net::TcpListener;
@@ -15,18 +15,18 @@ use crate::backend::Backend;
 use crate::batch_interval::BatchInterval;
 
 thread_local! {
-    /// A worker rests it out whenever it runs out of tasks.
+    /// A worker sleeps for the rest of this interval whenever it runs out of tasks.
     static BATCH_INTERVAL: RefCell<BatchInterval> = BatchInterval::new(Duration::from_micros(250)).into();
 }
 
-/// The port's cost follows wake-ups, so more workers than it needs only burn CPU.
+/// The API's CPU cost depends mostly on wake-ups, so more workers than it needs only waste CPU.
 const WORKERS_MAX: usize = 2;
 
-/// Takes a whole turn's replies, so that the engine wakes one task rather than one for each connection.
-/// It holds no more than the calls in flight.
+/// Takes all of an iteration's replies at once, so that the event loop wakes one task instead of
+/// one for each connection. The channel never holds more replies than there are calls in flight.
 pub(crate) type Replies = mpsc::UnboundedSender<Vec<(Responder, Reply)>>;
 
-/// The port is served for as long as the runtime is kept.
+/// Serves the API for as long as the returned runtime is kept.
 pub(crate) fn start(
     listener: TcpListener,
     tls: Arc<rustls::ServerConfig>,

@@ -1,4 +1,5 @@
-//! A thread for each partition, which applies its log while it is led elsewhere.
+//! Threads that apply the logs of the partitions that are led elsewhere, to keep that work off the
+//! event loop.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
@@ -10,7 +11,8 @@ use crate::inbox::{Arrival, Inbox};
 
 const SHARED_THREADS: u16 = 2;
 
-/// No queue holds more than one replay of a partition, since the ledger goes with it.
+/// A queue never holds two tasks for one partition, because a task owns the partition's state while
+/// it runs.
 pub(crate) struct ApplyWorkers {
     inbox: Arc<Inbox>,
     queues: BTreeMap<PartitionId, mpsc::Sender<Replay>>,
@@ -21,7 +23,8 @@ impl ApplyWorkers {
         Self { inbox, queues: BTreeMap::new() }
     }
 
-    /// Unless it is `urgent`, it shares a few threads with the other partitions.
+    /// Queues a task. An `urgent` one runs on its partition's own thread, and the others share a
+    /// few threads.
     pub fn submit(&mut self, task: Replay, urgent: bool) {
         let own = task.partition();
         let thread = if urgent { own } else { PartitionId(own.0 % SHARED_THREADS) };

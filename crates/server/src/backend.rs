@@ -1,4 +1,5 @@
-//! Where the front's calls go: nearly all to the engine, and an operator's long work to threads of its own.
+//! Routes the API's calls. Nearly all go to the event loop, and an operator's long-running work
+//! goes to threads of its own.
 
 use std::ops::Range;
 use std::sync::{Arc, mpsc};

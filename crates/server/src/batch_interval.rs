@@ -1,8 +1,9 @@
-//! Lets a busy thread work at a steady beat, and not at every arrival.
+//! Batching: makes a busy thread work at a fixed interval, instead of waking for every arrival.
 //!
-//! A wake-up costs both threads more than a transfer does, and a write to a socket costs about the same
-//! whatever it holds. So after each round a thread rests out the beat where nobody need wake it, and then
-//! finds all that came meanwhile. A thread that has been quiet for a beat still starts at once.
+//! Waking a thread costs both threads more than a transfer does, and a write to a socket costs
+//! about the same whatever it holds. After each round, a thread therefore sleeps for the rest of
+//! the interval, during which nobody wakes it, and then handles everything that arrived meanwhile.
+//! A thread that has been idle for a whole interval still starts at once.
 
 use std::thread;
 use std::time::{Duration, Instant};

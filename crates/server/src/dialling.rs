@@ -1,4 +1,5 @@
-//! The connections that a node makes: links to its peers, copies, gossip, and a new machine's first question.
+//! Outgoing connections: links to peers, state transfers, gossip, and a new machine's request for
+//! the topology.
 
 use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
@@ -22,7 +23,8 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 type Dialled = StreamOwned<ClientConnection, TcpStream>;
 
 impl Host {
-    /// The ID may pass from one machine to another, or be nobody's for a while.
+    /// Keeps a link to this peer open for ever. Its node ID may pass from one machine to another,
+    /// or be unused for a while.
     pub(crate) fn keep_linked(&self, peer: NodeId) {
         let mut last_complaint = None;
         loop {
@@ -49,7 +51,7 @@ impl Host {
         }
     }
 
-    /// Gives a link to the engine, and returns once that has dropped it.
+    /// Gives a link to the event loop, and returns once the event loop has dropped it.
     pub(crate) fn hand_over(&self, peer: NodeId, link: Link, dropped: &mpsc::Receiver<()>) {
         self.links.fetch_add(1, Ordering::Relaxed);
         self.inbox.push(Arrival::Link(peer, Box::new(link)));
@@ -57,7 +59,8 @@ impl Host {
         self.links.fetch_sub(1, Ordering::Relaxed);
     }
 
-    /// Nobody dials a machine that has been replaced or removed. So one that is left alone asks why.
+    /// While this node has fewer than two links, it dials its peers in turn. Nobody dials a machine
+    /// that has been replaced or removed, so this is how such a machine finds out.
     pub(crate) fn ask_when_isolated(&self) {
         for turn in 0_usize.. {
             sleep(ASK_EVERY);
@@ -86,7 +89,7 @@ impl Host {
                     Ok(Some(topology)) if topology.version() >= version && topology.is_sound() => {
                         return topology;
                     }
-                    Ok(_) => troubles.push(format!("{} has an older one", route.0)),
+                    Ok(_) => troubles.push(format!("{} has an older topology", route.0)),
                     Err(error) => troubles.push(format!("{}: {}", route.0, cluster::explain(&error))),
                 }
             }
@@ -116,7 +119,8 @@ impl Host {
         for address in address.to_socket_addrs()? {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&address, HANDSHAKE_TIMEOUT));
         }
-        let name = cluster::server_name(name).ok_or_else(|| io::Error::other("it has no proper name"))?;
+        let name = cluster::server_name(name)
+            .ok_or_else(|| io::Error::other("its name is not a valid TLS server name"))?;
         let tls = ClientConnection::new(self.client_tls.clone(), name).map_err(io::Error::other)?;
         let mut stream = StreamOwned::new(tls, socket?);
         set_timeout(&stream.sock, HANDSHAKE_TIMEOUT)?;

@@ -1,7 +1,9 @@
-//! The loop that runs the node: wait, take every input that has come, run one turn, carry out its effects.
+//! The event loop that runs the node. Each iteration waits, takes every input that has arrived,
+//! polls the node, and carries out its effects.
 //!
-//! There is at most one turn a `beat`, and all that a turn has for a peer leaves in one write. The busier
-//! the node, the longer its turns, and the more has come by the time one ends.
+//! There is at most one iteration in each `batch_interval`, and everything that an iteration has
+//! for a peer leaves in one write. Batches grow with the load: the busier the node, the longer an
+//! iteration takes, and the more has arrived by its end.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -28,11 +30,13 @@ use crate::peers::Peers;
 use crate::up_to_date::UpToDate;
 use crate::verifier::Verifier;
 
-/// A transfer meets about six turns, and waits half of this for each.
+/// A transfer passes through about six iterations, and waits on average half of this for each.
 const BATCH_INTERVAL: Time = Time::from_micros(300);
-/// For so long after its start, a node whose callers are served elsewhere catches up without taking every core.
+/// For this long after it starts, a node whose callers are served elsewhere catches up without
+/// using every core.
 const GENTLE_CATCH_UP: Time = Time::from_secs(15);
-/// The node's timers ask for a turn far more often than this.
+/// A longer gap between iterations is a stall, since the node's timers ask for one far more often
+/// than this.
 const STALL_THRESHOLD: Time = Time::from_millis(100);
 const READ_BUFFER_LEN: usize = 256 << 10;
 
@@ -51,7 +55,7 @@ pub(crate) struct EventLoop {
 }
 
 struct Links {
-    /// The last that the peers were told of.
+    /// The latest topology that was given to `Peers`.
     topology: Arc<Topology>,
     open: BTreeMap<NodeId, Box<Link>>,
 }
@@ -108,7 +112,7 @@ impl EventLoop {
             if gap > STALL_THRESHOLD {
                 tracing::warn!(
                     ms = gap.as_millis(),
-                    "this node stood still: it was paused, starved or overloaded"
+                    "event loop stalled: the process was paused, starved of CPU or overloaded"
                 );
             }
             let instant = Instant::now();
@@ -189,7 +193,8 @@ impl EventLoop {
         Ok(())
     }
 
-    /// Most lookups are answered from memory, and the node need not wait a beat to hear of those.
+    /// Polls the node and carries out its effects. Most ID lookups are answered from memory, so
+    /// their results are fed back at once instead of in the next iteration.
     fn iterate(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let mut replies = Vec::new();
         loop {

@@ -79,8 +79,8 @@ fn fuzz_the_policy() {
     assert_eq!(kinds.len(), 2);
 }
 
-/// A message is a tag, some small numbers, a second tag, and often a transfer. So guessing finds most kinds,
-/// those that are added later too.
+/// A message is a tag, some small numbers, a second tag, and often a transfer. So guessing finds
+/// most kinds, those that are added later too.
 fn guesses() -> Vec<Vec<u8>> {
     let transfer = [&[16; 17][..], &[1, 2, 3]].concat();
     let mut guesses = Vec::new();

@@ -1,8 +1,10 @@
-//! Spreads the policy from node to node, and holds the peers themselves to it.
+//! Spreads the policy from node to node by gossip, and disconnects peers whose certificates it
+//! revokes.
 //!
-//! Two nodes swap their copies before any other message passes between them. A node can settle or read
-//! nothing without its peers, so one that was down, or has an old or empty disk, knows what they know
-//! before it can serve anyone. Whoever learns something new tells all the others.
+//! Two nodes exchange their copies of the policy before any other message passes between them. A
+//! node can neither settle nor read anything without its peers. One that was down, or has an old or
+//! empty disk, therefore learns of their revocations before it can serve anyone. A node that learns
+//! something new tells all the others.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -47,7 +49,7 @@ impl Gossip {
         });
     }
 
-    /// Gives the node the orders that are in the policy: at once, and after each change.
+    /// Tells the node which drains and eviction the policy asks for, at once and after each change.
     pub fn forward_maintenance(&self, inbox: Arc<Inbox>) {
         let mut changes = self.policy.watch();
         let mut given = Orders::default();
@@ -83,7 +85,8 @@ impl Gossip {
         Ok(RevocationGuard { socket, watch: watch.abort_handle() })
     }
 
-    /// The dialler tells and then hears. If both told first, two long lists could wait for each other.
+    /// The accepting side of an exchange, which reads first. If both ends wrote first, two long
+    /// policies could fill the sockets' buffers and deadlock.
     pub fn answer(&self, stream: &mut (impl Read + Write)) -> io::Result<()> {
         self.hear(stream).and_then(|()| self.tell(stream))
     }
@@ -96,7 +99,8 @@ impl Gossip {
 
     pub fn hear(&self, stream: &mut impl Read) -> io::Result<()> {
         let theirs = read_policy(stream)?;
-        // It is in force even so. A disk that really fails will stop the node at its next entry.
+        // The policy is in force even though it could not be saved. A disk that is really failing
+        // will stop the node at its next log write.
         if let Err(error) = self.policy.change(|ours| ours.merge(theirs)) {
             tracing::warn!("{error}");
         }
@@ -115,8 +119,8 @@ fn invalid(why: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.into())
 }
 
-/// While this is kept, the socket is shut down if the peer's certificate is revoked. It can also stand in
-/// for the socket.
+/// While this is kept, the socket is shut down if the peer's certificate is revoked. It can also
+/// stand in for the socket.
 pub(crate) struct RevocationGuard {
     socket: Arc<TcpStream>,
     watch: AbortHandle,

@@ -1,17 +1,19 @@
-//! What two nodes say first on a new connection.
+//! The handshake with which two nodes begin a connection, after TLS.
 //!
-//! The certificates show that both belong to the cluster. This shows that they speak the same protocol and
-//! mean the same by a partition, which a hand-edited file could otherwise undo.
+//! The certificates show that both were issued by the cluster's authority. The handshake shows that
+//! they speak compatible protocols, have the same ledger ID, and partition the data in the same
+//! way. Otherwise a hand-edited cluster file could send one transfer ID to two partitions, and
+//! defeat deduplication.
 
 use std::io::{self, Read, Write};
 
 use service::{RELEASE, Versions};
 
-/// Of all that passes between nodes, the entries of the logs included.
+/// The version of everything that passes between nodes, including the log entries.
 const PROTOCOL: Versions = Versions::only(7);
 
-/// The first thing that a node says. Its form never changes, so that any two releases can tell why they
-/// do not fit: three bytes of versions, and a name after its length.
+/// The first thing that a node sends. Its format never changes, so that any two releases can report
+/// why they are incompatible: three bytes of versions, the name's length, and the name.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub(crate) struct Release {
     pub name: String,
@@ -23,7 +25,7 @@ impl Release {
         Self { name: RELEASE.to_owned(), protocol: PROTOCOL }
     }
 
-    /// Why this node cannot work with one that runs it.
+    /// Why this node cannot work with a peer that runs this release, if it cannot.
     pub fn mismatch(&self) -> Option<String> {
         let Self { name, protocol } = self;
         (!PROTOCOL.works_with(*protocol)).then(|| {
@@ -60,16 +62,18 @@ pub(crate) enum Purpose {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Handshake {
-    /// A restored cluster has the authority of the old one, so a certificate does not tell the two apart.
+    /// The ledger ID. A restored cluster keeps the old certificate authority, so certificates
+    /// cannot tell the two apart.
     pub cluster: [u8; 16],
     pub layout: [u8; 4],
-    /// Zero for the witness, which does not have the key.
+    /// The fingerprint of the placement key. It is zero for the witness, which does not have the
+    /// key.
     pub placement_key: [u8; 4],
 }
 
 impl Handshake {
-    /// Both ends call this. Returns the purpose that the other end gave, which only a dialler does.
-    /// `note` hears its release, even if that is refused.
+    /// Exchanges handshakes, and both ends call it. Returns the other end's purpose, which only the
+    /// dialler gives. `note` is told the other end's release, even if that is refused.
     pub fn exchange<Stream: Read + Write>(
         self,
         stream: &mut Stream,
@@ -82,21 +86,22 @@ impl Handshake {
         let release = Release::read(stream)?;
         note(stream, &release);
         if let Some(why) = release.mismatch() {
-            // It has been logged, once, and will knock many times a second.
+            // This kind of error is not logged by the listener. `note` has logged the mismatch
+            // once, and the peer will retry many times a second.
             return Err(io::Error::new(io::ErrorKind::Unsupported, why));
         }
         let [purpose] = read(stream)?;
         if read(stream)? != self.cluster {
             return refuse(
-                "it belongs to another cluster, which this one was recovered or restored from or into",
+                "it belongs to another cluster: its ledger ID differs, as after a recovery or a restore",
             );
         }
         if read(stream)? != self.layout {
-            return refuse("its cluster file has other partitions than this node's");
+            return refuse("its cluster file has a different number of partitions from this node's");
         }
         let key = read(stream)?;
         if key != self.placement_key && ![key, self.placement_key].contains(&[0; 4]) {
-            return refuse("it has another placement key than this node");
+            return refuse("its placement key differs from this node's");
         }
         Ok([Purpose::Messages, Purpose::Copy, Purpose::Gossip]
             .into_iter()

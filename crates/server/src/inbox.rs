@@ -1,8 +1,10 @@
-//! How other threads reach the engine.
+//! The queue through which other threads reach the event loop.
 //!
-//! Waking a thread costs more than most of what it is woken for, so the bell rings only if the engine
-//! has said that it is going to sleep, and then only once. The front bounds the calls that wait here,
-//! and the rest is bounded by what the node has asked for.
+//! Waking a thread costs more than most of the work that it is woken for. The wake-up eventfd is
+//! therefore written only if the event loop has said that it is going to sleep, and then only once.
+//!
+//! The queue is unbounded. Backpressure comes from the API's admission control, which limits the
+//! calls that can wait here. The other arrivals are bounded by what the node has asked for.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -21,7 +23,8 @@ pub(crate) enum Arrival {
     Calls(Caller, Vec<(Call, Responder)>),
     Input(Input),
     DiskFailed(store::Error),
-    /// The sender is dropped if there is none.
+    /// Asks for a partition's part of the latest backup cut. The sender is dropped if there is
+    /// none.
     SnapshotWanted(PartitionId, mpsc::Sender<Arc<Snapshot>>),
     /// A peer knows that this machine has been replaced or removed.
     Retired,
@@ -57,7 +60,8 @@ impl Inbox {
         }
     }
 
-    /// Returns whether the engine may sleep, which it may if nothing waits. It must then watch the bell.
+    /// Returns whether the event loop may sleep, which it may if the queue is empty. It must then
+    /// poll [`Self::wakeup`].
     pub fn prepare_to_sleep(&self) -> bool {
         let mut queue = self.lock();
         queue.loop_sleeps = queue.arrivals.is_empty();

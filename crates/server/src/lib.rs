@@ -1,13 +1,14 @@
-//! The threads and sockets around a node.
+//! The runtime of one node: the threads and sockets around the deterministic core.
 //!
 //! ```text
-//!  members --> api (tokio workers) --+                 +--> store (log, archive, checkpoints)
-//!                                    +--> inbox --> engine <--> one link for each peer
-//!  store, and threads that dial   ---+                 +--> replies, back to the tokio workers
+//!  members --> API (tokio workers) --+                       +--> store (log, archive, checkpoints)
+//!                                    +--> inbox --> event loop <--> one link for each peer
+//!  store, and threads that dial -----+                       +--> replies, to the tokio workers
 //! ```
 //!
-//! One thread, the `engine`, owns the node and every peer's socket, so a Raft message costs no hand-over
-//! between threads. It never waits for anything but its next input. Nothing here decides an answer.
+//! One thread, the `event_loop`, owns the node and every peer's socket, so a Raft message never has
+//! to cross between threads. It waits for nothing but its next input. The outcome of a transfer is
+//! never decided in this crate.
 
 mod api_workers;
 mod apply_workers;
@@ -57,15 +58,16 @@ use crate::verifier::Verifier;
 #[derive(Clone, Debug)]
 pub struct Options {
     pub name: String,
-    /// In place of the cluster file's.
+    /// Overrides the data directory in the cluster file.
     pub data: Option<PathBuf>,
-    /// In place of the hosts in this node's two addresses.
+    /// Overrides the host in both addresses on which this node listens.
     pub listen: Option<IpAddr>,
     /// The addresses at which to dial these peers, in place of the cluster file's.
     pub via: BTreeMap<String, String>,
 }
 
-/// Makes the data folder of each of a new cluster's nodes. An empty folder never founds a cluster.
+/// Bootstraps a new cluster by creating each node's data directory. A node never bootstraps from an
+/// empty directory by itself, since one that had lost its disk could then start a second history.
 pub fn found(cluster: &Cluster) -> Result<()> {
     let format = |node: &cluster::Node| {
         Ok(store::format(&node.data, &ClusterIdentity::new(cluster, node)?.identity(node))?)
@@ -73,8 +75,8 @@ pub fn found(cluster: &Cluster) -> Result<()> {
     cluster.nodes.iter().try_for_each(format)
 }
 
-/// Runs one node, or the witness, on the calling thread. It returns once a signal has stopped it, or if it
-/// cannot go on. Either way the caller must exit, as the other threads are left running.
+/// Runs one node, or the witness, on the calling thread. It returns once a signal has stopped it,
+/// or if it cannot go on. Either way the caller must exit, as the other threads are left running.
 pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     allow_all_open_files();
     let me = cluster.node(&options.name)?;
@@ -107,7 +109,8 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     stop_on_panic();
     has_started.store(true, Ordering::SeqCst);
 
-    // Only now, so that while the disk is being read, callers are refused at once and go elsewhere.
+    // The ports open only now. While the disk is being read, callers are refused at once and go to
+    // another node.
     let api_port = listen(&me.api, options.listen, "members")?;
     let peer_port = listen(&me.peer, options.listen, "peers")?;
     let verifier = Verifier::start(store.clone());
@@ -120,7 +123,8 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let expiry = move || Some(cluster::Certificate::load(&certificate).ok()?.expires.unix_timestamp());
     spawn("monitor", move || monitor::keep_watch(&data, expiry));
     tracing::info!(event = "started", name = me.name, api = me.api, peer = me.peer, "started");
-    // So `systemctl start` fails on a mistake. It cannot wait for `ready`, as the first node has no peers yet.
+    // Telling systemd only now makes `systemctl start` fail on a bad configuration. It cannot wait
+    // until the node is ready to serve, because the first node to start has no peers.
     let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
 
     let node = Node::start(config, topology, rand::random(), stored, Time::ZERO);
@@ -130,9 +134,11 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     Ok(())
 }
 
-/// A node with a dead thread would go on answering pings. Its peers cope far better with its death.
+/// Aborts the process when a thread panics. A node with a dead thread would go on sending
+/// heartbeats, and its peers cope far better with a node that is plainly dead.
 ///
-/// The store sees to its own panics, as it opens and on its threads: some mean damage that it can repair.
+/// The store handles its own panics, while it opens and on its threads, because some mean
+/// corruption that it can repair.
 fn stop_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -143,7 +149,8 @@ fn stop_on_panic() {
     }));
 }
 
-/// The usual 1,024 would let members' connections leave the store without a file.
+/// Raises the limit on open files. With the usual 1,024, members' connections could leave the store
+/// unable to open one.
 fn allow_all_open_files() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -1,7 +1,8 @@
-//! One peer's connection, once it is made: messages in frames over TLS, without ever blocking.
+//! An established connection to one peer, which carries framed messages over TLS and never blocks.
 //!
-//! A frame is a length and a message; TLS guards its bytes. A link may lose messages, as it does when it
-//! breaks or its peer stops reading, and the node allows for that.
+//! A frame is a length and a message, and TLS protects its bytes. A link applies no backpressure.
+//! It drops messages when it breaks or when its peer stops reading, and the node resends whatever
+//! matters.
 
 use std::io::{self, BufRead, Read, Write};
 use std::net::TcpStream;
@@ -15,14 +16,16 @@ use crate::gossip::RevocationGuard;
 
 const FRAME_LEN_MAX: usize = 64 << 20;
 const UNSENT_BYTES_MAX: usize = 32 << 20;
-/// Peers ping many times a second. A cut sends no reset, and after a long one TCP would take long to
-/// notice that it had healed, so a silent link is made anew.
+/// A link that has been silent for this long is reconnected. Peers send heartbeats many times a
+/// second. A network partition sends no TCP reset, and after a long one TCP's backoff would be slow
+/// to notice that it had healed.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 /// How long a link waits between two writes, in a cluster of this many nodes.
 ///
-/// Every node has something for every other at each beat, so packets would grow with the square of the
-/// cluster. With the gap, they grow about as the cluster does. A link that has been quiet writes at once.
+/// Every node has something for every other in each iteration, so the number of packets would grow
+/// with the square of the cluster's size. With this gap it grows about linearly. A link that has
+/// been idle writes at once.
 pub(crate) fn write_gap(nodes: usize) -> Duration {
     const NODES_WITHOUT_A_GAP: usize = 7;
     Duration::from_micros(60) * nodes.saturating_sub(NODES_WITHOUT_A_GAP) as u32
@@ -119,7 +122,7 @@ impl Link {
     /// Sends as much as the socket takes, at most once in each `gap`.
     pub fn flush(&mut self, now: Instant, gap: Duration) -> io::Result<()> {
         if now > self.heard + SILENCE_MAX {
-            return Err(io::Error::new(io::ErrorKind::TimedOut, "it has gone silent"));
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "the peer has stopped sending"));
         }
         loop {
             if self.tls.wants_write() {
@@ -143,7 +146,7 @@ pub(crate) fn read_frames(bytes: &[u8], mut deliver: impl FnMut(Message)) -> io:
     while let Some((len, body)) = rest.split_first_chunk() {
         let len = u32::from_le_bytes(*len) as usize;
         if len > FRAME_LEN_MAX {
-            return Err(io::Error::other(format!("a frame of {len} bytes")));
+            return Err(io::Error::other(format!("a frame of {len} bytes is too long")));
         }
         let Some((frame, after)) = body.split_at_checked(len) else { break };
         deliver(postcard::from_bytes(frame).map_err(io::Error::other)?);

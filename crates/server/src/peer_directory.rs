@@ -1,9 +1,11 @@
-//! Who this node's peers are at present, and where.
+//! Who this node's peers are at present, and their addresses.
 //!
-//! The cluster file gives the founders' addresses, and the topology those of every machine since. After the
-//! hello, each end says which machine of its name it is, and what it knows. Both then go by the later
-//! topology, so a node that has been away can meet a newcomer, and a replaced machine finds out.
-//! Safety does not rest on this: the node checks every packet for itself.
+//! The cluster file gives the initial nodes' addresses, and the topology gives those of every
+//! machine added since. After the handshake, each end says in which topology version it joined, and
+//! sends its topology. Both then use the newer one, so a node that has been down can recognize a
+//! new machine, and a replaced machine learns that it was replaced.
+//!
+//! Safety does not depend on this, because the node checks every packet for itself.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
@@ -23,7 +25,7 @@ pub(crate) struct Introduction {
     pub topology: Option<Arc<Topology>>,
 }
 
-/// Why a connection is of no use, although its certificate is good.
+/// Why a connection is rejected even though its certificate is valid.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum PeerRejected {
     #[error(
@@ -66,7 +68,7 @@ impl PeerDirectory {
         Some(self.route(&machine.name, &address))
     }
 
-    /// Likewise for the others that hold data, by the cluster file alone.
+    /// The names and addresses of the other data nodes, according to the cluster file alone.
     pub fn listed(&self) -> impl Iterator<Item = (String, String)> {
         let others = self.cluster.data_nodes().filter(|node| node.name != self.me.name);
         others.map(|node| self.route(&node.name, &node.peer))
@@ -76,9 +78,10 @@ impl PeerDirectory {
         (name.to_owned(), self.via.get(name).map_or(address, String::as_str).to_owned())
     }
 
-    /// The node refuses an address that is in the topology. Those of the founders are known only here,
-    /// since each node's file may give them differently, and the topology must be the same everywhere.
-    /// Only an operator's call gets this far: the front forbids a member's.
+    /// Refuses a change that would reuse an initial node's address. The node itself refuses
+    /// addresses that are in the topology, but the initial nodes' are not there: each node's
+    /// cluster file may give them differently, and the topology must be the same everywhere. Only
+    /// an operator's call gets this far, because the API refuses a member's.
     pub fn check_addresses(&self, change: &MachineChange) -> Result<(), ChangeRefused> {
         let (MachineChange::Replace { name, api, peer, .. } | MachineChange::Add { name, api, peer, .. }) =
             change
@@ -94,7 +97,8 @@ impl PeerDirectory {
         holder.map_or(Ok(()), |node| Err(ChangeRefused::AddressTaken(node.name.clone())))
     }
 
-    /// Both ends call this. They are short enough for both to write first.
+    /// Exchanges introductions. Both ends call this, and both write before they read, which cannot
+    /// deadlock because the messages are short.
     pub fn introduce(&self, stream: &mut (impl Read + Write)) -> io::Result<Introduction> {
         let ours = Introduction { since: self.me.since, topology: self.topology() };
         let ours = postcard::to_stdvec(&ours).expect("it is plain data");

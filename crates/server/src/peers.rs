@@ -1,7 +1,8 @@
-//! Takes connections from peers, and starts the `dialling` of them, on threads that are free to block.
+//! Accepts connections from peers, and starts `dialling` them, on threads that are free to block.
 //!
-//! Each pair of nodes has one link for messages, dialled by the one with the lower ID and then handed to
-//! the engine. A copy of a checkpoint gets a connection of its own, so that it holds up no message.
+//! Each pair of nodes has one link for messages. The node with the lower ID dials it, and both hand
+//! it to their event loops. A state transfer gets a connection of its own, so that it delays no
+//! message.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -29,9 +30,11 @@ use crate::spawn;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const COMPLAINT_GAP: Duration = Duration::from_secs(1);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A handshake is cut off once this many others have begun, so that strangers who stall keep no peer out.
+/// A handshake is closed once this many later ones have begun, so that unauthenticated clients that
+/// stall cannot keep a peer out.
 const HANDSHAKES_MAX: usize = 256;
-/// With the above, it leaves a peer time enough for its handshake however fast strangers come.
+/// The pause between accepts. With `HANDSHAKES_MAX`, it leaves a peer enough time for its handshake
+/// however fast other connections arrive.
 const ACCEPT_GAP: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
@@ -43,7 +46,7 @@ pub(crate) struct Host {
     pub gossip: Gossip,
     pub releases: Releases,
     pub inbox: Arc<Inbox>,
-    /// How many the engine has.
+    /// How many links the event loop has.
     pub links: AtomicUsize,
     pub client_tls: Arc<ClientConfig>,
     server_tls: Arc<ServerConfig>,
@@ -118,11 +121,15 @@ impl Host {
             && error.kind() == io::ErrorKind::InvalidData
             && self.may_log_refusal()
         {
-            tracing::warn!("turned away {from} at the peers' port: {}", cluster::explain(&error));
+            tracing::warn!(
+                "rejected a connection from {from} on the peer port: {}",
+                cluster::explain(&error)
+            );
         }
     }
 
-    /// For as long as `handshake` is held, the socket can be closed through it.
+    /// Serves one incoming connection. The accepting thread can close the socket through
+    /// `unauthenticated` until that is dropped.
     fn serve(&self, socket: TcpStream, unauthenticated: Arc<TcpStream>, store: &Store) -> io::Result<()> {
         set_timeout(&socket, HANDSHAKE_TIMEOUT)?;
         let tls = ServerConnection::new(self.server_tls.clone()).map_err(io::Error::other)?;
@@ -131,7 +138,8 @@ impl Host {
             self.handshake.exchange(&mut stream, None, |it, release| self.note(&it.conn, release))?;
         let no_peer = || io::Error::new(io::ErrorKind::InvalidData, "it is not one of this node's peers");
         let (name, purpose) = node_name(&stream.conn).zip(purpose).ok_or_else(no_peer)?;
-        // A replaced machine's certificate is revoked, and it should still learn what has become of it.
+        // A replaced machine's certificate is revoked, and it should still learn what has become of
+        // it.
         let introduction =
             (purpose != Purpose::Copy).then(|| self.directory.introduce(&mut stream)).transpose()?;
         let guard = self.gossip.admit(&stream.conn, &stream.sock)?;
@@ -165,7 +173,8 @@ impl Host {
         })
     }
 
-    /// A stranger, or a node that is revoked, may knock many times a second for ever.
+    /// Limits the rate of warnings, because an unknown client or a revoked node may retry many
+    /// times a second for ever.
     fn may_log_refusal(&self) -> bool {
         let mut last = self.complained.lock().expect("nothing panics while holding it");
         let is_due = last.is_none_or(|at| at.elapsed() >= COMPLAINT_GAP);

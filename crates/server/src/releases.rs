@@ -1,7 +1,7 @@
-//! Which release each peer runs, as it last said in its hello.
+//! Which release each peer runs, according to its latest handshake.
 //!
-//! It is kept beside the node and not in it, since the peers that matter most are those that are refused,
-//! and the node never hears of those.
+//! This is kept outside the deterministic core, because the peers that matter most are those that
+//! are refused, and the core never hears of them.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};

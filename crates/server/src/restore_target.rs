@@ -1,4 +1,4 @@
-//! The data folder of one of a restored cluster's nodes, while it is filled.
+//! The data directory of one of a restored cluster's nodes, while it is being filled from a backup.
 
 use anyhow::Result;
 use cluster::Cluster;

@@ -1,4 +1,4 @@
-//! What the cluster file and the policy mean to a node and to its store.
+//! Translates the cluster file and the policy into the settings of a node and its store.
 
 use std::sync::Arc;
 
@@ -11,8 +11,8 @@ use uuid::Uuid;
 use crate::handshake::Handshake;
 use crate::peers::Host;
 
-/// What never changes in a cluster's life. A data folder records it and peers compare it, since under another
-/// an ID would have a second home.
+/// What never changes in a cluster's life. A data directory records it and peers compare it. If two
+/// nodes disagreed, a transfer ID could be claimed in two partitions and settle twice.
 pub(crate) struct ClusterIdentity {
     cluster: Uuid,
     /// The witness does not have the key, and gets zeros.
@@ -27,7 +27,8 @@ impl ClusterIdentity {
         Ok(Self { cluster: cluster.id, placement, key: known.map_or(0, |it| it.fingerprint()) })
     }
 
-    /// A replacement has the name of the machine before it, and must not have its disk.
+    /// The identity for a node's data directory. It includes the version in which the machine
+    /// joined, because a replacement has its predecessor's name and must not use its disk.
     pub fn identity(&self, cluster::Node { name, since, .. }: &cluster::Node) -> store::Identity {
         let node = if *since == 0 { name.clone() } else { format!("{name} (new at version {since})") };
         let layout = format!("{} partitions, key {:08x}", self.placement.partitions, self.key);
@@ -48,7 +49,7 @@ pub(crate) fn location(site: Site) -> Location {
     }
 }
 
-/// The topology with which the file's nodes would found a cluster.
+/// The topology with which the cluster file's nodes would bootstrap a cluster.
 pub(crate) fn initial_topology(cluster: &Cluster) -> Result<Topology> {
     let nodes = cluster.nodes.iter().map(|node| (node.name.clone(), location(node.site))).collect();
     Ok(Topology::new(nodes, cluster.partitions.get())?)
@@ -58,7 +59,8 @@ pub(crate) fn holds(topology: &Topology, name: &str, PartitionId(number): Partit
     topology.find(name).is_some_and(|node| topology.replicas(GroupId(number)).contains(&node))
 }
 
-/// The store is sized for these before the topology is known. Only the witness has none.
+/// The partitions for which the store is sized before the topology is known. Only the witness has
+/// none.
 pub(crate) fn likely_partitions(cluster: &Cluster, me: &cluster::Node) -> Result<Vec<PartitionId>> {
     let topology = initial_topology(cluster)?;
     let partitions = topology.groups().map(|group| PartitionId(group.0));
@@ -66,7 +68,7 @@ pub(crate) fn likely_partitions(cluster: &Cluster, me: &cluster::Node) -> Result
     Ok(if likely.is_empty() && me.site != Site::Witness { vec![PartitionId(0)] } else { likely })
 }
 
-/// The disk's, or else the founders', or else a peer's.
+/// The topology to start with: the one on disk, or else the initial one, or else a peer's.
 pub(crate) fn topology(cluster: &Cluster, stored: Option<Topology>, host: &Host) -> Result<Topology> {
     let listed = (cluster.topology_version == 0).then(|| initial_topology(cluster)).transpose()?;
     ensure!(

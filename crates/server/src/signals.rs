@@ -1,4 +1,5 @@
-//! SIGTERM and SIGINT. The first has the node hand its work over, and a second ends the process at once.
+//! Graceful shutdown on SIGTERM and SIGINT. The first signal makes the node hand its work over, and
+//! a second ends the process at once.
 
 use std::io;
 use std::sync::Arc;
@@ -14,7 +15,8 @@ use crate::inbox::{Arrival, Inbox};
 /// The node keeps a shorter limit by itself, unless its thread is stuck.
 const STOP_WITHIN: Duration = Duration::from_secs(10);
 
-/// Set the flag before anyone can come to rely on this node. Until then there is nothing to hand over.
+/// Set the flag before anyone can come to rely on this node. Until then there is nothing to hand
+/// over.
 pub(crate) fn watch(inbox: Arc<Inbox>) -> io::Result<Arc<AtomicBool>> {
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     let flag = Arc::new(AtomicBool::new(false));

@@ -1,4 +1,5 @@
-//! Carries out the steps of a disaster recovery on one machine. The `recovery` crate says which, and in what order.
+//! Carries out the steps of a disaster recovery on one machine. The `recovery` crate says which,
+//! and in what order.
 
 use std::path::Path;
 
@@ -25,7 +26,8 @@ pub trait Service {
 pub struct Survivor<'a> {
     /// The cluster file with which the node starts.
     pub cluster: &'a Cluster,
-    /// Whether that file is this machine's own. In a lab it is the operator's too, and is changed last.
+    /// Whether that file is this machine's own. In a lab it is the operator's too, and is changed
+    /// last.
     pub owns_cluster_file: bool,
     pub name: &'a str,
     pub data: &'a Path,
@@ -33,11 +35,11 @@ pub struct Survivor<'a> {
 }
 
 impl Survivor<'_> {
-    /// Returns the folder as it is afterwards.
+    /// Returns the directory as it is afterwards.
     pub fn perform(&self, step: &Step) -> Result<Folder> {
         let folder = self.carry_out(step)?;
-        // The verdict and the plan are made from the answers to these two steps. They must not rely on a log that
-        // the node will set aside when it starts and finds a damaged checkpoint.
+        // The verdict and the plan are made from the answers to these two steps. They must not rely
+        // on a log that the node will set aside when it starts and finds a damaged checkpoint.
         if let Step::Inspect | Step::Seal { .. } = step {
             store::offline::verify_checkpoints(self.data)?;
         }
@@ -55,7 +57,8 @@ impl Survivor<'_> {
         if folder.in_use {
             self.service.stop()?;
         }
-        // Another run of the command may have changed the folder since it was read without the lock.
+        // Another run of the command may have changed the directory since it was read without the
+        // lock.
         let claim = Claim::new(self.data)?;
         let folder = self.describe(claim.read()?)?;
         if folder.needs(self.name, step)? {
@@ -106,7 +109,8 @@ impl Survivor<'_> {
         }
         let plan = plan.map(|json| serde_json::from_slice(&json)).transpose();
         let plan = plan.context("the file `recovery` in the data folder is damaged")?;
-        // A folder that `init` or `restore` made, and that no node has started on, has not stored its topology.
+        // A directory that `init` or `restore` made, and that no node has started on, has not
+        // stored its topology.
         let has_data = log.founding || !checkpoints.is_empty();
         let is_founder = has_data && self.cluster.topology_version == 0;
         let initial_topology = is_founder.then(|| setup::initial_topology(self.cluster)).transpose()?;

@@ -1,7 +1,7 @@
 //! Records, once a second, a time before which this node has stored every acknowledged transfer.
 //!
-//! If the other machines are lost, `meridian recover` tells the members to send again whatever was acknowledged
-//! after that time. No answer depends on it.
+//! If the other machines are lost, `meridian recover` tells the members to send again whatever was
+//! acknowledged after that time. No answer depends on it.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use node::Node;
 use store::Store;
 
-/// It is longer than a replica may lag while it counts as level, and than it takes to notice a dead leader.
+/// It is longer than a replica may lag while it counts as level, and than it takes to notice a dead
+/// leader.
 const INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct UpToDate {
@@ -27,7 +28,8 @@ impl UpToDate {
         Self { began: (Instant::now(), monitor::unix_time()), writer }
     }
 
-    /// A node that has just stood still believes what it heard before that, so the interval then begins again.
+    /// A node that has just stalled believes what it heard before that, so the interval then
+    /// begins again.
     pub fn follow(&mut self, now: Instant, stood_still: bool, node: &Node) {
         if stood_still || now >= self.began.0 + INTERVAL {
             let (_, began) = std::mem::replace(&mut self.began, (now, monitor::unix_time()));

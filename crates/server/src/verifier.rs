@@ -1,9 +1,11 @@
-//! This node's part in `meridian verify`: it checks the samples that its replicas yield for an operator.
+//! This node's part in `meridian verify`: it checks the images that its replicas yield.
 //!
-//! While a sample lives, every account that changes costs memory. So one thread does nothing but visit
-//! their accounts, and another then reads the disk at the operator's pace. Both give way to all others.
-//! Invariant: no work goes on unless somebody has lately asked about it. An inspection that a start comes
-//! across in the old log costs nothing more.
+//! While an image is alive, every account that changes costs memory. One thread therefore does
+//! nothing but visit the images' accounts, and another then reads the disk at the rate that the
+//! operator chose. Both run at a low priority.
+//!
+//! Invariant: work continues only while an operator has recently asked about it. Otherwise a
+//! restart would repeat every verification that it found in the old log.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,10 +18,12 @@ use ledger::{InspectionId, PartitionId, Proof, Sample};
 use service::{OtherVerification, StoredPart, Verification, VerificationOrder};
 use store::Store;
 
-/// After this long without being asked about, an order gives way to another, and later it is dropped.
+/// After this long without being asked about, a verification may be displaced by another. Later it
+/// is dropped.
 const YIELD_AFTER: Duration = Duration::from_secs(5);
 const ABANDON_AFTER: Duration = Duration::from_secs(60);
-/// After each thousand accounts. A low priority alone did not keep this from delaying transfers.
+/// The pause after each thousand accounts. A low priority alone did not keep this work from
+/// delaying transfers.
 const REST: Duration = Duration::from_micros(400);
 const NICENESS: i32 = 10;
 
@@ -59,7 +63,7 @@ impl Verifier {
         self.samples.send(sample).expect("its thread lives as long as the process");
     }
 
-    /// Takes up an order if it is new, and says how far it has come.
+    /// Starts the requested verification if it is new, and returns its progress.
     pub fn ask(&self, order: VerificationOrder) -> Result<Verification, OtherVerification> {
         let (held, mut slot) = (self.store.partitions(), self.lock());
         slot.take_if(|job| {
@@ -104,7 +108,7 @@ impl Verifier {
         });
     }
 
-    /// `None` unless this inspection is still wanted.
+    /// Returns `None` unless this verification is still wanted.
     fn with_job<T>(&self, id: InspectionId, work: impl FnOnce(&mut Job) -> T) -> Option<T> {
         let mut slot = self.lock();
         slot.take_if(|job| job.asked_at.elapsed() > ABANDON_AFTER);

@@ -1,6 +1,8 @@
-//! What all of a store's threads share: the way to report, and the way to stop.
+//! What all of a store's threads share: the callbacks that report to the node, and the flag that
+//! halts them.
 //!
-//! Invariant: once the store has halted, for a failure or because it was dropped, it reports nothing.
+//! Invariant: once the store has halted, after a failure or because it was dropped, it reports
+//! nothing. Otherwise a write whose fsync had failed could be reported as durable.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -94,7 +96,7 @@ impl Control {
     }
 }
 
-/// Holds background work to a rate. Time lost is not made up, since that would be a burst.
+/// Limits background work to a rate. Lost time is not made up, because that would cause a burst.
 pub struct Pacer<'a> {
     control: &'a Control,
     bytes_per_second: u64,
@@ -110,7 +112,8 @@ impl<'a> Pacer<'a> {
         Self { control, bytes_per_second, step_began: Instant::now(), matched: None }
     }
 
-    /// As fast as the log grows, and this much faster. For work that need only keep up with the log.
+    /// Allows the rate at which the log grows, plus `bytes_per_second`. This suits work that only
+    /// has to keep up with the log.
     pub fn ahead_of_log(control: &'a Control, bytes_per_second: u64) -> Self {
         Self { matched: Some(control.logged.load(Ordering::Relaxed)), ..Self::new(control, bytes_per_second) }
     }

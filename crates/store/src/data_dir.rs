@@ -1,15 +1,15 @@
-//! The data folder: whose it is, who is using it, and where things are in it.
+//! The data directory: whose it is, the lock on it, and its layout.
 //!
 //! ```text
-//! identity                 the format, the cluster, the node, the layout and any seal, as text
-//! recovery                 the plan of the last recovery that converted this folder
-//! up-to-date               when this node last knew that it had every acknowledged transfer
-//! log/                     every group's log
-//! checkpoints/PARTITION    the newest whole checkpoint, and in PARTITION.N the changes since
-//! archive/PARTITION/       the segments
-//! index/PARTITION/         the ID index, which may be deleted
-//! discarded/N/             what has moved to another machine, until it has been freed
-//! damaged/N/               what a start could not trust, kept for the operator
+//! identity               the format, the cluster, the node, the layout and any seal, as text
+//! recovery               the plan of the last disaster recovery that converted this directory
+//! up-to-date             when this node last knew that it had every acknowledged transfer
+//! log/                   the write-ahead log of every Raft group
+//! checkpoints/PARTITION  the newest full checkpoint, with the changes since in PARTITION.N
+//! archive/PARTITION/     the archive's segments
+//! index/PARTITION/       the ID index, which is rebuilt if it is deleted
+//! discarded/N/           what has moved to another machine, until it has been freed
+//! damaged/N/             what a start could not trust, kept for the operator
 //! ```
 
 use std::collections::BTreeSet;
@@ -25,19 +25,21 @@ use service::Versions;
 use crate::Error;
 use crate::files::{create_dir, replace, sync_dir};
 
-/// Of all that is in the folder. Its identity names the newest that may have been written there.
+/// The format version of everything in the directory. The identity file names the newest version
+/// that may have been written there.
 const FORMAT: Versions = Versions::only(10);
 const ARCHIVES: &str = "archive";
 const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.draft";
 const SEALED: &str = "sealed";
 
-/// Whose data a folder holds.
+/// Whose data a directory holds.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct Identity {
     pub cluster: String,
     pub node: String,
-    /// One line that stands for how the data is spread. Under another, it would be misread.
+    /// One line that describes how the data is partitioned. Under another layout it would be
+    /// misread.
     pub layout: String,
 }
 
@@ -47,7 +49,7 @@ impl fmt::Display for Identity {
     }
 }
 
-/// No other process can claim the folder while this lives.
+/// A data directory. Once it is claimed, no other process can claim it until this is dropped.
 pub struct DataDir {
     pub dir: PathBuf,
     /// Whether it was missing or empty.
@@ -69,19 +71,19 @@ impl DataDir {
         Ok(Self { dir, is_new, _lock: Some(lock) })
     }
 
-    /// Claims any node's folder, and changes nothing in it.
+    /// Claims any node's directory, and changes nothing in it.
     pub fn visit(dir: &Path) -> Result<(Self, Identity), Error> {
         let data_dir = Self { dir: dir.to_owned(), is_new: false, _lock: Some(lock(dir)?) };
         Ok((data_dir, read_identity(dir, FORMAT)?.identity))
     }
 
-    /// Like `visit`, for a folder that may be missing or empty.
+    /// Like `visit`, for a directory that may be missing or empty.
     pub fn claim_for_recovery(dir: &Path) -> Result<Self, Error> {
         create_dir(dir).map_err(|cause| Error::disk(dir, cause))?;
         Ok(Self { _lock: Some(lock(dir)?), ..Self::unlocked(dir) })
     }
 
-    /// For reading a folder that a node may be using.
+    /// For reading a directory that a node may be using.
     pub fn unlocked(dir: &Path) -> Self {
         Self { dir: dir.to_owned(), is_new: false, _lock: None }
     }
@@ -90,7 +92,7 @@ impl DataDir {
         matches!(lock(&self.dir), Err(Error::InUse(_)))
     }
 
-    /// Whose the folder is, and whether it is sealed. `None` if it is missing or empty.
+    /// Whose the directory is, and whether it is sealed. `None` if it is missing or empty.
     pub fn identity(&self) -> Result<Option<(Identity, bool)>, Error> {
         if !self.dir.exists() || is_empty(&self.dir).map_err(|cause| Error::disk(&self.dir, cause))? {
             return Ok(None);
@@ -110,7 +112,7 @@ impl DataDir {
         self.dir.join("up-to-date")
     }
 
-    /// Those that have an archive or a checkpoint here.
+    /// The partitions that have an archive or a checkpoint here.
     pub fn partitions(&self) -> io::Result<BTreeSet<PartitionId>> {
         let mut partitions = BTreeSet::new();
         for dir in [self.dir.join(ARCHIVES), self.checkpoints()].into_iter().filter(|dir| dir.exists()) {
@@ -145,7 +147,7 @@ impl DataDir {
         self.dir.join("discarded")
     }
 
-    /// Moves each of these folders, in one step, to where it will be deleted.
+    /// Moves each of these directories, in one step, to where it will be deleted.
     pub fn discard(&self, dirs: &[PathBuf]) -> io::Result<()> {
         create_dir(&self.discarded())?;
         for from in dirs.iter().filter(|dir| dir.exists()) {
@@ -192,7 +194,8 @@ fn write_identity(dir: &Path, identity: &Identity, format: u8, sealed: bool) -> 
     replace(&dir.join(IDENTITY), text.as_bytes())
 }
 
-/// Raises the folder's format before anything is written in a newer one, so that older releases keep out.
+/// Raises the directory's format before anything is written in a newer one, so that older releases
+/// keep out.
 fn take_over(dir: &Path, identity: &Identity, ours: Versions) -> Result<(), Error> {
     if check_identity(dir, identity, ours)? < ours.writes {
         write_identity(dir, identity, ours.writes, false).map_err(|cause| Error::disk(dir, cause))?;
@@ -224,7 +227,7 @@ fn read_identity(dir: &Path, ours: Versions) -> Result<IdentityFile, Error> {
     Ok(IdentityFile { identity, format, sealed: text.lines().any(|line| line == SEALED) })
 }
 
-/// Returns the folder's format.
+/// Returns the directory's format.
 fn check_identity(dir: &Path, expected: &Identity, ours: Versions) -> Result<u8, Error> {
     let IdentityFile { identity: found, format, sealed } = read_identity(dir, ours)?;
     if sealed {

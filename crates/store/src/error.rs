@@ -1,7 +1,7 @@
-//! Why a store cannot open or cannot go on, and how damage is told from a failing disk.
+//! Why a store cannot open or cannot continue, and how corruption is told from a failing disk.
 //!
-//! Damage is bytes that are wrong or gone; a peer has a good copy. Any other error means that this
-//! disk cannot be relied on, and stops the node.
+//! *Damage* means that bytes are corrupt or missing, which a peer's copy can put right. Any other
+//! error means that this disk cannot be relied on, and stops the node.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};

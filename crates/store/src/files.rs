@@ -1,7 +1,7 @@
-//! Ways of handling files that keep them durable and spare the log.
+//! File operations that are durable, and that do not delay the write-ahead log.
 //!
-//! The log's sync queues behind whatever else the disk is doing. So large files reach the disk in
-//! small steps and leave it in small steps.
+//! The log's fsync queues behind whatever else the disk is doing. Large files are therefore written
+//! in small steps, and freed in small steps.
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -15,11 +15,12 @@ use fs_err::File;
 /// How much background work reads, writes or sends at a time.
 pub const STEP_LEN: usize = 256 << 10;
 
+/// Fsyncs a directory, which makes the creation, renaming and removal of its files durable.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
-/// Makes a folder and those above it, and makes their names durable.
+/// Makes a directory and those above it, and makes their names durable.
 pub fn create_dir(dir: &Path) -> io::Result<()> {
     let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
     create_dir(parent)?;
@@ -37,7 +38,8 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     sync_dir(dir)
 }
 
-/// A recovery runs as root, and the node that starts afterwards must be able to use the files that it made.
+/// A recovery runs as root, and the node that starts afterwards must be able to use the files that
+/// it made.
 pub fn give_to_owner_of(dir: &Path, path: &Path) -> io::Result<()> {
     let (owner, made) = (fs_err::metadata(dir)?, fs_err::metadata(path)?);
     if made.uid() == 0 && owner.uid() != 0 {
@@ -46,7 +48,8 @@ pub fn give_to_owner_of(dir: &Path, path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Syncs a growing file if a write to this range has completed a step, so that no sync has much to do.
+/// Fsyncs a growing file each time that a write completes a step, so that no single fsync has much
+/// to do.
 pub fn sync_incrementally(file: &File, written: Range<u64>) -> io::Result<()> {
     let [first, last] = [written.start, written.end].map(|offset| offset / STEP_LEN as u64);
     if first < last { file.sync_data() } else { Ok(()) }
@@ -61,7 +64,8 @@ impl Reaper {
     const STEP_LEN: u64 = 2 << 20;
     const STEP_GAP: Duration = Duration::from_millis(20);
 
-    /// Its thread touches only files that have no name, so nobody need wait for it to end.
+    /// Starts the thread. It touches only files that have been unlinked, so nobody need wait for it
+    /// to end.
     pub fn start() -> io::Result<Self> {
         let (sender, files) = mpsc::sync_channel(Self::WAITING_MAX);
         // After an error, or with a full queue, closing the file frees it all at once.

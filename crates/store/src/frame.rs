@@ -1,8 +1,11 @@
-//! A stream of bytes with a version, checksums and a known end, for checkpoints and between stores.
+//! A byte stream with a version, checksums and an explicit end. Checkpoints and state transfer use
+//! it.
 //!
-//! After the tag come frames of `length (4 bytes), CRC-32 (4 bytes), payload`, and last an empty one.
-//! Each checksum runs on from the one before, so a frame that is lost or misplaced is found too.
-//! Invariant: a reader never hands out a byte that it has not checked.
+//! After the tag come frames of `length (4 bytes), CRC-32 (4 bytes), payload`, and an empty frame
+//! ends the stream. Each checksum continues from the one before, so a lost or misplaced frame is
+//! detected too.
+//!
+//! Invariant: a reader never returns a byte that it has not checked.
 
 use std::io::{self, Read, Write};
 

@@ -1,20 +1,21 @@
-//! A node's disk: the log, checkpoints and the archive.
+//! A node's durable storage: the write-ahead log (WAL), checkpoints and the archive.
 //!
-//! [`Store`] does the jobs of [`node::disk`] on files, with its own threads. Only the log's sync and
-//! the lookup of an ID are on a client's path, and everything else is arranged so as not to delay them.
+//! [`Store`] carries out the jobs of [`node::disk`] on files, with its own threads. A client waits
+//! for only two of them: the log's fsync, and the lookup that deduplicates a transfer ID.
+//! Everything else is paced so that it does not delay those two. See docs/design/storage.md.
 //!
-//! | Module | Holds |
+//! | Module | Subject |
 //! |---|---|
-//! | `folder`, `shelves` | the data folder, and what a start makes of it |
-//! | `log` | every group's entries and state |
-//! | `checkpoint` | each partition's newest image |
-//! | `archive` | each partition's records for ever, and the index of its IDs |
-//! | `shipping` | copying from a peer, to catch up or to repair |
-//! | `inspect` | reading it all back, for `meridian verify` |
-//! | `seedbed` | filling a new folder from a backup |
-//! | `offline` | reading, sealing and converting a folder, for `meridian recover` |
-//! | `moving` | partitions that come or go while the node runs |
-//! | `workers`, `upkeep` | the threads |
+//! | `data_dir`, `partitions` | The data directory, and how a start loads it |
+//! | `log` | The write-ahead log: every Raft group's entries and state |
+//! | `checkpoint` | Each partition's newest checkpoint |
+//! | `archive` | Each partition's permanent records, and the LSM tree that indexes their IDs |
+//! | `state_transfer` | Copying from a peer, to catch up or to repair corruption |
+//! | `verify` | Reading everything back, for `meridian verify` |
+//! | `restore_target` | Filling a new data directory from a backup |
+//! | `offline` | Reading, sealing and converting a data directory, for `meridian recover` |
+//! | `relocation` | Partitions that arrive or leave while the node runs |
+//! | `workers`, `maintenance` | The threads |
 
 mod archive;
 mod checkpoint;
@@ -56,7 +57,8 @@ pub use state_transfer::{Peers, Stream};
 pub use verify::{OnStep, check_folder, place_in_archive};
 use workers::Queues;
 
-/// Makes the data folder of one of a new cluster's founders. The folder must be missing or empty.
+/// Creates the data directory of one of a new cluster's initial nodes, with the mark that lets it
+/// bootstrap the cluster. The directory must be missing or empty.
 pub fn format(dir: &Path, identity: &Identity) -> Result<(), Error> {
     let data_dir = DataDir::claim(dir, identity)?;
     if !data_dir.is_new {
@@ -70,8 +72,8 @@ pub fn format(dir: &Path, identity: &Identity) -> Result<(), Error> {
     failure.try_recv().map_or(Ok(()), Err)
 }
 
-/// Share it through an `Arc`. Dropping it abandons unfinished jobs as a crash would, waits for its
-/// threads, and frees the folder.
+/// A node's open data directory. Share it through an `Arc`. Dropping it abandons unfinished jobs as
+/// a crash would, waits for its threads, and unlocks the directory.
 pub struct Store {
     storage: Arc<Storage>,
     /// Taken only on drop.
@@ -80,11 +82,15 @@ pub struct Store {
 }
 
 impl Store {
-    /// A folder that is missing or empty becomes that of a node which is not a founder.
-    /// `partitions` are opened, and so are any others of which there are files. Only the witness has none.
+    /// Opens a data directory, and returns what it holds. One that is missing or empty is
+    /// initialized without the bootstrap mark, so a node that lost its disk cannot start a second
+    /// cluster.
     ///
-    /// Both callbacks run on the store's threads and must not block. `on_fatal` is called at most once,
-    /// and no job is finished after it.
+    /// The store opens `partitions`, and any others for which it finds files. Only the witness has
+    /// none.
+    ///
+    /// Both callbacks run on the store's threads and must not block. `on_fatal` is called at most
+    /// once, and no job is reported as finished after it.
     pub fn open(
         dir: &Path,
         identity: &Identity,
@@ -108,13 +114,13 @@ impl Store {
         self.storage.hold(partition).map_err(|cause| Error::disk(&self.storage.data_dir.dir, cause))
     }
 
-    /// Never blocks, and never touches the disk.
+    /// Queues a job. This never blocks, and never touches the disk.
     pub fn submit(&self, job: Job) {
         self.queues.as_ref().expect("they are there until the drop").submit(job);
     }
 
-    /// Answers a lookup on the caller's thread if memory alone shows that the ID is new, as it nearly
-    /// always does. It never blocks. Submit the others.
+    /// Answers a lookup on the caller's thread if memory alone shows that the ID is new, as it
+    /// nearly always does. It never blocks. Submit the others.
     pub fn look_up_at_once(&self, lookup: &Lookup) -> Option<Finding> {
         self.storage.of(lookup.partition).archive.rule_out(lookup.id).map(Finding::AbsentBelow)
     }
@@ -123,17 +129,19 @@ impl Store {
         self.storage.all().iter().map(|partition_files| partition_files.archive.partition).collect()
     }
 
-    /// Checks a partition's checkpoint and finishes its proof, on the caller's thread. It can take hours.
+    /// Checks a partition's checkpoint and finishes its proof, on the caller's thread. It can take
+    /// hours.
     pub fn check(&self, proof: Proof, bytes_per_second: u64, on_step: &mut OnStep) -> ReplicaCheck {
         verify::running(&self.storage, proof, bytes_per_second, on_step)
     }
 
-    /// Records how current this folder is, for a disaster recovery. It may block.
+    /// Records how current this directory is, for a disaster recovery. It may block.
     pub fn note_up_to_date(&self, note: &replication::offline::UpToDate) -> io::Result<()> {
         offline::note_up_to_date(&self.storage.data_dir, note)
     }
 
-    /// A step of sound records, for a backup. `None` unless the partition is here, and has some of them.
+    /// Reads the next piece of valid records, for a backup. Returns `None` unless the partition is
+    /// here and has some of the wanted range.
     pub fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>> {
         let archive = &self.storage.get(partition)?.archive;
         let end = Some(wanted.end.min(archive.confirmed()))

@@ -1,4 +1,5 @@
-//! The work that no job asks for: keeping the indexes in shape, and finding damage before a client does.
+//! Background work that no job asks for: flushing and compacting the ID indexes, and scrubbing the
+//! archives to find corruption before a client does.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,7 +26,8 @@ pub fn maintain_indexes(storage: &Storage) -> io::Result<()> {
     }
 }
 
-/// Reads every archive from end to end, over and over, and repairs what it or anyone else has found.
+/// Reads every archive from end to end, over and over, and repairs what it or anyone else has
+/// found.
 pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
     let mut cursors = BTreeMap::new();
     for turn in 0_usize.. {

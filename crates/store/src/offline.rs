@@ -1,7 +1,7 @@
-//! Reads, seals and converts a data folder for a disaster recovery.
+//! Reads, seals and converts a data directory for a disaster recovery.
 //!
-//! Nothing here reads an archive, so the time does not grow with the history. Nothing is deleted either: a
-//! conversion adds one write to the log, and then changes the folder's identity.
+//! Nothing here reads an archive, so the time does not grow with the history. Nothing is deleted
+//! either: a conversion adds one write to the log, and then changes the directory's identity.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,13 +25,14 @@ use crate::log::Log;
 use crate::partitions::{LOG_FILE_LEN, WITNESS_LOG_FILE_LEN};
 use crate::{Error, Identity};
 
-/// A running node may replace a checkpoint and compact its log between our reading of the one and the other.
+/// A running node may replace a checkpoint and compact its log between our reading of the one and
+/// the other.
 const READINGS_MAX: usize = 5;
 
-/// What a start would find, but for the accounts and the archives.
+/// What a start would find, apart from the accounts and the archives.
 #[derive(Debug, Default)]
 pub struct Contents {
-    /// `None` if the folder is missing or empty.
+    /// `None` if the directory is missing or empty.
     pub identity: Option<Identity>,
     pub sealed: bool,
     pub in_use: bool,
@@ -42,16 +43,16 @@ pub struct Contents {
     pub checkpoints: Vec<(GroupId, Applied)>,
 }
 
-/// Changes nothing, and works while a node is using the folder.
+/// Changes nothing, and works while a node is using the directory.
 pub fn read(dir: &Path) -> Result<Contents, Error> {
     let data_dir = DataDir::unlocked(dir);
     let in_use = data_dir.is_in_use();
     retry_if(in_use, || read_folder(&data_dir)).map(|contents| Contents { in_use, ..contents })
 }
 
-/// Finds damage in the body of a checkpoint, or a gap in the archive below it, for which a start would set the
-/// whole log aside. Like [`read`], it
-/// changes nothing, and works while a node is using the folder.
+/// Finds corruption in the body of a checkpoint, or a gap in the archive below it, either of which
+/// would make a start set the whole log aside. Like [`read`], it changes nothing, and works while a
+/// node is using the directory.
 pub fn verify_checkpoints(dir: &Path) -> Result<(), Error> {
     let data_dir = DataDir::unlocked(dir);
     let in_use = data_dir.is_in_use();
@@ -102,11 +103,11 @@ fn reading_error(data_dir: &DataDir, cause: io::Error) -> Error {
     }
 }
 
-/// The right to change a folder. No node can start on it while this lives.
+/// The right to change a directory. No node can start on it while this lives.
 pub struct Claim(DataDir);
 
 impl Claim {
-    /// Fails if a node is using the folder. A missing folder is created.
+    /// Fails if a node is using the directory. A missing directory is created.
     pub fn new(dir: &Path) -> Result<Self, Error> {
         DataDir::claim_for_recovery(dir).map(Self)
     }
@@ -115,7 +116,7 @@ impl Claim {
         read_folder(&self.0)
     }
 
-    /// From now on no node starts on this folder, until [`Self::unseal_as`].
+    /// From now on no node starts on this directory, until [`Self::unseal_as`].
     pub fn seal(&self, identity: &Identity) -> Result<(), Error> {
         self.0.set_identity(identity, true).map_err(|cause| self.error(cause))
     }
@@ -136,7 +137,7 @@ impl Claim {
         failure.try_recv().map_or(Ok(()), Err)
     }
 
-    /// Gives the folder to another ledger and removes the seal, in one atomic step.
+    /// Gives the directory to another ledger and removes the seal, in one atomic step.
     pub fn unseal_as(&self, identity: &Identity) -> Result<(), Error> {
         let unseal = || {
             let (dir, log) = (&self.0.dir, self.0.log());
@@ -152,8 +153,9 @@ impl Claim {
     }
 }
 
-/// The note is synced, because a recovery often follows a power loss, and without the note it must say that
-/// transfers of any age may be lost. A torn note fails its checksum, and so only overstates the loss too.
+/// The note is synced, because a recovery often follows a power loss, and without the note it must
+/// say that transfers of any age may be lost. A torn note fails its checksum, and so only
+/// overstates the loss too.
 pub(crate) fn note_up_to_date(data_dir: &DataDir, note: &UpToDate) -> io::Result<()> {
     let mut frames = FrameWriter::new(Vec::new())?;
     write_value(&mut frames, note)?;
@@ -173,7 +175,8 @@ fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
     path.try_exists()?.then(|| fs_err::read(path)).transpose()
 }
 
-/// A thread may read from only one log in its life, and the log's engine answers some damage with a panic.
+/// A thread may read from only one log in its life, and the log's engine answers some damage with a
+/// panic.
 fn on_its_own_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     std::thread::scope(|scope| crate::partitions::join(scope.spawn(work)))
 }

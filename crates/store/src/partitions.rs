@@ -1,7 +1,8 @@
-//! Everything that a store holds, and how a start finds it.
+//! Everything that a store holds, and how a start loads it.
 //!
-//! The log, the checkpoints and the archives must agree. If one is damaged or missing, the node cannot
-//! know what it has promised, so it starts as from an empty disk, which replication makes safe.
+//! The log, the checkpoints and the archives must agree. If one is corrupt or missing, the node
+//! cannot know what it has voted for or acknowledged. It then starts as if its disk were empty,
+//! which replication's restart recovery makes safe.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,34 +24,37 @@ use crate::error::{damage, is_damage};
 use crate::files::Reaper;
 use crate::log::Log;
 
-/// The memory for all of a node's ID filters, which is enough for 270 million IDs. Older ones are read.
+/// The memory for all of a node's ID filters, which is enough for 270 million IDs. Older ones are
+/// read.
 const FILTER_BYTES_MAX: u64 = 512 << 20;
-/// Filling fresh memory on more threads stalls whatever shares the machine, and saves about a second.
+/// Filling fresh memory on more threads stalls whatever shares the machine, and saves about a
+/// second.
 const LOADERS: usize = 2;
 pub const LOG_FILE_LEN: u64 = 64 << 20;
-/// The witness logs no payloads, and its folder should stay small.
+/// The witness logs no payloads, and its directory should stay small.
 pub const WITNESS_LOG_FILE_LEN: u64 = 256 << 10;
 
-/// What is kept of one partition, beside its log.
+/// One partition's files, apart from the log that all partitions share.
 pub struct PartitionFiles {
     pub archive: Archive,
     pub checkpoints: Checkpoints,
 }
 
+/// The state that all of a store's threads share.
 pub struct Storage {
     pub control: Arc<Control>,
     pub peers: Box<dyn Peers>,
     pub log: Log,
     by_partition: RwLock<BTreeMap<PartitionId, Arc<PartitionFiles>>>,
-    /// For each shelf.
+    /// The memory for Bloom filters that each partition may use.
     filter_bytes_max: u64,
     reaper: Reaper,
-    /// Last, so that the folder is freed only after its files are closed.
+    /// Last, so that the directory is freed only after its files are closed.
     pub data_dir: DataDir,
 }
 
 impl Storage {
-    /// Opens `expected`, and any other partition of which the folder has files.
+    /// Opens `expected`, and any other partition of which the directory has files.
     pub fn open(
         data_dir: DataDir,
         expected: &[PartitionId],
@@ -70,7 +74,8 @@ impl Storage {
         };
         let (log, by_partition, stored) = match loader.load() {
             Err(error) if is_damage(&error) => {
-                // The log goes first: checkpoints without a log are what a fetch leaves on an empty disk.
+                // The log is moved first. A crash then leaves checkpoints without a log, which is a
+                // valid state: a state transfer to an empty disk leaves the same.
                 let place =
                     data_dir.set_aside(&[data_dir.up_to_date(), data_dir.log(), data_dir.checkpoints()])?;
                 tracing::error!(
@@ -100,7 +105,7 @@ impl Storage {
         self.by_partition.read().values().cloned().collect()
     }
 
-    /// Makes an empty shelf, unless the partition has one.
+    /// Creates a partition's empty files, unless it has some.
     pub fn hold(&self, partition: PartitionId) -> io::Result<()> {
         if self.get(partition).is_none() {
             let Self { data_dir, filter_bytes_max, control, reaper, .. } = self;
@@ -178,7 +183,8 @@ impl Loader<'_> {
     }
 }
 
-/// The log's engine answers some damage with a panic.
+/// Joins a thread, and treats its panic as corruption, because raft-engine panics on some corrupt
+/// files.
 pub fn join<T>(thread: ScopedJoinHandle<io::Result<T>>) -> io::Result<T> {
     thread.join().unwrap_or_else(|_| Err(damage("a file cannot be parsed")))
 }

@@ -1,7 +1,8 @@
-//! Partitions that come to this node or leave it while it runs.
+//! Partitions that are moved to or from this node while it runs.
 //!
-//! A partition that leaves has its log cleared first, then loses its checkpoint, and then its archive is moved
-//! out of use in one step. So a crash at any point leaves what a fetch that was cut short would.
+//! When a partition leaves, its log is cleared first, then its checkpoint is removed, and then its
+//! archive is moved out of use in one step. A crash at any point therefore leaves the same files as
+//! an interrupted state transfer, which a start can handle.
 
 use std::io;
 use std::path::Path;
@@ -37,7 +38,7 @@ pub fn serve(storage: &Storage, moves: Receiver<Move>, sweeper: &Sender<()>) -> 
 
 fn release(storage: &Storage, partition: PartitionId) -> io::Result<()> {
     let Some(partition_files) = storage.take(partition) else { return Ok(()) };
-    // The upkeep, or a peer that copies from it, may still be at work there.
+    // A maintenance thread, or a peer that is copying the partition, may still be using its files.
     while Arc::strong_count(&partition_files) > 1 {
         storage.control.pause(USERS_GAP)?;
     }

@@ -1,5 +1,7 @@
-//! Fills a new data folder from a backup. It leaves what a fetch from a peer would: an archive with its index, a
-//! checkpoint, and no log. So a folder whose filling was cut short is merely one that is behind.
+//! Fills a new data directory from a backup.
+//!
+//! The result is what a state transfer from a peer would leave: an archive with its index, a
+//! checkpoint, and no log. If the filling is interrupted, the node is therefore merely behind.
 
 use std::io;
 use std::path::Path;
@@ -22,7 +24,7 @@ pub struct Seedbed {
 }
 
 impl Seedbed {
-    /// The folder must be missing or empty.
+    /// The directory must be missing or empty.
     pub fn new(dir: &Path, identity: &Identity) -> Result<Self, Error> {
         let data_dir = DataDir::claim(dir, identity)?;
         if !data_dir.is_new {
@@ -32,7 +34,7 @@ impl Seedbed {
         Ok(Self { control: Control::new(data_dir.dir.clone(), drop, drop), data_dir, reaper })
     }
 
-    /// `batches` are the whole of the image's archive.
+    /// Writes one partition. `batches` must be the whole archive up to the image.
     pub fn plant<E: From<io::Error>>(
         &self,
         applied: Applied,

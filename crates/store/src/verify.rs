@@ -1,6 +1,7 @@
-//! Reads a replica's checkpoint and archive back for `meridian verify`, in a running store or a stopped one.
+//! Reads a replica's checkpoint and archive back for `meridian verify`, in a running store or a
+//! stopped one.
 //!
-//! Files are opened afresh by name and only to be read, so that it sees what a start would see.
+//! Files are opened again by name, read-only, so that the check sees what a restart would see.
 
 use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
@@ -19,11 +20,12 @@ use crate::error::is_damage;
 use crate::frame::{self, FrameReader};
 use crate::partitions::Storage;
 
-/// A sample is a little ahead of the archive. One that stays ahead for this long has a stuck disk.
+/// The image to verify may be a little ahead of the archive. If it stays ahead for all these steps,
+/// the disk is stuck.
 const APPEND_WAIT_STEP: Duration = Duration::from_millis(20);
 const APPEND_WAIT_STEPS_MAX: usize = 1500;
 
-/// Hears of each step that is read, and ends the check by returning an error.
+/// Called for each step that is read. Returning an error cancels the check.
 pub type OnStep<'a> = dyn FnMut(StoredPart, usize) -> io::Result<()> + 'a;
 
 pub fn running(storage: &Storage, proof: Proof, bytes_per_second: u64, on_step: &mut OnStep) -> ReplicaCheck {
@@ -55,8 +57,9 @@ fn wait_for_appends(control: &Control, archive: &Archive, end: ArchivePosition) 
     Err(io::Error::other("its archive is not being written"))
 }
 
-/// Checks each partition of a stopped node as far as its checkpoint. What follows, a start makes again
-/// from the log. It changes nothing, and keeps the node from starting meanwhile. Also returns its name.
+/// Checks each partition of a stopped node up to its checkpoint, since a start produces the rest
+/// again from the log. It changes nothing, and keeps the node from starting meanwhile. Also returns
+/// the node's name.
 pub fn check_folder(dir: &Path, on_step: &mut OnStep) -> Result<(String, Vec<ReplicaCheck>), Error> {
     let (data_dir, identity) = DataDir::visit(dir)?;
     let partitions = data_dir.partitions().map_err(|cause| Error::disk(dir, cause))?;
@@ -70,7 +73,7 @@ pub fn check_folder(dir: &Path, on_step: &mut OnStep) -> Result<(String, Vec<Rep
     Ok((identity.node, partitions.into_iter().map(check).collect()))
 }
 
-/// The file that holds a byte of an archive, within the data folder, and the offset there.
+/// The file that holds a byte of an archive, within the data directory, and the offset there.
 pub fn place_in_archive(partition: PartitionId, at: ArchivePosition) -> (String, u64) {
     let (file, offset) = Segments::at(DataDir::archive_within(partition)).place_of(at.0);
     (file.display().to_string(), offset)

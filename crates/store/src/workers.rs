@@ -1,7 +1,9 @@
-//! The threads that do the node's jobs. Each kind of job has its own, so none waits for a slower kind.
+//! The threads that carry out the node's disk jobs. Each kind of job has its own thread, so that
+//! none waits behind a slower kind.
 //!
-//! The queues have no limit of their own, since `submit` may not block: the node bounds what it has
-//! outstanding. A thread ends when its queue is closed or the store halts.
+//! The queues are unbounded, because `submit` must not block. Backpressure is applied by the node,
+//! which limits the jobs that it has outstanding. A thread ends when its queue is closed or the
+//! store halts.
 
 use std::io;
 use std::sync::Arc;
@@ -23,10 +25,12 @@ use crate::partitions::Storage;
 use crate::relocation::{self, Move};
 use crate::{maintenance, state_transfer};
 
-/// The appender sleeps this long after each round, so that batches gather without waking it. A reading does.
+/// The appender sleeps this long after each round, so that batches gather without waking it. A scan
+/// wakes it at once.
 const APPEND_GAP: Duration = Duration::from_millis(10);
 const ARCHIVED_REPORT_LEN: u64 = 1 << 20;
-/// Beside the log's own rate. Checkpoints write less than the log does, so that keeps up.
+/// The rate allowed to checkpoints on top of the log's own rate. They write less than the log does,
+/// so this keeps up.
 const CHECKPOINT_BYTES_PER_SECOND: u64 = 4_000_000;
 
 enum ReaderJob {
@@ -36,9 +40,10 @@ enum ReaderJob {
 
 enum AppenderJob {
     Append(PartitionId, ArchiveBatch),
-    /// It passes through the appender, so that it starts only after the batches before it are written.
+    /// A checkpoint passes through the appender, so that it starts only after the batches before it
+    /// have been written.
     Checkpoint(CheckpointJob),
-    /// Likewise.
+    /// Scans pass through the appender for the same reason.
     Read(Scans),
     Move(Move),
 }
@@ -201,7 +206,7 @@ fn write_checkpoints(storage: &Storage, jobs: Receiver<CheckpointJob>) -> io::Re
     Ok(())
 }
 
-/// One at a time, which bounds both the rate and the memory.
+/// Fetches one partition at a time, which bounds both the rate and the memory.
 fn fetch(storage: &Storage, jobs: Receiver<(PartitionId, NodeId)>) -> io::Result<()> {
     for (partition, from) in jobs {
         storage.control.check()?;

@@ -123,7 +123,7 @@ impl Foresight {
     }
 
     /// Takes the events of all that has been applied since the last call. Removes those that were
-    /// told ahead, and adds any that can be now.
+    /// reported early, and adds any that can be now.
     pub fn follow(&mut self, partition: &Partition, events: &mut Vec<Event>) {
         let applied = partition.messages_received() - self.applied;
         self.applied += applied;
@@ -147,7 +147,7 @@ impl Foresight {
         }
     }
 
-    /// The account and its open reservations, as they are after all the events that have been told.
+    /// The account and its open reservations, as they are after all the events reported so far.
     pub(crate) fn view(&self, partition: &Partition, id: AccountId) -> (Option<Account>, OpenReservations) {
         let PendingChange { change, finished_debits } = self.accounts.get(&id).copied().unwrap_or_default();
         let ahead = |account: Account| {
@@ -194,7 +194,7 @@ impl Foresight {
             && partition.is_sure_to_credit(transfer)
     }
 
-    /// Returns whether the event had been told ahead.
+    /// Returns whether the event had been reported early.
     fn forget(&mut self, event: &Event) -> bool {
         match event {
             Event::Ruled { ruling: Ruling { decision, .. }, tell: Some(_) } => {

@@ -1,9 +1,13 @@
-//! How an archive grows, by the node's batches and by a peer's, and how it is cut back.
+//! Appending to an archive, from this node's own batches or from a peer's, and truncating it.
 //!
-//! The node's own batches are the cluster's history, and confirm what they cover. A peer's are
-//! confirmed only by the checkpoint that follows them: until then the peer may be lost, and a recovery
-//! may give up its history. So unconfirmed bytes give way to whatever differs from them.
-//! Invariant: a confirmed byte never changes, and the index knows nothing of bytes that were cut off.
+//! The node's own batches come from the committed log, so they *confirm* the bytes that they cover.
+//! A peer's batches are confirmed only by the checkpoint that follows them. Until then the peer may
+//! be lost, and a disaster recovery may discard its history. Unconfirmed bytes are therefore
+//! replaced by any batch that differs from them.
+//!
+//! Invariant: a confirmed byte never changes, and the ID index knows nothing of bytes that were
+//! truncated. Otherwise a lookup could return a decision that the ledger never made, or miss one
+//! that it did.
 
 use std::io;
 use std::sync::atomic::Ordering;
@@ -12,7 +16,8 @@ use ledger::{ArchiveBatch, ArchivePosition, Record};
 
 use super::{Archive, sound_records};
 
-/// Counts the times that an archive was cut back. Within one edition it only grows.
+/// Counts how often an archive has been truncated. Within one generation the archive only grows, so
+/// a comparison made in that generation still holds.
 #[derive(Clone, Copy, Default, Eq, PartialEq)]
 pub struct Generation(u64);
 
@@ -21,7 +26,7 @@ impl Archive {
         *self.appending.lock()
     }
 
-    /// Takes a batch of the node's own.
+    /// Appends a batch that this node produced by applying its log.
     pub fn append(&self, batch: &ArchiveBatch) -> io::Result<()> {
         let mut generation = self.appending.lock();
         if self.contradicts_confirmed(batch) {
@@ -32,8 +37,9 @@ impl Archive {
         Ok(())
     }
 
-    /// Takes a batch from a peer that agrees with all before it in this edition. Returns the edition
-    /// that holds the batch, or nothing if the node has meanwhile shown the peer to be wrong.
+    /// Appends a batch from a peer. The archive before it must have matched the peer's in the
+    /// generation `compared`. Returns the generation that holds the batch, or `None` if the archive
+    /// has since been truncated or the batch contradicts confirmed records.
     pub fn append_copy(&self, batch: &ArchiveBatch, compared: Generation) -> io::Result<Option<Generation>> {
         let mut generation = self.appending.lock();
         if *generation != compared || self.contradicts_confirmed(batch) {
@@ -42,7 +48,7 @@ impl Archive {
         self.extend(batch, &mut generation).map(|()| Some(*generation))
     }
 
-    /// Confirms a copy, unless the archive has been cut since it was made.
+    /// Confirms what was copied from a peer, unless the archive has been truncated since.
     pub fn confirm_copy(&self, through: ArchivePosition, compared: Generation) -> bool {
         let generation = self.appending.lock();
         let is_whole = *generation == compared;
@@ -72,10 +78,15 @@ impl Archive {
         Ok(())
     }
 
-    /// The index goes first, so that no crash leaves it speaking for bytes that have been replaced.
+    /// Truncates the index first, so that a crash cannot leave it describing bytes that have been
+    /// replaced.
     fn truncate(&self, to: ArchivePosition) -> io::Result<()> {
         let (partition, bytes) = (self.partition.0, self.end().0 - to.0);
-        tracing::warn!(partition, bytes, "cutting off an end of the archive that the cluster does not have");
+        tracing::warn!(
+            partition,
+            bytes,
+            "truncating unconfirmed archive records that differ from the cluster's"
+        );
         let _maintenance = self.index_maintenance.lock();
         self.index.truncate(to)?;
         self.end.store(to.0, Ordering::SeqCst);
@@ -84,7 +95,8 @@ impl Archive {
         self.segments.truncate(to.0)
     }
 
-    /// Confirmed records that are merely damaged contradict nothing, and are noted for repair.
+    /// Whether the batch differs from confirmed records. Records that are merely corrupt contradict
+    /// nothing, and are noted for repair.
     fn contradicts_confirmed(&self, batch: &ArchiveBatch) -> bool {
         let end = self.confirmed().min(batch.end());
         if end <= batch.start {
@@ -99,7 +111,8 @@ impl Archive {
         !agrees
     }
 
-    /// Whether the batch would change a sound record that is confirmed, even one that follows some damage.
+    /// Whether the batch would change a valid, confirmed record, even one that follows some
+    /// corruption.
     pub fn changes_a_valid_record(&self, batch: &ArchiveBatch) -> bool {
         let end = self.confirmed().0.min(batch.end().0 + Record::LEN_MAX as u64);
         let held = self.segments.read_what_exists(batch.start.0..end).unwrap_or_default();

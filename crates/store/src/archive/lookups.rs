@@ -1,7 +1,8 @@
-//! Answers the lookups that memory alone could not, on two threads of their own.
+//! Answers the deduplication lookups that memory alone could not, on two threads of their own.
 //!
-//! Once a history has outgrown the memory for its filters, that is every lookup, and each needs a page from
-//! each old run. So all the reads of a round are started before any is waited for, and overlap.
+//! Once the Bloom filters have outgrown their memory, every lookup comes here and needs a page from
+//! each old run. All the reads of a round are therefore started before any is waited for, so that
+//! they overlap.
 
 use std::io;
 use std::sync::mpsc::{Receiver, Sender};
@@ -16,8 +17,8 @@ const ROUND_LOOKUPS_MAX: usize = 32;
 
 pub type DecisionReads = Vec<(Lookup, Candidates)>;
 
-/// New IDs are answered here. Old ones go on to `recall`, so that no new transfer waits while a retry's
-/// record is read from a cold segment.
+/// Answers the lookups of new IDs. The others go on to `read_decisions`, so that no new transfer
+/// waits while a retry's record is read from the disk.
 pub fn look_up(
     storage: &Storage,
     jobs: Receiver<Vec<Lookup>>,
@@ -38,7 +39,7 @@ pub fn look_up(
     Ok(())
 }
 
-/// Answers those that the filters rule out, and returns the rest.
+/// Answers the lookups that the Bloom filters rule out, and returns the rest.
 fn check_filters(storage: &Storage, round: &[Lookup]) -> Vec<Lookup> {
     round.iter().for_each(|lookup| storage.of(lookup.partition).archive.prefetch(lookup.id));
     let (mut answered, mut remaining) = (Vec::with_capacity(round.len()), Vec::new());
@@ -52,7 +53,7 @@ fn check_filters(storage: &Storage, round: &[Lookup]) -> Vec<Lookup> {
     remaining
 }
 
-/// Answers those for which the index has no lead, and returns the rest.
+/// Answers the lookups for which the index has no candidate, and returns the rest.
 fn find(storage: &Storage, lookups: Vec<Lookup>) -> DecisionReads {
     let (mut answered, mut found) = (Vec::new(), Vec::new());
     for lookup in lookups {

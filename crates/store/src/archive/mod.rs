@@ -1,12 +1,17 @@
-//! One partition's archive: its records in `segments`, and the index of its IDs in `index`.
+//! One partition's archive: its records in `segments`, and the deduplication index of its transfer
+//! IDs in `index`.
 //!
-//! The log and the checkpoint can make any unsynced part again, so an append need not be durable.
-//! Invariant: the segments are durable as far as the stored checkpoint and the stored index reach. A
-//! start trusts that much, and keeps as much more as it can verify, which is how a fetch resumes.
+//! An append does not wait for an fsync, because the write-ahead log and the checkpoint can produce
+//! any unsynced records again.
 //!
-//! What it keeps could be from a history that a recovery has since given up. So lookups and
-//! peers get only the part that a checkpoint or the node has confirmed. The rest is compared first,
-//! and gives way where it differs.
+//! Invariant: the segments are durable as far as the stored checkpoint and the stored index reach.
+//! Otherwise a power loss could remove records that nothing would produce again. A start trusts
+//! that much, and keeps as much more as passes its checksums, which is how an interrupted state
+//! transfer resumes.
+//!
+//! The extra part could belong to a history that a disaster recovery has since discarded. Lookups
+//! and peers are therefore given only the part that a checkpoint or the node has *confirmed*. The
+//! rest is compared with new batches, and replaced where it differs.
 
 mod append;
 mod index;
@@ -30,9 +35,11 @@ use index::Index;
 pub use index::{Candidates, Runs};
 pub use segments::Segments;
 
-/// An index that is further behind than this says `Unreadable`, since its "absent" would be of no use.
+/// If the index lags further than this behind the archive, a lookup that finds nothing returns
+/// `Unreadable`, because its "absent" would be too stale to use.
 const INDEX_LAG_MAX: u64 = 1 << 20;
-/// More damage than this is found again once some has been repaired.
+/// The most corrupt places that are remembered. Others are found again once some have been
+/// repaired.
 const DAMAGE_NOTED_MAX: usize = 64;
 
 /// What the index says of an ID.
@@ -46,7 +53,8 @@ pub struct Archive {
     pub partition: PartitionId,
     segments: Segments,
     index: Index,
-    /// The node's batches and a fetch may append at the same time.
+    /// Held while appending, because the node's batches and a state transfer may append at the same
+    /// time.
     appending: Mutex<Generation>,
     /// Held while the index is changed on disk.
     index_maintenance: Mutex<()>,
@@ -87,7 +95,8 @@ impl Archive {
         Ok(archive)
     }
 
-    /// Fails as [`Self::open`] would if a segment is missing or short. It changes nothing and reads no segment.
+    /// Fails as [`Self::open`] would if a segment is missing or short. It changes nothing and reads
+    /// no segment.
     pub fn verify_len(
         data_dir: &DataDir,
         partition: PartitionId,
@@ -123,12 +132,12 @@ impl Archive {
         Ok(())
     }
 
-    /// Starts what `sift_out` will read, and does not wait for it.
+    /// Starts the reads that `rule_out_reading_filters` will need, and does not wait for them.
     pub fn prefetch(&self, id: TransferId) {
         self.index.prefetch(id);
     }
 
-    /// Reads no segment: if the ID may be there, `recall` does that.
+    /// Asks the index where the ID may be. It reads no segment: `read_decision` does that.
     pub fn find(&self, id: TransferId) -> IndexResult {
         let confirmed = self.confirmed();
         let Some(Candidates { mut positions, through }) = self.index.find(id) else {
@@ -141,18 +150,22 @@ impl Archive {
         }
     }
 
-    /// Like `find` for nearly every new ID, but it never reads or waits.
+    /// Returns an offset below which the ID is certainly absent, if memory alone shows that. It
+    /// does for nearly every new ID. This never reads the disk or waits.
     pub fn rule_out(&self, id: TransferId) -> Option<ArchivePosition> {
         let confirmed = self.confirmed();
         absent_below(self.index.rule_out(id, Runs::rules_out)?, confirmed)
     }
 
-    /// Likewise, but it reads the filters that are not in memory, and starts what `find` will read next.
+    /// Like `rule_out`, but it also reads the Bloom filters that are not in memory, and starts the
+    /// reads that `find` will need.
     pub fn rule_out_reading_filters(&self, id: TransferId) -> Option<ArchivePosition> {
         let confirmed = self.confirmed();
         absent_below(self.index.rule_out(id, Runs::rules_out_reading_filters)?, confirmed)
     }
 
+    /// Reads the records that the index pointed to, and returns the ID's decision if one of them is
+    /// it.
     pub fn read_decision(&self, id: TransferId, candidates: Candidates) -> Finding {
         for at in candidates.positions {
             let end = self.end().0.min(at.0 + Record::LEN_MAX as u64);
@@ -162,7 +175,8 @@ impl Archive {
                     return Finding::Decided(decision);
                 }
                 Ok((Record::Decided(other), _)) if self.index.collides(id, other.transfer.id) => continue,
-                // The index does not describe this archive, so its "absent" could let an ID settle twice.
+                // The index does not describe this archive, so its "absent" could let an ID settle
+                // twice.
                 Ok(_) => self.index.mark_corrupt(&damage("an ID leads to a record that is not its decision")),
                 Err(_) => self.note_damage(at),
             }
@@ -171,8 +185,8 @@ impl Archive {
         Finding::AbsentBelow(candidates.through)
     }
 
-    /// Reads up to one step of whole, verified records. It is empty at the end of what is confirmed, and
-    /// at a damaged record, which it notes for repair.
+    /// Reads up to one step of whole, valid records. The batch is empty at the end of the confirmed
+    /// part, and at a corrupt record, which is noted for repair.
     pub fn read_confirmed(&self, from: ArchivePosition) -> io::Result<ArchiveBatch> {
         self.read(from, self.confirmed())
     }
@@ -186,7 +200,7 @@ impl Archive {
         Ok(batch)
     }
 
-    /// Up to one step of the records below `end`, as far as they are sound.
+    /// Reads up to one step of the records below `end`, and stops at the first that is corrupt.
     pub fn read_valid(&self, from: ArchivePosition, end: ArchivePosition) -> io::Result<ArchiveBatch> {
         let end = end.0.clamp(from.0, from.0.saturating_add(STEP_LEN as u64));
         match self.segments.read(from.0..end) {
@@ -199,8 +213,8 @@ impl Archive {
         self.end() <= self.index.through() && !self.index.is_full()
     }
 
-    /// Does one step of the index's upkeep, and returns whether there may be more to do at once. Only
-    /// one thread may call it.
+    /// Does one step of flushing and compacting the index, and returns whether there may be more to
+    /// do at once. Only one thread may call it.
     pub fn maintain_index(&self) -> io::Result<bool> {
         let _maintenance = self.index_maintenance.lock();
         if self.index.take_corrupt_mark() {
@@ -232,7 +246,7 @@ impl Archive {
             tracing::warn!(
                 partition = self.partition.0,
                 byte = at.0,
-                "the archive is damaged; asking a peer"
+                "the archive is damaged; it will be repaired from a peer"
             );
         }
     }
@@ -246,7 +260,8 @@ impl Archive {
         self.damage.lock().range(..self.confirmed()).copied().collect()
     }
 
-    /// Writes a peer's records over ours. Those that were sound are the same, so readers are not upset.
+    /// Overwrites records with a peer's. Those that were valid get the same bytes again, so
+    /// concurrent readers are not affected.
     pub fn repair(&self, batch: &ArchiveBatch) -> io::Result<()> {
         let range = batch.start..batch.end().min(self.confirmed());
         self.segments.write(range.start.0, &batch.bytes[..(range.end.0 - range.start.0) as usize])?;
@@ -257,7 +272,8 @@ impl Archive {
     }
 }
 
-/// How far an index that reaches `through` can speak for what is confirmed, unless it lags too much.
+/// The offset below which an index that reaches `through` can vouch that an ID is absent, or `None`
+/// if it lags too much.
 fn absent_below(through: ArchivePosition, confirmed: ArchivePosition) -> Option<ArchivePosition> {
     (through.0 + INDEX_LAG_MAX >= confirmed.0).then(|| through.min(confirmed))
 }

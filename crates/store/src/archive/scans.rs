@@ -1,7 +1,7 @@
-//! Runs the readings for feeds and statements, on threads of their own.
+//! Runs the scans for feeds and statements, on threads of their own.
 //!
-//! Followers of many members ask at the same moment, and all for the same few newest kilobytes. So the
-//! archive is read in blocks, which are kept for as long as one round of readings lasts.
+//! Many members' clients ask at the same moment, and all for the newest few kilobytes. The archive
+//! is therefore read in blocks, which are cached for one round of scans.
 
 use std::io;
 use std::sync::mpsc::Receiver;
@@ -18,7 +18,8 @@ const BLOCKS_MAX: usize = 512;
 
 pub type Scans = Vec<(ArchiveRead, Reading)>;
 
-/// A reading must come only after the batches that it is about have been appended.
+/// Runs scans until the queue closes. A scan must be submitted only after the batches that it
+/// covers have been appended.
 pub fn serve(storage: &Storage, jobs: Receiver<Scans>) -> io::Result<()> {
     while let Ok(mut scans) = jobs.recv() {
         scans.extend(jobs.try_iter().flatten());
@@ -27,7 +28,8 @@ pub fn serve(storage: &Storage, jobs: Receiver<Scans>) -> io::Result<()> {
             storage.control.check()?;
             let archive = &storage.of(read.partition).archive;
             done.push((read, scan.run(&mut |at| blocks.record(archive, at))));
-            // One that may be long does not wait for the rest of its round.
+            // A scan that may be long is reported at once, without waiting for the rest of its
+            // round.
             if !read.live {
                 storage.control.done(Done::ArchiveRead(std::mem::take(&mut done)));
             }
@@ -39,7 +41,8 @@ pub fn serve(storage: &Storage, jobs: Receiver<Scans>) -> io::Result<()> {
     Ok(())
 }
 
-/// Each runs a little into the next, so that it holds whole every record that begins in it.
+/// The cached blocks. Each overlaps the next a little, so that it holds the whole of every record
+/// that begins in it.
 #[derive(Default)]
 struct Blocks(HashMap<(PartitionId, u64), Vec<u8>>);
 

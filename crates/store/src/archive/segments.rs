@@ -1,7 +1,8 @@
 //! One long stream of bytes, kept as files of a fixed length.
 //!
-//! Segment `n` is bytes `n * SEGMENT_LEN` onwards, with no header and no padding, so a record may lie
-//! across two, and replicas' files can be compared with `cmp`. The records carry the checksums.
+//! Segment `n` holds the bytes from `n * SEGMENT_LEN` onwards, with no header and no padding. A
+//! record may therefore lie across two segments, and replicas' files can be compared with `cmp`.
+//! The checksums are in the records.
 
 use std::io;
 use std::ops::Range;
@@ -27,7 +28,7 @@ impl Segments {
         Ok(Self::at(dir))
     }
 
-    /// Touches nothing.
+    /// Like `open`, but it does not create the directory.
     pub fn at(dir: PathBuf) -> Self {
         Self { dir, written: None.into() }
     }

@@ -1,4 +1,5 @@
-//! One file of a checkpoint: a header, and then one or more images, each as changes to the one before.
+//! One file of a checkpoint: a header, and then one or more images, each as changes to the one
+//! before.
 
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -50,7 +51,7 @@ impl<'a> Draft<'a> {
     }
 }
 
-/// Writes a file at a steady rate, and pushes it out as it goes.
+/// Writes a file at a steady rate, and fsyncs it in small steps.
 pub struct ThrottledWriter<'a> {
     file: File,
     len: u64,
@@ -80,8 +81,9 @@ pub struct CheckpointFile {
 }
 
 impl CheckpointFile {
-    /// Reads only the header. Only the node that owns the folder may give a reaper, which truncates the file once
-    /// it has been replaced. Another process would truncate it while that node was still sending it to a peer.
+    /// Reads only the header. Only the node that owns the directory may give a reaper, which
+    /// truncates the file once it has been replaced. Another process would truncate it while that
+    /// node was still sending it to a peer.
     pub fn open(path: &Path, reaper: Option<Reaper>) -> io::Result<Self> {
         let mut file = File::options().read(true).write(reaper.is_some()).open(path)?;
         let header = frame::read_value(&mut file).map_err(|error| in_file(&file, error))?;

@@ -1,8 +1,12 @@
-//! A partition's newest checkpoint: a whole image, and the changes since, as a stack of files.
+//! A partition's newest checkpoint: a stack of files that holds one full image and the incremental
+//! changes since.
 //!
-//! Each file is written as a draft, synced and renamed into place, so a crash leaves the old checkpoint
-//! or the new. Invariant: the stored checkpoint never moves backwards, and the archive is durable as
-//! far as its `archive_end` before it is installed.
+//! Each file is written as a draft, fsynced and renamed into place, so a crash leaves either the
+//! old checkpoint or the new one.
+//!
+//! Invariant: the stored checkpoint never moves backwards, because the log before it may already
+//! have been compacted. The archive is durable up to a checkpoint's `archive_end` before the
+//! checkpoint is installed, because a restart does not produce those records again.
 
 mod file;
 
@@ -22,17 +26,20 @@ use crate::error::damage;
 use crate::files::{Reaper, create_dir, sync_dir};
 pub use file::{CheckpointFile, Draft, Header};
 
-/// A whole image is written again after this many sets of changes, or once they waste half its size.
+/// A whole image is written again after this many sets of changes, or once they waste half its
+/// size.
 const LAYERS_MAX: u32 = 12;
 
-/// The two may be at work on one partition at once, so each has its own draft.
+/// Who produced a checkpoint. The node and a state transfer may write one for the same partition at
+/// once, so each has its own draft.
 #[derive(Clone, Copy)]
 pub enum Author {
     ThisNode,
     Peer,
 }
 
-/// The files of one checkpoint, oldest first. They stay whole while this is held, even once replaced.
+/// The files of one checkpoint, oldest first. They stay whole while this is held, even once
+/// replaced.
 #[derive(Clone)]
 pub struct Stack(Vec<Arc<CheckpointFile>>);
 
@@ -66,12 +73,16 @@ impl Stack {
         let image = self.0.iter().try_fold(None, |earlier, file| file.read_over(earlier).map(Some))?;
         let (header, ledger) = (self.header(), Partition::from(image.expect("a stack has a file")));
         if (ledger.id(), ledger.archive_end()) != (partition, header.archive_end) {
-            return Err(damage(format!("the checkpoint of partition {} is another's", partition.0)));
+            return Err(damage(format!(
+                "the checkpoint of partition {} holds another partition, or contradicts its header",
+                partition.0
+            )));
         }
         Ok(Checkpoint { applied: header.applied.clone(), ledger })
     }
 
-    /// New accounts make a stack larger, but a whole image would be larger by as much.
+    /// Whether another incremental file may be added. Growth from new accounts does not count
+    /// against the stack, since a full image would grow by as much.
     fn has_room(&self) -> io::Result<bool> {
         let (lowest, newest) = (&self.0[0], self.header());
         let growth = newest.accounts as f64 / lowest.header.accounts.max(1) as f64;
@@ -100,7 +111,8 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// Reads only the headers, and passes over what is left of an older stack. `Stack::load` checks the rest.
+    /// Reads only the headers, and passes over what is left of an older stack. `Stack::load` checks
+    /// the rest.
     pub fn open(dir: &Path, partition: PartitionId, reaper: Reaper) -> io::Result<Self> {
         create_dir(dir)?;
         // A killed process may have renamed a draft and not yet made that durable.
@@ -117,7 +129,8 @@ impl Checkpoints {
         self.newest.lock().clone()
     }
 
-    /// The newest checkpoint's files, opened by name. They stay whole for as long as the stack is held.
+    /// The newest checkpoint's files, opened by name. They stay whole for as long as the stack is
+    /// held.
     pub fn open_afresh(&self) -> (Option<Stack>, Vec<io::Result<File>>) {
         let newest = self.newest.lock();
         let places = 0..newest.as_ref().map_or(0, |stack| stack.files().len());

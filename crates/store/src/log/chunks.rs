@@ -1,7 +1,9 @@
-//! Where in the engine a group's entries are: in short chunks, each of which the engine takes for a group.
+//! Stores each Raft group's entries in short chunks, each of which raft-engine treats as a group of
+//! its own.
 //!
-//! The engine reallocates a group's whole list of entries when it is compacted, and again when it next
-//! grows, both on the thread that syncs. Dropping short lists whole costs next to nothing.
+//! The engine reallocates a group's whole list of entries when it is compacted, and again when it
+//! next grows, both on the thread that does the fsync. Dropping a short list whole costs almost
+//! nothing.
 
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;

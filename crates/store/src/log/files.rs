@@ -1,10 +1,15 @@
-//! The files under raft-engine, changed in seven ways from its own.
+//! The file system under raft-engine. It differs from the engine's own in seven ways:
 //!
-//! A failed sync halts the store, where the engine would panic. Dead files go to the reaper. A
-//! file's header is checked. A file grows page by page. And a file is synced when it is opened, since a
-//! killed process may have left its last write in the page cache, and replication takes whatever a start finds
-//! to be durable. The engine may cut off only a torn write, and never damage. So that the two can be told apart,
-//! every batch is synced before the next is written, also where the engine would not do so (see [`super::tail`]).
+//! - A failed fsync halts the store, where the engine would panic.
+//! - Deleted files go to the reaper, which frees them gradually.
+//! - A file's header is checked.
+//! - A file grows page by page.
+//! - A file is fsynced when it is opened. A killed process may have left its last write in the page
+//!   cache, and replication treats whatever a start finds as durable.
+//! - The engine may truncate only a torn write, and never corruption, which would silently drop
+//!   acknowledged entries.
+//! - Every batch is fsynced before the next is written, even where the engine would not do so, so
+//!   that a torn write can be told from corruption (see [`super::tail`]).
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
@@ -22,14 +27,16 @@ use crate::control::Control;
 use crate::error::damage;
 use crate::files::{Reaper, sync_dir};
 
-/// Where a file's header holds its version. In version 2 an alignment follows, which for us is always zero.
+/// Where a file's header holds its version. In version 2 an alignment follows, which for us is
+/// always zero.
 const VERSION_AT: u64 = 53;
 const PAGE_LEN: usize = 4096;
 
 pub struct LogFiles {
     pub control: Arc<Control>,
     pub reaper: Reaper,
-    /// If so, the engine is told that its writes succeed, and none is made. See [`super::Log::read_only`].
+    /// If so, the engine is told that its writes succeed, and none is made. See
+    /// [`super::Log::read_only`].
     pub read_only: bool,
 }
 
@@ -42,8 +49,8 @@ impl LogFiles {
     }
 }
 
-/// Nothing is deleted or reused after a halt: the engine was not told if a sync failed, and may think
-/// that it has a second copy.
+/// Nothing is deleted or reused after a halt: the engine was not told if a sync failed, and may
+/// think that it has a second copy.
 impl FileSystem for LogFiles {
     type Handle = LogFile;
     type Reader = Cursor;
@@ -95,8 +102,9 @@ pub struct LogFile {
 }
 
 impl LogFile {
-    /// The header has no checksum, and the engine allocates by the alignment. One flipped bit there would
-    /// abort every start. Version 1, in which the engine rewrites a torn header, has a batch in that place.
+    /// The header has no checksum, and the engine allocates by the alignment. One flipped bit there
+    /// would abort every start. Version 1, in which the engine rewrites a torn header, has a batch
+    /// in that place.
     fn check_header(&self) -> io::Result<()> {
         match self.version_and_alignment()? {
             [2, alignment] if alignment != 0 => {
@@ -124,8 +132,9 @@ impl LogFile {
         // Version 1 has no signatures, and the engine never reuses such a file.
         let signature = if self.version_and_alignment()?[0] == 1 { 0 } else { id.seq as u32 };
         let Some(distance) = tail::later_batch(&self.read_from(cut)?, signature) else { return Ok(()) };
-        // A running node may have gone on writing since the engine reached the end. It finished the batch at the
-        // cut before it began the later one, so a second reading finds that batch intact.
+        // A running node may have gone on writing since the engine reached the end. It finished the
+        // batch at the cut before it began the later one, so a second reading finds that batch
+        // intact.
         if self.read_only && tail::starts_with_batch(&self.read_from(cut)?, signature) {
             return Ok(());
         }
@@ -175,8 +184,9 @@ impl Read for Cursor {
 }
 
 impl Write for Cursor {
-    /// A file grows a page at a time. Linux caches a file in pieces as large as the writes that first
-    /// filled it, and once the file is reused, each small write would have to dirty a whole piece.
+    /// A file grows a page at a time. Linux caches a file in pieces as large as the writes that
+    /// first filled it, and once the file is reused, each small write would have to dirty a whole
+    /// piece.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.log.read_only {
             return Ok(bytes.len());
@@ -189,8 +199,9 @@ impl Write for Cursor {
             .inspect(|&len| self.offset += len as u64)
     }
 
-    /// The engine calls this once for each batch. When it copies entries forward, it may write several batches
-    /// before it syncs. A power loss could then keep a later one and tear an earlier one, which looks like damage.
+    /// The engine calls this once for each batch. When it copies entries forward, it may write
+    /// several batches before it syncs. A power loss could then keep a later one and tear an
+    /// earlier one, which looks like damage.
     fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
             match self.write(bytes) {

@@ -1,8 +1,9 @@
-//! Every group's log and state, in one raft-engine, so that one sync covers them all.
+//! The write-ahead log (WAL): the entries and state of every Raft group, in one raft-engine, so
+//! that one fsync covers them all (group commit).
 //!
-//! Two rules come from the engine. A purge must not run beside a read, so one thread does both. And it
-//! caches the last block read for each thread, whichever engine that came from, so a thread reads from
-//! only one `Log` in its life.
+//! The engine imposes two rules. A purge must not run at the same time as a read, so one thread
+//! does both. The engine also caches the last block that each thread read, whichever engine it came
+//! from, so a thread must read from only one `Log` in its life.
 
 mod chunks;
 mod files;
@@ -28,7 +29,8 @@ use crate::partitions::WITNESS_LOG_FILE_LEN;
 use chunks::{Chunk, Chunks};
 use files::LogFiles;
 
-/// Below this many files nothing is purged. Purged files are reused, which makes their syncs cheaper.
+/// Below this many files nothing is purged. Purged files are reused, which makes their syncs
+/// cheaper.
 const FILES_KEPT: u64 = 16;
 /// The engine copies a group's old entries forward once it has held up this many purges in a row.
 const PURGES_TO_FORCE_A_COPY: usize = 10;
@@ -39,7 +41,8 @@ const QUIET_SHARE: u64 = 8;
 const NODE: u64 = u16::MAX as u64 + 1;
 const STATE: &[u8] = b"state";
 const COMPACTED_BELOW: &[u8] = b"compacted";
-/// It is kept in the log so that it is lost with the log.
+/// The mark that lets a node bootstrap a new cluster. It is kept in the log so that it is lost with
+/// the log: a node that has lost its log must not bootstrap again.
 const BOOTSTRAP: &[u8] = b"founding";
 
 struct Entries;
@@ -66,8 +69,9 @@ impl Log {
         Self::open_with(dir, file_len, LogFiles { control, reaper, read_only: false })
     }
 
-    /// Reads the log as a start would find it, and changes no file, even while its node runs. The engine locks
-    /// the folder that it is given, so it is given `scratch`, filled with links to the real files.
+    /// Reads the log as a start would find it, and changes no file, even while its node runs. The
+    /// engine locks the directory that it is given, so it is given `scratch`, filled with links to
+    /// the real files.
     pub fn read_only(dir: &Path, scratch: &Path, control: Arc<Control>, reaper: Reaper) -> io::Result<Self> {
         for entry in dir.exists().then(|| fs_err::read_dir(dir)).transpose()?.into_iter().flatten() {
             let entry = entry?;
@@ -102,10 +106,10 @@ impl Log {
         self.engine.write(&mut batch, true).map(drop).map_err(to_io)
     }
 
-    /// Writes and syncs, and returns how many bytes. The batch is only a buffer to reuse.
+    /// Writes and fsyncs, and returns the number of bytes. `batch` is only a buffer to reuse.
     ///
-    /// Only one thread may call this. The engine would cover concurrent batches with one sync, and a start could
-    /// then take a torn write for damage.
+    /// Only one thread may call this. The engine would cover concurrent batches with one fsync, and
+    /// a start could then mistake a torn write for corruption.
     pub fn write(&self, write: LogWrite, batch: &mut LogBatch) -> io::Result<usize> {
         if let Some(state) = write.node_state {
             batch.put(NODE, STATE.to_vec(), state).map_err(to_io)?;
@@ -133,7 +137,7 @@ impl Log {
         ignore_damage(read).map(|()| entries)
     }
 
-    /// Says so once, and then not again until the purge has run.
+    /// Returns `true` once when a purge is due, and then not again until the purge has run.
     pub fn is_purge_due(&self) -> bool {
         let len = self.engine.get_used_size();
         self.purge_at_len.fetch_update(Relaxed, Relaxed, |due| (len > due).then_some(usize::MAX)).is_ok()
@@ -141,9 +145,10 @@ impl Log {
 
     /// Frees the files that hold nothing live, and copies forward the entries of quiet groups.
     ///
-    /// To the engine, a group holds up a purge if it has entries in the oldest fifth of the files. A busy
-    /// group that keeps a long tail for an absent peer always would, and be copied over and over. So the
-    /// next purge waits until the log has grown by half, when such a group has left that fifth.
+    /// To the engine, a group holds up a purge if it has entries in the oldest fifth of the files.
+    /// A busy group that keeps a long tail for an absent peer always would, and be copied over and
+    /// over. So the next purge waits until the log has grown by half, when such a group has left
+    /// that fifth.
     pub fn purge(&self) -> io::Result<()> {
         let logged = self.entries_since_purge.swap(0, Relaxed);
         let held = |keys: Vec<u64>| {
@@ -169,7 +174,8 @@ impl Log {
         Ok(())
     }
 
-    /// Returns the entries that follow the checkpoints. A group that has none is listed with `None`.
+    /// Returns the entries that follow the checkpoints. A group that has none is listed with
+    /// `None`.
     pub fn load(&self, checkpoints: &BTreeMap<GroupId, Option<u64>>) -> io::Result<StoredLog> {
         if let Some((group, _)) = checkpoints.iter().find(|&(&group, &index)| !self.follows_on(group, index))
         {
@@ -206,7 +212,8 @@ impl Log {
         first <= Some(checkpoint_index.unwrap_or(Position::ORIGIN.index) + 1)
     }
 
-    /// Deletes the files that were waiting for reuse at a crash, if a gap has made the engine pass over them.
+    /// Deletes the files that were waiting for reuse at a crash, if a gap has made the engine pass
+    /// over them.
     pub fn remove_forgotten_files(&self) -> io::Result<()> {
         for entry in fs_err::read_dir(self.engine.path())? {
             let entry = entry?;
@@ -248,7 +255,8 @@ impl Log {
     }
 }
 
-/// Entries that the node has long since applied are of no use to it, and compaction will drop them.
+/// Logs corruption in old entries and carries on. The node has long since applied them, and
+/// compaction will drop them.
 fn ignore_damage(result: io::Result<()>) -> io::Result<()> {
     match result {
         Err(error) if is_damage(&error) => tracing::warn!(%error, "an old entry of the log is damaged"),

@@ -16,10 +16,11 @@ const HEADER_LEN: usize = 16;
 /// Far above any real footer. It bounds the work for other bytes that happen to look like a header.
 const FOOTER_LEN_MAX: usize = 1 << 20;
 
-/// Where the first intact batch begins, apart from one at the very start. Every offset is tried, because the
-/// damage may have destroyed the lengths that lead from one batch to the next.
+/// Where the first intact batch begins, apart from one at the very start. Every offset is tried,
+/// because the damage may have destroyed the lengths that lead from one batch to the next.
 pub fn later_batch(tail: &[u8], signature: u32) -> Option<usize> {
-    // This quick test passes over nearly every offset: a header has five zeros after a length that is not zero.
+    // This quick test passes over nearly every offset: a header has five zeros after a length that
+    // is not zero.
     let may_be_header = |bytes: &[u8]| bytes[7..12] == [0; 5] && bytes[3..7] != [0; 4];
     let mut windows = tail.windows(HEADER_LEN).enumerate().skip(1);
     windows

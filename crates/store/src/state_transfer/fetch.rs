@@ -1,8 +1,9 @@
-//! Brings a partition level with a peer's newest checkpoint.
+//! Catches a partition up to a peer's newest checkpoint.
 //!
-//! The archive comes first and the checkpoint last. The archive can take minutes, and a checkpoint
-//! chosen before that would by then be older than the peer's log. The archive is appended to in the
-//! ordinary way, so whatever a crash leaves of it need not be copied again, only compared.
+//! The archive is copied first and the checkpoint last. Copying the archive can take minutes, and a
+//! checkpoint chosen before that could by then be older than the start of the peer's log. The
+//! archive is appended to in the ordinary way, so whatever a crash leaves of it need only be
+//! compared, and not copied again.
 
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
@@ -25,7 +26,8 @@ const INDEX_POLL_GAP: Duration = Duration::from_millis(10);
 /// A source that grows as fast as it can be copied would be chased for ever.
 const ROUNDS_MAX: usize = 4;
 
-/// An error here is this node's own disk. Any trouble with the peer is `Done::FetchFailed`.
+/// Fetches a partition from a peer. An `Err` means that this node's own disk failed. Trouble with
+/// the peer is reported as `Done::FetchFailed`.
 pub fn fetch(storage: &Storage, partition: PartitionId, from: NodeId) -> io::Result<()> {
     let (control, partition_files) = (&*storage.control, &*storage.of(partition));
     let progress = Progress { control, partition, bytes_done: 0, bytes_total: 0, report_at: Instant::now() };
@@ -56,7 +58,7 @@ struct Fetch<'a> {
     partition_files: &'a PartitionFiles,
     stream: Box<dyn Stream>,
     progress: Progress<'a>,
-    /// In this edition, our archive is the same as the source's up to `agreed`.
+    /// In this generation, our archive is the same as the source's up to `agreed`.
     generation: Generation,
     agreed: ArchivePosition,
 }
@@ -130,7 +132,8 @@ impl Fetch<'_> {
         Ok(())
     }
 
-    /// What is confirmed cannot give way, so a source that ends it differently is of no use.
+    /// Fails if the source disagrees with the end of our confirmed records, which must never be
+    /// replaced.
     fn check_history(&mut self, offered: ArchivePosition) -> io::Result<()> {
         let to = self.agreed.min(offered);
         let is_same = self.is_same(ArchivePosition(to.0.saturating_sub(Record::LEN_MAX as u64)), to)?;
@@ -200,5 +203,5 @@ fn outdated() -> io::Error {
 }
 
 fn overtaken() -> io::Error {
-    io::Error::other("the peer's archive is not the one that this node has made meanwhile")
+    io::Error::other("the peer's archive conflicts with records that this node has written meanwhile")
 }

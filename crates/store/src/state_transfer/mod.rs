@@ -1,7 +1,8 @@
-//! How one store copies from another: `serve` at the source, and `fetch` and `repair` at the other end.
+//! State transfer, which is this system's form of Raft's InstallSnapshot: how one store copies from
+//! another. `serve` runs at the source, and `fetch` and `repair` at the destination.
 //!
-//! A connection carries requests one after another, each followed by its answer, all as `frame`
-//! streams. Both ends verify whatever they pass on, so damage never spreads. The source sets the pace.
+//! A connection carries one request at a time, each followed by its answer, all as `frame` streams.
+//! Both ends verify checksums, so corruption does not spread. The source limits the rate.
 
 mod fetch;
 mod repair;
@@ -27,7 +28,7 @@ const BYTES_PER_SECOND: u64 = 64_000_000;
 pub trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
-/// The way to other nodes' stores.
+/// Opens connections to other nodes' stores.
 pub trait Peers: Send + Sync + 'static {
     /// The far end is passed to that node's [`Store::serve`](crate::Store::serve).
     fn connect(&self, node: NodeId) -> io::Result<Box<dyn Stream>>;
@@ -62,7 +63,10 @@ fn receive_records(stream: &mut impl Read, start: ArchivePosition) -> io::Result
     let bytes = frame::read_bytes(stream)?;
     let (len, batch) = (bytes.len(), sound_records(start, bytes));
     if len == 0 || batch.bytes.len() != len {
-        return Err(io::Error::other(format!("the peer has no sound archive at byte {}", batch.end().0)));
+        return Err(io::Error::other(format!(
+            "the peer has no valid archive record at byte {}",
+            batch.end().0
+        )));
     }
     Ok(batch)
 }

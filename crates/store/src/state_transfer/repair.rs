@@ -1,7 +1,8 @@
-//! Replaces damaged records of an archive with a peer's.
+//! Replaces an archive's corrupt records with a peer's.
 //!
-//! A peer whose files were mixed with those of an earlier ledger may have another history, with sound records in the same places. So its
-//! word is taken only if it changes none of our sound ones.
+//! A peer whose files were mixed up with those of an earlier ledger may have a different history,
+//! with valid records at the same offsets. Its records are therefore accepted only if they change
+//! none of our valid ones.
 
 use std::io;
 

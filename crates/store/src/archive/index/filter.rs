@@ -1,7 +1,8 @@
-//! A blocked Bloom filter, which says of nearly every new ID that a run does not hold it.
+//! A blocked Bloom filter, which shows for nearly every new ID that a run does not hold it.
 //!
-//! A hash sets one bit in each word of one block, and blocks are in the order of the hashes. So a filter
-//! is written as a merge goes, and one that is not in memory answers from a single page.
+//! A hash sets one bit in each word of one block, and the blocks are in the order of the hashes. A
+//! filter can therefore be written sequentially during a merge, and one that is not in memory can
+//! answer by reading a single page.
 
 use super::pages::{PAGE_WORDS, Page, spread};
 

@@ -1,4 +1,4 @@
-//! Makes one run of several neighbours, a little at a time.
+//! LSM compaction: merges several neighbouring runs into one, a little at a time.
 
 use std::io;
 use std::ops::Range;

@@ -1,10 +1,14 @@
-//! Finds where in the archive an ID was decided: recent IDs in memory, and older ones in `runs`.
+//! The deduplication index, which finds a transfer ID's decision in the archive. It is a
+//! log-structured merge (LSM) tree: new IDs go into a memtable, which is flushed to immutable
+//! sorted `runs` that have Bloom filters.
 //!
-//! Invariant: every decision below `Recent::through` is in `Recent` or in the runs, and an entry
-//! leaves memory only after lookups can see it on disk. That is what makes "absent" true.
+//! Invariant: every decision below `Memtable::through` is in the memtable or in a run, and an entry
+//! leaves memory only after lookups can see it on disk. Otherwise a lookup could report a used ID
+//! as absent, and the transfer could settle twice.
 //!
-//! A batch is passed over when memory is full or the index is being rebuilt. `through` then stays
-//! where it was, and the indexer reads the rest back from the segments. So appending never waits.
+//! Appending to the archive never waits for the index. If the memtable is full or the index is
+//! being rebuilt, the batch is skipped. `through` then stays where it was, and the maintenance
+//! thread reads the rest back from the segments.
 
 mod filter;
 mod merge;
@@ -26,13 +30,14 @@ use parking_lot::{Mutex, RwLock};
 
 pub use runs::Runs;
 
-/// A flush is due at a count drawn from here, so that replicas do not all flush at the same moment.
+/// A flush is due at a count drawn at random from this range, so that replicas do not all flush at
+/// the same moment.
 const FLUSH_AT_IDS: std::ops::Range<usize> = 64_000..96_000;
-/// It is due after this much archive too, which bounds what a start must read back.
+/// A flush is also due after this many bytes of archive, which bounds what a start must read back.
 const FLUSH_AT_BYTES: u64 = 64 << 20;
 const MEMTABLE_IDS_MAX: usize = 200_000;
 
-/// If an ID is decided below `through`, that is at one of these positions.
+/// If the ID has a decision below `through`, it is at one of these offsets.
 pub struct Candidates {
     pub positions: Vec<ArchivePosition>,
     pub through: ArchivePosition,
@@ -103,7 +108,8 @@ impl Index {
         runs.hash(one) == runs.hash(other)
     }
 
-    /// A position below which the ID is not decided, if it is not recent and `is_not_stored` is sure.
+    /// An offset below which the ID has no decision, if it is not in the memtable and
+    /// `is_not_stored` rules out the runs.
     pub fn rule_out(
         &self,
         id: TransferId,
@@ -132,7 +138,8 @@ impl Index {
             || memtable.through.0 - memtable.flushed_through.0 >= FLUSH_AT_BYTES
     }
 
-    /// Moves the recent IDs to disk, after `sync` has made the archive durable as far as they reach.
+    /// Flushes the memtable to a new run, after `sync` has made the archive durable as far as the
+    /// memtable reaches.
     pub fn flush(&self, sync: impl FnOnce(ArchivePosition) -> io::Result<()>) -> io::Result<()> {
         // Room enough that the map does not grow while lookups wait for the lock.
         let filling = Positions::with_capacity(FLUSH_AT_IDS.end);
@@ -158,11 +165,11 @@ impl Index {
         self.runs.read().merge(new_ids)
     }
 
-    /// Asks the indexer to throw the index away. An error that is not damage will recur there, and
-    /// stop the node.
+    /// Asks the maintenance thread to discard the index and rebuild it. An error that is not
+    /// corruption will recur there, and stop the node.
     pub fn mark_corrupt(&self, error: &io::Error) {
         if !self.damaged.swap(true, Ordering::SeqCst) {
-            tracing::warn!(%error, "rebuilding a damaged index");
+            tracing::warn!(%error, "the ID index is damaged; rebuilding it from the archive");
         }
     }
 
@@ -170,7 +177,7 @@ impl Index {
         self.damaged.swap(false, Ordering::SeqCst)
     }
 
-    /// Forgets all from this position on, and perhaps more.
+    /// Forgets every decision from this offset onwards, and perhaps earlier ones too.
     pub fn truncate(&self, to: ArchivePosition) -> io::Result<()> {
         let mut runs = self.runs.write();
         let cut = runs.truncate(to);

@@ -1,7 +1,10 @@
-//! A file of equal pages, each with its own checksum, so that one read both fetches and verifies.
+//! A file of equal-sized pages, each with its own checksum, so that one read both fetches and
+//! verifies.
 //!
-//! The checksum also covers the page's number and the file's seal, so a good page in the wrong place
-//! or the wrong file is found too. Invariant: no byte is handed out unchecked.
+//! The checksum also covers the page's number and the file's random salt, so that an intact page in
+//! the wrong place or the wrong file is detected too.
+//!
+//! Invariant: no byte is returned unchecked. A flipped bit could otherwise hide a used ID.
 
 use std::io;
 use std::num::NonZeroU64;
@@ -28,7 +31,8 @@ pub struct PageFile {
 
 /// Advice to the kernel changes only speed, so its errors are passed over.
 impl PageFile {
-    /// Otherwise a merge would read megabytes at a time, and the log's sync would queue behind them.
+    /// Otherwise a merge would read megabytes at a time, and the log's sync would queue behind
+    /// them.
     pub fn forbid_reading_ahead(&self) {
         let _ = fadvise(&self.file, 0, None, Advice::Random);
     }

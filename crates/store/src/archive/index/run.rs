@@ -1,10 +1,15 @@
-//! One immutable file that lists every decision in one stretch of the archive, by the hash of its ID.
+//! A sorted run of the LSM tree: one immutable file that lists every decision in one range of the
+//! archive, in the order of the IDs' hashes.
 //!
 //! ```text
-//! header page | filter pages | entry pages: a count, then (hash, position) in order
+//! header page | filter pages | entry pages: a count, then (hash, offset) in order
 //! ```
-//! Hashes are even, so an entry's page follows from its hash, and a run needs no index of its own. Pages
-//! are nine-tenths full on average. Invariant: an entry is past its home page only if all between are full.
+//!
+//! Hashes are evenly distributed, so an entry's *home page* can be computed from its hash, and a
+//! run needs no index of its own. Pages are nine-tenths full on average.
+//!
+//! Invariant: an entry lies beyond its home page only if every page from there up to its own is
+//! full. A search stops at the first page with room, and would otherwise miss the entry.
 
 use std::io;
 use std::ops::Range;
@@ -78,7 +83,8 @@ impl Run {
         self.pages.file
     }
 
-    /// False is certain. Without the `filter` in memory, it costs a read.
+    /// Whether the run may hold this hash. `false` is certain. Without the `filter` in memory, this
+    /// costs one read.
     pub fn may_hold(&self, hash: u64, filter: Option<&[Page]>) -> io::Result<bool> {
         let probe = Probe::new(hash, self.header.filter_pages());
         Ok(match filter {

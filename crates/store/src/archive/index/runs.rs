@@ -1,10 +1,12 @@
-//! The stored part of the index: a chain of runs, which between them cover the archive from its start.
+//! The on-disk part of the LSM tree: a chain of runs, which together cover the archive from its
+//! start.
 //!
-//! There is no list of files to keep or to trust. Each run says which stretch it covers, and a start
-//! follows them as far as they join. So a lost file shortens what the index speaks for, and hides nothing.
+//! There is no manifest. Each run says which range of the archive it covers, and a start follows
+//! the runs for as long as they join up. A lost file therefore shortens the range that the index
+//! vouches for, and cannot make a used ID look new.
 //!
-//! Runs are merged as `plan` says, at the pace at which IDs arrive, so the disk sees an even trickle however
-//! large they have grown. The newest runs' filters are in memory, within a budget.
+//! Runs are merged as `plan` says, at the pace at which IDs arrive, so the disk's load stays even
+//! however large they grow. The newest runs' Bloom filters are kept in memory, within a budget.
 
 use std::cmp::Reverse;
 use std::io;
@@ -89,7 +91,8 @@ impl Runs {
         chain.iter().filter(|link| link.filter.is_none()).for_each(|link| link.run.prefetch_filter(hash));
     }
 
-    /// Whether the filters show that the ID is not stored. If not, it starts the reads that `search` will need.
+    /// Whether the filters show that the ID is not stored. If not, it starts the reads that
+    /// `search` will need.
     pub fn rules_out_reading_filters(&self, id: TransferId) -> bool {
         let (hash, chain) = (self.hash(id), self.chain.read());
         let may_hold = |link: &&OpenRun| link.run.may_hold(hash, link.filter.as_deref()).unwrap_or(true);
@@ -148,7 +151,8 @@ impl Runs {
         self.discard(cut)
     }
 
-    /// Puts a run in the place of those that it covers. If their filters were in memory, so is its own.
+    /// Puts a run in the place of those that it covers. If their filters were in memory, so is its
+    /// own.
     fn link(&self, run: Run) -> io::Result<()> {
         let span = run.header.span.clone();
         let first_from =
@@ -190,7 +194,7 @@ impl Runs {
         Ok(())
     }
 
-    /// Keyed, since members choose their IDs and could otherwise crowd one page.
+    /// The hash is keyed, because members choose their IDs and could otherwise crowd one page.
     pub fn hash(&self, id: TransferId) -> u64 {
         SipHasher13::new_with_keys(self.key[0], self.key[1]).hash(&id.0.to_le_bytes())
     }

@@ -1,4 +1,5 @@
-//! What the store's stories cannot reach in a few seconds: deep merges, crowded pages, a small budget.
+//! What the store's stories cannot reach in a few seconds: deep merges, crowded pages, a small
+//! budget.
 
 use std::os::unix::fs::FileExt;
 
