@@ -115,7 +115,9 @@ for it, because a spare's slow disk would then become an outage.
 **The run that remains** also applies one entry at a time. Its callers resend after 25 ms, and its leader remembers only one debit and has production's backlog.
 So repeats kept partition 0 at 1,300 entries a second, with 1,100 entries uncommitted. That was all that its voters could take, so a replica that
 was behind had no speed to spare. Nothing slows the callers down for a replica that is catching up.
-With all of that run's bounds forced, 2 of 100 seeds end stuck. **This is not fixed.** A cure must refuse new work before the voters are saturated.
+With all of that run's bounds forced, 2 of 100 seeds end stuck. **This is not fixed.** In one of them the leader had logged 171,000 entries that were not yet
+committed, which is about 100 s of work for its voters, because its limit is 16 MiB however slowly they go. A cure must refuse new work by how long that queue is
+in time. We have not tried one, because it would also drop work during a failover, and that needs measuring.
 
 We also tried to ping at once when a backlog stops being full, and to call it full only after a whole tick. With either or both, 1 of those 100 seeds
 still ended stuck, so we kept neither.
