@@ -34,7 +34,7 @@ On a second machine, with no such beat that we saw, the two slowest seconds of e
 | Nothing to speak of, with 140 accounts near their limits. p99 was 20 to 48 ms | 4 |
 | No second over 23 ms, or none at all | 3 |
 
-We put the third row down to debits that [must wait](../../crates/ledger/src/debits.rs) for others to be released. It also fits what we found next,
+We put the third row down to debits that [must wait](../decisions/05-claim-and-reserve-in-parallel.md) for others to be released. It also fits what we found next,
 in [65](../decisions/65-avoid-the-disk-interrupt-core.md), and we have not told the two apart.
 
 **Wrong guesses.** The slowest of 2,900 discards took 5 ms. And a first bare probe, of ten threads that touched memory and synced, saw nothing at
