@@ -138,3 +138,43 @@ fn would_work(cluster: &Cluster, group: GroupId, grant: Grant) -> bool {
         cluster.could_commit_under(grant, group, node, &Report { voters: newest.voters, ..report })
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn held(site: Site, epoch: u64) -> Grant {
+        Grant { epoch, released: false, site, ..Grant::default() }
+    }
+
+    #[test]
+    fn only_the_holder_commits_alone_and_only_until_the_group_closes_the_epoch() {
+        let released = Grant { released: true, ..held(Site::A, 3) };
+        let cases = [
+            ("the holder", held(Site::A, 3), 2, true),
+            ("the other site holds it", held(Site::B, 3), 2, false),
+            ("the group has closed the epoch", held(Site::A, 3), 3, false),
+            ("the grant is released", released, 2, false),
+        ];
+        for (case, grant, closing, covered) in cases {
+            assert_eq!(grant.covers(Site::A, closing), covered, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_restarted_witness_gives_the_grant_to_the_site_that_is_using_one() {
+        let opened = |site| Use { site, votes_alone: false };
+        let alone = |site| Use { site, votes_alone: true };
+        let (stored, reissued) = (held(Site::A, 3), held(Site::B, 4));
+        let cases = [
+            ("no log shows a grant", vec![], stored),
+            ("the holder uses it", vec![alone(Site::A)], stored),
+            ("only the other site has opened an epoch", vec![opened(Site::B)], reissued),
+            ("both have opened one", vec![opened(Site::A), opened(Site::B)], stored),
+            ("the other site votes alone", vec![alone(Site::B), opened(Site::A)], reissued),
+        ];
+        for (case, uses, expected) in cases {
+            assert_eq!(reconcile(stored, uses.into_iter()), expected, "{case}");
+        }
+    }
+}

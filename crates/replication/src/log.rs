@@ -97,6 +97,7 @@ impl Log {
 
     /// The entries from `index` on, which must be in the window.
     pub fn entries_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        assert!(index >= self.window_start(), "the entry is no longer in memory");
         self.window.range((index - self.window_start()) as usize..)
     }
 
@@ -148,6 +149,7 @@ impl Log {
 
     /// Applies one more entry, and returns its payload, which is empty if the entry is our own.
     pub fn apply_next(&mut self, window_bytes: u64) -> Bytes {
+        assert!(self.applied.index < self.last.index, "there is no entry to apply");
         let entry = &self.window[(self.applied.index + 1 - self.window_start()) as usize];
         let payload = entry.data.clone();
         (self.applied.term, self.applied.index) = (entry.term, entry.index);

@@ -65,6 +65,7 @@ impl Witness {
         {
             let flapping = self.last_held_at.is_some_and(|at| cluster.now < at + cluster.tuning.calm);
             let next = grant::decide(cluster, flapping);
+            assert!(next >= cluster.grant, "nodes would ignore a grant that is less than the last");
             if next != cluster.grant && cluster.tuning.keeps(Rule::RecordClosing) {
                 self.seats.iter_mut().for_each(|seat| seat.record_closing(cluster));
             }
@@ -98,6 +99,18 @@ pub struct Ballot {
     pub term: u64,
     pub vote: Option<NodeId>,
     pub position: Position,
+}
+
+impl Ballot {
+    /// Raft's voting rule, for a candidate in `term` whose log ends at `last`.
+    ///
+    /// One vote in each term prevents two leaders in that term. The comparison of logs prevents a
+    /// leader that lacks a committed entry. `vote_floor` covers positions that this disk has lost.
+    fn may_vote_for(self, candidate: NodeId, term: u64, last: Position, floor: Position) -> bool {
+        let Self { term: own_term, vote, position } = self;
+        let unspent = term > own_term || term == own_term && vote.is_none_or(|vote| vote == candidate);
+        unspent && last >= position.max(floor)
+    }
 }
 
 /// The witness's place in one group.
@@ -188,9 +201,8 @@ impl Seat {
     }
 
     fn vote(&mut self, cluster: &mut Cluster, candidate: NodeId, term: u64, trial: bool, last: Position) {
-        let Ballot { term: own_term, vote, position } = self.ballot;
-        let unspent = term > own_term || term == own_term && vote.is_none_or(|vote| vote == candidate);
-        let granted = unspent && last >= position.max(self.admission.floor());
+        let own_term = self.ballot.term;
+        let granted = self.ballot.may_vote_for(candidate, term, last, self.admission.floor());
         let answer = Message::Vote { trial, granted, committed: Position::default() };
         if !granted {
             cluster.send(candidate, self.group, own_term, answer);
@@ -212,7 +224,36 @@ impl Seat {
     }
 
     pub fn finish_write(&mut self, cluster: &mut Cluster) {
+        assert!(self.written.position >= self.durable, "the witness's position must never decrease");
         self.durable = self.written.position;
         self.promises.release(cluster, self.group);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_witness_votes_once_in_a_term_and_never_for_a_log_that_may_lack_a_commit() {
+        let (candidate, rival) = (NodeId(1), NodeId(4));
+        let at = |term, index| Position { term, index };
+        let low = Position::ORIGIN;
+        // The witness is in term 5, and was last told of index 10 in term 4.
+        let cases = [
+            ("it has not voted", None, 5, at(4, 10), low, true),
+            ("the request is repeated", Some(candidate), 5, at(4, 10), low, true),
+            ("it has voted for a rival", Some(rival), 5, at(4, 10), low, false),
+            ("that vote was in an earlier term", Some(rival), 6, at(4, 10), low, true),
+            ("the candidate's term is stale", None, 4, at(4, 10), low, false),
+            ("the log is shorter", None, 6, at(4, 9), low, false),
+            ("the log is longer, but ends in an older term", None, 6, at(3, 20), low, false),
+            ("the log ends below the vote floor", None, 6, at(4, 11), at(4, 12), false),
+            ("the log ends at the vote floor", None, 6, at(4, 12), at(4, 12), true),
+        ];
+        for (case, vote, term, last, floor, granted) in cases {
+            let ballot = Ballot { term: 5, vote, position: at(4, 10) };
+            assert_eq!(ballot.may_vote_for(candidate, term, last, floor), granted, "{case}");
+        }
     }
 }

@@ -61,6 +61,7 @@ impl Writer {
     }
 
     pub fn begin(&mut self, now: Time, state: NodeState) {
+        assert!(self.in_flight.is_none(), "only one log write may be in flight");
         self.in_flight = Some((now, state));
     }
 

@@ -60,6 +60,8 @@ impl Replica {
     }
 
     pub fn campaign(&mut self, cluster: &mut Cluster) {
+        assert!(self.admission.is_admitted(), "a replica must not campaign during restart recovery");
+        assert!(self.storage.durable >= self.admission.floor(), "a candidate must reach its own vote floor");
         tracing::debug!(group = self.group.0, term = self.raft.term, "campaigning");
         self.step(cluster, eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
     }

@@ -10,9 +10,11 @@ use std::time::Duration;
 use super::Replica;
 use crate::clock::Time;
 use crate::cluster::Cluster;
+use crate::members::Members;
 use crate::packet::Message;
 use crate::rules::Rule;
 use crate::topology::NodeId;
+use crate::voters::{NodeSet, Voters};
 
 /// How often the witness is brought up to date while no commit needs it.
 const REFRESH_EVERY: Duration = Duration::from_millis(250);
@@ -27,6 +29,28 @@ pub struct Gate {
 impl Gate {
     pub fn acknowledge(&mut self, index: u64) {
         self.acknowledged = self.acknowledged.max(index);
+    }
+}
+
+/// Everything that the gate's decision depends on, apart from who has the entry.
+struct GateRule<'a> {
+    members: &'a Members,
+    voters: Voters,
+    /// The replicas in the leader's site.
+    home: NodeSet,
+    /// The voters in the leader's site that are up.
+    needed: NodeSet,
+    /// The index of the `Open` entry, if the leader's site may commit alone.
+    opening: Option<u64>,
+}
+
+impl GateRule<'_> {
+    /// Whether the witness may be told of the entry at `index`, which `holders` have fsynced.
+    fn allows(&self, index: u64, holders: NodeSet) -> bool {
+        let Self { members, voters, home, needed, opening } = *self;
+        let is_safe_at_home = (holders & home).len() >= 2 && holders.covers(needed);
+        let may_commit_alone = opening.is_some_and(|at| at <= index);
+        voters.spans_both_sites(holders, members) || is_safe_at_home && may_commit_alone
     }
 }
 
@@ -79,12 +103,39 @@ impl Replica {
         // A learner stands in only for a voter that is down, or the witness could get ahead of the survivor.
         let needed = home & voters.all() & cluster.up(self.group);
         let counted = self.members.data() - self.vacated().those(|_| cluster.tuning.keeps(Rule::Vacate));
-        let passes = |&index: &u64| {
-            let holders = counted.those(|node| matched(node) >= index);
-            let at_home = (holders & home).len() >= 2 && holders.covers(needed);
-            voters.spans_both_sites(holders, &self.members)
-                || at_home && opening.is_some_and(|at| at <= index)
-        };
+        let rule = GateRule { members: &self.members, voters, home, needed, opening };
+        let passes = |&index: &u64| rule.allows(index, counted.those(|node| matched(node) >= index));
         self.members.data().iter().map(matched).filter(passes).fold(self.raft.raft_log.committed, u64::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_witness_is_never_ahead_of_a_site_that_may_have_to_take_over() {
+        let [a1, a2, a3, b1, b2, b3, witness] = [1, 2, 3, 4, 5, 6, 7].map(NodeId);
+        let set = |nodes: &[NodeId]| nodes.iter().copied().collect::<NodeSet>();
+        let members = &Members::place(0, &[vec![a1, a2, a3], vec![b1, b2, b3]], witness);
+        let (voters, home) = (Voters::simple(members.first_voters), set(&[a1, a2, a3]));
+        let (both_up, a2_down) = (set(&[a1, a2]), set(&[a1]));
+        // Each row is about the entry at index 10, with a1 as the leader.
+        let cases = [
+            ("three voters in both sites", set(&[a1, a2, b1]), both_up, None, true),
+            ("a learner has the third copy", set(&[a1, a3, b1]), both_up, None, true),
+            ("only two copies", set(&[a1, b1]), both_up, None, false),
+            ("only a learner in the other site", set(&[a1, a2, b3]), both_up, None, false),
+            ("one site without the grant", home, both_up, None, false),
+            ("one site, at its Open entry", set(&[a1, a2]), both_up, Some(10), true),
+            ("one site, before its Open entry", home, both_up, Some(11), false),
+            ("a live voter lacks the entry", set(&[a1, a3]), both_up, Some(10), false),
+            ("a learner stands in for a dead voter", set(&[a1, a3]), a2_down, Some(10), true),
+            ("only one copy under the grant", set(&[a1]), a2_down, Some(10), false),
+        ];
+        for (case, holders, needed, opening, allowed) in cases {
+            let rule = GateRule { members, voters, home, needed, opening };
+            assert_eq!(rule.allows(10, holders), allowed, "{case}");
+        }
     }
 }

@@ -134,6 +134,7 @@ impl Replica {
     }
 
     pub fn propose(&mut self, cluster: &mut Cluster, payload: Bytes) {
+        assert!(!payload.is_empty(), "an empty payload would be skipped as a control entry");
         self.append(cluster, Entry { data: payload, ..Entry::default() });
     }
 

@@ -191,6 +191,7 @@ impl Replica {
     /// Takes the next step that the reports call for. Any replica can take up where another left off.
     pub fn steer(&mut self, cluster: &mut Cluster) {
         if let Some(term) = self.admission.review(cluster, self.storage.durable) {
+            assert!(self.leader.is_none(), "a replica cannot lead during restart recovery");
             self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
             // The witness is never a candidate, so a vote for it is a spent vote.
             self.raft.vote = self.members.witness.0.into();
