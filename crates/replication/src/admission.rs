@@ -1,9 +1,18 @@
-//! How a member that has just started earns the right to vote and acknowledge again.
+//! Restart recovery: how a replica that has just started regains the right to vote and acknowledge.
 //!
-//! A node cannot tell a restart from a restored or emptied disk, so it assumes that it has forgotten
-//! votes and entries. It is mute until it has learnt a term that covers the votes, and a floor that
-//! covers the entries: from a marker that a leader committed without it, or else from every voter.
-//! Invariant: an admitted member never votes for a log below its floor, its own included.
+//! Raft assumes that a node remembers its votes and acknowledgements. A node cannot tell an
+//! ordinary restart from a start on a restored or emptied disk, so it assumes that it has forgotten
+//! some. If it voted straight away, it could help to elect a leader that lacks a committed entry,
+//! or vote twice in one term.
+//!
+//! So the replica takes no part in its group until it has learnt two things from its peers: the
+//! highest term, and a *vote floor* that covers every committed entry that it may have
+//! acknowledged. The floor comes from a recovery entry that a leader committed without it, or else
+//! from polling all voters. The replica has then *rejoined*.
+//!
+//! Invariant: a replica never votes for a log that ends below its vote floor, not even its own.
+//!
+//! See "A node that returns with an old disk" in docs/design/replication.md.
 
 use crate::cluster::Cluster;
 use crate::facts::Position;
@@ -14,6 +23,7 @@ use crate::voters::NodeSet;
 
 pub struct Admission {
     group: GroupId,
+    /// It is `None` until the replica has rejoined.
     floor: Option<Position>,
 }
 
@@ -30,10 +40,12 @@ impl Admission {
         self.floor.unwrap_or_default()
     }
 
-    /// At the moment of admission, returns a term in which the member must treat its vote as spent.
+    /// Rejoins if the peers' statuses now allow it. On the call that does so, it returns the
+    /// highest term that they report. The caller must treat its vote in that term as already cast.
     pub fn review(&mut self, cluster: &Cluster, durable: Position) -> Option<u64> {
         if let Some(floor) = &mut self.floor {
-            // The log that set the floor may since have been lost. Ask again, as a restart would.
+            // The only log that reached the floor may since have been lost, and then no candidate
+            // could ever satisfy it. Poll again, as a restart would.
             if durable < *floor {
                 *floor = census(cluster, self.group).unwrap_or(*floor).min(*floor);
             }
@@ -49,20 +61,24 @@ impl Admission {
     }
 }
 
+/// The position of a committed recovery entry that names this incarnation, if a peer's heartbeat
+/// has reported one.
 fn marker(cluster: &Cluster, group: GroupId) -> Option<Position> {
     let members = cluster.topology.members(group);
     let pings = members.data().iter().filter_map(|node| cluster.peer(node).ping.as_ref());
     let markers = pings.flat_map(|ping| &ping.markers).filter(|(marked, _)| *marked == group);
-    // An older one may be from before this same boot left the group, and deleted what it had.
+    // An older entry may date from before this incarnation left the group and deleted its log. It
+    // would not cover what the replica acknowledged in between.
     let is_fresh =
         |&position: &Position| position > members.changed_at || !cluster.tuning.keeps(Rule::FreshMarker);
     markers.map(|&(_, position)| position).find(is_fresh)
 }
 
-/// The newest position among all who may be voters, once every one of them has reported.
+/// Returns the end of the longest log among all possible voters, once every one of them has
+/// reported.
 ///
-/// A majority would not do: an acknowledgement that this node has forgotten may yet be counted by
-/// a leader that the majority leaves out.
+/// Polling a majority would not be enough. A leader outside that majority could still count an
+/// acknowledgement that this node has forgotten, and commit an entry that is above the floor.
 fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
     let founded = cluster.data_reports(group).map(|(_, report)| report).filter(|report| report.founded);
     let newest = founded.max_by_key(|report| (report.durable, report.committed))?;
@@ -72,11 +88,13 @@ fn census(cluster: &Cluster, group: GroupId) -> Option<Position> {
     }
     let answers = || cluster.live_reports(awaited, group);
     let floor = answers().map(|(_, report)| report.durable).max()?;
-    // After a restore or a recovery, a spare may be the only replica that has the whole log. The voters must not
-    // elect one of their own shorter logs, which would start a second history.
+    // After a restore or a disaster recovery, a learner may be the only replica that has the whole
+    // log. The voters must not elect one of their own shorter logs, which would start a second
+    // history.
     let floor =
         floor.max(newest.committed.min(Position::RESTORED)).max(cluster.topology.members(group).changed_at);
-    // A witness that is ahead of every replica in sight knows of a log that is out of sight.
+    // If the witness is ahead of every replica that answered, a longer log exists somewhere else,
+    // and this replica must wait for it.
     (answers().count() == awaited.len() as usize && floor <= newest.durable).then_some(floor)
 }
 

@@ -1,23 +1,29 @@
-//! Which commits of one group the entries of another may depend on.
+//! Commit dependencies: which commits of one group the entries of another group may depend on.
 //!
-//! In ordinary failures nobody needs to know, since a commit is never lost. A disaster recovery can lose
-//! one. If a surviving log then holds its effect, say a credit whose debit is gone, the groups no longer
-//! add up, and the recovery must be refused. This is all that a recovery knows about the payloads.
-//! Invariant: whoever holds an entry, in a log or a checkpoint, knows of all the commits behind it.
+//! Only a disaster recovery uses them, because nothing else can lose a commit. If a surviving log
+//! holds the effect of a lost commit, such as a credit whose debit is gone, the partitions no
+//! longer add up, and the recovery must be refused. The dependencies let it find that out without
+//! reading any payload.
+//!
+//! Invariant: a node that holds an entry, in a log or a checkpoint, also knows of all the commits
+//! that the entry depends on.
+//!
+//! See docs/recovery.md.
 
 use serde::{Deserialize, Serialize};
 
 use crate::facts::Position;
 use crate::topology::GroupId;
 
-/// Goes with a message from one group to another, and names the state that gave rise to it.
+/// Accompanies a message from one group to another, and names the commit in the sending group that
+/// produced it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cause {
     pub(crate) group: GroupId,
     pub(crate) position: Position,
 }
 
-/// By group, the newest commit that something on this node may depend on.
+/// For each group, the newest commit that something on this node may depend on.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Causes(Vec<Position>);
 

@@ -1,15 +1,19 @@
-//! A clock that runs only while this process does.
+//! A clock that advances only while this process runs.
 //!
-//! Silence means something only to one who was listening. Every timer in this crate reads this clock,
-//! so a process that was paused or starved does not wake up believing that its peers are dead.
+//! Every timer in this crate reads this clock. A process that was paused or starved of CPU has
+//! missed its peers' heartbeats, and with an ordinary clock it would wake up and declare them all
+//! dead.
 
 use std::time::Duration;
 
-/// Monotonic time since an arbitrary instant before this boot. Only speed may depend on it.
+/// Monotonic time since an arbitrary instant before this process started. Safety must never depend
+/// on it.
 pub type Time = Duration;
 
-/// How often timers are looked at, and how long lazy work may be put off.
+/// How often timers are checked, and how long work that is not urgent may be put off.
 pub const TICK: Duration = Duration::from_millis(10);
+/// The most that one call of `Clock::advance` adds. A longer gap is taken to be a pause of this
+/// process.
 const STEP_MAX: Duration = Duration::from_millis(30);
 
 pub struct Clock {
@@ -22,7 +26,7 @@ impl Clock {
         Self { outside, awake: Time::ZERO }
     }
 
-    /// Returns how long this process has been awake.
+    /// Returns how long this process has been running, without its pauses.
     pub fn advance(&mut self, outside: Time) -> Time {
         self.awake += outside.saturating_sub(self.outside).min(STEP_MAX);
         self.outside = outside;

@@ -1,4 +1,6 @@
-//! This node's view of the cluster, which all its groups share, and its way of speaking to it.
+//! This node's view of the cluster, which all its Raft groups share: the topology, the grant, the
+//! failure detector's verdicts and the status of every replica. Outgoing packets are queued here
+//! too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,33 +22,38 @@ use crate::{Effect, Tuning};
 pub struct Cluster {
     pub me: NodeId,
     pub boot: u64,
-    /// The version of the topology that brought this machine in.
+    /// The topology version in which this machine joined the cluster.
     pub since: u64,
     pub topology: Arc<Topology>,
     pub tuning: Tuning,
-    /// On the clock that stops while this process does.
+    /// The time on `Clock`, which does not advance while this process is paused.
     pub now: Time,
     pub grant: Grant,
-    /// The grant that packets carry. The witness tells of none before it is admitted and has stored it.
+    /// The grant that outgoing packets carry. The witness announces a grant only after it has
+    /// finished restart recovery and fsynced that grant.
     pub grant_told: Grant,
     pub causes: Causes,
     pub disk: DiskHealth,
     pub orders: Orders,
     /// Whether this process is stopping.
     pub own_duty: Duty,
-    /// At any time since its start. To turn callers away at each later lag would only make them rush about.
+    /// Whether this node has caught up at any time since it started. It is never reset, because
+    /// redirecting clients at every later lag would only bounce them between nodes.
     pub has_caught_up: bool,
-    /// This node's own reports, by group.
+    /// The status of this node's own replicas, indexed by group.
     pub reports: Vec<Option<Report>>,
-    /// The nodes that complete round trips with this one, itself included.
+    /// The nodes that have completed a heartbeat round trip with this one within the failure
+    /// timeout. It includes this node.
     pub alive: NodeSet,
-    /// Those of them that have done so very lately.
+    /// The nodes that have completed a round trip within half of the failure timeout.
     pub fresh: NodeSet,
-    /// The stamp of our last ping.
+    /// The stamp of the last heartbeat that this node sent.
     pub stamp: Stamp,
-    /// How many boots of its peers this process has accepted.
+    /// How many incarnations of its peers this process has accepted.
     pub boots_accepted: u64,
-    /// The number of the last round of reads begun in any group. A replica may leave and come back in one boot.
+    /// The number of the last ReadIndex round begun in any group. It is kept here, and not in the
+    /// replica, so that a replica that is removed and added again in one incarnation cannot reuse a
+    /// number and count a delayed answer.
     pub read_round: u64,
     pub effects: Vec<Effect>,
     peers: Vec<Peer>,
@@ -124,6 +131,7 @@ impl Cluster {
         self.site_of(node).is_some_and(|site| self.grant.holder() == Some(site))
     }
 
+    /// The failure detector. It recomputes `alive` and `fresh`, and logs what changed.
     pub fn detect_failures(&mut self) {
         let stopped: NodeSet = self.topology.nodes().filter(|&it| self.duty(it) == Duty::Stopped).collect();
         let within = |wait| {
@@ -145,18 +153,19 @@ impl Cluster {
         (self.alive, self.fresh) = (alive, fresh);
     }
 
-    /// A member's last report, however old.
+    /// The last status that `node` reported for its replica of the group, however old it is.
     pub fn report(&self, node: NodeId, group: GroupId) -> Option<&Report> {
         let reports =
             if node == self.me { &self.reports[..] } else { &self.peer(node).ping.as_ref()?.reports };
         reports.get(usize::from(group.0))?.as_ref()
     }
 
-    /// The reports of those of `nodes` that are alive.
+    /// The statuses of those of `nodes` that are alive.
     pub fn live_reports(&self, nodes: NodeSet, group: GroupId) -> impl Iterator<Item = (NodeId, &Report)> {
         (nodes & self.alive).iter().filter_map(move |node| Some((node, self.report(node, group)?)))
     }
 
+    /// The statuses of the group's live replicas, without the witness.
     pub fn data_reports(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &Report)> {
         self.live_reports(self.topology.members(group).data(), group)
     }
@@ -166,12 +175,13 @@ impl Cluster {
         if node == self.me { self.disk } else { reported() }
     }
 
-    /// The members that commits can count on.
+    /// The peers that could acknowledge an entry now: they are `listening`, and do not need a
+    /// checkpoint first.
     pub fn up(&self, group: GroupId) -> NodeSet {
         self.listening(group).those(|node| self.report(node, group).is_some_and(|report| !report.stranded))
     }
 
-    /// The members that are alive, admitted, and have a disk that works.
+    /// The peers that are alive, have finished restart recovery, and have a disk that works.
     pub fn listening(&self, group: GroupId) -> NodeSet {
         let reports = self.live_reports(self.topology.members(group).all(), group);
         reports
@@ -180,11 +190,13 @@ impl Cluster {
             .collect()
     }
 
-    /// Whether the replica that made this report could commit if it led.
+    /// Whether the replica with this status could commit if it were the leader.
     pub fn could_commit(&self, group: GroupId, node: NodeId, report: &Report) -> bool {
         self.could_commit_under(self.grant, group, node, report)
     }
 
+    /// Like `could_commit`, but supposing that `grant` were in force. The witness counts towards
+    /// the quorum only if the witness gate would let entries through to it.
     pub fn could_commit_under(&self, grant: Grant, group: GroupId, node: NodeId, report: &Report) -> bool {
         let members = self.topology.members(group);
         let Some(site) = members.site_of(node) else { return false };
@@ -195,12 +207,12 @@ impl Cluster {
         report.up.has(node) && report.voters.is_quorum(usable)
     }
 
-    /// Long enough for a request to reach `node`, be synced there and be answered.
+    /// How long it takes for a request to reach `node`, be fsynced there and be answered.
     pub fn answer_time(&self, node: NodeId) -> Duration {
         2 * TICK + self.peer(node).round_trip + self.disk_of(node).sync_time.min(self.tuning.hung_disk)
     }
 
-    /// Long enough for a trial vote, a vote and the news of them.
+    /// How long an election takes, including the pre-vote and the news of the result.
     pub fn election_time(&self, group: GroupId) -> Duration {
         2 * self.up(group).iter().map(|node| self.answer_time(node)).max().unwrap_or(2 * TICK)
     }
@@ -209,7 +221,8 @@ impl Cluster {
         self.send_body(to, Body::Group { group, term, message });
     }
 
-    /// `markers` gives those that admit a node's boot.
+    /// Sends a heartbeat to every other node. Given a node and its incarnation, `recovery_entries`
+    /// returns the committed recovery entries that name it.
     pub fn ping_all(&mut self, urgent: bool, markers: impl Fn(NodeId, u64) -> Vec<(GroupId, Position)>) {
         self.stamp = self.now.max(self.stamp + Duration::from_nanos(1));
         let (me, reports) = (self.me, Arc::from(&self.reports[..]));

@@ -1,11 +1,13 @@
-//! What replication asks of a disk. The byte strings are opaque to the disk.
+//! The interface to the write-ahead log (WAL), which the caller implements. The byte strings are
+//! opaque to it.
 
 pub use raft::eraftpb::Entry;
 
 use crate::writer::{NodeState, decode};
 use crate::{GroupId, Topology};
 
-/// Written atomically and synced. One is in flight at a time.
+/// A write that must be atomic, and fsynced before it is reported as done. Only one is in flight at
+/// a time.
 #[derive(Clone, Debug, Default)]
 pub struct LogWrite {
     /// Replaces the node's own state, which belongs to no group.
@@ -14,13 +16,13 @@ pub struct LogWrite {
     pub groups: Vec<GroupWrite>,
 }
 
-/// The fields take effect in the order in which they stand.
+/// One group's part of a write. The fields take effect in the order in which they are declared.
 #[derive(Clone, Debug)]
 pub struct GroupWrite {
     pub group: GroupId,
     /// Drops every entry.
     pub clear: bool,
-    /// Consecutive. They replace every stored entry from the first one's index on.
+    /// Consecutive entries, which replace every stored entry from the first one's index on.
     pub entries: Vec<Entry>,
     /// Drops the entries below this index.
     pub compact_below: Option<u64>,
@@ -38,10 +40,11 @@ pub struct LogRead {
     pub bytes_max: usize,
 }
 
-/// What a start finds in the log.
+/// The contents of the write-ahead log when a node starts.
 #[derive(Clone, Debug, Default)]
 pub struct StoredLog {
-    /// Whether this disk was formatted when the cluster was created. An empty disk never creates one.
+    /// Whether this disk was formatted when the cluster was bootstrapped. Any other empty disk must
+    /// not start a ledger, because it may have replaced one that held data.
     pub founding: bool,
     pub node_state: Option<Vec<u8>>,
     /// Only the groups for which something was written.

@@ -1,8 +1,11 @@
-//! Planned work: nodes that are drained or about to stop, and a site that is evicted.
+//! Planned maintenance: nodes that are drained or shutting down, and a site that is evicted.
 //!
-//! All of it is preference. It says who had better lead, vote or hold the grant, among the choices that the
-//! rules allow anyway, so nodes that disagree about it lose time and nothing else.
-//! Invariant: whatever a node does here, a false alarm of the failure detector could have made it do.
+//! These are only preferences. They say who should lead, vote or hold the grant, among the choices
+//! that the safety rules allow anyway. Nodes that disagree about them can lose time, but never
+//! data.
+//!
+//! Invariant: whatever a node does because of maintenance, a false alarm of the failure detector
+//! could also have made it do.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -14,10 +17,10 @@ use crate::overview::is_ready;
 use crate::routes::newest_leader;
 use crate::topology::{GroupId, Location, NodeId, Site};
 
-/// What operators have ordered, as far as this node has heard.
+/// The drains and the eviction that operators have requested, as far as this node has heard.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Orders {
-    /// By name.
+    /// The names of the drained nodes.
     pub drained: BTreeSet<String>,
     pub evicted: Option<Site>,
 }
@@ -36,20 +39,24 @@ impl fmt::Display for Orders {
     }
 }
 
-/// Work goes to the node with the least of these.
+/// How far a node is from normal service. Roles go to the nodes whose state is earliest in this
+/// list.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub enum Duty {
     #[default]
     Serving,
-    /// It keeps up with the logs, and leads, votes and takes calls only where no other can.
+    /// The node still replicates the logs, but it leads, votes and takes calls only where no other
+    /// node can.
     Drained,
     Stopping,
-    /// It has said its last word, and counts as dead without the wait for its silence.
+    /// The node has sent its last heartbeat, and counts as down without waiting for the failure
+    /// timeout.
     Stopped,
 }
 
 impl Cluster {
-    /// Only a node itself can say that it is stopping, and its next boot has forgotten that.
+    /// The drain state of `node`. Only a node itself can announce that it is stopping, and that
+    /// does not carry over to its next incarnation.
     pub fn duty(&self, node: NodeId) -> Duty {
         let reported = || self.peer(node).ping.as_ref().map(|ping| ping.duty).unwrap_or_default();
         let own_word = if node == self.me { self.own_duty } else { reported() };
@@ -60,13 +67,14 @@ impl Cluster {
         own_word.max(if is_drained { Duty::Drained } else { Duty::Serving })
     }
 
-    /// Whether the order to evict this site has taken effect, which it does through the grant.
+    /// Whether an eviction of this site has taken effect, which it does when the other site gets
+    /// the grant.
     pub fn is_evicted(&self, site: Site) -> bool {
         self.orders.evicted == Some(site) && self.grant.excludes(site)
     }
 
-    /// Whether callers should be sent elsewhere. A node that is drained, or busy catching up after a start,
-    /// stands in while they have nowhere better to go.
+    /// Whether clients should be sent to another node. A node that is drained, or is catching up
+    /// after a start, still serves them while no other node can.
     pub fn is_draining(&self) -> bool {
         if self.own_duty >= Duty::Stopping {
             return true;
@@ -76,15 +84,17 @@ impl Cluster {
         let is_fit = !is_drained && (self.has_caught_up || is_ready(self, self.me));
         let relieves = |node| {
             let is_on_duty = !self.is_excluded(node) && self.duty(node) == Duty::Serving;
-            // Nobody counts as ready during a hand-over, which is no reason to break a drain.
+            // No node counts as ready during a leadership transfer, and that should not interrupt a
+            // drain.
             self.site_of(node).is_some() && is_on_duty && (is_drained || is_ready(self, node))
         };
-        // Just after a start it has yet to meet those who would relieve it.
+        // Just after a start, this node has not yet heard from the nodes that could take its
+        // clients.
         let is_relieved = self.now < self.tuning.no_quorum_after || self.alive.iter().any(relieves);
         self.is_evicted(site) || !is_fit && is_relieved
     }
 
-    /// The sites, first the one that had better get a grant.
+    /// Both sites, with the one that should preferably get a grant first.
     pub fn sites_by_duty(&self) -> [Site; 2] {
         let best = |site| self.topology.at(Location::Site(site)).iter().map(|node| self.duty(node)).min();
         let mut sites = Site::BOTH;
@@ -101,7 +111,8 @@ impl Cluster {
         let Some((_, report)) = newest_leader(self, group).filter(|&(leader, _)| leader != self.me) else {
             return !staying.is_empty();
         };
-        // A leader that is new has yet to learn who is level, and so has yet to choose its voters.
+        // A new leader does not yet know which replicas are caught up, so it may still change the
+        // voters.
         let spares = (staying & members.site(site) & report.level) - report.voters.outgoing;
         report.voters.all().has(self.me) && (!report.serves || !spares.is_empty() || report.voters.is_joint())
     }

@@ -1,6 +1,8 @@
-//! What a log says about its own group: who votes, and which epochs of the grant it has seen.
+//! The control entries in a group's log, and the configuration that results from them: who votes,
+//! and which epochs of the grant have been opened and closed.
 //!
-//! Facts are a fold over the control entries, so a checkpoint can carry them in place of the log.
+//! `LogConfig` is computed by applying the control entries in order, so a checkpoint can store it
+//! in place of those entries.
 
 use std::sync::Arc;
 
@@ -13,7 +15,8 @@ use crate::members::Members;
 use crate::topology::{GroupId, NodeId, Site, Topology};
 use crate::voters::{NodeSet, Voters};
 
-/// The place of an entry, ordered as Raft orders logs.
+/// The term and index of a log entry. Comparing the last entries of two logs gives Raft's "more up
+/// to date".
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Position {
     pub term: u64,
@@ -23,7 +26,8 @@ pub struct Position {
 impl Position {
     /// Where every log starts.
     pub const ORIGIN: Self = Self { term: 1, index: 1 };
-    /// Where a restored one does. Every log that holds anything is at least here.
+    /// Where a log that was restored from a backup starts. Every log that holds anything reaches at
+    /// least this far.
     pub(crate) const RESTORED: Self = Self { term: 1, index: 2 };
 
     pub(crate) fn of(entry: &Entry) -> Self {
@@ -31,22 +35,27 @@ impl Position {
     }
 }
 
-/// An entry that is replication's own. It is stored in `Entry::context`, and has no payload.
+/// A log entry that this crate writes for its own use. It is stored in `Entry::context`, and has no
+/// payload.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Control {
-    /// From here on, this site may commit alone.
+    /// From this entry on, `site` may commit alone under the grant with this epoch.
     Open { epoch: u64, site: Site },
     /// Both sites vote again, and the epoch may not be used any more.
     Close { epoch: u64 },
-    /// Committed without the node that it names, this admits that boot of it.
+    /// Names an incarnation that is in restart recovery. The entry commits without that node, so
+    /// its position covers everything that the node acknowledged before, and becomes its vote
+    /// floor.
     Marker { node: NodeId, boot: u64 },
-    /// The next incoming voters. Naming the present ones again ends the change.
+    /// A joint consensus step. A new set of voters enters the joint configuration, and the same set
+    /// again leaves it.
     Voters(NodeSet),
     /// Follows a finished change of voters. Once it commits, no former voter can win an election.
     Settled,
-    /// The replica that leaves in the move which began at this version has been counted for the last time.
+    /// The departing replica of the move that began in topology version `begun` no longer counts
+    /// towards any commit, so it may delete its log.
     Vacated { begun: u64 },
-    /// In the first group only: the next version.
+    /// The next version of the topology. Only the first group's log has these.
     Topology(Arc<Topology>),
 }
 
@@ -66,17 +75,19 @@ impl Control {
     }
 }
 
+/// A group's configuration as of some index in its log.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Facts {
     pub voters: Voters,
-    /// Everyone who may still be a voter in somebody's eyes.
+    /// Every node that some replica may still regard as a voter.
     pub possible_voters: NodeSet,
     /// The newest `Open`: its epoch, site and index.
     pub(crate) opened: Option<(u64, Site, u64)>,
     /// The epoch of the newest `Close`.
     pub closed: u64,
-    /// The versions in the newest `Vacated` and the newest `Topology`.
+    /// The topology version in the newest `Vacated` entry.
     pub vacated: u64,
+    /// The version in the newest `Topology` entry.
     pub topology: u64,
 }
 
@@ -96,7 +107,9 @@ impl Facts {
         }
     }
 
-    /// The site that has opened this grant's epoch and not closed it. Two grants can have had that epoch.
+    /// The site that has opened this grant's epoch, or a later one, and has not closed it. It may
+    /// differ from `grant.site`, because a witness whose disk was rolled back can issue one epoch
+    /// twice.
     pub fn opener(&self, grant: Grant) -> Option<Site> {
         let (epoch, site, _) = self.opened?;
         (epoch >= grant.epoch && epoch > self.closed).then_some(site)
@@ -134,7 +147,7 @@ impl Applied {
         Self { index: Position::RESTORED.index, ..Self::origin(topology.members(group)) }
     }
 
-    /// One that knows nothing but an index, for testing code that only stores it.
+    /// A value that has only an index, for tests of code that just stores it.
     pub fn placeholder(index: u64) -> Self {
         Self { index, term: 0, facts: Facts::default(), causes: Causes::default() }
     }

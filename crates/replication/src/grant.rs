@@ -1,9 +1,15 @@
-//! The grant: the witness's one decision, for all groups, of which site may go on alone.
+//! The grant: the witness's decision, for all groups at once, of which site may commit alone. This
+//! is the arbitration that prevents split brain.
 //!
-//! If each group decided for itself, a cut link would leave some groups in each site. Only the
-//! witness writes a grant. Every packet carries one, and every node stores the greatest it has seen.
-//! Invariant: a grant is held until every group has closed its epoch. It never expires and is never
-//! revoked, since the holder may have acknowledged what nobody else has.
+//! If each group decided for itself, a cut link would leave some groups running in each site, and
+//! neither site could settle a transfer that spans them. Only the witness issues grants. Every
+//! packet carries one, and every node stores the greatest that it has seen.
+//!
+//! Invariant: a grant is held until every group has committed the `Close` of its epoch. It never
+//! expires and is never revoked, because its holder may have acknowledged transfers that the other
+//! site lacks.
+//!
+//! See "The grant" in docs/design/replication.md.
 
 use std::time::Duration;
 
@@ -13,14 +19,17 @@ use crate::cluster::Cluster;
 use crate::report::Report;
 use crate::topology::{GroupId, Site};
 
+/// How many times flapping can double the hold-down.
 const DOUBLINGS_MAX: u8 = 4;
 
+/// The order of the fields matters, because the derived `Ord` decides which of two grants is the
+/// greater.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Grant {
     pub epoch: u64,
     pub released: bool,
     pub site: Site,
-    /// How many grants came shortly before this one.
+    /// How many grants came shortly before this one. Each of them doubles the hold-down.
     pub flaps: u8,
     /// Whether the witness has recorded it. Only a recovery in which the witness was lost makes one that it has not.
     pub witnessed: bool,
@@ -33,19 +42,27 @@ impl Default for Grant {
 }
 
 impl Grant {
+    /// The site that may commit alone, if the grant has not been released.
     pub fn holder(self) -> Option<Site> {
         (!self.released).then_some(self.site)
     }
 
+    /// Whether the site other than `site` holds the grant.
     pub(crate) fn excludes(self, site: Site) -> bool {
         self.holder() == Some(site.other())
     }
 
-    /// Whether `site` may commit alone in a group whose log has closed the epoch `closing`.
+    /// Whether `site` may commit alone in a group whose newest `Close` entry is for the epoch
+    /// `closing`.
+    ///
+    /// A group must not use an epoch after it has logged the `Close`. The witness may release the
+    /// grant as soon as that entry commits, and the other site could then take over without the
+    /// entries that were committed alone.
     pub(crate) fn covers(self, site: Site, closing: u64) -> bool {
         self.holder() == Some(site) && closing < self.epoch
     }
 
+    /// How long the other site must stay caught up before it votes again.
     pub(crate) fn hold_down(self, first: Duration) -> Duration {
         first * (1 << self.flaps.min(DOUBLINGS_MAX))
     }
@@ -55,11 +72,14 @@ impl Grant {
 #[derive(Clone, Copy)]
 pub struct Use {
     site: Site,
-    /// This proves that a witness acknowledged the grant. A leader opens even a forgotten one, if it hears of it.
+    /// Whether all the voters, apart from the witness, are in that site. That proves that a witness
+    /// acknowledged the grant. An `Open` entry does not, because a leader appends one for any grant
+    /// that it hears of, even one that the witness has forgotten.
     votes_alone: bool,
 }
 
-/// Reads the newest log that has been reported. At an admission, that one has every committed entry.
+/// Which site, if any, is using a grant according to the newest log that has been reported. At the
+/// end of restart recovery, that log has every committed entry.
 pub fn use_in(cluster: &Cluster, group: GroupId) -> Option<Use> {
     let members = cluster.topology.members(group);
     let reports = members.data().iter().filter_map(|node| cluster.report(node, group));
@@ -83,7 +103,8 @@ pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
     }
 }
 
-/// The grant that the reports call for. Nobody asks for one: it is issued when it would help.
+/// The grant that the replicas' statuses call for. Nobody asks for a grant. The witness issues one
+/// when some group cannot commit, and every group could under the new grant.
 pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
     let groups = || cluster.topology.groups();
     let mut grant = Grant { witnessed: true, ..cluster.grant };
@@ -109,9 +130,11 @@ pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
     cluster.sites_by_duty().map(next).into_iter().find(helps).unwrap_or(grant)
 }
 
-/// The grant that an eviction calls for, once the other site could serve alone under it.
+/// The grant that an operator's eviction of one site calls for, once the other site could serve
+/// alone under it.
 ///
-/// It takes nothing from a holder: if the evicted site has the grant, the order waits for its release.
+/// It never takes the grant from its holder. If the evicted site holds it, the eviction waits until
+/// it is released.
 fn evict(cluster: &Cluster, grant: Grant) -> Option<Grant> {
     let site = cluster.orders.evicted?.other();
     let groups = || cluster.topology.groups();
@@ -128,6 +151,7 @@ fn evict(cluster: &Cluster, grant: Grant) -> Option<Grant> {
     (is_due && groups().all(works_alone)).then_some(next)
 }
 
+/// Whether some live replica could lead the group and commit under `grant`.
 fn would_work(cluster: &Cluster, group: GroupId, grant: Grant) -> bool {
     let Some((_, newest)) = cluster.data_reports(group).max_by_key(|(_, report)| report.committed) else {
         return false;

@@ -1,23 +1,25 @@
-//! Replicated logs across two sites and a witness.
+//! Raft replication across two sites and a witness, with automatic failover and no split brain.
 //!
-//! Each group is a Raft group with two voters and a spare in each site, and the witness as a fifth
-//! voter. The two-site behaviour comes from what the witness is told and from who the voters are.
-//! Nothing here does I/O or reads a clock, and no promise depends on a timeout.
+//! Each partition has one Raft group, with two voters and a learner in each site, and the witness
+//! as the fifth voter. raft-rs does the elections and log matching. This crate adds three things:
+//! the witness gate, the grant and restart recovery. It does no I/O, reads no clock and knows
+//! nothing about money. Timeouts affect only how soon it recovers, and never safety.
 //!
-//! [`Replicator`] is the way in. Behind it, in an order fit for reading:
+//! Read docs/design/replication.md first. [`Replicator`] is the entry point.
 //!
-//! | Module | Idea |
+//! | Module | What it holds |
 //! |---|---|
-//! | `topology`, `members`, `voters` | who holds a group, and what makes a quorum |
-//! | `peers`, `report`, `cluster` | who is alive, in which boot, and what each says of itself |
-//! | `admission` | why every start is suspect, and how the suspicion ends |
-//! | `grant`, `witness` | the one decision that lets a site go on alone |
-//! | `facts`, `log` | what a log says of its own group, and how much of it is kept |
-//! | `replica` | raft-rs, and around it elections, feeding, the gate, reads and changes of voters |
-//! | `duty` | planned work: who is drained or stopping, and which site is evicted |
-//! | `machines`, `moves` | replacing, adding and removing a machine, and moving replicas to suit |
-//! | `offline`, `causes` | what a disaster recovery reads from a stopped node's log, and writes to it |
-//! | `routes`, `overview` | where work should go, and what an operator is told |
+//! | `replicator` | The public interface, the filtering of incoming packets, and the poll loop |
+//! | `replica` | One Raft replica: elections, log replication, the witness gate, ReadIndex |
+//! | `failover` | The witness, the grant, and restart recovery |
+//! | `liveness` | Heartbeats, failure detection and incarnation numbers |
+//! | `log` | The log in memory, its control entries, and writes to the write-ahead log |
+//! | `topology` | The machines, placement, quorums, draining and rebalancing |
+//! | `status` | Routing to leaders, and what operators are told |
+//! | `cluster_view` | The node's view of the cluster, which all its groups share |
+//! | `packet`, `disk` | What goes over the network, and what goes to the disk |
+//! | `offline` | What a disaster recovery reads from and writes to a stopped node's log |
+//! | `rules`, `tuning` | The list of safety rules, and the timeouts and size limits |
 
 mod admission;
 mod causes;

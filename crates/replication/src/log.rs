@@ -1,11 +1,14 @@
-//! One replica's log, as far as it is held in memory.
+//! One replica's Raft log, as far as it is held in memory.
 //!
 //! ```text
-//!   base            window            applied        committed       last
-//!    | on disk only   | kept for followers | waiting to be applied | may yet be replaced |
+//! base           window_start          applied                committed               last
+//!  | on disk only | kept for followers  | waiting to be applied | may yet be replaced  |
 //! ```
-//! Terms are known for the whole log, so only a follower far behind causes a read from disk.
-//! Invariant: the window holds every entry that is not yet applied.
+//!
+//! The term of every entry is known without the disk, so only a follower that is far behind causes
+//! a read.
+//!
+//! Invariant: the window holds every entry that has not been applied.
 
 use std::collections::VecDeque;
 
@@ -19,24 +22,25 @@ use crate::voters::NodeSet;
 /// What an entry costs beyond its payload, so that bounds in bytes hold for tiny entries too.
 const ENTRY_OVERHEAD: u64 = 64;
 
+/// The size of an entry in bytes, for flow control and memory limits.
 pub fn weight(entry: &Entry) -> u64 {
     entry.data.len() as u64 + ENTRY_OVERHEAD
 }
 
 #[derive(Clone)]
 pub struct Log {
-    /// Entries up to and including this one are gone.
+    /// The entries up to and including this one have been compacted away.
     base: Position,
     last: Position,
     applied: Applied,
     /// The first position of each term, from one at or before `base`.
     terms: Vec<Position>,
     window: VecDeque<Entry>,
-    /// Those that are not yet applied.
+    /// The control entries that have not been applied.
     controls: VecDeque<(Position, Control)>,
     applied_bytes: u64,
     unapplied_bytes: u64,
-    /// Of everything ever appended in this boot.
+    /// The total size of all the entries appended since this `Log` was created.
     appended_bytes: u64,
     /// The configuration that raft-rs reads when it starts.
     pub configuration: ConfState,
@@ -105,7 +109,7 @@ impl Log {
         self.controls.iter().filter(move |(position, _)| position.index > index).cloned()
     }
 
-    /// The facts as of `index`, which must not be below the applied one.
+    /// The configuration as of `index`, which must not be below the applied index.
     pub fn facts_at(&self, index: u64) -> Facts {
         let mut facts = self.applied.facts;
         for (position, control) in self.controls.iter().take_while(|(position, _)| position.index <= index) {
@@ -114,7 +118,8 @@ impl Log {
         facts
     }
 
-    /// Every node that may be a voter in some replica's eyes, if the log is known to be committed through `committed`.
+    /// Every node that some replica may regard as a voter, given that the log is committed through
+    /// `committed`.
     pub fn possible_voters(&self, committed: u64) -> NodeSet {
         let proposed = self.controls_after(committed).filter_map(|(_, control)| match control {
             Control::Voters(voters) => Some(voters),
@@ -147,7 +152,8 @@ impl Log {
         self.window.push_back(entry);
     }
 
-    /// Applies one more entry, and returns its payload, which is empty if the entry is our own.
+    /// Applies one more entry and returns its payload. Control entries and Raft's no-op entries
+    /// have an empty payload.
     pub fn apply_next(&mut self, window_bytes: u64) -> Bytes {
         assert!(self.applied.index < self.last.index, "there is no entry to apply");
         let entry = &self.window[(self.applied.index + 1 - self.window_start()) as usize];
@@ -164,7 +170,7 @@ impl Log {
         payload
     }
 
-    /// Makes an applied index the new base.
+    /// Compacts the log up to `index`, which must have been applied.
     pub fn compact(&mut self, index: u64) {
         assert!(index <= self.applied.index, "compacting what is not applied");
         self.base = self.position(index).expect("compacting backwards");
@@ -177,7 +183,7 @@ impl Storage for Log {
         Ok(RaftState::new(HardState::default(), self.configuration.clone()))
     }
 
-    /// raft-rs asks only for entries that it has not applied, since it feeds no follower.
+    /// raft-rs asks only for entries that it has not applied, because it sends none to followers.
     fn entries(
         &self,
         low: u64,

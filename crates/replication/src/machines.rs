@@ -1,16 +1,19 @@
-//! What an operator can do to the list of machines: replace one, add one, or remove one.
+//! Cluster membership changes: an operator replaces, adds or removes a machine.
 //!
-//! A replacement inherits the ID and the replicas of a dead machine, so to its groups it is that node back
-//! with an empty disk, and `admission` does the rest. Adding and removing only change the list, and `moves`
-//! then follows it.
-//! Invariant: a change names what it expects to find, so it is safe to repeat, and of two that race one is refused.
+//! A replacement inherits the node ID and the replicas of a dead machine. To its groups it is the
+//! same node with an empty disk, which restart recovery makes safe. Adding and removing change only
+//! the list of machines, and `rebalance` then moves the replicas.
+//!
+//! Invariant: a change names the state that it expects to find. It is therefore idempotent, and of
+//! two changes that conflict, one is refused.
 
 use crate::cluster::Cluster;
 use crate::members::REPLICAS_PER_SITE;
 use crate::routes::serving_leader;
 use crate::topology::{Address, Location, Machine, NODES_MAX, NodeId, Site, Topology};
 
-/// `since` says which machine of that name is meant.
+/// A change to the list of machines. `since` is `Machine::since`, which tells apart machines that
+/// have had the same name.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Change {
     Replace { name: String, since: u64, address: Address },
@@ -61,7 +64,7 @@ impl Change {
         }
     }
 
-    /// The next version.
+    /// Returns the next version of the topology, with this change made.
     pub(crate) fn apply(&self, cluster: &Cluster) -> Result<Topology, ChangeRefused> {
         let mut next = cluster.topology.successor();
         let (node, machine) = match self.clone() {
@@ -108,7 +111,8 @@ fn identify(topology: &Topology, name: String, since: u64) -> Result<(NodeId, Ma
     }
 }
 
-/// Its disk is about to be given up. A leader that serves shows that it holds no last copy.
+/// Checks that a machine can be replaced, which gives up its disk. Each of its groups must have a
+/// serving leader, which shows that the machine does not hold the last copy of a committed entry.
 fn check_dispensable(cluster: &Cluster, node: NodeId) -> Result<(), ChangeRefused> {
     let (topology, name) = (&cluster.topology, cluster.topology.name(node).to_owned());
     if cluster.alive.has(node) {

@@ -1,4 +1,4 @@
-//! The seven nodes of one group: their ranks, and which of them should vote.
+//! The seven nodes of one Raft group: which should lead, which should vote, and which are learners.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +8,8 @@ use crate::voters::NodeSet;
 
 pub const REPLICAS_PER_SITE: usize = 3;
 
-/// A replica on its way from one machine to another in the same site. `moves` tells the steps.
+/// A replica that is moving from one machine to another in the same site. `topology::rebalance`
+/// describes the steps.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Move {
     pub from: NodeId,
@@ -17,25 +18,28 @@ pub struct Move {
     pub(crate) begun: u64,
 }
 
+/// The placement of one group: three replicas in each site, and the witness.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Members {
-    /// In each site: the one that should lead, the other voter, and the spare.
+    /// For each site: the preferred leader, the other voter, and the learner.
     ranked: [[NodeId; REPLICAS_PER_SITE]; 2],
     sites: [NodeSet; 2],
     /// Where the leader belongs while no site holds the grant.
     pub leading_site: Site,
     pub witness: NodeId,
-    /// The voters with which the log began, whoever holds it now.
+    /// The voters with which the log began, even if the replicas have moved since.
     pub first_voters: NodeSet,
     pub moving: Option<Move>,
-    /// How far the log had committed when a move or a recovery last changed the group. A shorter log may name
-    /// voters that have gone, so it can neither lead nor tell a restarted member whom to ask.
+    /// The commit position when a move or a disaster recovery last changed the group. A shorter log
+    /// may name voters that have gone, so its replica must not lead, and restart recovery must not
+    /// take the list of voters from it.
     pub changed_at: Position,
 }
 
 impl Members {
-    /// Roles rotate from machine to machine. The leading site alternates along each lap of the
-    /// machines and flips between laps, so that two laps give every machine one leader.
+    /// Chooses the initial placement of a group. Roles rotate from machine to machine. The leading
+    /// site alternates during each pass over the machines and flips between passes, so that two
+    /// passes give every machine one leader.
     pub fn place(group: usize, machines: &[Vec<NodeId>; 2], witness: NodeId) -> Self {
         let ranked =
             machines.each_ref().map(|site| std::array::from_fn(|rank| site[(group + rank) % site.len()]));
@@ -51,7 +55,7 @@ impl Members {
         }
     }
 
-    /// The newcomer takes the rank of the one that leaves.
+    /// The placement after a move. The new replica takes the rank of the one that leaves.
     pub fn after(mut self, Move { from, to, .. }: Move, committed: Position) -> Self {
         self.ranked.as_flattened_mut().iter_mut().filter(|node| **node == from).for_each(|node| *node = to);
         Self { sites: self.ranked.map(NodeSet::from_iter), moving: None, changed_at: committed, ..self }
@@ -61,12 +65,12 @@ impl Members {
         self.ranked[site as usize]
     }
 
-    /// The data replicas, the best leader first.
+    /// The six data replicas, in order of preference as leader.
     pub fn succession(&self) -> impl Iterator<Item = NodeId> + use<> {
         self.ranked(self.leading_site).into_iter().chain(self.ranked(self.leading_site.other()))
     }
 
-    /// The lesser, the more work: 0 should lead, 2 and 5 are the spares.
+    /// The node's place in `succession`: 0 is the preferred leader, and 2 and 5 are the learners.
     pub fn role(&self, node: NodeId) -> Option<usize> {
         self.succession().position(|other| other == node)
     }
@@ -84,6 +88,7 @@ impl Members {
         self.site_of(node).map(|site| self.site(site).without(node)).unwrap_or_default()
     }
 
+    /// The six replicas that store entries, which is all but the witness.
     pub fn data(&self) -> NodeSet {
         self.sites[0] | self.sites[1]
     }
@@ -92,10 +97,12 @@ impl Members {
         self.data().with(self.witness)
     }
 
-    /// Two voters in each site and the witness, or only those of a site that is `alone`. Nodes with
-    /// a lesser `drawback` come first, and then those of higher rank.
+    /// Chooses the voters from `among`: two in each site and the witness, or none from the other
+    /// site if one site serves `alone`. Nodes with a lower `drawback` are preferred, and then those
+    /// of higher rank.
     ///
-    /// Invariant: unless a site is alone, every majority without the witness spans both sites.
+    /// Invariant: unless a site serves alone, every majority without the witness spans both sites.
+    /// Otherwise an entry could commit in one site, and be lost with it.
     pub fn choose_voters<Key: Ord>(
         &self,
         among: NodeSet,

@@ -1,12 +1,17 @@
-//! Moving replicas, off machines that are leaving and onto those with too few.
+//! Rebalancing: moves replicas off machines that are being removed, and onto machines that have too
+//! few.
 //!
-//! ```text
-//!   the first group's log:   X is to give way to Y ........................ Y is a member, and X is not
-//!   the group's own log:                 X stops leading and voting, Vacated
-//! ```
-//! So only a spare ever moves. X then deletes its files, and Y starts as a member with an empty disk does.
-//! Each step follows from the topology and the reports, so any leader can take up where another left off.
-//! Invariant: a group has one move at a time, and X ceases to be a member only after `Vacated` has committed without X.
+//! A move of a replica from X to Y has three steps:
+//!
+//! 1. The first group commits a topology that announces the move.
+//! 2. In the replica's own group, X stops leading and voting, and a `Vacated` entry commits.
+//! 3. The first group commits a topology in which Y has the replica. X deletes its files, and Y
+//!    starts like any replica with an empty disk.
+//!
+//! Each step follows from the topology and the heartbeats, so any leader can continue a move.
+//!
+//! Invariant: a group has one move at a time, and X leaves only after `Vacated` has committed
+//! without it. Otherwise X could delete a copy that a commit still relies on.
 
 use crate::cluster::Cluster;
 use crate::members::{Members, Move};
@@ -15,9 +20,9 @@ use crate::routes::serving_leader;
 use crate::topology::{GroupId, Location, NodeId, Site, Topology};
 use crate::voters::NodeSet;
 
-/// The next version, if there is a step to take.
+/// The next version of the topology, if there is a step to take.
 pub fn next(cluster: &Cluster) -> Option<Topology> {
-    // The founders' placement is as even as it need be.
+    // The initial placement is balanced enough.
     if cluster.topology.version == 0 {
         return None;
     }
@@ -38,9 +43,11 @@ fn finish(cluster: &Cluster) -> Option<Topology> {
     })
 }
 
-/// A voter that nobody can relieve would hold up every later move in its group, that of the failed replica too.
-/// So would a move in a site that has begun to serve alone, which keeps all its replicas until the other is back.
-/// This is safe at any step: the one that was to leave has deleted nothing.
+/// Cancels a move that cannot finish, because it would block every later move in its group, even
+/// that of a failed replica. A move cannot finish if no learner can take over the replica's vote,
+/// or if its site has begun to serve alone.
+///
+/// Cancelling is safe at any step, because the departing replica has deleted nothing yet.
 fn call_off(cluster: &Cluster) -> Option<Topology> {
     let is_blocked = |&group: &GroupId| {
         cluster
@@ -54,12 +61,13 @@ fn call_off(cluster: &Cluster) -> Option<Topology> {
     Some(next)
 }
 
-/// Whether the replica is sound, and another in its site is not.
+/// Whether this replica is working, and another of the group's replicas in its site is not.
 fn is_needed(cluster: &Cluster, group: GroupId, node: NodeId) -> bool {
     let (members, sound) = (cluster.topology.members(group), cluster.listening(group));
     sound.has(node) && !sound.covers(members.beside(node))
 }
 
+/// Removes a machine that is leaving from the topology, once it holds no replica.
 fn dismiss(topology: &Topology) -> Option<Topology> {
     let has_work = |node| topology.groups.iter().any(|it| (it.data() | planned(it)).has(node));
     let (node, _) = topology.machines.iter().find(|&(&node, machine)| machine.leaving && !has_work(node))?;
@@ -75,7 +83,7 @@ fn may_begin(cluster: &Cluster, from: NodeId) -> bool {
     cluster.grant.holder().is_none() || is_gone && cluster.is_excluded(from)
 }
 
-/// A machine copies one partition at a time.
+/// Begins the best move that is possible now. A machine receives one partition at a time.
 fn begin(cluster: &Cluster) -> Option<Topology> {
     let topology = &cluster.topology;
     let mut wanted =
@@ -92,7 +100,8 @@ fn begin(cluster: &Cluster) -> Option<Topology> {
     Some(next)
 }
 
-/// Nobody is catching up, and the site keeps two sound replicas, or as many as it had.
+/// Whether the group can do without this replica: no replica is catching up, and the site keeps two
+/// working replicas, or as many as it had.
 fn can_spare(cluster: &Cluster, group: GroupId, node: NodeId) -> bool {
     let members = cluster.topology.members(group);
     let beside = members.beside(node);
@@ -141,7 +150,8 @@ fn wanted(topology: &Topology, receivers: NodeSet) -> Vec<(GroupId, NodeId, Node
     moves.into_iter().map(|(_, it)| it).collect()
 }
 
-/// For the status. Each completes the sentence "The cluster is waiting for ...".
+/// The moves that remain, for `meridian status`. Each completes the sentence "The cluster is
+/// waiting for ...".
 pub fn errands(cluster: &Cluster) -> Vec<String> {
     let topology = &cluster.topology;
     let name = |node| topology.name(node);

@@ -58,7 +58,7 @@ pub struct LogSummary {
 }
 
 impl DiskSummary {
-    /// `founders` stands in for the topology of a disk that has stored none.
+    /// `initial_topology` is used for a disk that has not stored a topology.
     pub fn of(
         mut stored: StoredLog,
         checkpoints: &[(GroupId, Applied)],
@@ -152,7 +152,8 @@ pub struct GroupStart {
 }
 
 impl NewStart {
-    /// `machines` must include every member of a group in `old`. Moves that were under way are called off.
+    /// `machines` must include every node that is in a group of `old`. Moves that were under way
+    /// are cancelled.
     pub fn new(
         grant: Grant,
         term: u64,

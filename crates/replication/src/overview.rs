@@ -1,4 +1,4 @@
-//! The state of the cluster as this node sees it, for people.
+//! The state of the cluster as this node sees it, for `meridian status` and other displays.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,7 +29,7 @@ pub struct Overview {
     pub mode: Mode,
     pub grant: Option<Site>,
     pub grant_epoch: u64,
-    /// By order, whether or not that has taken effect.
+    /// The site that an operator has asked to evict, whether or not that has taken effect.
     pub evicted: Option<Site>,
     /// Whether this node sends callers elsewhere.
     pub draining: bool,
@@ -46,11 +46,11 @@ pub struct NodeOverview {
     pub node: NodeId,
     pub up: bool,
     pub duty: Duty,
-    /// Admitted and level in all its groups.
+    /// Whether it has finished restart recovery, and is caught up, in all its groups.
     pub ready: bool,
-    /// Summed over its groups. A node that keeps up is at 0.
+    /// Its replication lag, summed over its groups. It is 0 for a node that is caught up.
     pub entries_behind: u64,
-    /// From this node to another that is up.
+    /// The round-trip time from this node, if it is another node and is up.
     pub round_trip: Option<Duration>,
     pub disk_sync: Option<Duration>,
 }
@@ -68,7 +68,7 @@ pub fn is_level(cluster: &Cluster, node: NodeId, group: GroupId) -> bool {
         && newest_leader(cluster, group).is_some_and(|(_, report)| report.level.has(node))
 }
 
-/// Whether it is up, and level in all its groups.
+/// Whether the node is up, and caught up in all its groups.
 pub fn is_ready(cluster: &Cluster, node: NodeId) -> bool {
     cluster.alive.has(node) && lagging(cluster, node).next().is_none()
 }
@@ -205,7 +205,8 @@ fn obstacle(cluster: &Cluster, group: GroupId) -> String {
     let silent = admission::awaited(cluster, group, newest) - cluster.alive;
     let electable =
         cluster.data_reports(group).any(|(node, report)| cluster.could_commit(group, node, report));
-    // The witness hears of an entry only once it is on disk, so it remembers what those disks have lost.
+    // The witness is told of an entry only once replicas have fsynced it. If it is ahead of them
+    // all, their disks have lost entries.
     let forgotten = cluster.report(members.witness, group).is_some_and(|it| it.durable > newest.durable);
     if forgotten && silent.is_empty() && !mute.is_empty() {
         lost_logs(cluster, group)
@@ -245,7 +246,8 @@ fn eviction(cluster: &Cluster, site: Site) -> String {
     }
 }
 
-/// What stands between a cluster that serves and one that is whole.
+/// The nodes and sites that a serving cluster is waiting for before it has its full redundancy
+/// again.
 fn absentees(cluster: &Cluster, nodes: &[NodeOverview], mode: Mode) -> Vec<String> {
     let those = |test: &dyn Fn(&NodeOverview) -> bool| {
         nodes.iter().filter(|node| test(node)).map(|node| node.node).collect::<NodeSet>()

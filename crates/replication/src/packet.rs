@@ -1,4 +1,4 @@
-//! What replicators tell each other.
+//! The messages that nodes exchange: heartbeats, and the Raft messages of each group.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,16 +15,18 @@ use crate::report::Report;
 use crate::topology::{GroupId, Topology};
 use crate::writer::DiskHealth;
 
-/// What one replicator tells another. It may be lost, delayed, repeated or reordered.
+/// One message between two nodes. The network may lose, delay, duplicate or reorder it.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Packet {
     pub(crate) from_boot: u64,
-    /// The receiver's boot, as the sender knows it.
+    /// The receiver's incarnation, as far as the sender knows.
     pub(crate) to_boot: u64,
-    /// How many boots of its peers the sender has accepted so far. It stands for the list in `Ping::boots`.
+    /// How many incarnations of its peers the sender has accepted so far. It tells the receiver
+    /// whether its copy of `Heartbeat::incarnations` is current, without repeating the list.
     pub(crate) boots_accepted: u64,
-    /// The version of the sender's topology, and the one that brought the sender in.
+    /// The version of the sender's topology.
     pub(crate) version: u64,
+    /// The topology version in which the sender joined the cluster.
     pub(crate) since: u64,
     pub(crate) grant: Grant,
     pub(crate) body: Body,
@@ -36,28 +38,32 @@ pub enum Body {
     Group { group: GroupId, term: u64, message: Message },
 }
 
-/// Names one ping of one boot. It is the sender's clock, made never to repeat.
+/// Identifies one heartbeat of one incarnation. It is the sender's clock, adjusted so that it never
+/// repeats.
 pub type Stamp = Duration;
 
+/// Every node sends one to every other node at a fixed interval. It covers all groups.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Ping {
     pub stamp: Stamp,
     pub echo: Echo,
-    /// The boot that the sender has accepted for each node, in order of ID, or 0 if it has accepted none.
+    /// The incarnation that the sender has accepted for each node, in order of node ID, or 0 if it
+    /// has accepted none.
     pub boots: Arc<[u64]>,
     /// Whether the receiver should act on it before its next tick.
     pub urgent: bool,
     pub disk: DiskHealth,
     pub duty: Duty,
-    /// By group, for those of which the sender is a member.
+    /// The status of each of the sender's replicas, indexed by group.
     pub reports: Arc<[Option<Report>]>,
-    /// The committed markers that admit the receiver's boot.
+    /// The committed recovery entries that name the receiver's incarnation.
     pub markers: Vec<(GroupId, Position)>,
-    /// If the receiver may not have it yet.
+    /// The sender's topology, if the receiver may not have it yet.
     pub topology: Option<Arc<Topology>>,
 }
 
-/// The last ping that came the other way, and how long ago.
+/// The last heartbeat that the sender received from the receiver, and how long it held it before
+/// this reply. It completes a round trip.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct Echo {
     pub boot: u64,
@@ -65,33 +71,37 @@ pub struct Echo {
     pub held: Duration,
 }
 
+/// A Raft message within one group.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Message {
+    /// Raft's AppendEntries.
     Append(Append),
-    /// The witness's append: the leader's log reaches this far. `under` is the epoch of the grant on
-    /// which that relies, if any.
+    /// AppendEntries for the witness, which carries a log position and no entries. `under` is the
+    /// epoch of the grant that the leader relies on to send it, if any.
     Record {
         position: Position,
         under: Option<u64>,
     },
-    /// The sender's disk matches the leader's log through `index`.
+    /// The sender has fsynced the leader's log through `index`.
     Appended {
         index: u64,
         committed: u64,
     },
-    /// The sender lacks the entry at `index`, and matches no further than `hint`.
+    /// The sender lacks the entry at `index`, and its log matches the leader's no further than
+    /// `hint`.
     Refused {
         index: u64,
         hint: Position,
     },
-    /// Does the receiver know of a later term?
+    /// Asks whether the receiver knows of a later term, so that the leader can serve linearizable
+    /// reads.
     Confirm {
         round: u64,
     },
     Confirmed {
         round: u64,
     },
-    /// Asks for a vote. A trial binds nobody, and is for the term after the sender's own.
+    /// Asks for a vote. A pre-vote changes no state, and is for the term after the sender's own.
     Canvass {
         trial: bool,
         last: Position,
@@ -102,7 +112,7 @@ pub enum Message {
         granted: bool,
         committed: Position,
     },
-    /// The leader asks the receiver to campaign at once.
+    /// Completes a leadership transfer: the leader asks the receiver to campaign at once.
     TakeOver,
 }
 
@@ -116,10 +126,11 @@ impl Message {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Append {
     pub previous: Position,
-    /// Whether the leader has no entry before these. Who cannot match it needs a checkpoint.
+    /// Whether `previous` is the start of the leader's log. A follower that cannot match it needs a
+    /// checkpoint.
     pub oldest: bool,
     pub entries: Vec<WireEntry>,
-    /// Of those entries.
+    /// The commits of other groups that these entries may depend on.
     pub causes: Causes,
     pub committed: u64,
 }

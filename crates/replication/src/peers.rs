@@ -1,8 +1,14 @@
-//! What this node knows of one other: its boot, whether it is alive, and its last word.
+//! What this node knows about one peer: its incarnation, whether it is alive, and its last
+//! heartbeat.
 //!
-//! Only a round trip counts as life, so a one-way cut looks dead from both ends.
-//! Invariant: the accepted boot only ever moves to a later one, although boots are random numbers. An
-//! earlier boot was dead before the present one was accepted, so it cannot echo a ping sent since.
+//! A peer is alive only while heartbeats complete round trips, so a link that works in one
+//! direction looks broken from both ends.
+//!
+//! Invariant: the accepted incarnation is only ever replaced by a later one. Otherwise a delayed
+//! packet could revive an old incarnation, along with votes and acknowledgements that the peer has
+//! since forgotten. Incarnations are random numbers, so their order is proved by an echo: an
+//! earlier one had stopped before the current one was accepted, and cannot echo a heartbeat that
+//! was sent after that.
 
 use std::time::Duration;
 
@@ -13,26 +19,29 @@ use crate::topology::{NODES_MAX, NodeId};
 #[derive(Default)]
 pub struct Peer {
     pub boot: u64,
-    /// Our last stamp before that boot was accepted.
+    /// The last stamp that we had sent when we accepted `incarnation`.
     accepted_after: Stamp,
-    /// The ping to echo, even if its boot is not accepted yet: the boot, the stamp and when it came.
+    /// The heartbeat to echo, even if its incarnation is not accepted yet: the incarnation, the
+    /// stamp and the time of arrival.
     heard: (u64, Stamp, Time),
-    /// The newest of our stamps that it has echoed, and when that news came.
+    /// The newest of our stamps that the peer has echoed. `echoed_at` is when that echo arrived.
     echoed: Stamp,
     echoed_at: Option<Time>,
-    /// Our last stamp before another node named a boot of this peer that may be later than the accepted one.
+    /// The last stamp that we had sent when a third node named a different incarnation of this
+    /// peer, which may be later than the accepted one.
     pub doubted_after: Stamp,
-    /// The count in the packet that brought `ping`.
+    /// `Packet::incarnations_accepted` of the packet that carried `heartbeat`.
     boots_accepted: u64,
     pub round_trip: Duration,
-    /// Of its topology, in the last packet.
+    /// The topology version in the peer's last packet.
     pub version: u64,
-    /// Its newest ping that was addressed to our present boot.
+    /// The peer's newest heartbeat that was addressed to our current incarnation.
     pub ping: Option<Box<Ping>>,
 }
 
 impl Peer {
-    /// Notes a ping from any boot, so that it is echoed. Returns whether that boot is a surprise.
+    /// Records a heartbeat from any incarnation, so that we echo it. Returns whether the
+    /// incarnation differs from that of the previous heartbeat.
     pub fn hear(&mut self, boot: u64, stamp: Stamp, now: Time) -> bool {
         let surprise = boot != self.heard.0;
         if surprise || stamp > self.heard.1 {
@@ -46,7 +55,7 @@ impl Peer {
         Echo { boot, stamp, held: now - heard_at }
     }
 
-    /// Whether a boot that echoes this stamp of ours must be later than the accepted one.
+    /// Whether an incarnation that echoes this stamp of ours must be later than the accepted one.
     pub fn is_superseded_by(&self, echoed: Stamp) -> bool {
         echoed > self.accepted_after
     }
@@ -62,7 +71,8 @@ impl Peer {
         };
     }
 
-    /// Takes in a ping between the two accepted boots. Returns the boots that it names for the first time.
+    /// Records a heartbeat from the accepted incarnation. Returns the incarnations that it lists
+    /// and that the previous heartbeat did not.
     pub fn take(
         &mut self,
         ping: Box<Ping>,
@@ -74,7 +84,8 @@ impl Peer {
             return Vec::new();
         }
         if echoed > self.echoed {
-            // Falls at once and rises slowly, so that it tells the distance and not the last stall.
+            // The estimate falls at once and rises slowly, so that it reflects the network's
+            // latency and not the last stall.
             let sample = now.saturating_sub(echoed + ping.echo.held);
             let risen = self.round_trip + sample.saturating_sub(self.round_trip) / 16;
             self.round_trip = if self.echoed_at.is_some() { sample.min(risen) } else { sample };
@@ -89,8 +100,11 @@ impl Peer {
         news
     }
 
-    /// Whether an acknowledgement or a vote may be counted. We must have seen the boots that the peer had
-    /// accepted when it sent it, and the peer must have completed a round trip since its own boot was doubted.
+    /// Whether an acknowledgement or a vote from this peer may count towards a quorum.
+    ///
+    /// We must already have seen every incarnation that the peer had accepted when it sent the
+    /// message. The peer must also have completed a round trip since its own incarnation was last
+    /// doubted. `Replicator::compare_incarnation` describes the lost commit that this prevents.
     pub fn may_be_counted(&self, boots_accepted: u64) -> bool {
         boots_accepted <= self.boots_accepted && self.echoed > self.doubted_after
     }

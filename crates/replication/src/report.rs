@@ -1,7 +1,7 @@
-//! What one member of a group says of itself in every ping.
+//! The status that each replica reports about itself in every heartbeat.
 //!
-//! Admission, elections, the grant, routes and status are all decided from these, and from nothing
-//! that has to be asked for.
+//! Restart recovery, elections, the grant, routing and `meridian status` are all decided from
+//! these. None of them needs a request of its own.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,18 +9,21 @@ use crate::facts::Position;
 use crate::topology::Site;
 use crate::voters::{NodeSet, Voters};
 
-/// The witness fills in only `admitted`, `term` and `durable`.
+/// The witness fills in only `rejoined`, `term` and `durable`.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Report {
+    /// Whether it has finished restart recovery.
     pub admitted: bool,
-    /// Whether this disk helped to create the cluster, or has been written to by a leader since, and its log
-    /// reaches `Members::changed_at`.
+    /// Whether this disk bootstrapped the cluster or has since been written to by a leader, and its
+    /// log reaches `Members::changed_at`. Restart recovery needs one such replica, so empty disks
+    /// never start a ledger.
     pub founded: bool,
     pub term: u64,
     pub leads: bool,
     /// Whether it leads, and has applied all earlier terms' entries.
     pub serves: bool,
 
+    /// The last entry that it has fsynced.
     pub durable: Position,
     pub committed: Position,
     pub applied: u64,
@@ -29,24 +32,26 @@ pub struct Report {
     pub backlog: Backlog,
     /// If it is fetching a checkpoint, an index that the checkpoint will reach. Otherwise 0.
     pub fetching: u64,
-    /// Whether it can acknowledge nothing until it has fetched one.
+    /// Whether it can acknowledge nothing until it has fetched a checkpoint.
     pub stranded: bool,
 
     pub voters: Voters,
     pub possible_voters: NodeSet,
-    /// The site that has opened an epoch in its log, unless that is closed or it knows of a later grant.
+    /// The site that has opened an epoch in its log. It is `None` if that epoch has been closed, or
+    /// the replica knows of a later grant.
     pub opened: Option<Site>,
-    /// The epoch of the newest `Close` in its log, and of the newest that is committed.
+    /// The epoch of the newest `Close` in its log, whether or not that is committed.
     pub closing: u64,
+    /// The epoch of the newest committed `Close`.
     pub closed: u64,
     /// The version in the newest committed `Vacated`.
     pub vacated: u64,
 
-    /// The members that complete round trips with it, and could acknowledge an entry.
+    /// The peers that it can reach, and that could acknowledge an entry.
     pub up: NodeSet,
-    /// The members that have completed one very lately.
+    /// The peers that have answered it within half of the failure timeout.
     pub fresh: NodeSet,
-    /// From a leader: the members that keep up with it.
+    /// If it leads, the peers that are caught up.
     pub level: NodeSet,
 }
 
@@ -55,19 +60,20 @@ pub struct Report {
 pub enum Backlog {
     #[default]
     Small,
-    /// Too much to lead.
+    /// The replica has too much to apply to become the leader.
     Large,
-    /// Too much to be sent more.
+    /// The leader sends the replica no more entries (backpressure).
     Full,
 }
 
 impl Report {
-    /// Nodes that fail together time out a little apart. Nothing should start that counts on the last.
+    /// This status, without the peers that have not answered recently. Nodes that fail together
+    /// time out a little apart, and an election or a grant should not count on the last of them.
     pub fn without_stragglers(&self) -> Self {
         Self { up: self.up & self.fresh, ..*self }
     }
 
-    /// The part whose change is worth a ping at once.
+    /// The fields whose change is worth an immediate heartbeat.
     pub fn news(&self) -> impl PartialEq + use<> {
         (self.admitted, self.term, self.leads, self.serves, self.voters, self.closing, self.closed, self.up)
     }

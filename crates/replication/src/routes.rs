@@ -1,22 +1,23 @@
-//! Where each group's work should go, as far as this node can tell.
+//! Routing: which node leads each group, as far as this node can tell.
 //!
-//! A route is a hint. A wrong one costs a retry, since the leader checks for itself.
+//! A route is only a hint. A wrong one costs a retry, because the receiver checks for itself that
+//! it leads.
 
 use crate::clock::Time;
 use crate::cluster::Cluster;
 use crate::report::Report;
 use crate::topology::{GroupId, NodeId};
 
-/// Where a group's work should go.
+/// Where a group's requests should go.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Route {
     /// A leader that this node reaches, and that can commit as far as it knows.
     Leader { node: NodeId, term: u64 },
-    /// There is none, but one is likely soon: hold the work.
+    /// There is no such leader, but one is likely soon, so the caller should hold its requests.
     Pending,
     /// The other site holds the grant and cannot be reached.
     OtherSiteServes,
-    /// There has been none for longer than a failover takes, or no failover can help.
+    /// There has been no leader for longer than a failover takes, or no failover can help.
     NoQuorum,
 }
 
@@ -48,13 +49,15 @@ impl Routes {
     }
 }
 
-/// The other site holds the grant, and is out of reach. Its leaders may still be remembered as serving.
+/// Whether the other site holds the grant and is unreachable. The last heartbeats from its leaders
+/// may still say that they serve.
 pub fn is_shut_out(cluster: &Cluster, group: GroupId) -> bool {
     let holder = cluster.grant.holder().filter(|_| cluster.is_excluded(cluster.me));
     holder.is_some_and(|holder| (cluster.topology.members(group).site(holder) & cluster.fresh).is_empty())
 }
 
-/// A site that reaches neither the other nor the witness cannot get the grant, so its callers had better leave.
+/// Whether this site lacks the grant, and reaches neither the other site nor the witness. It cannot
+/// get the grant, so its clients should go elsewhere at once.
 fn is_cut_off(cluster: &Cluster) -> bool {
     let here = cluster.topology.at(cluster.topology.location(cluster.me));
     here.covers(cluster.alive)

@@ -7,39 +7,41 @@ use crate::Tuning;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Rule {
-    /// The witness hears of an entry only once both sites, or the grant's holder, have it.
+    /// The witness is told of an entry only once both sites have it, or the grant's holder does.
     Gate,
     /// Only the site that the witness names may commit alone.
     Grant,
     /// The witness ignores the site without the grant, and any grant but its own.
     WitnessFilter,
-    /// Voters shrink only once the witness has acknowledged the epoch's opening.
+    /// The voters shrink to one site only once the witness has acknowledged the `Open` entry.
     WaitForWitness,
-    /// After a start, a member takes no part until it is admitted.
+    /// After a start, a replica takes no part until it has finished restart recovery.
     Mute,
-    /// A member never votes for a log that may lack what it had before its start.
+    /// A replica never votes for a log that may lack what it acknowledged before it restarted.
     Floor,
     /// A peer's vote and acknowledgements stop counting when it restarts.
     Forget,
-    /// They also stop counting when another node has accepted a different boot of that peer.
+    /// They also stop counting when another node has accepted a different incarnation of that peer.
     CompareBoots,
-    /// A peer's new boot is accepted only when it proves to be the later one.
+    /// A peer's new incarnation is accepted only when it proves to be the later one.
     BootOrder,
-    /// An admitted witness answers a grant that it does not know by reissuing its own above it.
+    /// After restart recovery, the witness answers an unknown grant by reissuing its own with a
+    /// higher epoch.
     Outbid,
-    /// As it is admitted, the witness gives the grant to the site that the logs show to be using one.
+    /// At the end of restart recovery, the witness gives the grant to the site that the logs show
+    /// to be using one.
     GrantInUse,
     /// A read waits for a quorum to confirm the leader.
     ReadQuorum,
-    /// A machine that has been replaced is not heard again, and stops when it hears of that.
+    /// A machine that has been replaced is ignored, and stops when it learns that it was replaced.
     Retire,
     /// The next version of the topology is not logged before the last has committed.
     OneVersion,
-    /// The gate does not count a replica that has vacated.
+    /// The witness gate does not count a replica that is about to delete its log in a move.
     Vacate,
-    /// A marker from before a replica left does not admit it when it returns.
+    /// A recovery entry from before a replica left its group does not count when it returns.
     FreshMarker,
-    /// What a replica said before it left does not count when it returns.
+    /// The messages that a replica sent before it left its group do not count when it returns.
     EarlierStay,
     /// A site that serves alone reaches the witness after a start.
     ReachWitness,

@@ -1,4 +1,5 @@
-//! A look inside, for a simulator that aims faults at single races and checks what no client can see.
+//! Read access to internal state for the simulator, which uses it to aim faults at particular races
+//! and to check invariants that no client can see.
 
 use bytes::Bytes;
 use raft::StateRole;
@@ -20,7 +21,7 @@ pub enum PacketKind {
     Append,
     /// An answer to an append, for or against.
     Acknowledgement,
-    /// A question or an answer in a round of reads.
+    /// A ReadIndex request, or the answer to one.
     Read,
     Canvass,
     Vote,
@@ -76,7 +77,7 @@ impl Packet {
         self.grant
     }
 
-    /// The sender's boot, and the receiver's as the sender knows it.
+    /// The sender's incarnation, and the receiver's as far as the sender knows.
     pub fn boots(&self) -> [u64; 2] {
         [self.from_boot, self.to_boot]
     }
@@ -95,7 +96,7 @@ impl Packet {
     }
 }
 
-/// One member of one group. The witness knows nothing of commits, voters or epochs.
+/// The state of one replica. The witness knows nothing of commits, voters or epochs.
 #[derive(Clone, Debug, Default)]
 pub struct Inspection {
     pub admitted: bool,
@@ -113,9 +114,9 @@ pub struct Inspection {
     pub backlog_is_full: bool,
     /// The commit index, including entries that are not on this disk yet.
     pub known_committed: u64,
-    /// The members that it counts on for commits.
+    /// The peers that it counts on for commits.
     pub up: NodeSet,
-    /// Of both halves, if the configuration is joint.
+    /// The voters, including the outgoing ones if the configuration is joint.
     pub voters: Vec<NodeId>,
     pub joint: bool,
     /// Whether raft-rs counts other voters than those.
@@ -129,7 +130,7 @@ impl Replicator {
         self.cluster.grant
     }
 
-    /// Campaigns out of turn, unless a safety rule forbids it.
+    /// Campaigns at once, unless a safety rule forbids it.
     pub fn campaign(&mut self, group: GroupId) {
         let allowed =
             self.inspect(group).is_some_and(|member| member.admitted && member.durable >= member.floor);
@@ -144,7 +145,7 @@ impl Replicator {
         log.is_some_and(|log| position.index < log.base().index || log.holds(position))
     }
 
-    /// The term and payload of an entry that is still in memory. Replication's own have no payload.
+    /// The term and payload of an entry that is still in memory. Control entries have no payload.
     pub fn entry(&self, group: GroupId, index: u64) -> Option<(u64, Option<Bytes>)> {
         let log = self.replicas.get(group)?.log();
         let in_memory = (log.window_start()..=log.last().index).contains(&index);

@@ -1,6 +1,7 @@
-//! Tells the log when service stops and returns, so that a failover reads as a few lines.
+//! Writes log lines when service stops and resumes, so that an operator can follow a failover in a
+//! few lines.
 //!
-//! It only watches. A hand-over also leaves a group without a leader for a moment, and is not worth a line.
+//! This module only observes. It stays silent about the brief pause of a leadership transfer.
 
 use std::time::Duration;
 
@@ -9,17 +10,18 @@ use crate::cluster::Cluster;
 use crate::overview::{Mode, obstacles, serving_mode};
 use crate::routes::{Route, Routes};
 
-/// A shorter pause that changes nothing is not told.
+/// A shorter pause is not logged, unless a node was lost.
 const PAUSE_WORTH_TELLING: Duration = Duration::from_millis(50);
-/// Every node refuses calls until it has met its peers, and that is no error unless it lasts.
+/// Every node refuses calls until it has reached its peers. That is logged as an error only if it
+/// lasts this long.
 const START_WORTH_TELLING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Story {
     told: Option<Mode>,
-    /// Since when some group has had no leader.
+    /// The time since which some group has had no leader.
     paused: Option<Time>,
-    /// Whether a lost node began that pause.
+    /// Whether contact with a node was lost during that pause.
     struck: bool,
     alive: u32,
 }

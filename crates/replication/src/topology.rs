@@ -1,7 +1,8 @@
-//! Which machines there are, and which of them hold each group.
+//! The topology: which machines there are, and which of them hold each group's replicas.
 //!
-//! Version 0 follows from the list of the founders. Each later one is an entry in the first group's log, so
-//! there is only one of each number. `machines` and `moves` say what the next one is.
+//! Version 0 is computed from the list of initial nodes. Each later version is an entry in the
+//! first group's log, so no two topologies share a version number. `machines` and `rebalance`
+//! produce the later versions.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -17,12 +18,12 @@ pub const NODES_MAX: usize = 63;
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct NodeId(pub u8);
 
-/// One replicated log, counted from 0.
+/// Identifies the Raft group of one partition. Groups are numbered from 0.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct GroupId(pub u16);
 
 impl GroupId {
-    /// Its log also orders the versions of the topology.
+    /// The group whose log also records the versions of the topology.
     pub(crate) const FIRST: Self = Self(0);
 }
 
@@ -73,15 +74,17 @@ pub enum TopologyError {
 pub struct Machine {
     pub name: String,
     pub location: Location,
-    /// The version that brought it in, which tells it from any other that has had its name or its ID.
+    /// The topology version in which it joined. This distinguishes it from any other machine that
+    /// has had its name or its ID.
     pub since: u64,
-    /// Only passed on. The founders' are in everyone's cluster file.
+    /// This crate only stores and distributes it. The initial nodes have none here, because their
+    /// addresses are in the cluster file.
     pub address: Option<Address>,
     /// Whether it is to be removed, once it holds nothing.
     pub leaving: bool,
 }
 
-/// Where members call a machine, and where its peers do.
+/// The addresses on which a machine listens for clients and for its peers.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Address {
     pub api: String,
@@ -128,7 +131,8 @@ impl Topology {
         self.version
     }
 
-    /// Whether the rest of this crate can take it on trust, wherever it came from.
+    /// Whether it is well formed. The rest of this crate relies on that, so a topology from outside
+    /// must be checked.
     pub fn is_sound(&self) -> bool {
         let is_id = |node: &NodeId| (1..=NODES_MAX).contains(&node.0.into());
         let is_sound = |members: &Members| {
@@ -145,7 +149,8 @@ impl Topology {
         self.machines.keys().all(is_id) && !self.groups.is_empty() && self.groups.iter().all(is_sound)
     }
 
-    /// Whether `next` is a later version. The witness keeps its name, so no word of its own can get it a replica.
+    /// Whether `next` is a valid later version. The witness must keep its name and its role, so
+    /// that it cannot obtain account data by sending a topology that gives it a replica.
     pub fn may_become(&self, next: &Self) -> bool {
         let witness = self.members(GroupId::FIRST).witness;
         next.version > self.version
@@ -167,7 +172,8 @@ impl Topology {
         self.machines.iter().find(|(_, machine)| machine.name == name).map(|(&node, _)| node)
     }
 
-    /// Whether the machine that came in at version `since` is still this node.
+    /// Whether `node` is still the machine that joined in version `since`, and has not been
+    /// replaced or removed.
     pub fn has(&self, node: NodeId, since: u64) -> bool {
         self.machine(node).is_some_and(|machine| machine.since == since)
     }
@@ -176,12 +182,14 @@ impl Topology {
         (0..self.groups.len() as u16).map(GroupId)
     }
 
-    /// An old log may speak of any node.
+    /// The node's name. It accepts any ID, because an old log entry may name a machine that has
+    /// been removed.
     pub fn name(&self, node: NodeId) -> &str {
         self.machine(node).map_or("a removed machine", |machine| &machine.name)
     }
 
-    /// One that has been removed is in neither site, and is trusted no more than the witness.
+    /// A machine that has been removed is reported as `Location::Witness`, so that it counts for
+    /// neither site.
     pub fn location(&self, node: NodeId) -> Location {
         self.machine(node).map_or(Location::Witness, |machine| machine.location)
     }
@@ -191,7 +199,8 @@ impl Topology {
         Site::BOTH.map(|site| self.members(group).ranked(site)).concat()
     }
 
-    /// The group's replicas: `me`, then those of its site, then the rest. One that is about to go comes last.
+    /// The group's replicas, nearest first: `me`, then those in its site, then the rest. A replica
+    /// that is about to move comes last.
     pub fn replicas_by_distance(&self, me: NodeId, group: GroupId) -> Vec<NodeId> {
         let mut replicas = self.replicas(group);
         replicas.sort_by_key(|&node| self.location(node) != self.location(me));
@@ -214,7 +223,7 @@ impl Topology {
         self.nodes().filter(|&node| self.location(node) == location).collect()
     }
 
-    /// For people: "a1, a2".
+    /// The nodes' names for a message, such as "a1, a2".
     pub fn names(&self, nodes: NodeSet) -> String {
         nodes.iter().map(|node| self.name(node)).collect::<Vec<_>>().join(", ")
     }

@@ -1,4 +1,4 @@
-//! The waits and the bounds. A bad choice here can cost time or space, never a right answer.
+//! Timeouts and size limits. A bad value here can cost time or space, but cannot break safety.
 
 use std::time::Duration;
 
@@ -6,21 +6,23 @@ const MIB: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
+    /// How often a node sends a heartbeat to each other node.
     pub ping_every: Duration,
-    /// A peer that completes no round trip for this long is taken for dead. Most of a failover is
-    /// this wait, and a stall that outlasts it causes a needless one.
+    /// A peer that completes no round trip for this long is considered down. Most of a failover is
+    /// this wait, and a stall that outlasts it causes a needless failover.
     pub detect: Duration,
-    /// A voter that has not been level for this long gives way to the spare beside it.
+    /// A voter that has not been caught up for this long is replaced by the learner in its site.
     pub replace_after: Duration,
-    /// A replica must have been level for this long before it gets its usual role back.
+    /// A replica must have been caught up for this long before it gets its usual role back.
     pub settle: Duration,
-    /// A site must have been level for this long before it votes again. Each flap doubles it.
+    /// A site must have been caught up for this long before it votes again. Each flap doubles it.
     pub hold_down: Duration,
-    /// Flaps are forgiven after this long without a grant.
+    /// The count of flaps is reset after this long without a grant.
     pub calm: Duration,
-    /// With no leader for this long, work is refused instead of held.
+    /// When a group has had no leader for this long, its requests are refused instead of held.
     pub no_quorum_after: Duration,
-    /// A leader whose syncs take this long on average hands over to a voter with a better disk.
+    /// A leader whose fsyncs take this long on average transfers leadership to a voter with a
+    /// faster disk.
     pub slow_disk: Duration,
     /// A node that has waited this long for one sync counts as down.
     pub hung_disk: Duration,
@@ -34,7 +36,7 @@ pub struct Tuning {
     pub retain_bytes_max: u64,
     /// For each follower: how much faster than the log grows it may catch up.
     pub catch_up_bytes_per_s: u64,
-    /// The most entries' bytes in one append. A longer entry goes alone.
+    /// The most bytes of entries in one append.
     pub append_bytes_max: u64,
     /// For each follower: the leader sends no more while this much is unanswered.
     pub in_flight_bytes_max: u64,
@@ -44,7 +46,7 @@ pub struct Tuning {
     pub large_backlog_bytes: u64,
     /// A replica with this much to apply is sent no more.
     pub full_backlog_bytes: u64,
-    /// How many rounds of confirming reads a leader waits for at a time.
+    /// How many ReadIndex rounds a leader may have outstanding.
     pub read_rounds_max: usize,
 
     #[cfg(feature = "simulation")]

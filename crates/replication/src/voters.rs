@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::members::Members;
 use crate::topology::{NodeId, Site};
 
+/// A set of nodes, as a bitmap indexed by node ID.
 #[derive(Clone, Copy, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct NodeSet(u64);
 
@@ -84,7 +85,7 @@ impl fmt::Debug for NodeSet {
     }
 }
 
-/// Raft's configuration. The halves differ only in the middle of a change.
+/// The voters of a Raft configuration. The two sets differ only during joint consensus.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Voters {
     pub incoming: NodeSet,
@@ -104,11 +105,13 @@ impl Voters {
         self.incoming | self.outgoing
     }
 
+    /// Whether `nodes` includes a majority of both sets.
     pub fn is_quorum(self, nodes: NodeSet) -> bool {
         [self.incoming, self.outgoing].iter().all(|&half| 2 * (half & nodes).len() > half.len())
     }
 
-    /// Whether `nodes` has three data replicas, among them a voter of each site.
+    /// Whether `nodes` has three data replicas, among them a voter of each site. An entry that they
+    /// all hold survives the loss of either site, or of any two machines.
     pub fn spans_both_sites(self, nodes: NodeSet, members: &Members) -> bool {
         let in_each_site =
             |half: NodeSet| Site::BOTH.iter().all(|&site| !(members.site(site) & half & nodes).is_empty());

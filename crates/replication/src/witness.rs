@@ -1,8 +1,14 @@
-//! The witness: a voter in every group that holds no entries, and the writer of the grant.
+//! The witness: a voter in every group that stores no entries, and the only node that issues
+//! grants.
 //!
-//! A Raft voter uses its log only to refuse candidates that are behind it, and for that the last
-//! position is enough. So a term, a vote and a position are all that it keeps, and it cannot lead.
-//! Invariant: the position never falls. What it may be told is for the gate to say.
+//! A Raft voter needs its log only to reject candidates whose logs are behind its own, and the term
+//! and index of the last entry are enough for that. So for each group the witness stores only a
+//! term, a vote and that position. It can never lead. `replica::witness_gate` limits which
+//! positions a leader may send it.
+//!
+//! Invariant: the stored position never decreases.
+//!
+//! See "The witness and its gate" in docs/design/replication.md.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,15 +24,18 @@ use crate::rules::Rule;
 use crate::topology::{GroupId, NodeId};
 use crate::writer::{Promises, decode, encode};
 
-/// After a power loss the nodes come up one by one. The first site to be whole is not alone for long.
+/// How many failure timeouts the witness waits after it has rejoined, before it issues a grant.
+/// After a power loss the nodes start one by one, and a grant to the first complete site would be a
+/// needless failover.
 const DETECTIONS_BEFORE_FIRST_GRANT: u32 = 3;
 
 pub struct Witness {
     pub seats: Vec<Seat>,
-    /// Since when it has been admitted in every group.
+    /// When it finished restart recovery in the last of the groups.
     admitted_at: Option<Time>,
+    /// When a site last held the grant. A new grant soon after that counts as a flap.
     last_held_at: Option<Time>,
-    /// The grant that was on its disk at the start.
+    /// The grant that was on its disk when it started.
     found: Grant,
 }
 
@@ -41,6 +50,8 @@ impl Witness {
         Self { seats, admitted_at: None, last_held_at: None, found: cluster.grant }
     }
 
+    /// Advances restart recovery in each group. Once that has finished in all of them, it issues or
+    /// releases the grant as the replicas' statuses require.
     pub fn steer(&mut self, cluster: &mut Cluster) {
         for seat in &mut self.seats {
             if let Some(term) = seat.admission.review(cluster, seat.durable) {
@@ -78,11 +89,16 @@ impl Witness {
         self.admitted_at.is_some()
     }
 
-    /// What to hold on hearing of a greater grant, which this disk must have forgotten.
+    /// Returns the grant to hold after hearing of a greater one, which this disk must have
+    /// forgotten.
     ///
-    /// Admission tells of every grant under which anything was committed. One that turns up later
-    /// was never used, and must not displace one that may have been. If this disk has given the same epoch to
-    /// the other site, either may be the one in use, so the disk keeps its own until `grant::reconcile` decides.
+    /// Restart recovery reveals every grant under which anything was committed. A grant that turns
+    /// up later was therefore never used. Adopting it could displace a grant that is in use, and
+    /// let both sites commit alone, so the witness reissues its own with a higher epoch.
+    ///
+    /// During restart recovery it adopts what it hears, with one exception. If this disk gave the
+    /// same epoch to the other site, either grant may be the one in use, so it keeps its own until
+    /// `grant::reconcile` decides.
     pub fn answer_hearsay(&self, cluster: &Cluster, heard: Grant) -> Grant {
         let is_rival = heard.epoch == self.found.epoch && heard.excludes(self.found.site);
         match self.admitted_at {
@@ -94,6 +110,8 @@ impl Witness {
     }
 }
 
+/// All that the witness stores for one group: Raft's term and vote, and the last log position that
+/// a leader sent it.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Ballot {
     pub term: u64,
@@ -113,11 +131,11 @@ impl Ballot {
     }
 }
 
-/// The witness's place in one group.
+/// The witness's part in one Raft group.
 pub struct Seat {
     pub group: GroupId,
     pub admission: Admission,
-    /// What the group's newest log showed when this seat was admitted.
+    /// What the group's newest log showed about the grant when this replica rejoined.
     grant_use: Option<Use>,
     pub ballot: Ballot,
     written: Ballot,
@@ -170,7 +188,8 @@ impl Seat {
                 self.ballot.position = self.ballot.position.max(position);
                 self.promises.hold(from, term, Message::Appended { index: position.index, committed: 0 });
             }
-            // Its later term deposes the sender, which might otherwise wait for this answer for ever.
+            // The sender's term is stale. The rejection makes it step down, where it might
+            // otherwise wait for this answer for ever.
             Message::Record { position, .. } => {
                 cluster.send(
                     from,
@@ -187,8 +206,11 @@ impl Seat {
         }
     }
 
-    /// The site without the grant is not heard. Nor is a leader that relies on another grant, or on one that
-    /// the witness has yet to tell and may still replace.
+    /// Whether the witness may act on a message. This filter is what rules out split brain.
+    ///
+    /// The witness ignores the site that lacks the grant, which then has only two of the five
+    /// votes, and can neither elect a leader nor commit. It also ignores a leader that relies on
+    /// any other grant than its own, or on one that it has not yet announced and may still replace.
     fn listens(cluster: &Cluster, from: NodeId, message: &Message) -> bool {
         let heard = match *message {
             Message::Record { under: Some(epoch), .. } => {
@@ -214,6 +236,7 @@ impl Seat {
         }
     }
 
+    /// Returns what the next log write must store for this group, if anything has changed.
     pub fn cut_write(&mut self) -> Option<GroupWrite> {
         self.promises.seal();
         (self.ballot != self.written).then(|| {

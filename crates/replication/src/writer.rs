@@ -1,4 +1,5 @@
-//! One write at a time to the node's log, and the promises that must wait for it.
+//! Tracks the one write to the write-ahead log that is in flight, and the messages that must wait
+//! for its fsync.
 
 use std::mem::discriminant;
 use std::sync::Arc;
@@ -17,7 +18,9 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes")
 }
 
-/// The disk has checked these bytes. Guessing at them could pair a log with the wrong voters.
+/// Decodes stored state, or returns the default if none is stored. The store has verified the
+/// checksum, so a failure means another format. It panics then, because a guess could pair a log
+/// with the wrong voters.
 pub fn decode<State: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> State {
     let parse =
         |bytes| postcard::from_bytes(bytes).expect("this log was written by another version of the program");
@@ -34,14 +37,15 @@ pub struct NodeState {
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct DiskHealth {
-    /// A moving average, which a sync that does not return pushes up too.
+    /// A moving average of the time that an fsync takes. One that has not yet returned raises it
+    /// too.
     pub sync_time: Duration,
     pub hung: bool,
 }
 
 pub struct Writer {
     pub durable: NodeState,
-    /// When the write in flight began, and the state that it leaves.
+    /// When the write in flight began, and the node state that it stores.
     in_flight: Option<(Time, NodeState)>,
     sync_time: Duration,
 }
@@ -51,7 +55,8 @@ impl Writer {
         Self { durable, in_flight: None, sync_time: Duration::ZERO }
     }
 
-    /// Whether a topology of this version, or a later one, is on the disk. The founders' needs none.
+    /// Whether a topology of this version, or a later one, is on the disk. Version 0 always counts
+    /// as stored.
     pub fn has_stored(&self, version: u64) -> bool {
         version <= self.durable.topology.as_ref().map_or(0, |topology| topology.version())
     }
@@ -80,9 +85,12 @@ impl Writer {
     }
 }
 
-/// One group's votes and acknowledgements, held until what they vouch for is on disk.
+/// One group's votes and acknowledgements, held back until the state that they report has been
+/// fsynced. If they were sent earlier, a crash could erase a vote or an entry that a peer has
+/// already counted.
 ///
-/// Bounded even on a hung disk: a message replaces any of its kind that waits for the same peer.
+/// The queue stays bounded even on a hung disk, because it keeps only the newest message of each
+/// kind for each peer.
 #[derive(Default)]
 pub struct Promises {
     for_next_write: Vec<(NodeId, u64, Message)>,
@@ -101,18 +109,21 @@ impl Promises {
         }
     }
 
-    /// The next write has been cut, and holds all that was promised so far.
+    /// Called as a write is put together. That write covers every message that has been held so
+    /// far.
     pub fn seal(&mut self) {
         self.for_this_write.append(&mut self.for_next_write);
     }
 
+    /// Sends the messages that were waiting for the write that has just finished.
     pub fn release(&mut self, cluster: &mut Cluster, group: GroupId) {
         for (to, term, message) in self.for_this_write.drain(..) {
             cluster.send(to, group, term, message);
         }
     }
 
-    /// An answer to one boot must not reach the next.
+    /// Drops the messages for a peer that has restarted. An answer to one incarnation must not
+    /// reach the next, which could mistake it for the answer to a request of its own.
     pub fn forget(&mut self, node: NodeId) {
         self.for_next_write.retain(|(to, ..)| *to != node);
         self.for_this_write.retain(|(to, ..)| *to != node);

@@ -1,9 +1,13 @@
-//! How much log is kept for others, and how a replica that the log cannot reach gets a checkpoint.
+//! Log compaction, and state transfer for a replica that is too far behind to catch up from the log
+//! (Raft's InstallSnapshot).
 //!
-//! The log is kept back to every member's checkpoint. Then whichever of them is fetched, the entries
-//! after it are still there when the fetch is done.
-//! Invariant: beyond what its own checkpoint needs, a replica keeps at most `retain_bytes_max`, or as leader
-//! what it has committed within twice `Tuning::detect`, if that is more.
+//! The log is kept back to the checkpoint of every replica in the group. Whichever checkpoint is
+//! fetched, the entries after it are then still there when the fetch ends.
+//!
+//! Invariant: beyond what its own checkpoint needs, a replica keeps at most `retain_bytes_max`. A
+//! leader keeps what it has committed within twice the failure timeout, if that is more.
+//!
+//! See "State transfer" in docs/design/storage.md.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -17,7 +21,8 @@ use crate::log::Log;
 use crate::topology::NodeId;
 use crate::voters::NodeSet;
 
-/// The log is measured, and so trimmed, in this many steps to `retain_absent_bytes`.
+/// The log's size is sampled, and the log is compacted, in steps of `retain_absent_bytes` divided
+/// by this.
 const STEPS: u64 = 16;
 
 #[derive(Default)]
@@ -28,12 +33,12 @@ pub struct CatchUp {
     pub needs: Option<u64>,
     /// The index of the checkpoint that is being fetched, as far as is known.
     pub fetching: Option<u64>,
-    /// The newest entry that the disk could not give back.
+    /// The index of the newest entry that could not be read from the disk.
     pub unreadable: Option<u64>,
     /// The sources that have been asked since the last success.
     tried: NodeSet,
     retry_at: Time,
-    /// Indexes along the log, each with the weight of all that had been appended by then.
+    /// Sampled log indexes, each with the total bytes that had been appended up to it.
     milestones: VecDeque<(u64, u64)>,
 }
 
@@ -65,8 +70,8 @@ impl Replica {
         if log.appended_bytes() > measured + tuning.retain_absent_bytes / STEPS {
             catch_up.milestones.push_back((log.last().index, log.appended_bytes()));
         }
-        // A replica that lacks only later entries counts as level. If a leader dropped those, it would send a healthy
-        // replica to copy a checkpoint, and to copy another as soon as it had that one.
+        // A replica that lacks only the entries after `horizon` counts as caught up. If the leader
+        // dropped those, it would make a healthy replica fetch one checkpoint after another.
         let horizon = self.leader.as_ref().map_or(u64::MAX, |leader| leader.horizon());
         let needed_by = |node| {
             let report = cluster.report(node, self.group);
@@ -79,7 +84,8 @@ impl Replica {
         };
         let own = catch_up.checkpoint.min(log.applied().index);
         let needed = self.members.data().without(self.me).iter().map(needed_by).fold(own, u64::min);
-        // Nobody can be fed across a damaged entry, so those who need it must fetch a checkpoint.
+        // No follower can be sent a damaged entry. Compact past it, so that those who need it fetch
+        // a checkpoint instead.
         let base = needed.max(catch_up.unreadable.take_if(|index| *index <= own).unwrap_or(0));
         if base > log.base().index {
             catch_up.milestones.retain(|&(index, _)| index >= base);
@@ -95,7 +101,8 @@ impl Replica {
     /// Starts a fetch if one is needed and there is a source. Returns whether it did.
     pub fn start_fetch(&mut self, cluster: &mut Cluster) -> bool {
         let source = self.catch_up.needs.and_then(|needs| self.choose_source(cluster, needs));
-        // With no source, the leader that asked for it is gone. The next may ask for less.
+        // If no peer has such a checkpoint, the leader that required it is gone. The next leader
+        // may require less.
         self.catch_up.needs = source.and(self.catch_up.needs);
         let Some((from, index)) = source.filter(|_| cluster.now >= self.catch_up.retry_at) else {
             return false;
@@ -112,7 +119,8 @@ impl Replica {
         true
     }
 
-    /// Spares the link between the sites if it can, and then the leader.
+    /// Chooses the peer to fetch from. It prefers one that has not been tried, then one in this
+    /// site, and then one that does not lead.
     fn choose_source(&self, cluster: &Cluster, needs: u64) -> Option<(NodeId, u64)> {
         let sources = cluster.live_reports(cluster.listening(self.group).without(self.me), self.group);
         let (source, report) =
@@ -128,8 +136,9 @@ impl Replica {
         self.catch_up.retry_at = cluster.now + cluster.tuning.detect;
     }
 
-    /// Returns whether the checkpoint replaces the log. It does not if the log leads to it, since the
-    /// entries after it may have been acknowledged.
+    /// Returns whether the checkpoint replaces the log. It does not if the log has meanwhile
+    /// reached it. This replica may have acknowledged the entries after that point, and discarding
+    /// them could lose a commit.
     pub fn checkpoint_fetched(&mut self, cluster: &mut Cluster, applied: Applied) -> bool {
         let position = applied.position();
         self.checkpointed(position.index);

@@ -1,7 +1,8 @@
-//! The joint with raft-rs: starting it, and taking over whatever a call to it has produced.
+//! The adapter for raft-rs: it starts it, and collects the entries, commits and messages that each
+//! call to it produces.
 //!
 //! We drive `Raft` itself and not `RawNode`, whose `Ready` hands out committed entries at its own
-//! pace and holds every follower's message behind the disk.
+//! pace and makes every message of a follower wait for the disk.
 
 use std::mem::take;
 
@@ -34,7 +35,7 @@ pub fn start(me: NodeId, members: &Members, voters: Voters, mut log: Log, state:
     raft
 }
 
-/// Enters a joint configuration, or leaves it. Whoever does not vote is a learner.
+/// Enters a joint configuration, or leaves it. Every peer that does not vote is a learner.
 fn change_voters(raft: &mut Raft<Log>, Voters { incoming, outgoing }: Voters) {
     let each = |nodes: NodeSet, change_type| {
         nodes.iter().map(move |node| ConfChangeSingle {
@@ -51,8 +52,8 @@ fn change_voters(raft: &mut Raft<Log>, Voters { incoming, outgoing }: Voters) {
     raft.apply_conf_change(&change).expect("changes of voters alternate between entering and leaving");
 }
 
-/// Makes learners of those that raft-rs does not know, unless it is in the middle of a change. One that has
-/// left stays behind as a learner that never answers.
+/// Adds as learners those of `nodes` that raft-rs does not know, unless it is in a joint
+/// configuration. A node that has left the group stays in raft-rs as a learner that never answers.
 pub fn introduce(raft: &mut Raft<Log>, nodes: NodeSet) {
     for node in nodes.those(|node| raft.prs().get(node.0.into()).is_none()).iter() {
         let (change_type, node_id) = (ConfChangeType::AddLearnerNode, node.0.into());
@@ -64,7 +65,9 @@ pub fn introduce(raft: &mut Raft<Log>, nodes: NodeSet) {
     }
 }
 
-/// Waiting for a snapshot that never ends, raft-rs sends a peer nothing but counts its answers.
+/// Stops raft-rs from sending entries to a peer, which is the job of `replicate`. raft-rs believes
+/// that the peer is waiting for a snapshot, so it sends nothing but still counts its
+/// acknowledgements.
 fn park(progress: &mut Progress) {
     progress.become_snapshot(u64::MAX / 2);
 }
@@ -75,7 +78,7 @@ impl Replica {
         self.absorb(cluster);
     }
 
-    /// Must follow every call that changes raft-rs.
+    /// Collects the output of raft-rs. It must follow every call that changes raft-rs's state.
     pub(super) fn absorb(&mut self, cluster: &mut Cluster) {
         self.stirred = true;
         self.follow_role(cluster);
@@ -114,7 +117,8 @@ impl Replica {
     }
 
     fn take_commits(&mut self, cluster: &Cluster) {
-        // A change of voters can itself move the commit index, so each one is taken on its own.
+        // A change of voters can itself advance the commit index, so take one control entry at a
+        // time.
         loop {
             let through = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
             let next = self.log().controls_after(self.committed_here()).next();
@@ -128,7 +132,8 @@ impl Replica {
 
     fn take_control(&mut self, cluster: &Cluster, position: Position, control: Control) {
         self.facts.note(position.index, &control);
-        // Or an idle group would wake from a power loss still waiting for its former voters.
+        // Write the commit index now. Otherwise an idle group would restart after a power loss and
+        // still wait for its former voters.
         self.storage.commit_matters |= matches!(control, Control::Settled);
         self.has_news = true;
         match control {
@@ -150,6 +155,8 @@ impl Replica {
         }
     }
 
+    /// Translates a message from raft-rs and sends it. Acknowledgements, granted votes and requests
+    /// for real votes wait for the next fsync, so that a crash cannot undo what they state.
     fn pass_on(&mut self, cluster: &mut Cluster, raw: &eraftpb::Message) {
         use MessageType::*;
         let trial = matches!(raw.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
@@ -167,7 +174,8 @@ impl Replica {
                 Message::Vote { trial, granted: !raw.reject, committed }
             }
             MsgTimeoutNow => Message::TakeOver,
-            // A new leader's first appends, made before its followers could be parked.
+            // Drop the appends that a new leader makes before `park` has been called for its
+            // followers.
             _ => return,
         };
         let to = NodeId(raw.to as u8);

@@ -1,7 +1,11 @@
-//! When to campaign.
+//! Leader election: when a replica campaigns.
 //!
-//! A replica campaigns when no leader that it reaches could commit, and it could. The candidates take
-//! turns, in an order that all of them work out from the reports, so the first try nearly always wins.
+//! Raft's random election timeouts are not used. A replica campaigns when it reaches no leader that
+//! could commit, and it could commit itself. The candidates all work out the same order from the
+//! heartbeats, and each backs off for the ones ahead of it, so the first attempt nearly always
+//! wins.
+//!
+//! See "Heartbeats and leader election" in docs/design/replication.md.
 
 use std::cmp::Reverse;
 
@@ -14,12 +18,12 @@ use crate::cluster::Cluster;
 use crate::report::{Backlog, Report};
 use crate::topology::NodeId;
 
-/// Each term that ends without a leader makes the turns longer, up to this many times.
+/// Each term that ends without a leader lengthens the backoff, up to this multiple.
 const PATIENCE_MAX: u64 = 8;
 
 #[derive(Default)]
 pub struct Election {
-    /// Since when, and since which term, this replica has had cause to campaign.
+    /// The time and the term since which this replica has had reason to campaign.
     leaderless: Option<(Time, u64)>,
     quiet_until: Time,
     newest_term: u64,
@@ -42,7 +46,8 @@ impl Replica {
         let failed_terms = self.election.leaderless.map_or(0, |(_, first)| term.saturating_sub(first));
         let turn = cluster.election_time(self.group) * failed_terms.clamp(1, PATIENCE_MAX) as u32;
         if term > self.election.newest_term {
-            // Each new term restarts the turns. Otherwise the candidates split the vote in lockstep.
+            // Each new term restarts the backoff. Otherwise the candidates would keep splitting the
+            // vote in lockstep.
             self.election.newest_term = term;
             self.election.wait(cluster.now + turn);
         }
@@ -66,7 +71,7 @@ impl Replica {
         self.step(cluster, eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
     }
 
-    /// How many replicas should try before this one, if it should try at all.
+    /// How many replicas should campaign before this one, or `None` if it should not campaign.
     fn place_in_line(&self, cluster: &Cluster, own: &Report) -> Option<u32> {
         let able = || {
             let reports = cluster.data_reports(self.group);
@@ -74,14 +79,15 @@ impl Replica {
             reports.filter(|&(node, report)| cluster.could_commit(self.group, node, report))
         };
         let leads = |(node, report): (NodeId, &Report)| {
-            // A new leader's first append can overtake its report.
+            // A new leader's first append can arrive before the heartbeat that says that it leads.
             let followed = self.raft.leader_id == u64::from(node.0);
             if report.term < own.term { followed } else { report.leads }
         };
         if able().any(leads) || own.durable < self.admission.floor() {
             return None;
         }
-        // Learners and the site without the grant come last, but may hold the only full log.
+        // Learners and replicas in the site without the grant come last. They are not left out,
+        // because one of them may hold the only complete log.
         let claims = || {
             able().filter(|(_, report)| report.backlog == Backlog::Small).map(|(node, report)| {
                 let proper = report.voters.all().has(node) && !cluster.is_excluded(node);

@@ -1,10 +1,14 @@
-//! Sending the log to the other data replicas.
+//! Log replication from the leader to the other data replicas, with its flow control.
 //!
-//! Voters get each entry at once, before the leader's own sync and without waiting for earlier answers.
-//! So does the site without the grant. Other learners are sent the new entries once a tick. What is already
-//! committed is catching up, and is rationed so that live traffic keeps its latency. The ration includes the log's
-//! growth, so catching up always ends.
-//! Invariant: a follower never has much more than `Tuning::in_flight_bytes_max` unanswered.
+//! Appends are pipelined. Voters get each entry at once, before the leader's own fsync and without
+//! waiting for earlier acknowledgements. So does the site without the grant. Other learners get
+//! their entries in batches, on each tick.
+//!
+//! A follower that is sent entries that are already committed is catching up, and is throttled so
+//! that live traffic keeps its latency. Its budget includes the growth of the log, so it always
+//! catches up in the end.
+//!
+//! Invariant: a follower never has much more than `Tuning::in_flight_bytes_max` unacknowledged.
 
 use std::collections::VecDeque;
 
@@ -22,29 +26,31 @@ use crate::packet::{Append, Message, WireEntry};
 use crate::report::Backlog;
 use crate::topology::{GroupId, NodeId};
 
+/// The leader's replication state for one follower, like `Progress` in other Raft libraries.
 pub struct Feed {
     pub node: NodeId,
     pub matched: u64,
     next: u64,
-    /// Whether it is unknown where the two logs part, so that only empty appends are sent.
+    /// Whether the leader is still looking for the point where the two logs diverge. It sends only
+    /// empty appends until it has found it.
     probing: bool,
-    /// The last index and the weight of each unanswered append, and their sum.
+    /// The last index and the size of each unacknowledged append.
     in_flight: VecDeque<(u64, u64)>,
     in_flight_bytes: u64,
-    /// How much of the committed log may be sent before the next tick.
+    /// How many bytes of committed entries may be sent before the next tick.
     ration: i64,
-    /// The whole of the last tick's ration.
+    /// The number of bytes that the last tick added to the budget.
     earned: u64,
     /// Entries from `next` on that came from the disk, and whether more have been asked for.
     read: VecDeque<Entry>,
     reading: bool,
-    /// The commit index that was last sent, and the greatest that the follower has admitted to.
+    /// The commit index that was last sent, and the highest that the follower has confirmed.
     commit_sent: u64,
     commit_known: u64,
     sent_at: Option<Time>,
 }
 
-/// The leader's side of every append.
+/// The leader's state that every append is built from.
 struct Source<'a> {
     group: GroupId,
     term: u64,
@@ -54,7 +60,7 @@ struct Source<'a> {
 }
 
 impl Feed {
-    /// Starts out hopeful that the follower has the whole log.
+    /// Assumes that the follower has the whole log, until it rejects an append.
     pub fn new(node: NodeId, log: &Log) -> Self {
         Self {
             node,
@@ -73,7 +79,8 @@ impl Feed {
         }
     }
 
-    /// Gives a tick's ration. A debt carries over, and a saving does not.
+    /// Adds one tick's catch-up budget. An overdraft carries over to the next tick, but unused
+    /// budget does not.
     pub fn earn(&mut self, cluster: &Cluster, growth: u64) {
         let share = cluster.tuning.catch_up_bytes_per_s * TICK.as_millis() as u64 / 1000;
         self.earned = share + growth;
@@ -112,9 +119,11 @@ impl Feed {
             && !self.reading
             && Some(self.next) > source.unreadable
         {
-            // It reads on into the window. That moves meanwhile, so a read up to its start would never reach it.
+            // Read on past the start of the in-memory window. The window moves during the read, so
+            // reads that stopped at its start would never reach it.
             let to = log.applied().index + 1;
-            // One read covers the tick's ration, so that a slow disk does not keep a learner behind the log's growth.
+            // One read covers a whole tick's budget, so that a slow disk does not keep a learner
+            // behind the growth of the log.
             let bytes_max =
                 self.earned.min(cluster.tuning.in_flight_bytes_max).max(append_bytes_max) as usize;
             let read = LogRead { group: source.group, from: self.next, to, bytes_max };
@@ -123,7 +132,8 @@ impl Feed {
         }
     }
 
-    /// An empty append tells of a commit when no entry is there to carry it, and finds out what was lost.
+    /// Sends an empty append to deliver a new commit index when no entry carries it, or to find out
+    /// whether earlier appends were lost.
     fn nudge(&mut self, cluster: &mut Cluster, source: &Source) {
         let quiet_for = self.sent_at.map_or(Time::MAX, |at| cluster.now - at);
         let owed = source.committed.min(self.next - 1);
@@ -151,7 +161,7 @@ impl Feed {
     }
 }
 
-/// Takes entries until they weigh `allowance`, and returns them with their weight.
+/// Takes entries until their size reaches `allowance`, and returns them with that size.
 fn batch<'a>(entries: impl Iterator<Item = &'a Entry>, allowance: u64) -> (Vec<WireEntry>, u64) {
     let mut bytes = 0;
     let taken = entries.map_while(|entry| {
@@ -164,7 +174,8 @@ fn batch<'a>(entries: impl Iterator<Item = &'a Entry>, allowance: u64) -> (Vec<W
 }
 
 impl Replica {
-    /// When `starved`, commits have stopped, so there is no live traffic for the ration to protect.
+    /// Sends each follower what is due. `starved` means that commits have stopped, so there is no
+    /// live traffic to protect, and catching up is not throttled.
     pub(super) fn feed_followers(&mut self, cluster: &mut Cluster, tick: bool, starved: bool) {
         let Some(leader) = &mut self.leader else { return };
         let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
@@ -183,11 +194,13 @@ impl Replica {
             if !leader.listening.has(feed.node) {
                 continue;
             }
-            // The site without the grant may have to go on from what it has, if the holder is destroyed. Fed on
-            // each leader's own tick, it could get a credit in one log before the debit in another.
+            // If the grant's holder is destroyed, the other site may have to continue from what it
+            // has. If each leader sent to it on its own tick, it could hold a credit in one log
+            // without the debit in another.
             let is_eager = self.facts.voters.all().has(feed.node) || cluster.is_excluded(feed.node);
-            // What a tick could not send follows as soon as it can. A learner that waited for the next tick would get
-            // one `in_flight_bytes_max` a tick, while the voters let the log grow by that much in each round trip.
+            // Entries that the last tick could not send follow as soon as possible. A learner that
+            // waited for the next tick would get only `in_flight_bytes_max` in each tick, while the
+            // voters let the log grow by that much in each round trip.
             let is_overdue = feed.next <= last_at_tick;
             let due = tick || leader.hurried || is_eager || is_overdue;
             let has_room = || {
@@ -218,19 +231,22 @@ impl Replica {
 
     pub(super) fn note_refused(&mut self, from: NodeId, index: u64, hint: Position) {
         let Some(feed) = self.leader.as_mut().and_then(|leader| leader.feed(from)) else { return };
-        // One lost append is followed by a refusal of each later one. Only the first is news.
+        // After one append is lost, the follower rejects every later one. Only the first rejection
+        // needs action.
         if index <= feed.matched || index >= feed.next || feed.probing && index + 1 != feed.next {
             return;
         }
         let (may_match, _) = self.raft.raft_log.find_conflict_by_term(hint.index.min(index - 1), hint.term);
         feed.probe_from(may_match.max(feed.matched) + 1);
-        // A refusal at the base stands until the follower has fetched a checkpoint, so there is no hurry.
+        // Probe again at once, unless the rejection is at the start of our log. That one will be
+        // repeated until the follower has fetched a checkpoint.
         if index > self.raft.store().base().index {
             (feed.sent_at, self.stirred) = (None, true);
         }
     }
 
-    /// Only applied entries are read, and those never change, so any answer that fits will do.
+    /// Takes entries that were read from the disk. Only applied entries are read, and those never
+    /// change, so any stream that is waiting for this index can use them.
     pub fn log_read(&mut self, read: LogRead, entries: &[Entry]) {
         if entries.is_empty() && read.from > self.log().base().index {
             tracing::error!(

@@ -1,9 +1,16 @@
-//! The gate: what a leader may tell the witness.
+//! The witness gate: the limit on which log positions a leader may send to the witness.
 //!
-//! The witness holds no entries, yet it refuses every candidate that is behind what it was told. And
-//! with its acknowledgement, two voters of one site would be a majority.
-//! Invariant: it hears of an entry only once that is durable in both sites, or on the voters of the
-//! site that holds the grant. So it is never ahead of a site that may have to take over.
+//! The witness stores no entries, but its acknowledgement counts towards a commit, and it rejects
+//! any candidate whose log ends below what it was sent. Suppose that it were sent index 10 while
+//! only a1 and a2 had that entry. Those three are a majority, so entry 10 would commit in site A
+//! alone. If site A then failed, the entry would be lost. The witness would also reject b1 and b2,
+//! so no leader could be elected.
+//!
+//! Invariant: the witness is told of an entry only once that entry is durable in both sites, or on
+//! the live voters of the site that holds the grant. So the witness is never ahead of a site that
+//! may have to take over.
+//!
+//! See "The witness and its gate" in docs/design/replication.md.
 
 use std::time::Duration;
 
@@ -19,6 +26,8 @@ use crate::voters::{NodeSet, Voters};
 /// How often the witness is brought up to date while no commit needs it.
 const REFRESH_EVERY: Duration = Duration::from_millis(250);
 
+/// The highest indexes that the leader has sent to the witness, and that the witness has
+/// acknowledged.
 #[derive(Default)]
 pub struct Gate {
     pub acknowledged: u64,
@@ -55,6 +64,8 @@ impl GateRule<'_> {
 }
 
 impl Replica {
+    /// Sends the witness the highest position that the gate allows. It does so promptly if a commit
+    /// or a failover is waiting for it, and otherwise only every `REFRESH_EVERY`.
     pub(super) fn feed_witness(&mut self, cluster: &mut Cluster, tick: bool) {
         let witness = self.members.witness;
         if !self
@@ -82,17 +93,17 @@ impl Replica {
         }
     }
 
-    /// Whether this site may commit alone in this group.
+    /// Whether this site holds the grant, and this group has not logged the `Close` of its epoch.
     pub(super) fn is_covered(&self, cluster: &Cluster) -> bool {
         cluster.grant.covers(self.site, self.logged_facts().closed)
     }
 
-    /// The index from which it may.
+    /// The index of the `Open` entry from which this site may commit alone, if it may.
     pub(super) fn opening(&self, cluster: &Cluster) -> Option<u64> {
         self.logged_facts().opening(cluster.grant).filter(|_| self.is_covered(cluster))
     }
 
-    /// The highest index that the witness may hear of.
+    /// The highest log index that the leader may send to the witness.
     fn passed(&self, cluster: &Cluster, opening: Option<u64>) -> u64 {
         if !cluster.tuning.keeps(Rule::Gate) {
             return self.log().last().index;
@@ -100,7 +111,8 @@ impl Replica {
         let matched =
             |node: NodeId| self.raft.prs().get(node.0.into()).map_or(0, |progress| progress.matched);
         let (voters, home) = (self.facts.voters, self.members.site(self.site));
-        // A learner stands in only for a voter that is down, or the witness could get ahead of the survivor.
+        // A learner may stand in only for a voter that is down. Otherwise the witness could get
+        // ahead of a live voter, and would reject it as a candidate if the leader failed.
         let needed = home & voters.all() & cluster.up(self.group);
         let counted = self.members.data() - self.vacated().those(|_| cluster.tuning.keeps(Rule::Vacate));
         let rule = GateRule { members: &self.members, voters, home, needed, opening };

@@ -1,7 +1,7 @@
-//! When a leader should step aside, and for whom.
+//! Leadership transfer: when a leader should step down, and for whom.
 //!
-//! Proposals stop until the heir has the whole log, and then it campaigns without waiting for its turn.
-//! That costs a few round trips between the sites.
+//! Proposals stop until the transferee has the whole log. The leader then sends it `TimeoutNow`,
+//! and it campaigns at once. The pause lasts a few round trips between the sites.
 
 use raft::eraftpb::{self, MessageType};
 
@@ -15,7 +15,7 @@ use crate::topology::NodeId;
 use crate::voters::NodeSet;
 
 impl Replica {
-    /// Gives up on a handover that takes too long.
+    /// Whether a transfer is in progress. It aborts one that has taken too long.
     pub(super) fn is_handing_over(&mut self, cluster: &Cluster) -> bool {
         let Some(heir) = self.raft.lead_transferee else { return false };
         let began = self.leader.as_ref().and_then(|leader| leader.last_handover).unwrap_or_default();
@@ -26,7 +26,7 @@ impl Replica {
         in_time
     }
 
-    /// Returns whether a handover has begun.
+    /// Begins a leadership transfer if another replica should lead. Returns whether it did.
     pub(super) fn hand_over(&mut self, cluster: &mut Cluster) -> bool {
         let Some((heir, reason)) = self.leader.as_ref().and_then(|leader| self.choose_heir(cluster, leader))
         else {
@@ -39,6 +39,7 @@ impl Replica {
         true
     }
 
+    /// The replica that should lead in place of this one, if any, and the reason to log.
     fn choose_heir(&self, cluster: &Cluster, leader: &Leader) -> Option<(NodeId, &'static str)> {
         let (tuning, voters) = (&cluster.tuning, self.facts.voters);
         let can_wait = cluster.duty(self.me) < Duty::Stopping;
@@ -46,7 +47,8 @@ impl Replica {
             return None;
         }
         let proper = (voters.incoming & self.members.data()).those(|node| !cluster.is_excluded(node));
-        // An heir that has yet to learn that it is a voter, or of the newest topology, would ignore the offer.
+        // A transferee would ignore `TimeoutNow` if it had yet to learn that it is a voter, or of
+        // the newest topology.
         let is_able = |node| {
             cluster.peer(node).version >= cluster.topology.version()
                 && cluster.report(node, self.group).is_some_and(|report| {
@@ -81,7 +83,7 @@ impl Replica {
         let steady = leader.level_for(tuning.settle, cluster.now);
         let ready = (heirs & steady).has(usual) && sync_time(usual) <= tuning.slow_disk / 2;
         let calm = self.facts.possible_voters == voters.incoming && !self.awaits_control();
-        // One that is still catching up in other groups is too busy to lead well.
+        // A node that is still catching up in other groups is too busy to lead well.
         (ready && calm && is_ready(cluster, usual)).then_some((usual, "it is the usual leader"))
     }
 }

@@ -1,4 +1,5 @@
-//! Which messages a replica listens to, and which answers it stops counting.
+//! Handles the Raft messages that a replica receives, and discards the answers of a peer that has
+//! restarted.
 
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
@@ -10,7 +11,9 @@ use crate::packet::{Append, Message};
 use crate::topology::NodeId;
 
 impl Replica {
-    /// Stops counting a member's acknowledgements and vote, which its disk may have lost.
+    /// Stops counting a peer's acknowledgements and its vote, because its disk may have lost them.
+    /// Counting them could commit an entry that too few replicas hold, or elect two leaders in one
+    /// term.
     pub fn forget(&mut self, node: NodeId) {
         if !self.members.all().has(node) {
             return;
@@ -25,6 +28,8 @@ impl Replica {
         }
     }
 
+    /// Handles one message. A replica in restart recovery ignores them all, and afterwards it
+    /// ignores any candidate whose log ends below its vote floor.
     pub fn receive(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
         use MessageType::*;
         if !self.admission.is_admitted() || !self.members.all().has(from) {
@@ -70,7 +75,8 @@ impl Replica {
     }
 
     fn take_append(&mut self, cluster: &mut Cluster, append: Append, blank: eraftpb::Message) {
-        // A leader that can send but not commit would otherwise cancel every campaign against it.
+        // Ignore the current leader during our pre-vote. A leader that can send but cannot commit
+        // would otherwise cancel every campaign against it.
         if blank.term == self.raft.term
             && self.raft.state == StateRole::PreCandidate
             && self.election.has_cause()

@@ -1,4 +1,4 @@
-//! What a leader remembers, which starts afresh in each term, and its round of duties.
+//! The leader's state, which starts afresh in each term, and the work that it does on each tick.
 
 use std::time::Duration;
 
@@ -22,28 +22,32 @@ pub struct Leader {
     pub feeds: Vec<Feed>,
     pub gate: Gate,
     pub reads: Reads,
-    /// One for each member, this one included.
+    /// One for each peer in the group, including this replica and the witness.
     standings: Vec<Standing>,
     pub listening: NodeSet,
-    /// The commit index at two moments of the recent past, and when the later one was.
+    /// The commit index at two recent moments, sampled once in each failure timeout. A follower is
+    /// caught up if it has reached the older one.
     horizons: [u64; 2],
     horizon_at: Time,
-    /// As of the last tick: the commit index, the end of the log, and its weight.
+    /// The commit index, the last index and the bytes appended, as of the last tick.
     ticked: (u64, u64, u64),
-    /// Since when entries have waited and none has committed.
+    /// The time since which entries have been waiting and none has committed.
     stalled_since: Option<Time>,
-    /// Whether commits may be waiting for a learner or the witness, which are otherwise served lazily.
+    /// Whether commits may be waiting for a learner or the witness. They are then sent to at once,
+    /// and not on the next tick.
     pub hurried: bool,
-    /// Since when the other site has been fit to vote again.
+    /// The time since which the other site has been fit to vote again. The hold-down runs from
+    /// here.
     pub back_since: Option<Time>,
     pub last_handover: Option<Time>,
 }
 
+/// Whether one peer is caught up, and since when.
 struct Standing {
     node: NodeId,
     level_since: Option<Time>,
     last_level: Time,
-    /// The boot for which a marker was proposed in this term.
+    /// The incarnation for which a recovery entry was proposed in this term.
     marked: Option<u64>,
 }
 
@@ -73,7 +77,8 @@ impl Leader {
         }
     }
 
-    /// One member has taken the place of another. Everyone who is mute needs a new marker.
+    /// Adjusts to a change in the group's replicas. Every peer that is still in restart recovery
+    /// needs a new recovery entry, because those from before the change no longer count.
     pub fn reseat(&mut self, members: &Members, log: &Log) {
         let known: NodeSet = self.standings.iter().map(|standing| standing.node).collect();
         self.feeds.retain(|feed| members.data().has(feed.node));
@@ -90,7 +95,7 @@ impl Leader {
         self.ticked.1
     }
 
-    /// The index that a replica must have stored and applied to count as level.
+    /// The index that a replica must have stored and applied to count as caught up.
     pub fn horizon(&self) -> u64 {
         self.horizons[0]
     }
@@ -107,15 +112,17 @@ impl Leader {
         }
     }
 
-    /// The members that have stored and applied what was committed a moment ago.
+    /// The peers that have stored and applied what was committed a moment ago.
     pub fn level(&self) -> NodeSet {
         self.those(|standing| standing.level_since.is_some())
     }
 
+    /// The peers that have been caught up without a break for at least `time`.
     pub fn level_for(&self, time: Duration, now: Time) -> NodeSet {
         self.those(|standing| standing.level_since.is_some_and(|since| now >= since + time))
     }
 
+    /// The peers that were caught up at some moment in the last `time`.
     pub fn level_within(&self, time: Duration, now: Time) -> NodeSet {
         self.those(|standing| now < standing.last_level + time)
     }
@@ -126,6 +133,8 @@ impl Leader {
 }
 
 impl Replica {
+    /// Whether the leader accepts proposals. The limit on unapplied bytes is the log's
+    /// backpressure.
     pub fn takes_proposals(&self, cluster: &Cluster) -> bool {
         self.leading().is_some()
             && self.raft.lead_transferee.is_none()
@@ -145,7 +154,7 @@ impl Replica {
         }
     }
 
-    /// Sends what is due. Lazy work is due only on a tick.
+    /// Sends what is due. Work that is not urgent is due only on a tick.
     pub fn flush(&mut self, cluster: &mut Cluster, tick: bool) {
         if !std::mem::take(&mut self.stirred) && !tick {
             return;
@@ -203,7 +212,7 @@ impl Replica {
         }
     }
 
-    /// Proposes a marker for each member that has started and waits to be admitted.
+    /// Proposes a recovery entry for each peer that is in restart recovery.
     fn mark_newcomers(&mut self, cluster: &mut Cluster) {
         let Some(leader) = &mut self.leader else { return };
         let mut markers = Vec::new();

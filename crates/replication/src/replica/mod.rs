@@ -1,9 +1,18 @@
-//! One data replica of one group: raft-rs, and the decisions around it.
+//! One data replica of one Raft group: raft-rs, and the decisions that we make around it.
 //!
-//! raft-rs elects, matches logs and counts commits. It is never ticked and sends no entries, so its
-//! timers, randomness and flow control play no part. When to campaign is `election`'s decision, what
-//! to send is `feed`'s and `gate`'s, and who should vote and lead is `reshape`'s and `handover`'s.
-//! Invariant: between calls, raft-rs holds no entry that `Log` lacks and no message unsent.
+//! raft-rs counts votes, matches logs and advances the commit index. We never tick it and it sends
+//! no entries, so its timers, randomness and flow control play no part. These modules decide
+//! instead:
+//!
+//! | Module | What it decides |
+//! |---|---|
+//! | `election` | When to campaign |
+//! | `replicate`, `witness_gate` | What to send to the followers, and to the witness |
+//! | `conf_change`, `leader_transfer` | Who should vote, and who should lead |
+//! | `read_index` | When a linearizable read may be served |
+//! | `catch_up` | When to compact the log, and when to fetch a checkpoint |
+//!
+//! Invariant: between calls, raft-rs holds no entry that `Log` lacks, and no unsent message.
 
 mod catch_up;
 mod consensus;
@@ -46,13 +55,17 @@ pub struct Replica {
     me: NodeId,
     site: Site,
     members: Members,
-    /// For each member that has joined while this replica ran, the version of the topology that told of it.
+    /// For each peer that joined the group while this replica was running, the topology version
+    /// from which we learnt of it.
     newcomers: BTreeMap<NodeId, u64>,
+    /// Whether this disk was formatted when the cluster was bootstrapped.
     founding: bool,
     pub raft: Raft<Log>,
-    /// As of `committed_here()`. They take effect without waiting for the caller to apply the payloads.
+    /// The configuration as of `committed_here()`. Control entries take effect without waiting for
+    /// the caller to apply the payloads before them.
     facts: Facts,
-    /// For each node, the boot in its newest committed marker, and that marker's position.
+    /// For each node, the incarnation in its newest committed recovery entry, and that entry's
+    /// position.
     markers: BTreeMap<NodeId, (u64, Position)>,
     pub admission: Admission,
     storage: Storage,
@@ -64,7 +77,7 @@ pub struct Replica {
     stirred: bool,
     /// Whether something has happened that should be acted on before the next tick.
     pub has_news: bool,
-    /// The newest topology that this log has committed, until the node takes it up.
+    /// The newest topology that this log has committed, until the node adopts it.
     pub decided: Option<Arc<Topology>>,
 }
 
@@ -117,7 +130,7 @@ impl Replica {
         self.log().position(self.committed_here()).expect("only what is committed is compacted")
     }
 
-    /// The facts as they will be if the whole log commits.
+    /// The configuration as it will be if the whole log commits.
     fn logged_facts(&self) -> Facts {
         self.log().facts_at(self.log().last().index)
     }
@@ -188,12 +201,15 @@ impl Replica {
         }
     }
 
-    /// Takes the next step that the reports call for. Any replica can take up where another left off.
+    /// Takes the next step that the peers' statuses call for. Each step follows from the log and
+    /// those statuses, so any replica can continue where another stopped.
     pub fn steer(&mut self, cluster: &mut Cluster) {
         if let Some(term) = self.admission.review(cluster, self.storage.durable) {
             assert!(self.leader.is_none(), "a replica cannot lead during restart recovery");
             self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
-            // The witness is never a candidate, so a vote for it is a spent vote.
+            // This node may have voted in this term and forgotten it, and a second vote could elect
+            // two leaders. The witness is never a candidate, so recording a vote for it uses the
+            // vote up.
             self.raft.vote = self.members.witness.0.into();
             self.election.wait(cluster.now + cluster.election_time(self.group));
         }

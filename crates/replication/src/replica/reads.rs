@@ -1,9 +1,14 @@
-//! Proving that a leader still leads, so that it may answer reads (Raft's ReadIndex).
+//! Linearizable reads, by Raft's ReadIndex check.
 //!
-//! A round notes the commit index, and then asks the voters whether they know of a later term. No
-//! clock is trusted, so a pause can only delay the answer. Rounds overlap, and all the reads that
-//! arrive before one begins share it.
-//! Invariant: rounds are numbered upwards within a boot, so a late answer proves only older rounds.
+//! A leader that is paused or cut off may have been replaced without knowing it, and would serve
+//! stale balances. So each round notes the commit index, and then asks the voters whether they know
+//! of a later term. There are no leases, so a pause can only delay a read. Rounds overlap, and all
+//! the reads that arrive before a round begins share it.
+//!
+//! Invariant: round numbers only increase within an incarnation, so a delayed answer cannot confirm
+//! a round that began after it was sent.
+//!
+//! See "Linearizable reads" in docs/design/replication.md, and section 6.4 of Ongaro's thesis.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -37,6 +42,8 @@ struct Round {
 }
 
 impl Replica {
+    /// Returns the number of the next round. A round that has already begun will not do, because
+    /// its commit index may be older than a write that was acknowledged before this read arrived.
     pub fn confirm_read(&mut self, cluster: &Cluster) -> Option<u64> {
         self.leading().filter(|_| !cluster.grant.excludes(self.site))?;
         self.leader.as_mut()?.reads.wanted = true;
@@ -57,6 +64,7 @@ impl Replica {
         }
     }
 
+    /// Finishes the rounds that a quorum has confirmed and whose commit index has been applied.
     pub(super) fn serve_reads(&mut self, cluster: &mut Cluster) {
         let Some(reads) = self.leader.as_mut().map(|leader| &mut leader.reads) else { return };
         let applied = self.raft.store().applied().index;
@@ -70,7 +78,7 @@ impl Replica {
         if let Some(newest) = std::iter::from_fn(|| reads.rounds.pop_front_if(is_done)).last() {
             cluster.effects.push(Effect::ReadsConfirmed { group: self.group, through: newest.number });
         }
-        // A later round makes up for lost questions and answers.
+        // Lost messages are not resent. A later round confirms the earlier ones too.
         reads.wanted |= !reads.rounds.is_empty() && cluster.now >= reads.began_at + 2 * TICK;
     }
 
@@ -86,7 +94,8 @@ impl Replica {
             committed: self.raft.raft_log.committed,
             began_at: cluster.now,
         });
-        // The witness's word needs no gate and no grant, but it is far away and seldom needed.
+        // The witness may confirm a term regardless of the gate, but it is far away, so it is asked
+        // only when it may be needed.
         let asked = if leader.hurried || overdue { self.members.all() } else { self.members.data() };
         for voter in (asked & self.facts.voters.all() & leader.listening).without(self.me).iter() {
             cluster.send(voter, self.group, self.raft.term, Message::Confirm { round: cluster.read_round });

@@ -1,5 +1,5 @@
-//! A replica's part in changes of the topology: making room in its own group, and in the first group,
-//! logging the next version.
+//! A replica's part in changes of the topology. In every group, it lets a peer move to another
+//! machine. In the first group, it also logs the next version of the topology.
 
 use super::{Replica, consensus};
 use crate::cluster::Cluster;
@@ -12,30 +12,35 @@ use crate::topology::{GroupId, NodeId, Topology};
 use crate::voters::NodeSet;
 
 impl Replica {
-    /// A replica that is to move is relieved of its roles in this group, as a node that stops is in all.
+    /// The node's drain state in this group. A replica that is about to move counts as stopping, so
+    /// that it gives up leading and voting.
     pub(super) fn duty(&self, cluster: &Cluster, node: NodeId) -> Duty {
         cluster.duty(node).max(if self.leaver().has(node) { Duty::Stopping } else { Duty::Serving })
     }
 
-    /// The member that is to move, if any.
+    /// The replica that is about to move, if any.
     pub(super) fn leaver(&self) -> NodeSet {
         self.members.moving.iter().map(|moving| moving.from).collect()
     }
 
-    /// The member that this log no longer counts on, though the topology still has it.
+    /// The replica that this log no longer counts towards commits, although the topology still
+    /// lists it. It is about to delete its copy, so the witness gate must not rely on that copy.
     pub(super) fn vacated(&self) -> NodeSet {
         let moving = self.members.moving.filter(|moving| moving.begun == self.logged_facts().vacated);
         moving.iter().map(|moving| moving.from).collect()
     }
 
-    /// Due once the member that leaves can be a voter in nobody's eyes. A site that serves alone gives up no replica.
+    /// The `Vacated` entry, once no replica can still regard the departing one as a voter. A site
+    /// that serves alone gives up no replica.
     pub(super) fn vacate(&self, cluster: &Cluster) -> Option<Control> {
         let moving = self.members.moving.filter(|moving| moving.begun > self.facts.vacated)?;
         let is_spare = !self.facts.possible_voters.has(moving.from) && moving.from != self.me;
         (is_spare && !cluster.is_holder(moving.from)).then_some(Control::Vacated { begun: moving.begun })
     }
 
-    /// Whether this replica may log the next version: it knows of the last one that its log can hold.
+    /// Whether this replica may propose the next version of the topology. It must lead the first
+    /// group, and have adopted every version in its log. Otherwise two different topologies could
+    /// get the same version number.
     pub fn may_decide(&self, cluster: &Cluster) -> bool {
         self.group == GroupId::FIRST
             && self.takes_proposals(cluster)
@@ -54,12 +59,14 @@ impl Replica {
         }
     }
 
-    /// A node can leave and come back in one boot. What it acknowledged before that, it has deleted.
+    /// Whether a packet was sent before its sender last joined this group. A node can leave a group
+    /// and return within one incarnation, and it deletes its log in between. Counting its earlier
+    /// acknowledgements could commit an entry that it no longer has.
     pub fn is_of_an_earlier_stay(&self, from: NodeId, version: u64) -> bool {
         self.newcomers.get(&from).is_some_and(|&joined| version < joined)
     }
 
-    /// Takes up the group's members from a new topology, in which this node is still one of them.
+    /// Adopts the group's replicas from a new topology, in which this node is still one of them.
     pub fn reseat(&mut self, cluster: &mut Cluster) {
         let members = *cluster.topology.members(self.group);
         (self.members.all() - members.all()).iter().for_each(|node| self.forget(node));

@@ -1,10 +1,18 @@
-//! Who should vote: promoting a spare, shrinking to one site, and the way back.
+//! Configuration changes by joint consensus: promoting a learner, shrinking the voters to one site
+//! in a failover, and growing them again in a failback.
 //!
 //! ```text
-//!   A1 A2 B1 B2 W  --grant, Open-->  A1 A2 A3 (or A1 A2 W)  --hold-down-->  A1 A2 B1 B2 W  --Close-->
+//! a1 a2 b1 b2 w  --grant, Open-->  a1 a2 a3 (or a1 a2 w)  --hold-down-->  a1 a2 b1 b2 w, Close
 //! ```
-//! Each step follows from the committed facts and the newest reports, so a new leader simply goes on.
-//! Invariant: a step is proposed only when the one before it has committed, and so has this term.
+//!
+//! Each step follows from the committed configuration and the newest heartbeats, so a new leader
+//! continues where the old one stopped.
+//!
+//! Invariant: a leader proposes a step only when the previous step has committed, and so has an
+//! entry of its own term. Otherwise two configurations whose quorums do not overlap could both be
+//! in use.
+//!
+//! See "Failover" and "Failback" in docs/design/replication.md.
 
 use super::Replica;
 use super::leader::Leader;
@@ -15,14 +23,15 @@ use crate::rules::Rule;
 use crate::topology::Site;
 use crate::voters::{NodeSet, Voters};
 
-/// Whether `nodes` has what it takes for `site` to vote again.
+/// Whether `nodes` includes what `site` needs to vote again: two of its replicas, and the witness.
 fn is_back(nodes: NodeSet, members: &Members, site: Site) -> bool {
     (nodes & members.site(site)).len() >= 2 && nodes.has(members.witness)
 }
 
 impl Replica {
-    /// Logs that this site holds the grant, if that is news. This need not wait for the term's first
-    /// commit, which may be impossible without it.
+    /// Appends an `Open` entry if this site holds the grant and the log has none for it, and
+    /// returns whether it did. It does not wait for the term's first commit, which may be
+    /// impossible without it.
     pub(super) fn open_epoch(&mut self, cluster: &mut Cluster) -> bool {
         let due = self.is_covered(cluster) && self.opening(cluster).is_none();
         if due {
@@ -33,7 +42,8 @@ impl Replica {
 
     pub(super) fn reshape(&mut self, cluster: &mut Cluster) {
         let Some(leader) = &mut self.leader else { return };
-        // A short lag does not start the hold-down again, or a busy cluster would never finish it.
+        // A short lag does not restart the hold-down. Otherwise a busy cluster would never finish
+        // it.
         let lately = leader.listening & leader.level_within(cluster.tuning.replace_after, cluster.now);
         let back = is_back(lately, &self.members, self.site.other());
         leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now));
@@ -44,6 +54,7 @@ impl Replica {
         }
     }
 
+    /// Whether the log has a control entry that is not yet committed here.
     pub(super) fn awaits_control(&self) -> bool {
         self.log().controls_after(self.committed_here()).next().is_some()
     }
@@ -75,7 +86,11 @@ impl Replica {
             .or_else(|| self.vacate(cluster))
     }
 
-    /// The witness may have forgotten this grant. Its acknowledgement of `Open` shows that it has not.
+    /// Whether the other site's voters may be removed.
+    ///
+    /// The witness must first have acknowledged the `Open` entry, which proves that it still knows
+    /// of this grant. Three local voters commit without the witness, so under a forgotten grant
+    /// they could carry on while the witness gave a new grant to the other site.
     fn may_shrink(&self, cluster: &Cluster, leader: &Leader) -> bool {
         let tuning = &cluster.tuning;
         let recorded = |opening| opening <= leader.gate.acknowledged || !tuning.keeps(Rule::WaitForWitness);
@@ -85,22 +100,25 @@ impl Replica {
         gone && self.opening(cluster).is_some_and(recorded) && tuning.keeps(Rule::Grant)
     }
 
-    /// The usual voters, unless one is unfit, is off duty, or has only just come back.
+    /// The usual voters, except that a learner replaces one that is unfit, is drained, or has only
+    /// just come back.
     fn wanted_voters(&self, cluster: &Cluster, leader: &Leader, alone: bool) -> NodeSet {
         let (fit, voters) = (self.fit(cluster, leader), self.facts.voters.all());
         let trusted = voters | leader.level_for(cluster.tuning.settle, cluster.now);
-        // One that is down and is to move must give up its vote, if only to another that is down.
+        // A voter that is down and is about to move must give up its vote, even to a replica that
+        // is down too.
         let gone = self.leaver() - leader.listening - fit;
         let heirs = (gone & voters).iter().flat_map(|node| self.members.beside(node).iter()).collect();
         let drawback = |node| {
             (node != self.me, !fit.has(node), gone.has(node), self.duty(cluster, node), !trusted.has(node))
         };
-        // Any other member that is down stays without a vote. After a power loss the group would wait for it.
+        // No other replica that is down is given a vote, because after a power loss restart
+        // recovery would wait for it.
         let among = (self.members.all() & (voters | fit | heirs)) - self.vacated();
         self.members.choose_voters(among, alone.then_some(self.site), fit, drawback)
     }
 
-    /// Those who are level, and the voters who were a moment ago.
+    /// The peers that are caught up, and the voters that were caught up a moment ago.
     fn fit(&self, cluster: &Cluster, leader: &Leader) -> NodeSet {
         leader.level()
             | (self.facts.voters.all() & leader.level_within(cluster.tuning.replace_after, cluster.now))

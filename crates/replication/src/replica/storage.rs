@@ -1,7 +1,10 @@
-//! What a replica writes, and what it makes of that after a start.
+//! What a replica writes to the write-ahead log, and how it recovers its state from there at a
+//! start.
 //!
 //! Invariant: the commit index goes to disk in the same write as the entries. A log that holds a
-//! change of voters then also knows that the change before it was committed.
+//! change of voters therefore also records that the previous change was committed. Otherwise a
+//! restarted replica could use a configuration that is two changes old, whose quorums need not
+//! overlap with the current ones.
 
 use std::mem::take;
 
@@ -16,6 +19,7 @@ use crate::log::Log;
 use crate::topology::GroupId;
 use crate::writer::{decode, encode};
 
+/// Raft's hard state.
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]
 pub struct GroupState {
     pub term: u64,
@@ -24,7 +28,8 @@ pub struct GroupState {
 }
 
 impl GroupState {
-    /// A checkpoint can be newer than this state, and a damaged log shorter.
+    /// Makes this state consistent with `log`. A checkpoint can be newer than the stored state, and
+    /// a damaged log can be shorter than its commit index.
     pub fn fitted_to(self, log: &Log) -> Self {
         let committed = self.committed.clamp(log.base().index, log.last().index);
         let term = self.term.max(log.last().term);
@@ -32,16 +37,17 @@ impl GroupState {
     }
 }
 
-/// How the disk differs from memory.
+/// Tracks which parts of the replica's state have yet to be written or fsynced.
 pub struct Storage {
     /// The end of the log on disk.
     pub durable: Position,
-    /// As of the last write begun: the end of the log, and the term and vote.
+    /// The end of the log, and the term and vote, as of the last write that was begun.
     written: Position,
     written_vote: (u64, u64),
     unwritten_from: Option<u64>,
     clear: bool,
-    /// Whether the commit index has passed an entry that a census must know to be committed.
+    /// Whether a `ConfChangeDone` entry has committed, so that the commit index needs a write of
+    /// its own. Restart recovery uses it to tell which voters to poll.
     pub commit_matters: bool,
     pub compact_below: Option<u64>,
 }
@@ -51,15 +57,16 @@ impl Storage {
         self.unwritten_from = Some(self.unwritten_from.map_or(from, |earlier| earlier.min(from)));
     }
 
-    /// A checkpoint that is on disk takes the place of the whole log.
+    /// Replaces the whole log with a checkpoint that is already on disk.
     pub fn restart_at(&mut self, checkpoint: Position) {
         (self.durable, self.written) = (checkpoint, checkpoint);
         (self.clear, self.unwritten_from, self.compact_below) = (true, None, None);
     }
 }
 
-/// Keeps the stored entries only if they continue the checkpoint. They may not, after a crash between
-/// fetching a checkpoint and clearing the log.
+/// Rebuilds a replica's log from its checkpoint and its stored entries. It keeps the entries only
+/// if they continue the checkpoint. They may not, after a crash between fetching a checkpoint and
+/// clearing the log.
 pub fn recover(
     causes: &mut Causes,
     applied: Applied,
@@ -83,13 +90,14 @@ pub fn recover(
         unwritten_from: None,
         clear: last == log.base(),
         commit_matters: false,
-        // What was kept for others before the checkpoint is not loaded, so it is of no more use.
+        // Entries before the checkpoint were kept only for followers. They are not loaded, so they
+        // can be deleted.
         compact_below: (log.base() > Position::ORIGIN).then_some(log.base().index + 1),
     };
     (log, state, storage)
 }
 
-/// Leaves the group's log as if it had never been written.
+/// A write that leaves the group's log as if it had never been written.
 pub fn clearing(group: GroupId) -> GroupWrite {
     let state = encode(&(GroupState::default(), Causes::default()));
     GroupWrite { group, clear: true, entries: Vec::new(), compact_below: None, state }
@@ -100,7 +108,8 @@ impl Replica {
         GroupState { term: self.raft.term, vote: self.raft.vote, committed: self.raft.raft_log.committed }
     }
 
-    /// A new commit index alone is seldom worth a sync. It goes with the next entries.
+    /// Returns what the next log write must store for this group, if anything. A new commit index
+    /// alone is seldom worth an fsync, so it waits for the next entries.
     pub fn cut_write(&mut self, causes: &Causes) -> Option<GroupWrite> {
         self.promises.seal();
         let (state, log, storage) = (self.group_state(), self.raft.store(), &mut self.storage);

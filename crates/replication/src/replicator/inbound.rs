@@ -1,5 +1,8 @@
-//! Which packets count: those between the newest boots of two nodes.
-//! `seating` says what they must know of the topology.
+//! Filters incoming packets, and passes the rest to their groups.
+//!
+//! A packet counts only if it is from the sender's newest incarnation and addressed to ours.
+//! Otherwise a delayed vote or acknowledgement, which a restarted node may have forgotten, could
+//! complete a quorum. `lifecycle` explains the checks on the topology version.
 
 use super::{Replicator, seats};
 use crate::clock::Time;
@@ -10,6 +13,7 @@ use crate::rules::Rule;
 use crate::topology::NodeId;
 
 impl Replicator {
+    /// Handles a packet from `from`. The resulting effects come from the next call of `poll`.
     pub fn receive(&mut self, now: Time, from: NodeId, packet: Packet) {
         self.cluster.now = self.clock.advance(now);
         let is_news = |it: &Self| packet.version > it.cluster.topology.version();
@@ -41,7 +45,8 @@ impl Replicator {
                 let named = cluster.peer_mut(from).take(ping, echoed, packet.boots_accepted, now);
                 named.into_iter().for_each(|(node, boot)| self.compare_boot(node, boot));
             }
-            // Across a one-way cut, the old leader would keep its followers' logs uneven.
+            // Ignore a peer that cannot hear us. Across a one-way cut, an old leader would
+            // otherwise keep appending to some of its followers, and their logs would stay uneven.
             Body::Group { .. } if !cluster.alive.has(from) => {}
             Body::Group { message, .. }
                 if message.is_promise()
@@ -61,7 +66,11 @@ impl Replicator {
         }
     }
 
-    /// If the packet is from the sender's newest boot, returns the stamp of ours that it echoes.
+    /// Returns `None` unless the packet is from the sender's newest incarnation. Otherwise returns
+    /// the stamp of ours that it echoes, or zero if it echoes none.
+    ///
+    /// On meeting a new incarnation, every group stops counting the old one's votes and
+    /// acknowledgements, because the peer's disk may have lost them.
     fn check_boot(&mut self, from: NodeId, packet: &Packet) -> Option<Stamp> {
         let Cluster { boot, now, stamp, .. } = self.cluster;
         let (ordered, forgets) =
@@ -86,12 +95,16 @@ impl Replicator {
         Some(echoed)
     }
 
-    /// A peer has accepted this boot of `node`. If we know another, we stop counting `node`'s answers.
+    /// Called when a peer has accepted this incarnation of `node`. If we know a different one, we
+    /// stop counting `node`'s answers.
     ///
-    /// Otherwise a committed entry could be lost: `node` acknowledges it and loses its disk, the peer tells
-    /// the new boot that it has no such entry, and only then acknowledges it too. The two answers would make
-    /// a quorum that the new boot never learns of. Votes could elect two leaders of one term in the same way.
-    /// Boots are random numbers, so only a later round trip can show that ours is still the one that runs.
+    /// Otherwise a committed entry could be lost. Suppose that `node` acknowledges the entry and
+    /// loses its disk. The peer tells the new incarnation that it has no such entry, and only then
+    /// acknowledges it too. The two acknowledgements would make a quorum that the new incarnation
+    /// never learns of. Votes could elect two leaders in one term in the same way.
+    ///
+    /// Incarnations are random numbers, so only a later round trip can show that the one we know is
+    /// still running. See "A node that returns with an old disk" in docs/design/replication.md.
     fn compare_boot(&mut self, node: NodeId, boot: u64) {
         let cluster = &mut self.cluster;
         if boot != cluster.peer(node).boot && cluster.tuning.keeps(Rule::CompareBoots) {
@@ -100,6 +113,8 @@ impl Replicator {
         }
     }
 
+    /// Adopts a greater grant than our own. The witness may instead reissue its own: see
+    /// `Witness::on_unknown_grant`.
     fn learn_grant(&mut self, heard: Grant) {
         let cluster = &mut self.cluster;
         if !cluster.tuning.keeps(Rule::Grant) {

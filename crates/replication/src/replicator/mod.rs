@@ -1,6 +1,7 @@
-//! One node's part in every replicated log.
+//! One node's part in all the Raft groups.
 //!
-//! The caller reports what has happened, in any order, and then calls `poll` for what to do about it.
+//! The caller reports what has happened, such as a packet's arrival or a finished write, in any
+//! order. It then calls `poll`, which returns the I/O to perform as a list of `Effect`s.
 
 mod inbound;
 mod seating;
@@ -28,6 +29,7 @@ use crate::tuning::Tuning;
 use crate::witness::{Seat, Witness};
 use crate::writer::{NodeState, Writer, decode};
 
+/// Something that the caller must do, or be told, as a result of `Replicator::poll`.
 #[derive(Debug)]
 pub enum Effect {
     Send(NodeId, Packet),
@@ -35,24 +37,29 @@ pub enum Effect {
     WriteLog(LogWrite),
     /// Answer with `log_read`.
     ReadLog(LogRead),
-    /// The log cannot bring this replica level. Answer with `checkpoint_fetched` or `fetch_failed`.
-    /// One is in flight at a time.
+    /// This replica is too far behind to catch up from the leader's log, and needs a state
+    /// transfer. Answer with `checkpoint_fetched` or `fetch_failed`. Only one is in flight at a
+    /// time.
     FetchCheckpoint {
         group: GroupId,
         from: NodeId,
     },
-    /// Whatever was acknowledged before `confirm_read` gave out any number up to `through`, in the
-    /// present term, has been handed out by `next_committed`.
+    /// The reads to which `confirm_read` gave a number up to `through`, in the current term, may
+    /// now be served. `next_committed` has returned every entry that was committed before they
+    /// arrived.
     ReadsConfirmed {
         group: GroupId,
         through: u64,
     },
-    /// This node has become a member, and needs a place for the group on its disk. Answer with `held`.
+    /// This node has been given a replica of the group, and needs a place for it on its disk.
+    /// Answer with `held`.
     Hold(GroupId),
-    /// It is no member, and whatever it has of the group is to be deleted. Answer with `released`.
+    /// This node has no replica of the group, and must delete any files that it has for it. Answer
+    /// with `released`.
     Release(GroupId),
 }
 
+/// The replication state machine of one node, which is either a data node or the witness.
 pub struct Replicator {
     pub(crate) cluster: Cluster,
     /// A data node has replicas, and the witness has none.
@@ -65,12 +72,13 @@ pub struct Replicator {
     story: Story,
     next_tick: Time,
     next_ping: Time,
-    /// Whether to steer before the next tick, and whether to ping then too.
+    /// Whether `reconcile` should run before the next tick.
     should_steer: bool,
+    /// Whether to send heartbeats at once, without waiting for the interval.
     should_ping: bool,
 }
 
-/// By group, for those that this node holds.
+/// This node's replicas, indexed by group.
 pub(crate) struct Replicas(Vec<Option<Replica>>);
 
 impl Replicas {
@@ -96,8 +104,8 @@ fn seats(witness: &mut Option<Witness>) -> impl Iterator<Item = &mut Seat> {
 }
 
 impl Replicator {
-    /// `boot` is a random number that this node has never used. A group without a checkpoint starts
-    /// from the empty state.
+    /// `incarnation` must be a random number that this node has never used. A group without a
+    /// checkpoint starts from the empty state.
     pub fn start(
         me: NodeId,
         topology: Topology,
@@ -151,7 +159,8 @@ impl Replicator {
         }
     }
 
-    /// Whether the log is damaged since the last checkpoint, so that a new one is needed out of turn.
+    /// Whether an entry after the last checkpoint is unreadable, so that a new checkpoint is needed
+    /// early.
     pub fn wants_checkpoint(&self, group: GroupId) -> bool {
         self.replicas.get(group).is_some_and(Replica::wants_checkpoint)
     }
@@ -182,16 +191,17 @@ impl Replicator {
         self.replicas.get(group).is_some_and(|replica| replica.takes_proposals(&self.cluster))
     }
 
-    /// Appends a payload, which is not empty. It commits in order with this term's other proposals,
-    /// or else neither it nor any later one does.
+    /// Proposes a payload, which must not be empty. It commits in order with this term's other
+    /// proposals, or else neither it nor any later one does.
     pub fn propose(&mut self, group: GroupId, payload: Bytes) {
         if let Some(replica) = self.replicas.get_mut(group) {
             replica.propose(&mut self.cluster, payload);
         }
     }
 
-    /// Starts confirming a read on the leader, and returns a number to wait for. Numbers never fall.
-    /// Calls share rounds, so it is cheap to call this for each read.
+    /// Starts the ReadIndex check for a linearizable read, and returns a number to wait for in
+    /// `Effect::ReadsConfirmed`. Returns `None` if this node cannot serve reads as the leader. The
+    /// numbers never decrease. Reads share rounds, so it is cheap to call this for each one.
     pub fn confirm_read(&mut self, group: GroupId) -> Option<u64> {
         self.replicas.get_mut(group)?.confirm_read(&self.cluster)
     }
@@ -206,36 +216,40 @@ impl Replicator {
         self.replicas.get(group).is_some_and(Replica::has_applied_all)
     }
 
-    /// The position after the last call of `next_committed`.
+    /// How far `next_committed` has got, in the form that a checkpoint stores.
     pub fn applied(&self, group: GroupId) -> Applied {
         let origin = || Applied::origin(self.cluster.topology.members(group));
         let applied = self.replicas.get(group).map_or_else(origin, |replica| replica.log().applied().clone());
         Applied { causes: self.cluster.causes.clone(), ..applied }
     }
 
-    /// To be sent with every message by which this group's applied state is to change another group.
+    /// The commit dependency to send with every message from this group's state machine to another
+    /// group.
     pub fn cause(&self, group: GroupId) -> Cause {
         let applied = |replica: &Replica| replica.log().applied().position();
         Cause { group, position: self.replicas.get(group).map_or(Position::ORIGIN, applied) }
     }
 
-    /// Call this before proposing such a message.
+    /// Records the commit dependency that came with a message from another group. Call this before
+    /// proposing that message.
     pub fn rely_on(&mut self, cause: Cause) {
         self.cluster.causes.note(cause.group, cause.position);
     }
 
-    /// Cheap: it is asked for every group on every turn.
+    /// Where to send the group's requests. This is only a lookup, so it is cheap to call often.
     pub fn route(&self, group: GroupId) -> Route {
         self.routes.get(group)
     }
 
-    /// Whether `node` completes round trips with this one, and is admitted and level in the group.
+    /// Whether `node` is reachable, has finished restart recovery in the group, and is caught up
+    /// there.
     pub fn is_level(&self, node: NodeId, group: GroupId) -> bool {
         overview::is_level(&self.cluster, node, group)
     }
 
-    /// What to note as of the time `at`, if every group has a leader that can commit, and this node keeps up with
-    /// those of its own groups.
+    /// A record of how current this disk is at the time `at`, for use in a disaster recovery.
+    /// Returns `None` unless every group has a leader that can commit, and this node is caught up
+    /// in its own groups.
     pub fn up_to_date(&self, at: u64) -> Option<UpToDate> {
         let Cluster { topology, me, .. } = &self.cluster;
         let is_led = |group| matches!(self.route(group), Route::Leader { .. });
@@ -245,12 +259,13 @@ impl Replicator {
             .then_some(UpToDate { at, stored })
     }
 
-    /// They replace the ones before, and are not stored: the caller gives them again after each start.
+    /// Sets which nodes are drained and which site is evicted. This is not stored, so the caller
+    /// must set it again after each start.
     pub fn obey(&mut self, orders: Orders) {
         (self.cluster.orders, self.should_steer) = (orders, true);
     }
 
-    /// Tells the others that this process is stopping, or has stopped. There is no way back.
+    /// Tells the other nodes that this process is stopping, or has stopped. It cannot be undone.
     pub fn announce(&mut self, duty: Duty) {
         (self.cluster.own_duty, self.should_ping) = (duty.max(self.cluster.own_duty), true);
     }
@@ -259,12 +274,12 @@ impl Replicator {
         self.cluster.duty(node)
     }
 
-    /// Whether callers should be sent elsewhere. Cheap enough to ask for each.
+    /// Whether clients should be sent to another node. It is cheap enough to call for each request.
     pub fn is_draining(&self) -> bool {
         self.cluster.is_draining()
     }
 
-    /// Whether this node leads or votes anywhere that another could.
+    /// Whether this node leads or votes in any group in which another node could take over.
     pub fn awaits_relief(&self) -> bool {
         self.cluster.topology.groups().any(|group| self.cluster.awaits_relief(group))
     }

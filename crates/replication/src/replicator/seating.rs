@@ -1,9 +1,14 @@
-//! Taking up a new topology, and starting or giving up replicas to suit it.
+//! Adopts a new topology, and starts or deletes this node's replicas to match it.
 //!
-//! Every packet names its sender's version, and counts only at a node that has that one or a later. So whoever
-//! counts the word of a node that knows of a replacement knows of it too. The replacement is admitted on the
-//! word of a quorum without the old machine, after which that can be in no quorum, wherever it may still run.
-//! Invariant: a newcomer is heard, and a replica is begun or deleted, only once the topology is on this disk.
+//! These rules fence a replaced machine, which may still be running somewhere. Every packet carries
+//! its sender's topology version, and a node with an older version ignores it. So a node that
+//! counts an answer from a peer that knows of the replacement also knows of it, and ignores the old
+//! machine. The new machine finishes restart recovery only with the help of a quorum that excludes
+//! the old one, and after that the old one can be in no quorum.
+//!
+//! Invariant: a node listens to a new machine, and starts or deletes a replica, only once the
+//! topology that calls for it is on its disk. Otherwise a crash could take it back to a topology
+//! that its own actions contradict.
 
 use std::sync::Arc;
 
@@ -15,7 +20,7 @@ use crate::replica::{self, Replica};
 use crate::rules::Rule;
 use crate::topology::{GroupId, NodeId, Topology};
 
-/// Where the disk stands with a group of which this node has no replica running.
+/// What is on the disk, or being done there, for a group of which this node runs no replica.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(super) enum Remains {
     Log,
@@ -26,7 +31,7 @@ pub(super) enum Remains {
 }
 
 impl Replicator {
-    /// The newest that this node has heard of.
+    /// The newest topology that this node has heard of.
     pub fn topology(&self) -> &Arc<Topology> {
         &self.cluster.topology
     }
@@ -36,8 +41,9 @@ impl Replicator {
         self.cluster.is_retired()
     }
 
-    /// Logs the change if this node leads the first group and is free to. Ask again, of any node, until
-    /// `Change::is_made`. Only that leader refuses, since another's view may be old.
+    /// Proposes the change if this node leads the first group and no other control entry is
+    /// pending. The caller should repeat the call, on any node, until `Change::is_made`. Only that
+    /// leader ever refuses, because another node's view may be out of date.
     pub fn change_machines(&mut self, change: &Change) -> Result<(), ChangeRefused> {
         let cluster = &mut self.cluster;
         if let Some(replica) = self.replicas.get_mut(GroupId::FIRST).filter(|it| it.may_decide(cluster)) {
@@ -51,7 +57,8 @@ impl Replicator {
         self.replicas.get(group).is_some()
     }
 
-    /// Answers `Effect::Hold`. Returns whether a replica has started, as it does if this node is still a member.
+    /// Answers `Effect::Hold`. Returns whether a replica has started, which it does if the stored
+    /// topology still gives this node one.
     pub fn held(&mut self, group: GroupId) -> bool {
         let cluster = &mut self.cluster;
         self.remains.insert(group, Remains::Files);
@@ -91,6 +98,7 @@ impl Replicator {
         }
     }
 
+    /// Forgets a machine that has been replaced or removed, with its votes and acknowledgements.
     fn part_with(&mut self, node: NodeId) {
         if self.cluster.tuning.keeps(Rule::Retire) {
             *self.cluster.peer_mut(node) = Peer::default();
@@ -136,6 +144,7 @@ impl Replicator {
     }
 }
 
+/// Logs the differences between two topologies.
 fn tell(before: &Topology, after: &Topology) {
     let version = after.version();
     for machine in after.machines.values().filter(|machine| machine.since > before.version()) {

@@ -1,6 +1,8 @@
-//! One turn: steer if there is cause, send what is due, and begin the next write.
+//! One iteration of the event loop: reconcile if needed, send what is due, and begin the next
+//! write.
 //!
-//! Most turns have no cause, and cost a look at each group. Steering runs on each tick and on news.
+//! `reconcile` runs on each tick, and when something important has changed. Most iterations skip
+//! it, and cost only a glance at each group.
 
 use std::mem::take;
 
@@ -14,7 +16,8 @@ use crate::witness::Seat;
 use crate::writer::encode;
 
 impl Replicator {
-    /// Runs the timers that are due, and yields all that the calls so far have caused.
+    /// Runs the timers that are due, and appends to `effects` everything that the calls so far have
+    /// caused.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let now = self.clock.advance(now);
         self.cluster.now = now;
@@ -44,13 +47,15 @@ impl Replicator {
             .outside(self.replicas.iter().filter_map(Replica::round_due).fold(self.next_tick, Time::min))
     }
 
+    /// Answers `Effect::WriteLog`, once the write has been fsynced.
     pub fn log_written(&mut self, now: Time, took: Time) {
         self.cluster.now = self.clock.advance(now);
         self.writer.finish(took);
         self.finish_write();
     }
 
-    /// Looks at the cluster afresh, lets every group act on that, and tells the others.
+    /// Updates the view of the cluster, lets every group act on it, and sends heartbeats if they
+    /// are due.
     fn steer(&mut self) {
         self.follow_topology();
         let cluster = &mut self.cluster;
@@ -79,9 +84,13 @@ impl Replicator {
         }
     }
 
+    /// Puts the current grant into outgoing packets. The witness first waits until the grant is
+    /// fsynced. Otherwise a crash could make it forget a grant that one site is using, and issue
+    /// another to the other site.
     fn announce_grant(&mut self) {
         let grant = self.cluster.grant;
-        // Every node adopts the greatest grant that it hears, so one from an old disk would stop the real holder.
+        // The witness also waits for the end of restart recovery. Every node adopts the greatest
+        // grant that it hears, so one from an old disk could stop the real holder.
         if self.witness.as_ref().is_some_and(|it| !it.is_admitted() || grant != self.writer.durable.grant) {
             return;
         }
@@ -118,6 +127,8 @@ impl Replicator {
         }
     }
 
+    /// Collects the changes of all groups into one write, so that they share one fsync (group
+    /// commit).
     fn begin_write(&mut self) {
         let state = self.cluster.state();
         let cleared = self.clear_logs();
@@ -130,7 +141,7 @@ impl Replicator {
                 .collect(),
         };
         if write.node_state.is_none() && write.groups.is_empty() {
-            // All that was promised is on disk already.
+            // There is nothing to write, so any waiting votes and acknowledgements can be sent now.
             return self.finish_write();
         }
         self.writer.begin(self.cluster.now, state);
