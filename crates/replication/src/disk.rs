@@ -3,7 +3,7 @@
 
 pub use raft::eraftpb::Entry;
 
-use crate::writer::{NodeState, decode};
+use crate::log::writer::{NodeState, decode};
 use crate::{GroupId, Topology};
 
 /// A write that must be atomic, and fsynced before it is reported as done. Only one is in flight at
@@ -30,8 +30,8 @@ pub struct GroupWrite {
     pub state: Vec<u8>,
 }
 
-/// Asks for the entries from `from` and below `to`: at least one, and then no more than `bytes_max`.
-/// The answer is empty if `from` is no longer stored.
+/// Asks for the entries from `from` and below `to`: at least one, and then no more than
+/// `bytes_max`. The answer is empty if `from` is no longer stored.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct LogRead {
     pub group: GroupId,

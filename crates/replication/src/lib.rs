@@ -21,45 +21,31 @@
 //! | `offline` | What a disaster recovery reads from and writes to a stopped node's log |
 //! | `rules`, `tuning` | The list of safety rules, and the timeouts and size limits |
 
-mod admission;
-mod causes;
-mod clock;
-mod cluster;
+mod cluster_view;
 pub mod disk;
-mod duty;
-mod facts;
-mod grant;
+mod failover;
+mod liveness;
 mod log;
-mod machines;
-mod members;
-mod moves;
 pub mod offline;
-mod overview;
 mod packet;
-mod peers;
 mod replica;
 mod replicator;
-mod report;
-mod routes;
 mod rules;
 #[cfg(feature = "simulation")]
 pub mod simulation;
-mod story;
+mod status;
 mod topology;
 mod tuning;
-mod voters;
-mod witness;
-mod writer;
 
-pub use causes::Cause;
-pub use clock::Time;
-pub use duty::{Duty, Orders};
-pub use facts::{Applied, Position};
-pub use machines::{Change, ChangeRefused};
-pub use members::Move;
-pub use overview::{GroupOverview, Mode, NodeOverview, Overview};
+pub use liveness::clock::Time;
+pub use log::config::{Applied, Position};
+pub use log::dependencies::Cause;
 pub use packet::Packet;
 pub use replicator::{Effect, Replicator};
-pub use routes::Route;
+pub use status::overview::{GroupOverview, Mode, NodeOverview, Overview};
+pub use status::routes::Route;
+pub use topology::drain::{Duty, Orders};
+pub use topology::group_config::Move;
+pub use topology::machines::{Change, ChangeRefused};
 pub use topology::{Address, GroupId, Location, Machine, NODES_MAX, NodeId, Site, Topology, TopologyError};
 pub use tuning::Tuning;

@@ -1,24 +1,24 @@
 //! What a disaster recovery reads from a node's stored log, and what it writes there.
 //!
-//! The `recovery` crate decides what to write. A running replicator has no part in a recovery: it finds an
-//! ordinary log at its next start, which ends in a committed change of voters.
+//! The `recovery` crate decides what to write. A running replicator has no part in a recovery: it
+//! finds an ordinary log at its next start, which ends in a committed change of voters.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::causes::Causes;
 use crate::disk::{Entry, GroupWrite, LogWrite, StoredLog};
-use crate::facts::{Applied, Control, Position};
-pub use crate::grant::Grant;
+pub use crate::failover::grant::Grant;
+use crate::failover::witness::WitnessState;
 use crate::log::Log;
-pub use crate::members::Members;
+use crate::log::config::{Applied, Control, Position};
+pub use crate::log::dependencies::Causes;
+use crate::log::writer::{NodeState, decode, encode};
 use crate::replica::storage::{self, GroupState};
+pub use crate::topology::group_config::Members;
+pub use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{GroupId, Location, Machine, NodeId, Topology};
-pub use crate::voters::{NodeSet, Voters};
-use crate::witness::Ballot;
-use crate::writer::{NodeState, decode, encode};
 
 /// All that one disk says about replication. It holds no payloads.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -34,7 +34,8 @@ pub struct DiskSummary {
 /// What a running node last noted about how current its disk is.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct UpToDate {
-    /// In Unix seconds. The node had stored every transfer that its groups acknowledged before this time.
+    /// In Unix seconds. The node had stored every transfer that its groups acknowledged before this
+    /// time.
     pub at: u64,
     /// For each group of which it was a replica, an index that was committed and durable here.
     pub stored: BTreeMap<GroupId, u64>,
@@ -63,16 +64,16 @@ impl DiskSummary {
         mut stored: StoredLog,
         checkpoints: &[(GroupId, Applied)],
         is_witness: bool,
-        founders: Option<Topology>,
+        initial_topology: Option<Topology>,
     ) -> Self {
         let NodeState { grant, topology } = decode(stored.node_state.as_deref());
-        let topology = topology.or(founders.map(Arc::new));
+        let topology = topology.or(initial_topology.map(Arc::new));
         let mut summary = Self { founding: stored.founding, grant, topology, ..Self::default() };
         let Some(topology) = summary.topology.clone() else { return summary };
         for group in topology.groups() {
             let stored = stored.groups.extract_if(.., |stored| stored.group == group).next();
             let log = if is_witness {
-                let Ballot { term, position, .. } = decode(stored.as_ref().map(|it| &it.state[..]));
+                let WitnessState { term, position, .. } = decode(stored.as_ref().map(|it| &it.state[..]));
                 LogSummary { term, last: position, ..LogSummary::default() }
             } else {
                 let checkpoint = checkpoints.iter().find(|(of, _)| *of == group).map(|(_, it)| it.clone());
@@ -87,20 +88,21 @@ impl DiskSummary {
 
     /// The one write that makes this disk part of the recovered cluster.
     ///
-    /// Only the longest logs get the new entries. The others keep what they have, and Raft later replaces or
-    /// extends it, as it would any follower's.
+    /// Only the longest logs get the new entries. The others keep what they have, and Raft later
+    /// replaces or extends it, as it would any follower's.
     pub fn conversion(&self, me: NodeId, start: &NewStart) -> LogWrite {
         let NewStart { grant, topology, term, .. } = start.clone();
         let write = |(group, restart): (GroupId, &GroupStart)| {
             let (entries, state) = if topology.location(me) == Location::Witness {
-                (Vec::new(), encode(&Ballot { term, ..Ballot::default() }))
+                (Vec::new(), encode(&WitnessState { term, ..WitnessState::default() }))
             } else {
-                let is_member = topology.members(group).data().has(me);
-                self.logs.get(&group).filter(|log| is_member && log.last == restart.after)?;
+                let is_in_group = topology.members(group).data().has(me);
+                self.logs.get(&group).filter(|log| is_in_group && log.last == restart.after)?;
                 let state = GroupState { term, vote: raft::INVALID_ID, committed: restart.end(term).index };
                 (restart.entries(term), encode(&(state, &self.causes)))
             };
-            // A log that only has a checkpoint may still store older entries, which a start passes over.
+            // A log that only has a checkpoint may still store older entries, which a start passes
+            // over.
             let clear = self.logs.get(&group).is_some_and(|log| log.last == log.base);
             Some(GroupWrite { group, clear, entries, compact_below: None, state })
         };
@@ -111,17 +113,17 @@ impl DiskSummary {
 
 impl LogSummary {
     fn of(log: &Log, state: GroupState) -> Self {
-        let facts = log.facts_at(log.last().index);
+        let log_config = log.config_at(log.last().index);
         Self {
             term: state.term,
             last: log.last(),
             committed: log.position(state.committed).expect("the stored state has been fitted to the log"),
             base: log.base(),
             terms: log.terms().to_vec(),
-            voters: facts.voters,
+            voters: log_config.voters,
             possible_voters: log.possible_voters(state.committed),
-            epoch: facts.closed.max(facts.opened.map_or(0, |(epoch, ..)| epoch)),
-            topology: facts.topology,
+            epoch: log_config.closed.max(log_config.opened.map_or(0, |(epoch, ..)| epoch)),
+            topology: log_config.topology,
         }
     }
 
@@ -161,8 +163,8 @@ impl NewStart {
         (old, machines, version): (&Topology, BTreeMap<NodeId, Machine>, u64),
     ) -> Self {
         let mut topology = Topology { version, machines, groups: old.groups.clone() };
-        for (members, start) in topology.groups.iter_mut().zip(&groups) {
-            (members.moving, members.changed_at) = (None, start.end(term));
+        for (group_config, start) in topology.groups.iter_mut().zip(&groups) {
+            (group_config.moving, group_config.changed_at) = (None, start.end(term));
         }
         Self { grant, topology: topology.into(), term, groups }
     }
@@ -174,7 +176,7 @@ impl GroupStart {
         let Self { after, old_voters, voters } = *self;
         let finish = old_voters.is_joint().then_some(old_voters.incoming);
         let change = (old_voters.incoming != voters).then_some([voters; 2]).into_iter().flatten();
-        let controls = finish.into_iter().chain(change).map(Control::Voters).chain([Control::Settled]);
+        let controls = finish.into_iter().chain(change).map(Control::Voters).chain([Control::ConfChangeDone]);
         controls.zip(after.index + 1..).map(|(it, index)| Entry { term, index, ..it.into_entry() }).collect()
     }
 

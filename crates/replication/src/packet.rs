@@ -7,23 +7,23 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::causes::Causes;
-use crate::duty::Duty;
-use crate::facts::{Control, Position};
-use crate::grant::Grant;
-use crate::report::Report;
+use crate::failover::grant::Grant;
+use crate::liveness::replica_status::ReplicaStatus;
+use crate::log::config::{Control, Position};
+use crate::log::dependencies::Causes;
+use crate::log::writer::DiskHealth;
+use crate::topology::drain::Duty;
 use crate::topology::{GroupId, Topology};
-use crate::writer::DiskHealth;
 
 /// One message between two nodes. The network may lose, delay, duplicate or reorder it.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Packet {
-    pub(crate) from_boot: u64,
+    pub(crate) from_incarnation: u64,
     /// The receiver's incarnation, as far as the sender knows.
-    pub(crate) to_boot: u64,
+    pub(crate) to_incarnation: u64,
     /// How many incarnations of its peers the sender has accepted so far. It tells the receiver
     /// whether its copy of `Heartbeat::incarnations` is current, without repeating the list.
-    pub(crate) boots_accepted: u64,
+    pub(crate) incarnations_accepted: u64,
     /// The version of the sender's topology.
     pub(crate) version: u64,
     /// The topology version in which the sender joined the cluster.
@@ -34,7 +34,7 @@ pub struct Packet {
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Body {
-    Ping(Box<Ping>),
+    Heartbeat(Box<Heartbeat>),
     Group { group: GroupId, term: u64, message: Message },
 }
 
@@ -44,20 +44,20 @@ pub type Stamp = Duration;
 
 /// Every node sends one to every other node at a fixed interval. It covers all groups.
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub struct Ping {
+pub struct Heartbeat {
     pub stamp: Stamp,
     pub echo: Echo,
     /// The incarnation that the sender has accepted for each node, in order of node ID, or 0 if it
     /// has accepted none.
-    pub boots: Arc<[u64]>,
+    pub incarnations: Arc<[u64]>,
     /// Whether the receiver should act on it before its next tick.
     pub urgent: bool,
     pub disk: DiskHealth,
-    pub duty: Duty,
+    pub drain_state: Duty,
     /// The status of each of the sender's replicas, indexed by group.
-    pub reports: Arc<[Option<Report>]>,
+    pub statuses: Arc<[Option<ReplicaStatus>]>,
     /// The committed recovery entries that name the receiver's incarnation.
-    pub markers: Vec<(GroupId, Position)>,
+    pub recovery_entries: Vec<(GroupId, Position)>,
     /// The sender's topology, if the receiver may not have it yet.
     pub topology: Option<Arc<Topology>>,
 }
@@ -66,7 +66,7 @@ pub struct Ping {
 /// this reply. It completes a round trip.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct Echo {
-    pub boot: u64,
+    pub incarnation: u64,
     pub stamp: Stamp,
     pub held: Duration,
 }
@@ -78,48 +78,49 @@ pub enum Message {
     Append(Append),
     /// AppendEntries for the witness, which carries a log position and no entries. `under` is the
     /// epoch of the grant that the leader relies on to send it, if any.
-    Record {
+    WitnessAppend {
         position: Position,
         under: Option<u64>,
     },
     /// The sender has fsynced the leader's log through `index`.
-    Appended {
+    AppendAck {
         index: u64,
         committed: u64,
     },
     /// The sender lacks the entry at `index`, and its log matches the leader's no further than
     /// `hint`.
-    Refused {
+    AppendReject {
         index: u64,
         hint: Position,
     },
     /// Asks whether the receiver knows of a later term, so that the leader can serve linearizable
     /// reads.
-    Confirm {
+    ReadIndex {
         round: u64,
     },
-    Confirmed {
+    ReadIndexAck {
         round: u64,
     },
     /// Asks for a vote. A pre-vote changes no state, and is for the term after the sender's own.
-    Canvass {
-        trial: bool,
+    RequestVote {
+        pre_vote: bool,
         last: Position,
         committed: Position,
     },
     Vote {
-        trial: bool,
+        pre_vote: bool,
         granted: bool,
         committed: Position,
     },
     /// Completes a leadership transfer: the leader asks the receiver to campaign at once.
-    TakeOver,
+    TimeoutNow,
 }
 
 impl Message {
-    /// Whether this is an acknowledgement or a vote, which is true only while the sender's disk remembers it.
-    pub fn is_promise(&self) -> bool {
-        matches!(self, Self::Appended { .. } | Self::Vote { trial: false, granted: true, .. })
+    /// Whether this is an acknowledgement or a vote, which is true only while the sender's disk
+    /// remembers it.
+    pub fn is_ack_or_vote(&self) -> bool {
+        matches!(self, Self::AppendAck { .. } | Self::Vote { pre_vote: false, granted: true, .. })
     }
 }
 
@@ -131,7 +132,7 @@ pub struct Append {
     pub oldest: bool,
     pub entries: Vec<WireEntry>,
     /// The commits of other groups that these entries may depend on.
-    pub causes: Causes,
+    pub dependencies: Causes,
     pub committed: u64,
 }
 

@@ -1,7 +1,8 @@
 //! The safety rules, by name, so that a simulator can remove one and see its checks fail.
 //!
-//! The switch exists only under the Cargo feature `simulation`, which the shipped `meridian` program is built without.
-//! A build with `--workspace` does turn the feature on, so a real node also checks as it starts that it keeps every rule.
+//! The switch exists only under the Cargo feature `simulation`, which the shipped `meridian`
+//! program is built without. A build with `--workspace` does turn the feature on, so a real node
+//! also checks as it starts that it keeps every rule.
 
 use crate::Tuning;
 
@@ -45,7 +46,8 @@ pub enum Rule {
     EarlierStay,
     /// A site that serves alone reaches the witness after a start.
     ReachWitness,
-    /// As a grant ends, the witness's position moves past every log in which the holder votes alone.
+    /// As a grant ends, the witness's position moves past every log in which the holder votes
+    /// alone.
     RecordClosing,
 }
 

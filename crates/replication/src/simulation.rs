@@ -4,14 +4,14 @@
 use bytes::Bytes;
 use raft::StateRole;
 
-pub use crate::grant::Grant;
+pub use crate::failover::grant::Grant;
+use crate::failover::witness::WitnessState;
+use crate::liveness::replica_status::Backlog;
+use crate::log::writer::{NodeState, decode};
 use crate::packet::{Body, Message};
 use crate::replica::GroupState;
-use crate::report::Backlog;
 pub use crate::rules::Rule;
-use crate::voters::NodeSet;
-use crate::witness::Ballot;
-use crate::writer::{NodeState, decode};
+use crate::topology::voters::NodeSet;
 use crate::{GroupId, NodeId, Packet, Position, Replicator};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -47,11 +47,11 @@ impl Packet {
     pub fn assertion(&self) -> Option<(u64, Assertion)> {
         let Body::Group { term, message, .. } = &self.body else { return None };
         let assertion = match *message {
-            Message::Canvass { trial: false, .. } => Assertion::Candidacy,
-            Message::Vote { trial: false, granted: true, .. } => Assertion::Vote,
-            Message::Appended { index, .. } => Assertion::Acknowledgement(index),
-            Message::Record { position, .. } => Assertion::Record(position),
-            Message::Confirmed { .. } => Assertion::Confirmation,
+            Message::RequestVote { pre_vote: false, .. } => Assertion::Candidacy,
+            Message::Vote { pre_vote: false, granted: true, .. } => Assertion::Vote,
+            Message::AppendAck { index, .. } => Assertion::Acknowledgement(index),
+            Message::WitnessAppend { position, .. } => Assertion::Record(position),
+            Message::ReadIndexAck { .. } => Assertion::Confirmation,
             _ => return None,
         };
         Some((*term, assertion))
@@ -60,12 +60,12 @@ impl Packet {
     pub fn kind(&self) -> PacketKind {
         let Body::Group { message, .. } = &self.body else { return PacketKind::Ping };
         match message {
-            Message::Append(_) | Message::Record { .. } => PacketKind::Append,
-            Message::Appended { .. } | Message::Refused { .. } => PacketKind::Acknowledgement,
-            Message::Confirm { .. } | Message::Confirmed { .. } => PacketKind::Read,
-            Message::Canvass { .. } => PacketKind::Canvass,
+            Message::Append(_) | Message::WitnessAppend { .. } => PacketKind::Append,
+            Message::AppendAck { .. } | Message::AppendReject { .. } => PacketKind::Acknowledgement,
+            Message::ReadIndex { .. } | Message::ReadIndexAck { .. } => PacketKind::Read,
+            Message::RequestVote { .. } => PacketKind::Canvass,
             Message::Vote { .. } => PacketKind::Vote,
-            Message::TakeOver => PacketKind::TakeOver,
+            Message::TimeoutNow => PacketKind::TakeOver,
         }
     }
 
@@ -79,7 +79,7 @@ impl Packet {
 
     /// The sender's incarnation, and the receiver's as far as the sender knows.
     pub fn boots(&self) -> [u64; 2] {
-        [self.from_boot, self.to_boot]
+        [self.from_incarnation, self.to_incarnation]
     }
 
     pub fn since(&self) -> u64 {
@@ -109,7 +109,8 @@ pub struct Inspection {
     pub floor: Position,
     pub committed: u64,
     pub applied: u64,
-    /// Whether it reports a large backlog of entries to apply, and whether one so large that it is sent no more.
+    /// Whether it reports a large backlog of entries to apply, and whether one so large that it is
+    /// sent no more.
     pub backlog_is_large: bool,
     pub backlog_is_full: bool,
     /// The commit index, including entries that are not on this disk yet.
@@ -154,37 +155,43 @@ impl Replicator {
     }
 
     pub fn inspect(&self, group: GroupId) -> Option<Inspection> {
-        let (report, admission, vote, last, candidate) = if let Some(witness) = &self.witness {
-            let seat = &witness.seats[usize::from(group.0)];
-            (seat.report(), &seat.admission, seat.ballot.vote, seat.ballot.position, false)
+        let (status, restart_recovery, vote, last, candidate) = if let Some(witness) = &self.witness {
+            let witness_replica = &witness.replicas[usize::from(group.0)];
+            (
+                witness_replica.status(),
+                &witness_replica.restart_recovery,
+                witness_replica.state.vote,
+                witness_replica.state.position,
+                false,
+            )
         } else {
             let replica = self.replicas.get(group)?;
             let vote = Some(NodeId(replica.raft.vote as u8)).filter(|vote| vote.0 > 0);
             let candidate = replica.raft.state == StateRole::Candidate;
-            (replica.report(&self.cluster), &replica.admission, vote, replica.log().last(), candidate)
+            (replica.status(&self.cluster), &replica.restart_recovery, vote, replica.log().last(), candidate)
         };
         Some(Inspection {
-            admitted: report.admitted,
-            leads: report.leads,
+            admitted: status.rejoined,
+            leads: status.leads,
             candidate,
-            term: report.term,
+            term: status.term,
             vote,
             last,
-            durable: report.durable,
-            floor: admission.floor(),
-            committed: report.committed.index,
-            applied: report.applied,
-            backlog_is_large: report.backlog != Backlog::Small,
-            backlog_is_full: report.backlog == Backlog::Full,
+            durable: status.durable,
+            floor: restart_recovery.vote_floor(),
+            committed: status.committed.index,
+            applied: status.applied,
+            backlog_is_large: status.backlog != Backlog::Small,
+            backlog_is_full: status.backlog == Backlog::Full,
             known_committed: self.replicas.get(group).map_or(0, |replica| replica.raft.raft_log.committed),
-            up: report.up,
-            voters: report.voters.all().iter().collect(),
-            joint: report.voters.is_joint(),
+            up: status.up,
+            voters: status.voters.all().iter().collect(),
+            joint: status.voters.is_joint(),
             miscounts: self.replicas.get(group).is_some_and(|replica| {
                 let counts = |node: NodeId| replica.raft.prs().conf().voters().contains(node.0.into());
-                self.cluster.topology.nodes().any(|node| counts(node) != report.voters.all().has(node))
+                self.cluster.topology.nodes().any(|node| counts(node) != status.voters.all().has(node))
             }),
-            closed: report.closed,
+            closed: status.closed,
         })
     }
 }
@@ -192,7 +199,7 @@ impl Replicator {
 /// The term, the vote and the witness's position in a `GroupWrite::state`.
 pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<NodeId>, Position) {
     if of_witness {
-        let Ballot { term, vote, position } = decode(state);
+        let WitnessState { term, vote, position } = decode(state);
         return (term, vote, position);
     }
     let GroupState { term, vote, .. } = decode(state);

@@ -31,8 +31,8 @@ pub struct Tuning {
     pub window_bytes: u64,
     /// For each group: how much log is kept for a peer that is down.
     pub retain_absent_bytes: u64,
-    /// For each group: how much log is kept for a peer that is up and catching up. A leader keeps more if it has
-    /// committed more within `detect`.
+    /// For each group: how much log is kept for a peer that is up and catching up. A leader keeps
+    /// more if it has committed more within the failure timeout.
     pub retain_bytes_max: u64,
     /// For each follower: how much faster than the log grows it may catch up.
     pub catch_up_bytes_per_s: u64,

@@ -14,12 +14,12 @@ use std::collections::VecDeque;
 
 use super::{Replica, consensus};
 use crate::Effect;
-use crate::clock::Time;
-use crate::cluster::Cluster;
-use crate::facts::Applied;
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
 use crate::log::Log;
+use crate::log::config::Applied;
 use crate::topology::NodeId;
-use crate::voters::NodeSet;
+use crate::topology::voters::NodeSet;
 
 /// The log's size is sampled, and the log is compacted, in steps of `retain_absent_bytes` divided
 /// by this.
@@ -64,7 +64,7 @@ impl Replica {
         self.catch_up.unreadable > Some(self.catch_up.checkpoint)
     }
 
-    pub(super) fn trim_log(&mut self, cluster: &Cluster) {
+    pub(super) fn trim_log(&mut self, cluster: &ClusterView) {
         let (log, catch_up, tuning) = (self.raft.store(), &mut self.catch_up, &cluster.tuning);
         let measured = catch_up.milestones.back().map_or(0, |&(_, weight)| weight);
         if log.appended_bytes() > measured + tuning.retain_absent_bytes / STEPS {
@@ -74,8 +74,8 @@ impl Replica {
         // dropped those, it would make a healthy replica fetch one checkpoint after another.
         let horizon = self.leader.as_ref().map_or(u64::MAX, |leader| leader.horizon());
         let needed_by = |node| {
-            let report = cluster.report(node, self.group);
-            let needed = report.map_or(0, |report| report.checkpoint.max(report.fetching));
+            let status = cluster.status(node, self.group);
+            let needed = status.map_or(0, |status| status.checkpoint.max(status.fetching));
             needed.max(if cluster.alive.has(node) {
                 catch_up.index_back(log, tuning.retain_bytes_max).min(horizon)
             } else {
@@ -83,7 +83,7 @@ impl Replica {
             })
         };
         let own = catch_up.checkpoint.min(log.applied().index);
-        let needed = self.members.data().without(self.me).iter().map(needed_by).fold(own, u64::min);
+        let needed = self.group_config.data().without(self.me).iter().map(needed_by).fold(own, u64::min);
         // No follower can be sent a damaged entry. Compact past it, so that those who need it fetch
         // a checkpoint instead.
         let base = needed.max(catch_up.unreadable.take_if(|index| *index <= own).unwrap_or(0));
@@ -99,7 +99,7 @@ impl Replica {
     }
 
     /// Starts a fetch if one is needed and there is a source. Returns whether it did.
-    pub fn start_fetch(&mut self, cluster: &mut Cluster) -> bool {
+    pub fn start_fetch(&mut self, cluster: &mut ClusterView) -> bool {
         let source = self.catch_up.needs.and_then(|needs| self.choose_source(cluster, needs));
         // If no peer has such a checkpoint, the leader that required it is gone. The next leader
         // may require less.
@@ -121,17 +121,17 @@ impl Replica {
 
     /// Chooses the peer to fetch from. It prefers one that has not been tried, then one in this
     /// site, and then one that does not lead.
-    fn choose_source(&self, cluster: &Cluster, needs: u64) -> Option<(NodeId, u64)> {
-        let sources = cluster.live_reports(cluster.listening(self.group).without(self.me), self.group);
-        let (source, report) =
-            sources.filter(|(_, report)| report.checkpoint >= needs).min_by_key(|&(node, report)| {
-                let far = !self.members.site(self.site).has(node);
-                (self.catch_up.tried.has(node), far, report.leads, Reverse(report.checkpoint))
+    fn choose_source(&self, cluster: &ClusterView, needs: u64) -> Option<(NodeId, u64)> {
+        let sources = cluster.live_statuses(cluster.listening(self.group).without(self.me), self.group);
+        let (source, status) =
+            sources.filter(|(_, status)| status.checkpoint >= needs).min_by_key(|&(node, status)| {
+                let far = !self.group_config.site(self.site).has(node);
+                (self.catch_up.tried.has(node), far, status.leads, Reverse(status.checkpoint))
             })?;
-        Some((source, report.checkpoint))
+        Some((source, status.checkpoint))
     }
 
-    pub fn fetch_failed(&mut self, cluster: &Cluster) {
+    pub fn fetch_failed(&mut self, cluster: &ClusterView) {
         self.catch_up.fetching = None;
         self.catch_up.retry_at = cluster.now + cluster.tuning.detect;
     }
@@ -139,21 +139,21 @@ impl Replica {
     /// Returns whether the checkpoint replaces the log. It does not if the log has meanwhile
     /// reached it. This replica may have acknowledged the entries after that point, and discarding
     /// them could lose a commit.
-    pub fn checkpoint_fetched(&mut self, cluster: &mut Cluster, applied: Applied) -> bool {
+    pub fn checkpoint_fetched(&mut self, cluster: &mut ClusterView, applied: Applied) -> bool {
         let position = applied.position();
         self.checkpointed(position.index);
-        cluster.causes.merge(&applied.causes);
+        cluster.dependencies.merge(&applied.dependencies);
         (self.catch_up.needs, self.catch_up.fetching, self.catch_up.tried) = (None, None, NodeSet::EMPTY);
         if position.index <= self.committed_here() || self.log().holds(position) {
             return false;
         }
-        self.facts = applied.facts;
+        self.log_config = applied.log_config;
         let log = Log::after(applied);
         let state = self.group_state().fitted_to(&log);
-        self.raft = consensus::start(self.me, &self.members, self.facts.voters, log, state);
+        self.raft = consensus::start(self.me, &self.group_config, self.log_config.voters, log, state);
         self.storage.restart_at(position);
         self.catch_up.milestones.clear();
-        self.absorb(cluster);
+        self.drain_raft(cluster);
         true
     }
 }

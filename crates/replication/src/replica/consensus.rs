@@ -14,17 +14,23 @@ use raft::{Changer, Config, Progress, Raft, StateRole};
 use super::Replica;
 use super::leader::Leader;
 use super::storage::GroupState;
-use crate::cluster::Cluster;
-use crate::facts::{Control, Position};
+use crate::cluster_view::ClusterView;
 use crate::log::Log;
-use crate::members::Members;
+use crate::log::config::{Control, Position};
 use crate::packet::Message;
 use crate::topology::NodeId;
-use crate::voters::{NodeSet, Voters};
+use crate::topology::group_config::Members;
+use crate::topology::voters::{NodeSet, Voters};
 
-pub fn start(me: NodeId, members: &Members, voters: Voters, mut log: Log, state: GroupState) -> Raft<Log> {
+pub fn start(
+    me: NodeId,
+    group_config: &Members,
+    voters: Voters,
+    mut log: Log,
+    state: GroupState,
+) -> Raft<Log> {
     let ids = |nodes: NodeSet| nodes.iter().map(|node| u64::from(node.0));
-    log.configuration = ConfState::from((ids(voters.outgoing), ids(members.all() - voters.outgoing)));
+    log.configuration = ConfState::from((ids(voters.outgoing), ids(group_config.all() - voters.outgoing)));
     let config = Config { pre_vote: true, skip_bcast_commit: true, ..Config::new(me.0.into()) };
     let silent = slog::Logger::root(slog::Discard, slog::o!());
     let mut raft = Raft::new(&config, log, &silent).expect("the configuration is valid");
@@ -73,14 +79,14 @@ fn park(progress: &mut Progress) {
 }
 
 impl Replica {
-    pub(super) fn step(&mut self, cluster: &mut Cluster, message: eraftpb::Message) {
+    pub(super) fn step(&mut self, cluster: &mut ClusterView, message: eraftpb::Message) {
         self.raft.step(message).expect("raft-rs refuses only proposals");
-        self.absorb(cluster);
+        self.drain_raft(cluster);
     }
 
     /// Collects the output of raft-rs. It must follow every call that changes raft-rs's state.
-    pub(super) fn absorb(&mut self, cluster: &mut Cluster) {
-        self.stirred = true;
+    pub(super) fn drain_raft(&mut self, cluster: &mut ClusterView) {
+        self.dirty = true;
         self.follow_role(cluster);
         self.take_entries();
         self.take_commits(cluster);
@@ -89,7 +95,7 @@ impl Replica {
         }
     }
 
-    fn follow_role(&mut self, cluster: &Cluster) {
+    fn follow_role(&mut self, cluster: &ClusterView) {
         let leads = self.raft.state == StateRole::Leader;
         if leads == self.leader.is_some() {
             return;
@@ -116,7 +122,7 @@ impl Replica {
         log.stable_entries(last.index, last.term);
     }
 
-    fn take_commits(&mut self, cluster: &Cluster) {
+    fn take_commits(&mut self, cluster: &ClusterView) {
         // A change of voters can itself advance the commit index, so take one control entry at a
         // time.
         loop {
@@ -130,25 +136,27 @@ impl Replica {
         }
     }
 
-    fn take_control(&mut self, cluster: &Cluster, position: Position, control: Control) {
-        self.facts.note(position.index, &control);
+    fn take_control(&mut self, cluster: &ClusterView, position: Position, control: Control) {
+        self.log_config.note(position.index, &control);
         // Write the commit index now. Otherwise an idle group would restart after a power loss and
         // still wait for its former voters.
-        self.storage.commit_matters |= matches!(control, Control::Settled);
+        self.storage.commit_matters |= matches!(control, Control::ConfChangeDone);
         self.has_news = true;
         match control {
-            Control::Marker { node, boot } => drop(self.markers.insert(node, (boot, position))),
+            Control::RecoveryEntry { node, incarnation } => {
+                self.recovery_entries.insert(node, (incarnation, position));
+            }
             Control::Topology(topology) => self.decided = Some(topology),
             Control::Voters(voters) => {
                 introduce(&mut self.raft, voters);
-                change_voters(&mut self.raft, self.facts.voters);
-                introduce(&mut self.raft, self.members.all());
+                change_voters(&mut self.raft, self.log_config.voters);
+                introduce(&mut self.raft, self.group_config.all());
             }
-            Control::Settled if self.leader.is_some() => {
+            Control::ConfChangeDone if self.leader.is_some() => {
                 tracing::info!(
                     group = self.group.0,
                     "the voters are now {}",
-                    cluster.topology.names(self.facts.voters.all())
+                    cluster.topology.names(self.log_config.voters.all())
                 );
             }
             _ => {}
@@ -157,32 +165,34 @@ impl Replica {
 
     /// Translates a message from raft-rs and sends it. Acknowledgements, granted votes and requests
     /// for real votes wait for the next fsync, so that a crash cannot undo what they state.
-    fn pass_on(&mut self, cluster: &mut Cluster, raw: &eraftpb::Message) {
+    fn pass_on(&mut self, cluster: &mut ClusterView, raw: &eraftpb::Message) {
         use MessageType::*;
-        let trial = matches!(raw.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
+        let pre_vote = matches!(raw.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
         let committed = Position { term: raw.commit_term, index: raw.commit };
         let message = match raw.msg_type {
-            MsgAppendResponse if raw.reject => Message::Refused {
+            MsgAppendResponse if raw.reject => Message::AppendReject {
                 index: raw.index,
                 hint: Position { term: raw.log_term, index: raw.reject_hint },
             },
-            MsgAppendResponse => Message::Appended { index: raw.index, committed: raw.commit },
-            MsgRequestPreVote | MsgRequestVote => {
-                Message::Canvass { trial, last: Position { term: raw.log_term, index: raw.index }, committed }
-            }
+            MsgAppendResponse => Message::AppendAck { index: raw.index, committed: raw.commit },
+            MsgRequestPreVote | MsgRequestVote => Message::RequestVote {
+                pre_vote,
+                last: Position { term: raw.log_term, index: raw.index },
+                committed,
+            },
             MsgRequestPreVoteResponse | MsgRequestVoteResponse => {
-                Message::Vote { trial, granted: !raw.reject, committed }
+                Message::Vote { pre_vote, granted: !raw.reject, committed }
             }
-            MsgTimeoutNow => Message::TakeOver,
+            MsgTimeoutNow => Message::TimeoutNow,
             // Drop the appends that a new leader makes before `park` has been called for its
             // followers.
             _ => return,
         };
         let to = NodeId(raw.to as u8);
-        if trial || raw.reject || raw.msg_type == MsgTimeoutNow {
+        if pre_vote || raw.reject || raw.msg_type == MsgTimeoutNow {
             cluster.send(to, self.group, raw.term, message);
         } else {
-            self.promises.hold(to, raw.term, message);
+            self.after_sync.hold(to, raw.term, message);
         }
     }
 }

@@ -13,13 +13,13 @@ use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
-use crate::clock::Time;
-use crate::cluster::Cluster;
-use crate::report::{Backlog, Report};
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
+use crate::liveness::replica_status::{Backlog, ReplicaStatus};
 use crate::topology::NodeId;
 
 /// Each term that ends without a leader lengthens the backoff, up to this multiple.
-const PATIENCE_MAX: u64 = 8;
+const BACKOFF_FACTOR_MAX: u64 = 8;
 
 #[derive(Default)]
 pub struct Election {
@@ -30,7 +30,7 @@ pub struct Election {
 }
 
 impl Election {
-    pub fn has_cause(&self) -> bool {
+    pub fn is_leaderless(&self) -> bool {
         self.leaderless.is_some()
     }
 
@@ -40,16 +40,16 @@ impl Election {
 }
 
 impl Replica {
-    pub(super) fn consider_campaign(&mut self, cluster: &mut Cluster) {
-        let own = self.report(cluster).without_stragglers();
-        let term = cluster.data_reports(self.group).map(|(_, report)| report.term).fold(own.term, u64::max);
+    pub(super) fn consider_campaign(&mut self, cluster: &mut ClusterView) {
+        let own = self.status(cluster).without_stragglers();
+        let term = cluster.data_statuses(self.group).map(|(_, status)| status.term).fold(own.term, u64::max);
         let failed_terms = self.election.leaderless.map_or(0, |(_, first)| term.saturating_sub(first));
-        let turn = cluster.election_time(self.group) * failed_terms.clamp(1, PATIENCE_MAX) as u32;
+        let backoff = cluster.election_time(self.group) * failed_terms.clamp(1, BACKOFF_FACTOR_MAX) as u32;
         if term > self.election.newest_term {
             // Each new term restarts the backoff. Otherwise the candidates would keep splitting the
             // vote in lockstep.
             self.election.newest_term = term;
-            self.election.wait(cluster.now + turn);
+            self.election.wait(cluster.now + backoff);
         }
         let Some(ahead) = self.place_in_line(cluster, &own) else {
             if self.election.leaderless.take().is_some() && self.raft.state == StateRole::PreCandidate {
@@ -58,41 +58,44 @@ impl Replica {
             return;
         };
         let (since, _) = *self.election.leaderless.get_or_insert((cluster.now, term));
-        if cluster.now >= since.max(self.election.quiet_until) + turn * ahead {
-            self.election.wait(cluster.now + turn);
+        if cluster.now >= since.max(self.election.quiet_until) + backoff * ahead {
+            self.election.wait(cluster.now + backoff);
             self.campaign(cluster);
         }
     }
 
-    pub fn campaign(&mut self, cluster: &mut Cluster) {
-        assert!(self.admission.is_admitted(), "a replica must not campaign during restart recovery");
-        assert!(self.storage.durable >= self.admission.floor(), "a candidate must reach its own vote floor");
+    pub fn campaign(&mut self, cluster: &mut ClusterView) {
+        assert!(self.restart_recovery.has_rejoined(), "a replica must not campaign during restart recovery");
+        assert!(
+            self.storage.durable >= self.restart_recovery.vote_floor(),
+            "a candidate must reach its own vote floor"
+        );
         tracing::debug!(group = self.group.0, term = self.raft.term, "campaigning");
         self.step(cluster, eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() });
     }
 
     /// How many replicas should campaign before this one, or `None` if it should not campaign.
-    fn place_in_line(&self, cluster: &Cluster, own: &Report) -> Option<u32> {
+    fn place_in_line(&self, cluster: &ClusterView, own: &ReplicaStatus) -> Option<u32> {
         let able = || {
-            let reports = cluster.data_reports(self.group);
-            let reports = reports.map(|(node, report)| (node, if node == self.me { own } else { report }));
-            reports.filter(|&(node, report)| cluster.could_commit(self.group, node, report))
+            let statuses = cluster.data_statuses(self.group);
+            let statuses = statuses.map(|(node, status)| (node, if node == self.me { own } else { status }));
+            statuses.filter(|&(node, status)| cluster.could_commit(self.group, node, status))
         };
-        let leads = |(node, report): (NodeId, &Report)| {
+        let leads = |(node, status): (NodeId, &ReplicaStatus)| {
             // A new leader's first append can arrive before the heartbeat that says that it leads.
             let followed = self.raft.leader_id == u64::from(node.0);
-            if report.term < own.term { followed } else { report.leads }
+            if status.term < own.term { followed } else { status.leads }
         };
-        if able().any(leads) || own.durable < self.admission.floor() {
+        if able().any(leads) || own.durable < self.restart_recovery.vote_floor() {
             return None;
         }
         // Learners and replicas in the site without the grant come last. They are not left out,
         // because one of them may hold the only complete log.
         let claims = || {
-            able().filter(|(_, report)| report.backlog == Backlog::Small).map(|(node, report)| {
-                let proper = report.voters.all().has(node) && !cluster.is_excluded(node);
-                let rank = self.members.succession().position(|other| other == node);
-                (node, (proper, report.durable, Reverse((cluster.duty(node), rank))))
+            able().filter(|(_, status)| status.backlog == Backlog::Small).map(|(node, status)| {
+                let proper = status.voters.all().has(node) && !cluster.is_excluded(node);
+                let rank = self.group_config.succession().position(|other| other == node);
+                (node, (proper, status.durable, Reverse((cluster.drain_state(node), rank))))
             })
         };
         let (_, mine) = claims().find(|&(node, _)| node == self.me)?;

@@ -5,8 +5,8 @@ use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
-use crate::cluster::Cluster;
-use crate::facts::Position;
+use crate::cluster_view::ClusterView;
+use crate::log::config::Position;
 use crate::packet::{Append, Message};
 use crate::topology::NodeId;
 
@@ -15,10 +15,10 @@ impl Replica {
     /// Counting them could commit an entry that too few replicas hold, or elect two leaders in one
     /// term.
     pub fn forget(&mut self, node: NodeId) {
-        if !self.members.all().has(node) {
+        if !self.group_config.all().has(node) {
             return;
         }
-        self.promises.forget(node);
+        self.after_sync.forget(node);
         self.raft.mut_prs().get_mut(node.0.into()).into_iter().for_each(|progress| progress.matched = 0);
         if let Some(leader) = &mut self.leader {
             leader.forget(node, self.raft.store());
@@ -30,9 +30,9 @@ impl Replica {
 
     /// Handles one message. A replica in restart recovery ignores them all, and afterwards it
     /// ignores any candidate whose log ends below its vote floor.
-    pub fn receive(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
+    pub fn receive(&mut self, cluster: &mut ClusterView, from: NodeId, term: u64, message: Message) {
         use MessageType::*;
-        if !self.admission.is_admitted() || !self.members.all().has(from) {
+        if !self.restart_recovery.has_rejoined() || !self.group_config.all().has(from) {
             return;
         }
         let blank = |msg_type| eraftpb::Message { msg_type, from: from.0.into(), term, ..Default::default() };
@@ -43,48 +43,50 @@ impl Replica {
         };
         match message {
             Message::Append(append) => self.take_append(cluster, append, blank(MsgAppend)),
-            Message::Canvass { last, .. } if last < self.admission.floor() => {}
-            Message::Canvass { trial, last, committed } => {
-                let request = voting(if trial { MsgRequestPreVote } else { MsgRequestVote }, committed);
+            Message::RequestVote { last, .. } if last < self.restart_recovery.vote_floor() => {}
+            Message::RequestVote { pre_vote, last, committed } => {
+                let request = voting(if pre_vote { MsgRequestPreVote } else { MsgRequestVote }, committed);
                 self.step(cluster, eraftpb::Message { index: last.index, log_term: last.term, ..request });
             }
-            Message::Vote { trial, granted, committed } => {
-                let answer =
-                    voting(if trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }, committed);
+            Message::Vote { pre_vote, granted, committed } => {
+                let answer = voting(
+                    if pre_vote { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse },
+                    committed,
+                );
                 self.step(cluster, eraftpb::Message { reject: !granted, ..answer });
             }
-            Message::TakeOver if self.storage.durable >= self.admission.floor() => {
+            Message::TimeoutNow if self.storage.durable >= self.restart_recovery.vote_floor() => {
                 self.step(cluster, blank(MsgTimeoutNow))
             }
-            Message::Confirm { round } => {
-                cluster.send(from, self.group, term.max(self.raft.term), Message::Confirmed { round })
+            Message::ReadIndex { round } => {
+                cluster.send(from, self.group, term.max(self.raft.term), Message::ReadIndexAck { round })
             }
             _ if term > self.raft.term => {
                 self.raft.become_follower(term, raft::INVALID_ID);
-                self.absorb(cluster);
+                self.drain_raft(cluster);
             }
             _ if term < self.raft.term => {}
-            Message::Appended { index, committed } if index <= self.log().last().index => {
+            Message::AppendAck { index, committed } if index <= self.log().last().index => {
                 self.note_appended(from, index, committed);
                 self.step(cluster, eraftpb::Message { index, ..blank(MsgAppendResponse) });
             }
-            Message::Refused { index, hint } => self.note_refused(from, index, hint),
-            Message::Confirmed { round } => self.note_confirmed(from, round),
-            Message::Appended { .. } | Message::Record { .. } | Message::TakeOver => {}
+            Message::AppendReject { index, hint } => self.note_rejected(from, index, hint),
+            Message::ReadIndexAck { round } => self.note_confirmed(from, round),
+            Message::AppendAck { .. } | Message::WitnessAppend { .. } | Message::TimeoutNow => {}
         }
     }
 
-    fn take_append(&mut self, cluster: &mut Cluster, append: Append, blank: eraftpb::Message) {
+    fn take_append(&mut self, cluster: &mut ClusterView, append: Append, blank: eraftpb::Message) {
         // Ignore the current leader during our pre-vote. A leader that can send but cannot commit
         // would otherwise cancel every campaign against it.
         if blank.term == self.raft.term
             && self.raft.state == StateRole::PreCandidate
-            && self.election.has_cause()
+            && self.election.is_leaderless()
         {
             return;
         }
-        let Append { previous, oldest, entries, causes, committed } = append;
-        cluster.causes.merge(&causes);
+        let Append { previous, oldest, entries, dependencies, committed } = append;
+        cluster.dependencies.merge(&dependencies);
         if blank.term >= self.raft.term {
             let out_of_reach =
                 oldest && previous.index >= self.raft.raft_log.committed && !self.log().holds(previous);

@@ -6,24 +6,24 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 
 use super::Replica;
-use super::feed::Feed;
-use super::gate::Gate;
-use super::reads::Reads;
-use crate::clock::Time;
-use crate::cluster::Cluster;
-use crate::facts::Control;
+use super::read_index::Reads;
+use super::replicate::FollowerStream;
+use super::witness_gate::WitnessGate;
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
 use crate::log::Log;
-use crate::members::Members;
+use crate::log::config::Control;
 use crate::topology::NodeId;
-use crate::voters::NodeSet;
+use crate::topology::group_config::Members;
+use crate::topology::voters::NodeSet;
 
 pub struct Leader {
     /// One for each of the other data replicas.
-    pub feeds: Vec<Feed>,
-    pub gate: Gate,
+    pub followers: Vec<FollowerStream>,
+    pub gate: WitnessGate,
     pub reads: Reads,
     /// One for each peer in the group, including this replica and the witness.
-    standings: Vec<Standing>,
+    lags: Vec<PeerLag>,
     pub listening: NodeSet,
     /// The commit index at two recent moments, sampled once in each failure timeout. A follower is
     /// caught up if it has reached the older one.
@@ -39,33 +39,38 @@ pub struct Leader {
     /// The time since which the other site has been fit to vote again. The hold-down runs from
     /// here.
     pub back_since: Option<Time>,
-    pub last_handover: Option<Time>,
+    pub last_transfer: Option<Time>,
 }
 
 /// Whether one peer is caught up, and since when.
-struct Standing {
+struct PeerLag {
     node: NodeId,
-    level_since: Option<Time>,
-    last_level: Time,
+    caught_up_since: Option<Time>,
+    last_caught_up: Time,
     /// The incarnation for which a recovery entry was proposed in this term.
-    marked: Option<u64>,
+    recovery_entry_for: Option<u64>,
 }
 
 impl Leader {
-    pub fn new(cluster: &Cluster, replica: &Replica) -> Self {
+    pub fn new(cluster: &ClusterView, replica: &Replica) -> Self {
         let (log, committed) = (replica.log(), replica.raft.raft_log.committed);
-        let standing = |node| Standing { node, level_since: None, last_level: cluster.now, marked: None };
+        let lag = |node| PeerLag {
+            node,
+            caught_up_since: None,
+            last_caught_up: cluster.now,
+            recovery_entry_for: None,
+        };
         Self {
-            feeds: replica
-                .members
+            followers: replica
+                .group_config
                 .data()
                 .without(replica.me)
                 .iter()
-                .map(|node| Feed::new(node, log))
+                .map(|node| FollowerStream::new(node, log))
                 .collect(),
-            gate: Gate::default(),
+            gate: WitnessGate::default(),
             reads: Reads::default(),
-            standings: replica.members.all().iter().map(standing).collect(),
+            lags: replica.group_config.all().iter().map(lag).collect(),
             listening: cluster.listening(replica.group),
             horizons: [committed; 2],
             horizon_at: cluster.now,
@@ -73,21 +78,26 @@ impl Leader {
             stalled_since: None,
             hurried: true,
             back_since: None,
-            last_handover: None,
+            last_transfer: None,
         }
     }
 
     /// Adjusts to a change in the group's replicas. Every peer that is still in restart recovery
     /// needs a new recovery entry, because those from before the change no longer count.
-    pub fn reseat(&mut self, members: &Members, log: &Log) {
-        let known: NodeSet = self.standings.iter().map(|standing| standing.node).collect();
-        self.feeds.retain(|feed| members.data().has(feed.node));
-        self.standings.retain(|standing| members.all().has(standing.node));
-        for node in (members.data() - known).iter() {
-            self.feeds.push(Feed::new(node, log));
-            self.standings.push(Standing { node, level_since: None, last_level: Time::ZERO, marked: None });
+    pub fn adopt_group_config(&mut self, group_config: &Members, log: &Log) {
+        let known: NodeSet = self.lags.iter().map(|lag| lag.node).collect();
+        self.followers.retain(|follower| group_config.data().has(follower.node));
+        self.lags.retain(|lag| group_config.all().has(lag.node));
+        for node in (group_config.data() - known).iter() {
+            self.followers.push(FollowerStream::new(node, log));
+            self.lags.push(PeerLag {
+                node,
+                caught_up_since: None,
+                last_caught_up: Time::ZERO,
+                recovery_entry_for: None,
+            });
         }
-        self.standings.iter_mut().for_each(|standing| standing.marked = None);
+        self.lags.iter_mut().for_each(|lag| lag.recovery_entry_for = None);
     }
 
     /// The end of the log as of the last tick.
@@ -100,63 +110,63 @@ impl Leader {
         self.horizons[0]
     }
 
-    pub fn feed(&mut self, node: NodeId) -> Option<&mut Feed> {
-        self.feeds.iter_mut().find(|feed| feed.node == node)
+    pub fn follower(&mut self, node: NodeId) -> Option<&mut FollowerStream> {
+        self.followers.iter_mut().find(|follower| follower.node == node)
     }
 
     pub fn forget(&mut self, node: NodeId, log: &Log) {
         self.listening = self.listening.without(node);
-        match self.feed(node) {
-            Some(feed) => *feed = Feed::new(node, log),
-            None => self.gate = Gate::default(),
+        match self.follower(node) {
+            Some(follower) => *follower = FollowerStream::new(node, log),
+            None => self.gate = WitnessGate::default(),
         }
     }
 
     /// The peers that have stored and applied what was committed a moment ago.
-    pub fn level(&self) -> NodeSet {
-        self.those(|standing| standing.level_since.is_some())
+    pub fn caught_up(&self) -> NodeSet {
+        self.those(|lag| lag.caught_up_since.is_some())
     }
 
     /// The peers that have been caught up without a break for at least `time`.
-    pub fn level_for(&self, time: Duration, now: Time) -> NodeSet {
-        self.those(|standing| standing.level_since.is_some_and(|since| now >= since + time))
+    pub fn caught_up_for(&self, time: Duration, now: Time) -> NodeSet {
+        self.those(|lag| lag.caught_up_since.is_some_and(|since| now >= since + time))
     }
 
     /// The peers that were caught up at some moment in the last `time`.
-    pub fn level_within(&self, time: Duration, now: Time) -> NodeSet {
-        self.those(|standing| now < standing.last_level + time)
+    pub fn caught_up_within(&self, time: Duration, now: Time) -> NodeSet {
+        self.those(|lag| now < lag.last_caught_up + time)
     }
 
-    fn those(&self, test: impl Fn(&Standing) -> bool) -> NodeSet {
-        self.standings.iter().filter(|standing| test(standing)).map(|standing| standing.node).collect()
+    fn those(&self, test: impl Fn(&PeerLag) -> bool) -> NodeSet {
+        self.lags.iter().filter(|lag| test(lag)).map(|lag| lag.node).collect()
     }
 }
 
 impl Replica {
     /// Whether the leader accepts proposals. The limit on unapplied bytes is the log's
     /// backpressure.
-    pub fn takes_proposals(&self, cluster: &Cluster) -> bool {
+    pub fn takes_proposals(&self, cluster: &ClusterView) -> bool {
         self.leading().is_some()
             && self.raft.lead_transferee.is_none()
             && !cluster.grant.excludes(self.site)
             && self.log().unapplied_bytes() < cluster.tuning.unapplied_bytes_max
     }
 
-    pub fn propose(&mut self, cluster: &mut Cluster, payload: Bytes) {
+    pub fn propose(&mut self, cluster: &mut ClusterView, payload: Bytes) {
         assert!(!payload.is_empty(), "an empty payload would be skipped as a control entry");
         self.append(cluster, Entry { data: payload, ..Entry::default() });
     }
 
-    pub(super) fn append(&mut self, cluster: &mut Cluster, entry: Entry) {
+    pub(super) fn append(&mut self, cluster: &mut ClusterView, entry: Entry) {
         if self.leader.is_some() {
             assert!(self.raft.append_entry(&mut [entry]), "raft-rs was given no limit to refuse by");
-            self.absorb(cluster);
+            self.drain_raft(cluster);
         }
     }
 
     /// Sends what is due. Work that is not urgent is due only on a tick.
-    pub fn flush(&mut self, cluster: &mut Cluster, tick: bool) {
-        if !std::mem::take(&mut self.stirred) && !tick {
+    pub fn flush(&mut self, cluster: &mut ClusterView, tick: bool) {
+        if !std::mem::take(&mut self.dirty) && !tick {
             return;
         }
         let Some(leader) = &mut self.leader else { return };
@@ -166,63 +176,69 @@ impl Replica {
             let (was_committed, was_last, was_bytes) = std::mem::replace(&mut leader.ticked, ticked);
             let stalled = committed == was_committed && committed < was_last;
             leader.stalled_since = stalled.then(|| leader.stalled_since.unwrap_or(cluster.now));
-            leader.feeds.iter_mut().for_each(|feed| feed.earn(cluster, log.appended_bytes() - was_bytes));
-            leader.hurried = stalled || !self.facts.voters.is_quorum(leader.level() & self.members.data());
+            leader
+                .followers
+                .iter_mut()
+                .for_each(|follower| follower.refill_budget(cluster, log.appended_bytes() - was_bytes));
+            leader.hurried =
+                stalled || !self.log_config.voters.is_quorum(leader.caught_up() & self.group_config.data());
         }
         let starved = leader.stalled_since.is_some_and(|since| cluster.now >= since + cluster.tuning.detect);
-        self.feed_followers(cluster, tick, starved);
-        self.feed_witness(cluster, tick);
+        self.replicate_to_followers(cluster, tick, starved);
+        self.replicate_to_witness(cluster, tick);
         self.serve_reads(cluster);
     }
 
-    pub(super) fn lead(&mut self, cluster: &mut Cluster) {
-        self.review_standings(cluster);
-        if self.is_handing_over(cluster) {
+    pub(super) fn lead(&mut self, cluster: &mut ClusterView) {
+        self.update_lags(cluster);
+        if self.is_transferring_leadership(cluster) {
             return;
         }
-        self.mark_newcomers(cluster);
-        if !self.open_epoch(cluster) && !self.hand_over(cluster) {
-            self.reshape(cluster);
+        self.propose_recovery_entries(cluster);
+        if !self.open_epoch(cluster) && !self.transfer_leadership(cluster) {
+            self.propose_conf_change(cluster);
             self.advance_moves(cluster);
         }
     }
 
-    fn review_standings(&mut self, cluster: &Cluster) {
+    fn update_lags(&mut self, cluster: &ClusterView) {
         let Some(leader) = &mut self.leader else { return };
         if cluster.now >= leader.horizon_at + cluster.tuning.detect {
             leader.horizons = [leader.horizons[1], self.raft.raft_log.committed];
             leader.horizon_at = cluster.now;
         }
         leader.listening = cluster.listening(self.group);
-        let keeps_up = |feed: &&Feed| {
-            let report = cluster.report(feed.node, self.group);
-            // A full backlog does not count by itself. It may last a moment, and the replica lags if it lasts longer.
-            let applies = report.is_some_and(|report| report.applied >= leader.horizons[0]);
-            applies && feed.matched >= leader.horizons[0]
+        let keeps_up = |follower: &&FollowerStream| {
+            let status = cluster.status(follower.node, self.group);
+            // A full backlog does not count by itself. It may last a moment, and the replica lags
+            // if it lasts longer.
+            let applies = status.is_some_and(|status| status.applied >= leader.horizons[0]);
+            applies && follower.matched >= leader.horizons[0]
         };
-        let witness = (leader.gate.acknowledged > 0).then_some(self.members.witness);
-        let followers = leader.feeds.iter().filter(keeps_up).map(|feed| feed.node);
-        let level = followers.chain(witness).chain([self.me]).collect::<NodeSet>() & leader.listening;
-        for standing in &mut leader.standings {
-            standing.level_since =
-                level.has(standing.node).then(|| standing.level_since.unwrap_or(cluster.now));
-            if level.has(standing.node) {
-                standing.last_level = cluster.now;
+        let witness = (leader.gate.acknowledged > 0).then_some(self.group_config.witness);
+        let keeping_up = leader.followers.iter().filter(keeps_up).map(|follower| follower.node);
+        let caught_up = keeping_up.chain(witness).chain([self.me]).collect::<NodeSet>() & leader.listening;
+        for lag in &mut leader.lags {
+            lag.caught_up_since = caught_up.has(lag.node).then(|| lag.caught_up_since.unwrap_or(cluster.now));
+            if caught_up.has(lag.node) {
+                lag.last_caught_up = cluster.now;
             }
         }
     }
 
     /// Proposes a recovery entry for each peer that is in restart recovery.
-    fn mark_newcomers(&mut self, cluster: &mut Cluster) {
+    fn propose_recovery_entries(&mut self, cluster: &mut ClusterView) {
         let Some(leader) = &mut self.leader else { return };
-        let mut markers = Vec::new();
-        for Standing { node, marked, .. } in &mut leader.standings {
-            let boot = cluster.peer(*node).boot;
-            let mute = cluster.report(*node, self.group).is_some_and(|report| !report.admitted);
-            if mute && marked.replace(boot) != Some(boot) {
-                markers.push(Control::Marker { node: *node, boot });
+        let mut recovery_entries = Vec::new();
+        for PeerLag { node, recovery_entry_for, .. } in &mut leader.lags {
+            let incarnation = cluster.peer(*node).incarnation;
+            let restarting = cluster.status(*node, self.group).is_some_and(|status| !status.rejoined);
+            if restarting && recovery_entry_for.replace(incarnation) != Some(incarnation) {
+                recovery_entries.push(Control::RecoveryEntry { node: *node, incarnation });
             }
         }
-        markers.into_iter().for_each(|marker| self.append(cluster, marker.into_entry()));
+        recovery_entries
+            .into_iter()
+            .for_each(|recovery_entry| self.append(cluster, recovery_entry.into_entry()));
     }
 }

@@ -15,17 +15,17 @@
 //! Invariant: between calls, raft-rs holds no entry that `Log` lacks, and no unsent message.
 
 mod catch_up;
+mod conf_change;
 mod consensus;
 mod election;
-mod feed;
-mod gate;
-mod handover;
 mod inbox;
 mod leader;
-mod reads;
-mod reseat;
-mod reshape;
+mod leader_transfer;
+mod read_index;
+mod relocate;
+mod replicate;
 pub mod storage;
+mod witness_gate;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,21 +40,21 @@ use self::leader::Leader;
 pub use self::storage::GroupState;
 use self::storage::Storage;
 pub use self::storage::clearing;
-use crate::admission::Admission;
-use crate::cluster::Cluster;
+use crate::cluster_view::ClusterView;
 use crate::disk::StoredGroup;
-use crate::facts::{Applied, Facts, Position};
+use crate::failover::restart_recovery::RestartRecovery;
+use crate::liveness::replica_status::{Backlog, ReplicaStatus};
 use crate::log::Log;
-use crate::members::Members;
-use crate::report::{Backlog, Report};
+use crate::log::config::{Applied, LogConfig, Position};
+use crate::log::writer::AfterSync;
+use crate::topology::group_config::Members;
 use crate::topology::{GroupId, NodeId, Site, Topology};
-use crate::writer::Promises;
 
 pub struct Replica {
     pub group: GroupId,
     me: NodeId,
     site: Site,
-    members: Members,
+    group_config: Members,
     /// For each peer that joined the group while this replica was running, the topology version
     /// from which we learnt of it.
     newcomers: BTreeMap<NodeId, u64>,
@@ -63,18 +63,18 @@ pub struct Replica {
     pub raft: Raft<Log>,
     /// The configuration as of `committed_here()`. Control entries take effect without waiting for
     /// the caller to apply the payloads before them.
-    facts: Facts,
+    log_config: LogConfig,
     /// For each node, the incarnation in its newest committed recovery entry, and that entry's
     /// position.
-    markers: BTreeMap<NodeId, (u64, Position)>,
-    pub admission: Admission,
+    recovery_entries: BTreeMap<NodeId, (u64, Position)>,
+    pub restart_recovery: RestartRecovery,
     storage: Storage,
-    promises: Promises,
+    after_sync: AfterSync,
     election: Election,
     catch_up: CatchUp,
     leader: Option<Leader>,
     /// Whether a leader may have something to send.
-    stirred: bool,
+    dirty: bool,
     /// Whether something has happened that should be acted on before the next tick.
     pub has_news: bool,
     /// The newest topology that this log has committed, until the node adopts it.
@@ -83,37 +83,37 @@ pub struct Replica {
 
 impl Replica {
     pub fn start(
-        cluster: &mut Cluster,
+        cluster: &mut ClusterView,
         group: GroupId,
         founding: bool,
         stored: Option<StoredGroup>,
         checkpoint: Option<Applied>,
     ) -> Self {
-        let members = *cluster.topology.members(group);
-        let applied = checkpoint.unwrap_or_else(|| Applied::origin(&members));
-        let (facts, catch_up) = (applied.facts, CatchUp::new(applied.index));
-        let (log, state, storage) = storage::recover(&mut cluster.causes, applied, stored);
+        let group_config = *cluster.topology.members(group);
+        let applied = checkpoint.unwrap_or_else(|| Applied::origin(&group_config));
+        let (log_config, catch_up) = (applied.log_config, CatchUp::new(applied.index));
+        let (log, state, storage) = storage::recover(&mut cluster.dependencies, applied, stored);
         let mut replica = Self {
             group,
             me: cluster.me,
-            site: members.site_of(cluster.me).expect("a replica is in a site"),
-            members,
+            site: group_config.site_of(cluster.me).expect("a replica is in a site"),
+            group_config,
             newcomers: BTreeMap::new(),
             founding,
-            raft: consensus::start(cluster.me, &members, facts.voters, log, state),
-            facts,
-            markers: BTreeMap::new(),
-            admission: Admission::mute(group),
+            raft: consensus::start(cluster.me, &group_config, log_config.voters, log, state),
+            log_config,
+            recovery_entries: BTreeMap::new(),
+            restart_recovery: RestartRecovery::begin(group),
             storage,
-            promises: Promises::default(),
+            after_sync: AfterSync::default(),
             election: Election::default(),
             catch_up,
             leader: None,
-            stirred: false,
+            dirty: false,
             has_news: false,
             decided: None,
         };
-        replica.absorb(cluster);
+        replica.drain_raft(cluster);
         replica
     }
 
@@ -131,16 +131,16 @@ impl Replica {
     }
 
     /// The configuration as it will be if the whole log commits.
-    fn logged_facts(&self) -> Facts {
-        self.log().facts_at(self.log().last().index)
+    fn latest_config(&self) -> LogConfig {
+        self.log().config_at(self.log().last().index)
     }
 
-    pub fn next_committed(&mut self, cluster: &Cluster) -> Option<(u64, Bytes)> {
+    pub fn next_committed(&mut self, cluster: &ClusterView) -> Option<(u64, Bytes)> {
         while self.log().applied().index < self.committed_here() {
             let served = self.leading();
             let payload = self.raft.mut_store().apply_next(cluster.tuning.window_bytes);
             self.has_news |= served != self.leading();
-            self.stirred = true;
+            self.dirty = true;
             if !payload.is_empty() {
                 return Some((self.log().applied().index, payload));
             }
@@ -160,16 +160,19 @@ impl Replica {
         (self.leader.is_some() && self.log().applied().term == self.raft.term).then_some(self.raft.term)
     }
 
-    pub fn marker(&self, node: NodeId, boot: u64) -> Option<Position> {
-        self.markers.get(&node).filter(|(marked, _)| *marked == boot).map(|&(_, position)| position)
+    pub fn recovery_entry(&self, node: NodeId, incarnation: u64) -> Option<Position> {
+        self.recovery_entries
+            .get(&node)
+            .filter(|(named, _)| *named == incarnation)
+            .map(|&(_, position)| position)
     }
 
-    pub fn report(&self, cluster: &Cluster) -> Report {
-        let logged = self.logged_facts();
-        Report {
-            admitted: self.admission.is_admitted(),
-            founded: (self.founding || self.storage.durable > Position::ORIGIN)
-                && self.storage.durable >= self.members.changed_at,
+    pub fn status(&self, cluster: &ClusterView) -> ReplicaStatus {
+        let logged = self.latest_config();
+        ReplicaStatus {
+            rejoined: self.restart_recovery.has_rejoined(),
+            has_cluster_data: (self.founding || self.storage.durable > Position::ORIGIN)
+                && self.storage.durable >= self.group_config.changed_at,
             term: self.raft.term,
             leads: self.raft.state == StateRole::Leader,
             serves: self.leading().is_some(),
@@ -179,20 +182,20 @@ impl Replica {
             checkpoint: self.catch_up.checkpoint,
             backlog: self.backlog(cluster),
             fetching: self.catch_up.fetching.unwrap_or(0),
-            stranded: self.catch_up.needs.is_some(),
-            voters: self.facts.voters,
+            needs_checkpoint: self.catch_up.needs.is_some(),
+            voters: self.log_config.voters,
             possible_voters: self.log().possible_voters(self.committed_here()),
             opened: logged.opener(cluster.grant),
             closing: logged.closed,
-            closed: self.facts.closed,
-            vacated: self.facts.vacated,
+            closed: self.log_config.closed,
+            vacated: self.log_config.vacated,
             up: cluster.up(self.group),
-            fresh: cluster.fresh & self.members.all(),
-            level: self.leader.as_ref().map(Leader::level).unwrap_or_default(),
+            fresh: cluster.fresh & self.group_config.all(),
+            caught_up: self.leader.as_ref().map(Leader::caught_up).unwrap_or_default(),
         }
     }
 
-    fn backlog(&self, cluster: &Cluster) -> Backlog {
+    fn backlog(&self, cluster: &ClusterView) -> Backlog {
         match self.log().unapplied_bytes() {
             _ if self.log().applied().index == self.committed_here() => Backlog::Small,
             bytes if bytes < cluster.tuning.large_backlog_bytes => Backlog::Small,
@@ -203,17 +206,17 @@ impl Replica {
 
     /// Takes the next step that the peers' statuses call for. Each step follows from the log and
     /// those statuses, so any replica can continue where another stopped.
-    pub fn steer(&mut self, cluster: &mut Cluster) {
-        if let Some(term) = self.admission.review(cluster, self.storage.durable) {
+    pub fn reconcile(&mut self, cluster: &mut ClusterView) {
+        if let Some(term) = self.restart_recovery.review(cluster, self.storage.durable) {
             assert!(self.leader.is_none(), "a replica cannot lead during restart recovery");
             self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
             // This node may have voted in this term and forgotten it, and a second vote could elect
             // two leaders. The witness is never a candidate, so recording a vote for it uses the
             // vote up.
-            self.raft.vote = self.members.witness.0.into();
+            self.raft.vote = self.group_config.witness.0.into();
             self.election.wait(cluster.now + cluster.election_time(self.group));
         }
-        if !self.admission.is_admitted() {
+        if !self.restart_recovery.has_rejoined() {
             return;
         }
         self.trim_log(cluster);

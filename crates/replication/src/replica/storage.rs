@@ -11,13 +11,13 @@ use std::mem::take;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use crate::causes::Causes;
-use crate::cluster::Cluster;
+use crate::cluster_view::ClusterView;
 use crate::disk::{GroupWrite, StoredGroup};
-use crate::facts::{Applied, Position};
 use crate::log::Log;
+use crate::log::config::{Applied, Position};
+use crate::log::dependencies::Causes;
+use crate::log::writer::{decode, encode};
 use crate::topology::GroupId;
-use crate::writer::{decode, encode};
 
 /// Raft's hard state.
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]
@@ -68,14 +68,14 @@ impl Storage {
 /// if they continue the checkpoint. They may not, after a crash between fetching a checkpoint and
 /// clearing the log.
 pub fn recover(
-    causes: &mut Causes,
+    dependencies: &mut Causes,
     applied: Applied,
     stored: Option<StoredGroup>,
 ) -> (Log, GroupState, Storage) {
-    let (state, stored_causes): (GroupState, Causes) =
+    let (state, stored_dependencies): (GroupState, Causes) =
         decode(stored.as_ref().map(|stored| &stored.state[..]));
-    causes.merge(&stored_causes);
-    causes.merge(&applied.causes);
+    dependencies.merge(&stored_dependencies);
+    dependencies.merge(&applied.dependencies);
     let mut log = Log::after(applied);
     let mut entries = stored.into_iter().flat_map(|stored| stored.entries).peekable();
     entries.next_if(|entry| Position::of(entry) == log.base());
@@ -110,8 +110,8 @@ impl Replica {
 
     /// Returns what the next log write must store for this group, if anything. A new commit index
     /// alone is seldom worth an fsync, so it waits for the next entries.
-    pub fn cut_write(&mut self, causes: &Causes) -> Option<GroupWrite> {
-        self.promises.seal();
+    pub fn prepare_write(&mut self, dependencies: &Causes) -> Option<GroupWrite> {
+        self.after_sync.seal();
         let (state, log, storage) = (self.group_state(), self.raft.store(), &mut self.storage);
         let voted = (state.term, state.vote) != storage.written_vote;
         let grown = storage.unwritten_from.is_some();
@@ -125,17 +125,17 @@ impl Replica {
             clear: take(&mut storage.clear),
             entries: log.entries_from(from).cloned().collect(),
             compact_below: storage.compact_below.take(),
-            state: encode(&(state, causes)),
+            state: encode(&(state, dependencies)),
         })
     }
 
-    pub fn finish_write(&mut self, cluster: &mut Cluster) {
+    pub fn finish_write(&mut self, cluster: &mut ClusterView) {
         let written = self.storage.written;
         self.storage.durable = written;
-        self.promises.release(cluster, self.group);
+        self.after_sync.release(cluster, self.group);
         if written.index > self.raft.raft_log.persisted {
             self.raft.on_persist_entries(written.index, written.term);
-            self.absorb(cluster);
+            self.drain_raft(cluster);
         }
     }
 }

@@ -4,10 +4,10 @@
 //! Otherwise a delayed vote or acknowledgement, which a restarted node may have forgotten, could
 //! complete a quorum. `lifecycle` explains the checks on the topology version.
 
-use super::{Replicator, seats};
-use crate::clock::Time;
-use crate::cluster::Cluster;
-use crate::grant::Grant;
+use super::{Replicator, witness_replicas};
+use crate::cluster_view::ClusterView;
+use crate::failover::grant::Grant;
+use crate::liveness::clock::Time;
 use crate::packet::{Body, Packet, Stamp};
 use crate::rules::Rule;
 use crate::topology::NodeId;
@@ -25,8 +25,8 @@ impl Replicator {
         if from == self.cluster.me || self.cluster.is_retired() || !is_news(self) && !is_known(self) {
             return;
         }
-        if let Body::Ping(ping) = &packet.body
-            && let Some(topology) = &ping.topology
+        if let Body::Heartbeat(heartbeat) = &packet.body
+            && let Some(topology) = &heartbeat.topology
         {
             self.learn_topology(topology.clone());
         }
@@ -34,23 +34,23 @@ impl Replicator {
             return;
         }
         self.cluster.peer_mut(from).version = packet.version;
-        let Some(echoed) = self.check_boot(from, &packet) else { return };
+        let Some(echoed) = self.check_incarnation(from, &packet) else { return };
         self.learn_grant(packet.grant);
         let cluster = &mut self.cluster;
         match packet.body {
-            _ if packet.to_boot != cluster.boot => {}
-            Body::Ping(ping) => {
-                self.should_steer |= ping.urgent || !cluster.alive.has(from);
+            _ if packet.to_incarnation != cluster.incarnation => {}
+            Body::Heartbeat(heartbeat) => {
+                self.should_reconcile |= heartbeat.urgent || !cluster.alive.has(from);
                 let now = cluster.now;
-                let named = cluster.peer_mut(from).take(ping, echoed, packet.boots_accepted, now);
-                named.into_iter().for_each(|(node, boot)| self.compare_boot(node, boot));
+                let named = cluster.peer_mut(from).take(heartbeat, echoed, packet.incarnations_accepted, now);
+                named.into_iter().for_each(|(node, incarnation)| self.compare_incarnation(node, incarnation));
             }
             // Ignore a peer that cannot hear us. Across a one-way cut, an old leader would
             // otherwise keep appending to some of its followers, and their logs would stay uneven.
             Body::Group { .. } if !cluster.alive.has(from) => {}
             Body::Group { message, .. }
-                if message.is_promise()
-                    && !cluster.peer(from).may_be_counted(packet.boots_accepted)
+                if message.is_ack_or_vote()
+                    && !cluster.peer(from).may_be_counted(packet.incarnations_accepted)
                     && cluster.tuning.keeps(Rule::CompareBoots) => {}
             Body::Group { group, term, message } => {
                 if let Some(replica) = self.replicas.get_mut(group) {
@@ -59,8 +59,9 @@ impl Replicator {
                     {
                         replica.receive(cluster, from, term, message);
                     }
-                } else if let Some(seat) = seats(&mut self.witness).nth(group.0.into()) {
-                    seat.receive(cluster, from, term, message);
+                } else if let Some(witness_replica) = witness_replicas(&mut self.witness).nth(group.0.into())
+                {
+                    witness_replica.receive(cluster, from, term, message);
                 }
             }
         }
@@ -71,25 +72,27 @@ impl Replicator {
     ///
     /// On meeting a new incarnation, every group stops counting the old one's votes and
     /// acknowledgements, because the peer's disk may have lost them.
-    fn check_boot(&mut self, from: NodeId, packet: &Packet) -> Option<Stamp> {
-        let Cluster { boot, now, stamp, .. } = self.cluster;
+    fn check_incarnation(&mut self, from: NodeId, packet: &Packet) -> Option<Stamp> {
+        let ClusterView { incarnation, now, stamp, .. } = self.cluster;
         let (ordered, forgets) =
             (self.cluster.tuning.keeps(Rule::BootOrder), self.cluster.tuning.keeps(Rule::Forget));
         let (peer, mut echoed) = (self.cluster.peer_mut(from), Stamp::ZERO);
-        if let Body::Ping(ping) = &packet.body {
-            self.should_ping |= peer.hear(packet.from_boot, ping.stamp, now);
-            echoed = if ping.echo.boot == boot { ping.echo.stamp } else { Stamp::ZERO };
+        if let Body::Heartbeat(heartbeat) = &packet.body {
+            self.should_heartbeat |= peer.hear(packet.from_incarnation, heartbeat.stamp, now);
+            echoed =
+                if heartbeat.echo.incarnation == incarnation { heartbeat.echo.stamp } else { Stamp::ZERO };
         }
-        if packet.from_boot != peer.boot {
+        if packet.from_incarnation != peer.incarnation {
             if ordered && !peer.is_superseded_by(echoed) {
                 return None;
             }
-            peer.accept_boot(packet.from_boot, stamp);
-            self.cluster.boots_accepted += 1;
-            self.should_ping = true;
+            peer.accept_incarnation(packet.from_incarnation, stamp);
+            self.cluster.incarnations_accepted += 1;
+            self.should_heartbeat = true;
             if forgets {
                 self.replicas.iter_mut().for_each(|replica| replica.forget(from));
-                seats(&mut self.witness).for_each(|seat| seat.promises.forget(from));
+                witness_replicas(&mut self.witness)
+                    .for_each(|witness_replica| witness_replica.after_sync.forget(from));
             }
         }
         Some(echoed)
@@ -105,9 +108,9 @@ impl Replicator {
     ///
     /// Incarnations are random numbers, so only a later round trip can show that the one we know is
     /// still running. See "A node that returns with an old disk" in docs/design/replication.md.
-    fn compare_boot(&mut self, node: NodeId, boot: u64) {
+    fn compare_incarnation(&mut self, node: NodeId, incarnation: u64) {
         let cluster = &mut self.cluster;
-        if boot != cluster.peer(node).boot && cluster.tuning.keeps(Rule::CompareBoots) {
+        if incarnation != cluster.peer(node).incarnation && cluster.tuning.keeps(Rule::CompareBoots) {
             cluster.peer_mut(node).doubted_after = cluster.stamp;
             self.replicas.iter_mut().for_each(|replica| replica.forget(node));
         }
@@ -122,8 +125,8 @@ impl Replicator {
             cluster.grant = cluster.site_of(cluster.me).map(own).unwrap_or_default();
         } else if heard > cluster.grant {
             cluster.grant =
-                self.witness.as_ref().map_or(heard, |witness| witness.answer_hearsay(cluster, heard));
-            self.should_steer = true;
+                self.witness.as_ref().map_or(heard, |witness| witness.on_unknown_grant(cluster, heard));
+            self.should_reconcile = true;
         }
     }
 }

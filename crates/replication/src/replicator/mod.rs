@@ -4,30 +4,30 @@
 //! order. It then calls `poll`, which returns the I/O to perform as a list of `Effect`s.
 
 mod inbound;
-mod seating;
-mod turn;
+mod lifecycle;
+mod poll;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use self::seating::Remains;
-use crate::causes::Cause;
-use crate::clock::{Clock, Time};
-use crate::cluster::Cluster;
+use self::lifecycle::Remains;
+use crate::cluster_view::ClusterView;
 use crate::disk::{Entry, LogRead, LogWrite, StoredLog};
-use crate::duty::{Duty, Orders};
-use crate::facts::{Applied, Position};
+use crate::failover::witness::{Witness, WitnessReplica};
+use crate::liveness::clock::{Clock, Time};
+use crate::log::config::{Applied, Position};
+use crate::log::dependencies::Cause;
+use crate::log::writer::{NodeState, Writer, decode};
 use crate::offline::UpToDate;
-use crate::overview::{self, Overview};
 use crate::packet::Packet;
 use crate::replica::Replica;
-use crate::routes::{Route, Routes};
-use crate::story::Story;
+use crate::status::events::EventLogger;
+use crate::status::overview::{self, Overview};
+use crate::status::routes::{Route, Routes};
+use crate::topology::drain::{Duty, Orders};
 use crate::topology::{GroupId, Location, NodeId, Topology};
 use crate::tuning::Tuning;
-use crate::witness::{Seat, Witness};
-use crate::writer::{NodeState, Writer, decode};
 
 /// Something that the caller must do, or be told, as a result of `Replicator::poll`.
 #[derive(Debug)]
@@ -61,7 +61,7 @@ pub enum Effect {
 
 /// The replication state machine of one node, which is either a data node or the witness.
 pub struct Replicator {
-    pub(crate) cluster: Cluster,
+    pub(crate) cluster: ClusterView,
     /// A data node has replicas, and the witness has none.
     pub(crate) replicas: Replicas,
     pub(crate) witness: Option<Witness>,
@@ -69,13 +69,13 @@ pub struct Replicator {
     clock: Clock,
     writer: Writer,
     routes: Routes,
-    story: Story,
+    events: EventLogger,
     next_tick: Time,
-    next_ping: Time,
+    next_heartbeat: Time,
     /// Whether `reconcile` should run before the next tick.
-    should_steer: bool,
+    should_reconcile: bool,
     /// Whether to send heartbeats at once, without waiting for the interval.
-    should_ping: bool,
+    should_heartbeat: bool,
 }
 
 /// This node's replicas, indexed by group.
@@ -99,8 +99,8 @@ impl Replicas {
     }
 }
 
-fn seats(witness: &mut Option<Witness>) -> impl Iterator<Item = &mut Seat> {
-    witness.iter_mut().flat_map(|witness| &mut witness.seats)
+fn witness_replicas(witness: &mut Option<Witness>) -> impl Iterator<Item = &mut WitnessReplica> {
+    witness.iter_mut().flat_map(|witness| &mut witness.replicas)
 }
 
 impl Replicator {
@@ -110,13 +110,13 @@ impl Replicator {
         me: NodeId,
         topology: Topology,
         tuning: Tuning,
-        boot: u64,
+        incarnation: u64,
         mut log: StoredLog,
         checkpoints: Vec<(GroupId, Applied)>,
         now: Time,
     ) -> Self {
         let state: NodeState = decode(log.node_state.as_deref());
-        let mut cluster = Cluster::new(me, boot, topology, tuning, state.clone());
+        let mut cluster = ClusterView::new(me, incarnation, topology, tuning, state.clone());
         let mut remains = BTreeMap::new();
         let witness =
             (cluster.topology.location(me) == Location::Witness).then(|| Witness::start(&cluster, &log));
@@ -137,11 +137,11 @@ impl Replicator {
             clock: Clock::start(now),
             writer: Writer::new(state),
             routes: Routes::new(&cluster),
-            story: Story::default(),
+            events: EventLogger::default(),
             next_tick: Time::ZERO,
-            next_ping: Time::ZERO,
-            should_steer: false,
-            should_ping: false,
+            next_heartbeat: Time::ZERO,
+            should_reconcile: false,
+            should_heartbeat: false,
             cluster,
         }
     }
@@ -220,7 +220,7 @@ impl Replicator {
     pub fn applied(&self, group: GroupId) -> Applied {
         let origin = || Applied::origin(self.cluster.topology.members(group));
         let applied = self.replicas.get(group).map_or_else(origin, |replica| replica.log().applied().clone());
-        Applied { causes: self.cluster.causes.clone(), ..applied }
+        Applied { dependencies: self.cluster.dependencies.clone(), ..applied }
     }
 
     /// The commit dependency to send with every message from this group's state machine to another
@@ -233,7 +233,7 @@ impl Replicator {
     /// Records the commit dependency that came with a message from another group. Call this before
     /// proposing that message.
     pub fn rely_on(&mut self, cause: Cause) {
-        self.cluster.causes.note(cause.group, cause.position);
+        self.cluster.dependencies.note(cause.group, cause.position);
     }
 
     /// Where to send the group's requests. This is only a lookup, so it is cheap to call often.
@@ -244,14 +244,14 @@ impl Replicator {
     /// Whether `node` is reachable, has finished restart recovery in the group, and is caught up
     /// there.
     pub fn is_level(&self, node: NodeId, group: GroupId) -> bool {
-        overview::is_level(&self.cluster, node, group)
+        overview::is_caught_up(&self.cluster, node, group)
     }
 
     /// A record of how current this disk is at the time `at`, for use in a disaster recovery.
     /// Returns `None` unless every group has a leader that can commit, and this node is caught up
     /// in its own groups.
     pub fn up_to_date(&self, at: u64) -> Option<UpToDate> {
-        let Cluster { topology, me, .. } = &self.cluster;
+        let ClusterView { topology, me, .. } = &self.cluster;
         let is_led = |group| matches!(self.route(group), Route::Leader { .. });
         let own = self.replicas.iter().filter(|replica| topology.members(replica.group).data().has(*me));
         let stored = own.map(|replica| (replica.group, replica.committed_and_durable())).collect();
@@ -261,17 +261,18 @@ impl Replicator {
 
     /// Sets which nodes are drained and which site is evicted. This is not stored, so the caller
     /// must set it again after each start.
-    pub fn obey(&mut self, orders: Orders) {
-        (self.cluster.orders, self.should_steer) = (orders, true);
+    pub fn obey(&mut self, maintenance: Orders) {
+        (self.cluster.maintenance, self.should_reconcile) = (maintenance, true);
     }
 
     /// Tells the other nodes that this process is stopping, or has stopped. It cannot be undone.
-    pub fn announce(&mut self, duty: Duty) {
-        (self.cluster.own_duty, self.should_ping) = (duty.max(self.cluster.own_duty), true);
+    pub fn announce(&mut self, drain_state: Duty) {
+        (self.cluster.own_drain_state, self.should_heartbeat) =
+            (drain_state.max(self.cluster.own_drain_state), true);
     }
 
     pub fn duty(&self, node: NodeId) -> Duty {
-        self.cluster.duty(node)
+        self.cluster.drain_state(node)
     }
 
     /// Whether clients should be sent to another node. It is cheap enough to call for each request.
@@ -281,7 +282,7 @@ impl Replicator {
 
     /// Whether this node leads or votes in any group in which another node could take over.
     pub fn awaits_relief(&self) -> bool {
-        self.cluster.topology.groups().any(|group| self.cluster.awaits_relief(group))
+        self.cluster.topology.groups().any(|group| self.cluster.has_role_to_hand_over(group))
     }
 
     pub fn overview(&self) -> Overview {

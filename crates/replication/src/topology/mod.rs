@@ -4,17 +4,24 @@
 //! first group's log, so no two topologies share a version number. `machines` and `rebalance`
 //! produce the later versions.
 
+pub mod drain;
+pub mod group_config;
+pub mod machines;
+pub mod rebalance;
+pub mod voters;
+
 use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::members::{Members, Move, REPLICAS_PER_SITE};
-use crate::voters::NodeSet;
+use crate::topology::group_config::{Members, Move, REPLICAS_PER_SITE};
+use crate::topology::voters::NodeSet;
 
 pub const NODES_MAX: usize = 63;
 
-/// A node's place in the cluster's list, counted from 1. It is also its Raft ID. A replacement inherits it.
+/// A node's place in the cluster's list, counted from 1. It is also its Raft ID. A replacement
+/// inherits it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct NodeId(pub u8);
 
@@ -109,8 +116,9 @@ impl Topology {
                 return Err(TopologyError::SameName(name.clone()));
             }
         }
-        let founder = |(name, location)| Machine { name, location, since: 0, address: None, leaving: false };
-        let machines = (1..).map(NodeId).zip(nodes.into_iter().map(founder)).collect();
+        let initial_node =
+            |(name, location)| Machine { name, location, since: 0, address: None, leaving: false };
+        let machines = (1..).map(NodeId).zip(nodes.into_iter().map(initial_node)).collect();
         let mut topology = Self { version: 0, machines, groups: Vec::new() };
         let witnesses: Vec<_> = topology.at(Location::Witness).iter().collect();
         let [witness] = witnesses[..] else { return Err(TopologyError::Witnesses(witnesses.len())) };
@@ -135,16 +143,16 @@ impl Topology {
     /// must be checked.
     pub fn is_sound(&self) -> bool {
         let is_id = |node: &NodeId| (1..=NODES_MAX).contains(&node.0.into());
-        let is_sound = |members: &Members| {
+        let is_sound = |group_config: &Members| {
             let is_in_place = |site| {
-                let (ranked, nodes) = (members.ranked(site), members.site(site));
+                let (ranked, nodes) = (group_config.ranked(site), group_config.site(site));
                 ranked.iter().all(|&node| nodes.has(node))
                     && nodes.len() as usize == REPLICAS_PER_SITE
                     && self.at(Location::Site(site)).covers(nodes)
             };
             Site::BOTH.into_iter().all(is_in_place)
-                && self.at(Location::Witness).iter().eq([members.witness])
-                && members.moving.is_none_or(|it| members.data().has(it.from) && is_id(&it.to))
+                && self.at(Location::Witness).iter().eq([group_config.witness])
+                && group_config.moving.is_none_or(|it| group_config.data().has(it.from) && is_id(&it.to))
         };
         self.machines.keys().all(is_id) && !self.groups.is_empty() && self.groups.iter().all(is_sound)
     }
@@ -266,13 +274,14 @@ mod tests {
     #[test]
     fn whoever_is_left_no_site_is_a_majority_by_itself() {
         let topology = topology(3, 3, 1, 1).unwrap();
-        let members = topology.members(GroupId(0));
-        let subsets = (0..128).map(|bits| members.all().those(|node| bits >> (node.0 - 1) & 1 == 1));
-        for left in
-            subsets.filter(|&left| Site::BOTH.iter().all(|&site| !(left & members.site(site)).is_empty()))
+        let group_config = topology.members(GroupId(0));
+        let subsets = (0..128).map(|bits| group_config.all().those(|node| bits >> (node.0 - 1) & 1 == 1));
+        for left in subsets
+            .filter(|&left| Site::BOTH.iter().all(|&site| !(left & group_config.site(site)).is_empty()))
         {
-            let voters = crate::voters::Voters::simple(members.choose_voters(left, None, left, |_| ()));
-            assert!(Site::BOTH.iter().all(|&site| !voters.is_quorum(members.site(site))), "{voters:?}");
+            let voters =
+                crate::topology::voters::Voters::simple(group_config.choose_voters(left, None, left, |_| ()));
+            assert!(Site::BOTH.iter().all(|&site| !voters.is_quorum(group_config.site(site))), "{voters:?}");
         }
     }
 }

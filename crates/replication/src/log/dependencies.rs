@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::facts::Position;
+use crate::log::config::Position;
 use crate::topology::GroupId;
 
 /// Accompanies a message from one group to another, and names the commit in the sending group that

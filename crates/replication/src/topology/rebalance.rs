@@ -13,32 +13,32 @@
 //! Invariant: a group has one move at a time, and X leaves only after `Vacated` has committed
 //! without it. Otherwise X could delete a copy that a commit still relies on.
 
-use crate::cluster::Cluster;
-use crate::members::{Members, Move};
-use crate::overview::is_level;
-use crate::routes::serving_leader;
+use crate::cluster_view::ClusterView;
+use crate::status::overview::is_caught_up;
+use crate::status::routes::serving_leader;
+use crate::topology::group_config::{Members, Move};
+use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, Location, NodeId, Site, Topology};
-use crate::voters::NodeSet;
 
 /// The next version of the topology, if there is a step to take.
-pub fn next(cluster: &Cluster) -> Option<Topology> {
+pub fn next(cluster: &ClusterView) -> Option<Topology> {
     // The initial placement is balanced enough.
     if cluster.topology.version == 0 {
         return None;
     }
     finish(cluster)
-        .or_else(|| call_off(cluster))
+        .or_else(|| cancel(cluster))
         .or_else(|| dismiss(&cluster.topology))
         .or_else(|| begin(cluster))
 }
 
-fn finish(cluster: &Cluster) -> Option<Topology> {
+fn finish(cluster: &ClusterView) -> Option<Topology> {
     cluster.topology.groups().find_map(|group| {
-        let (members, moving) = (cluster.topology.members(group), cluster.topology.moving(group)?);
-        let mut reports = cluster.data_reports(group).map(|(_, report)| report);
-        let report = reports.find(|it| it.vacated == moving.begun)?;
+        let (group_config, moving) = (cluster.topology.members(group), cluster.topology.moving(group)?);
+        let mut statuses = cluster.data_statuses(group).map(|(_, status)| status);
+        let status = statuses.find(|it| it.vacated == moving.begun)?;
         let mut next = cluster.topology.successor();
-        next.groups[usize::from(group.0)] = members.after(moving, report.committed);
+        next.groups[usize::from(group.0)] = group_config.after(moving, status.committed);
         Some(next)
     })
 }
@@ -48,7 +48,7 @@ fn finish(cluster: &Cluster) -> Option<Topology> {
 /// or if its site has begun to serve alone.
 ///
 /// Cancelling is safe at any step, because the departing replica has deleted nothing yet.
-fn call_off(cluster: &Cluster) -> Option<Topology> {
+fn cancel(cluster: &ClusterView) -> Option<Topology> {
     let is_blocked = |&group: &GroupId| {
         cluster
             .topology
@@ -62,9 +62,9 @@ fn call_off(cluster: &Cluster) -> Option<Topology> {
 }
 
 /// Whether this replica is working, and another of the group's replicas in its site is not.
-fn is_needed(cluster: &Cluster, group: GroupId, node: NodeId) -> bool {
-    let (members, sound) = (cluster.topology.members(group), cluster.listening(group));
-    sound.has(node) && !sound.covers(members.beside(node))
+fn is_needed(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
+    let (group_config, sound) = (cluster.topology.members(group), cluster.listening(group));
+    sound.has(node) && !sound.covers(group_config.beside(node))
 }
 
 /// Removes a machine that is leaving from the topology, once it holds no replica.
@@ -76,22 +76,23 @@ fn dismiss(topology: &Topology) -> Option<Topology> {
     Some(next)
 }
 
-/// While one site serves alone, only the replicas of a dead machine that is being removed from the other site
-/// may move. That site may be unable to return until they have, and it gives up no copy that it could use.
-fn may_begin(cluster: &Cluster, from: NodeId) -> bool {
+/// While one site serves alone, only the replicas of a dead machine that is being removed from the
+/// other site may move. That site may be unable to return until they have, and it gives up no copy
+/// that it could use.
+fn may_begin(cluster: &ClusterView, from: NodeId) -> bool {
     let is_gone = cluster.topology.machines[&from].leaving && !cluster.alive.has(from);
     cluster.grant.holder().is_none() || is_gone && cluster.is_excluded(from)
 }
 
 /// Begins the best move that is possible now. A machine receives one partition at a time.
-fn begin(cluster: &Cluster) -> Option<Topology> {
+fn begin(cluster: &ClusterView) -> Option<Topology> {
     let topology = &cluster.topology;
     let mut wanted =
         wanted(topology, cluster.alive).into_iter().filter(|&(_, from, _)| may_begin(cluster, from));
     let (group, from, to) = wanted.find(|&(group, from, to)| {
         let is_busy = |other| {
-            let members = topology.members(other);
-            planned(members).has(to) && !is_level(cluster, to, other)
+            let group_config = topology.members(other);
+            planned(group_config).has(to) && !is_caught_up(cluster, to, other)
         };
         can_spare(cluster, group, from) && !is_needed(cluster, group, from) && !topology.groups().any(is_busy)
     })?;
@@ -102,19 +103,21 @@ fn begin(cluster: &Cluster) -> Option<Topology> {
 
 /// Whether the group can do without this replica: no replica is catching up, and the site keeps two
 /// working replicas, or as many as it had.
-fn can_spare(cluster: &Cluster, group: GroupId, node: NodeId) -> bool {
-    let members = cluster.topology.members(group);
-    let beside = members.beside(node);
-    serving_leader(cluster, group).is_some_and(|(_, report)| {
-        let needed =
-            (members.data() & cluster.alive) | if cluster.alive.has(node) { beside } else { NodeSet::EMPTY };
-        members.moving.is_none() && report.level.covers(needed.without(node))
+fn can_spare(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
+    let group_config = cluster.topology.members(group);
+    let beside = group_config.beside(node);
+    serving_leader(cluster, group).is_some_and(|(_, status)| {
+        let needed = (group_config.data() & cluster.alive)
+            | if cluster.alive.has(node) { beside } else { NodeSet::EMPTY };
+        group_config.moving.is_none() && status.caught_up.covers(needed.without(node))
     })
 }
 
 /// The group's replicas once its move is over.
-fn planned(members: &Members) -> NodeSet {
-    members.moving.map_or(members.data(), |Move { from, to, .. }| members.data().without(from).with(to))
+fn planned(group_config: &Members) -> NodeSet {
+    group_config
+        .moving
+        .map_or(group_config.data(), |Move { from, to, .. }| group_config.data().without(from).with(to))
 }
 
 /// Every move to one of `receivers` that would help, the best first.
@@ -132,12 +135,13 @@ fn wanted(topology: &Topology, receivers: NodeSet) -> Vec<(GroupId, NodeId, Node
         let Some(least) = (staying & receivers).iter().map(load).min() else { continue };
         let givers =
             topology.at(Location::Site(site)).those(|node| !staying.has(node) || load(node) > least + 1);
-        for (group, members) in topology.groups().zip(&topology.groups) {
-            for from in (givers & members.data() & planned(members)).iter() {
-                let takers = ((staying & receivers) - members.data() - planned(members)).iter();
+        for (group, group_config) in topology.groups().zip(&topology.groups) {
+            for from in (givers & group_config.data() & planned(group_config)).iter() {
+                let takers = ((staying & receivers) - group_config.data() - planned(group_config)).iter();
                 for to in takers.filter(|&to| !staying.has(from) || load(from) > load(to) + 1) {
-                    // Among moves that are otherwise as good, the one that best spreads leaders and voters.
-                    let role = members.role(from);
+                    // Among moves that are otherwise as good, the one that best spreads leaders and
+                    // voters.
+                    let role = group_config.role(from);
                     let in_role =
                         |node| topology.groups.iter().filter(|it| it.role(node) == role).count() as i32;
                     let merit = (staying.has(from), load(to), -load(from), in_role(to) - in_role(from), role);
@@ -152,7 +156,7 @@ fn wanted(topology: &Topology, receivers: NodeSet) -> Vec<(GroupId, NodeId, Node
 
 /// The moves that remain, for `meridian status`. Each completes the sentence "The cluster is
 /// waiting for ...".
-pub fn errands(cluster: &Cluster) -> Vec<String> {
+pub fn pending_moves(cluster: &ClusterView) -> Vec<String> {
     let topology = &cluster.topology;
     let name = |node| topology.name(node);
     let moving = topology.groups().filter_map(|group| Some((group.0, topology.moving(group)?)));

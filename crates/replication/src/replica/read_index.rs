@@ -15,12 +15,12 @@ use std::time::Duration;
 
 use super::Replica;
 use crate::Effect;
-use crate::clock::{TICK, Time};
-use crate::cluster::Cluster;
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::{TICK, Time};
 use crate::packet::Message;
 use crate::rules::Rule;
 use crate::topology::NodeId;
-use crate::voters::NodeSet;
+use crate::topology::voters::NodeSet;
 
 /// The least time between two rounds.
 const ROUND_GAP: Duration = Duration::from_millis(1);
@@ -44,7 +44,7 @@ struct Round {
 impl Replica {
     /// Returns the number of the next round. A round that has already begun will not do, because
     /// its commit index may be older than a write that was acknowledged before this read arrived.
-    pub fn confirm_read(&mut self, cluster: &Cluster) -> Option<u64> {
+    pub fn confirm_read(&mut self, cluster: &ClusterView) -> Option<u64> {
         self.leading().filter(|_| !cluster.grant.excludes(self.site))?;
         self.leader.as_mut()?.reads.wanted = true;
         Some(cluster.read_round + 1)
@@ -60,19 +60,19 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             let answered = leader.reads.answered.entry(from).or_default();
             *answered = round.max(*answered);
-            self.stirred = true;
+            self.dirty = true;
         }
     }
 
     /// Finishes the rounds that a quorum has confirmed and whose commit index has been applied.
-    pub(super) fn serve_reads(&mut self, cluster: &mut Cluster) {
+    pub(super) fn serve_reads(&mut self, cluster: &mut ClusterView) {
         let Some(reads) = self.leader.as_mut().map(|leader| &mut leader.reads) else { return };
         let applied = self.raft.store().applied().index;
         let is_done = |round: &mut Round| {
             let answered = reads.answered.iter().filter(|&(_, &newest)| newest >= round.number);
             let confirmers = answered.map(|(&node, _)| node).collect::<NodeSet>().with(self.me);
             let confirmed =
-                self.facts.voters.is_quorum(confirmers) || !cluster.tuning.keeps(Rule::ReadQuorum);
+                self.log_config.voters.is_quorum(confirmers) || !cluster.tuning.keeps(Rule::ReadQuorum);
             confirmed && round.committed <= applied
         };
         if let Some(newest) = std::iter::from_fn(|| reads.rounds.pop_front_if(is_done)).last() {
@@ -82,7 +82,7 @@ impl Replica {
         reads.wanted |= !reads.rounds.is_empty() && cluster.now >= reads.began_at + 2 * TICK;
     }
 
-    pub fn begin_round(&mut self, cluster: &mut Cluster) {
+    pub fn begin_round(&mut self, cluster: &mut ClusterView) {
         let Some(leader) = &mut self.leader else { return };
         let reads = &mut leader.reads;
         let overdue = reads.rounds.front().is_some_and(|oldest| cluster.now >= oldest.began_at + TICK);
@@ -96,9 +96,10 @@ impl Replica {
         });
         // The witness may confirm a term regardless of the gate, but it is far away, so it is asked
         // only when it may be needed.
-        let asked = if leader.hurried || overdue { self.members.all() } else { self.members.data() };
-        for voter in (asked & self.facts.voters.all() & leader.listening).without(self.me).iter() {
-            cluster.send(voter, self.group, self.raft.term, Message::Confirm { round: cluster.read_round });
+        let asked =
+            if leader.hurried || overdue { self.group_config.all() } else { self.group_config.data() };
+        for voter in (asked & self.log_config.voters.all() & leader.listening).without(self.me).iter() {
+            cluster.send(voter, self.group, self.raft.term, Message::ReadIndex { round: cluster.read_round });
         }
     }
 }

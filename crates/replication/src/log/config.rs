@@ -9,11 +9,11 @@ use std::sync::Arc;
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
-use crate::causes::Causes;
-use crate::grant::Grant;
-use crate::members::Members;
+use crate::failover::grant::Grant;
+use crate::log::dependencies::Causes;
+use crate::topology::group_config::Members;
+use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{GroupId, NodeId, Site, Topology};
-use crate::voters::{NodeSet, Voters};
 
 /// The term and index of a log entry. Comparing the last entries of two logs gives Raft's "more up
 /// to date".
@@ -46,12 +46,12 @@ pub enum Control {
     /// Names an incarnation that is in restart recovery. The entry commits without that node, so
     /// its position covers everything that the node acknowledged before, and becomes its vote
     /// floor.
-    Marker { node: NodeId, boot: u64 },
+    RecoveryEntry { node: NodeId, incarnation: u64 },
     /// A joint consensus step. A new set of voters enters the joint configuration, and the same set
     /// again leaves it.
     Voters(NodeSet),
     /// Follows a finished change of voters. Once it commits, no former voter can win an election.
-    Settled,
+    ConfChangeDone,
     /// The departing replica of the move that began in topology version `begun` no longer counts
     /// towards any commit, so it may delete its log.
     Vacated { begun: u64 },
@@ -71,13 +71,13 @@ impl Control {
             Self::Voters(_) => EntryType::EntryConfChangeV2,
             _ => EntryType::EntryNormal,
         };
-        Entry { entry_type, context: crate::writer::encode(&self).into(), ..Entry::default() }
+        Entry { entry_type, context: crate::log::writer::encode(&self).into(), ..Entry::default() }
     }
 }
 
 /// A group's configuration as of some index in its log.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Facts {
+pub struct LogConfig {
     pub voters: Voters,
     /// Every node that some replica may still regard as a voter.
     pub possible_voters: NodeSet,
@@ -91,17 +91,17 @@ pub struct Facts {
     pub topology: u64,
 }
 
-impl Facts {
+impl LogConfig {
     pub fn note(&mut self, index: u64, control: &Control) {
         match *control {
             Control::Open { epoch, site } => self.opened = Some((epoch, site, index)),
             Control::Close { epoch } => self.closed = epoch,
-            Control::Marker { .. } => {}
+            Control::RecoveryEntry { .. } => {}
             Control::Voters(incoming) => {
                 self.voters = Voters { incoming, outgoing: self.voters.incoming };
                 self.possible_voters = self.possible_voters | incoming;
             }
-            Control::Settled => self.possible_voters = self.voters.all(),
+            Control::ConfChangeDone => self.possible_voters = self.voters.all(),
             Control::Vacated { begun } => self.vacated = begun,
             Control::Topology(ref topology) => self.topology = topology.version(),
         }
@@ -122,34 +122,37 @@ impl Facts {
     }
 }
 
-/// How far a group has been applied, and what replication knew at that point. A checkpoint stores it.
+/// How far a group has been applied, and what replication knew at that point. A checkpoint stores
+/// it.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Applied {
     pub index: u64,
     pub(crate) term: u64,
-    pub(crate) facts: Facts,
-    pub(crate) causes: Causes,
+    pub(crate) log_config: LogConfig,
+    pub(crate) dependencies: Causes,
 }
 
 impl Applied {
-    pub(crate) fn origin(members: &Members) -> Self {
-        let (Position { term, index }, voters) = (Position::ORIGIN, Voters::simple(members.first_voters));
+    pub(crate) fn origin(group_config: &Members) -> Self {
+        let (Position { term, index }, voters) =
+            (Position::ORIGIN, Voters::simple(group_config.first_voters));
         Self {
             index,
             term,
-            facts: Facts { voters, possible_voters: voters.all(), ..Facts::default() },
-            causes: Causes::default(),
+            log_config: LogConfig { voters, possible_voters: voters.all(), ..LogConfig::default() },
+            dependencies: Causes::default(),
         }
     }
 
-    /// Where the log of a restored group starts. It is past the origin, so an empty disk must fetch a checkpoint.
+    /// Where the log of a restored group starts. It is past the origin, so an empty disk must fetch
+    /// a checkpoint.
     pub fn restored(topology: &Topology, group: GroupId) -> Self {
         Self { index: Position::RESTORED.index, ..Self::origin(topology.members(group)) }
     }
 
     /// A value that has only an index, for tests of code that just stores it.
     pub fn placeholder(index: u64) -> Self {
-        Self { index, term: 0, facts: Facts::default(), causes: Causes::default() }
+        Self { index, term: 0, log_config: LogConfig::default(), dependencies: Causes::default() }
     }
 
     pub fn position(&self) -> Position {

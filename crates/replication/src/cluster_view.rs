@@ -5,23 +5,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::causes::Causes;
-use crate::clock::{TICK, Time};
-use crate::duty::{Duty, Orders};
-use crate::facts::Position;
-use crate::grant::Grant;
-use crate::packet::{Body, Message, Packet, Ping, Stamp};
-use crate::peers::Peer;
-use crate::report::Report;
+use crate::failover::grant::Grant;
+use crate::liveness::clock::{TICK, Time};
+use crate::liveness::peers::Peer;
+use crate::liveness::replica_status::ReplicaStatus;
+use crate::log::config::Position;
+use crate::log::dependencies::Causes;
+use crate::log::writer::{DiskHealth, NodeState};
+use crate::packet::{Body, Heartbeat, Message, Packet, Stamp};
 use crate::rules::Rule;
+use crate::topology::drain::{Duty, Orders};
+use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, Location, NODES_MAX, NodeId, Site, Topology};
-use crate::voters::NodeSet;
-use crate::writer::{DiskHealth, NodeState};
 use crate::{Effect, Tuning};
 
-pub struct Cluster {
+pub struct ClusterView {
     pub me: NodeId,
-    pub boot: u64,
+    pub incarnation: u64,
     /// The topology version in which this machine joined the cluster.
     pub since: u64,
     pub topology: Arc<Topology>,
@@ -31,17 +31,17 @@ pub struct Cluster {
     pub grant: Grant,
     /// The grant that outgoing packets carry. The witness announces a grant only after it has
     /// finished restart recovery and fsynced that grant.
-    pub grant_told: Grant,
-    pub causes: Causes,
+    pub announced_grant: Grant,
+    pub dependencies: Causes,
     pub disk: DiskHealth,
-    pub orders: Orders,
+    pub maintenance: Orders,
     /// Whether this process is stopping.
-    pub own_duty: Duty,
+    pub own_drain_state: Duty,
     /// Whether this node has caught up at any time since it started. It is never reset, because
     /// redirecting clients at every later lag would only bounce them between nodes.
     pub has_caught_up: bool,
     /// The status of this node's own replicas, indexed by group.
-    pub reports: Vec<Option<Report>>,
+    pub statuses: Vec<Option<ReplicaStatus>>,
     /// The nodes that have completed a heartbeat round trip with this one within the failure
     /// timeout. It includes this node.
     pub alive: NodeSet,
@@ -50,7 +50,7 @@ pub struct Cluster {
     /// The stamp of the last heartbeat that this node sent.
     pub stamp: Stamp,
     /// How many incarnations of its peers this process has accepted.
-    pub boots_accepted: u64,
+    pub incarnations_accepted: u64,
     /// The number of the last ReadIndex round begun in any group. It is kept here, and not in the
     /// replica, so that a replica that is removed and added again in one incarnation cannot reuse a
     /// number and count a delayed answer.
@@ -59,33 +59,34 @@ pub struct Cluster {
     peers: Vec<Peer>,
 }
 
-impl Cluster {
-    pub fn new(me: NodeId, boot: u64, topology: Topology, tuning: Tuning, state: NodeState) -> Self {
+impl ClusterView {
+    pub fn new(me: NodeId, incarnation: u64, topology: Topology, tuning: Tuning, state: NodeState) -> Self {
         let NodeState { grant, topology: stored } = state;
         let since = topology.machine(me).expect("a node starts as part of a topology").since;
         let topology =
             stored.filter(|it| it.version() >= topology.version()).unwrap_or_else(|| topology.into());
-        let grant_told = if topology.location(me) == Location::Witness { Grant::default() } else { grant };
+        let announced_grant =
+            if topology.location(me) == Location::Witness { Grant::default() } else { grant };
         let mut peers: Vec<_> = (0..NODES_MAX).map(|_| Peer::default()).collect();
-        peers[usize::from(me.0) - 1].boot = boot;
+        peers[usize::from(me.0) - 1].incarnation = incarnation;
         Self {
             me,
-            boot,
+            incarnation,
             since,
             tuning,
             now: Time::ZERO,
             grant,
-            grant_told,
-            causes: Causes::default(),
+            announced_grant,
+            dependencies: Causes::default(),
             disk: DiskHealth::default(),
-            orders: Orders::default(),
-            own_duty: Duty::Serving,
+            maintenance: Orders::default(),
+            own_drain_state: Duty::Serving,
             has_caught_up: false,
-            reports: topology.groups().map(|_| None).collect(),
+            statuses: topology.groups().map(|_| None).collect(),
             alive: NodeSet::EMPTY.with(me),
             fresh: NodeSet::EMPTY.with(me),
             stamp: Stamp::ZERO,
-            boots_accepted: 0,
+            incarnations_accepted: 0,
             read_round: 0,
             effects: Vec::new(),
             peers,
@@ -102,8 +103,8 @@ impl Cluster {
         !self.topology.has(self.me, self.since) && self.tuning.keeps(Rule::Retire)
     }
 
-    pub fn forget_reports(&mut self) {
-        self.peers.iter_mut().for_each(|peer| peer.ping = None);
+    pub fn forget_statuses(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.heartbeat = None);
     }
 
     pub fn peer(&self, node: NodeId) -> &Peer {
@@ -133,7 +134,8 @@ impl Cluster {
 
     /// The failure detector. It recomputes `alive` and `fresh`, and logs what changed.
     pub fn detect_failures(&mut self) {
-        let stopped: NodeSet = self.topology.nodes().filter(|&it| self.duty(it) == Duty::Stopped).collect();
+        let stopped: NodeSet =
+            self.topology.nodes().filter(|&it| self.drain_state(it) == Duty::Stopped).collect();
         let within = |wait| {
             let answers = |&node: &NodeId| self.peer(node).answered_within(wait, self.now);
             (self.topology.nodes().filter(answers).collect::<NodeSet>() - stopped).with(self.me)
@@ -154,57 +156,71 @@ impl Cluster {
     }
 
     /// The last status that `node` reported for its replica of the group, however old it is.
-    pub fn report(&self, node: NodeId, group: GroupId) -> Option<&Report> {
-        let reports =
-            if node == self.me { &self.reports[..] } else { &self.peer(node).ping.as_ref()?.reports };
-        reports.get(usize::from(group.0))?.as_ref()
+    pub fn status(&self, node: NodeId, group: GroupId) -> Option<&ReplicaStatus> {
+        let statuses =
+            if node == self.me { &self.statuses[..] } else { &self.peer(node).heartbeat.as_ref()?.statuses };
+        statuses.get(usize::from(group.0))?.as_ref()
     }
 
     /// The statuses of those of `nodes` that are alive.
-    pub fn live_reports(&self, nodes: NodeSet, group: GroupId) -> impl Iterator<Item = (NodeId, &Report)> {
-        (nodes & self.alive).iter().filter_map(move |node| Some((node, self.report(node, group)?)))
+    pub fn live_statuses(
+        &self,
+        nodes: NodeSet,
+        group: GroupId,
+    ) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
+        (nodes & self.alive).iter().filter_map(move |node| Some((node, self.status(node, group)?)))
     }
 
     /// The statuses of the group's live replicas, without the witness.
-    pub fn data_reports(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &Report)> {
-        self.live_reports(self.topology.members(group).data(), group)
+    pub fn data_statuses(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
+        self.live_statuses(self.topology.members(group).data(), group)
     }
 
     pub fn disk_of(&self, node: NodeId) -> DiskHealth {
-        let reported = || self.peer(node).ping.as_ref().map(|ping| ping.disk).unwrap_or_default();
+        let reported =
+            || self.peer(node).heartbeat.as_ref().map(|heartbeat| heartbeat.disk).unwrap_or_default();
         if node == self.me { self.disk } else { reported() }
     }
 
     /// The peers that could acknowledge an entry now: they are `listening`, and do not need a
     /// checkpoint first.
     pub fn up(&self, group: GroupId) -> NodeSet {
-        self.listening(group).those(|node| self.report(node, group).is_some_and(|report| !report.stranded))
+        self.listening(group)
+            .those(|node| self.status(node, group).is_some_and(|status| !status.needs_checkpoint))
     }
 
     /// The peers that are alive, have finished restart recovery, and have a disk that works.
     pub fn listening(&self, group: GroupId) -> NodeSet {
-        let reports = self.live_reports(self.topology.members(group).all(), group);
-        reports
-            .filter(|&(node, report)| report.admitted && !self.disk_of(node).hung)
+        let statuses = self.live_statuses(self.topology.members(group).all(), group);
+        statuses
+            .filter(|&(node, status)| status.rejoined && !self.disk_of(node).hung)
             .map(|(node, _)| node)
             .collect()
     }
 
     /// Whether the replica with this status could commit if it were the leader.
-    pub fn could_commit(&self, group: GroupId, node: NodeId, report: &Report) -> bool {
-        self.could_commit_under(self.grant, group, node, report)
+    pub fn could_commit(&self, group: GroupId, node: NodeId, status: &ReplicaStatus) -> bool {
+        self.could_commit_under(self.grant, group, node, status)
     }
 
     /// Like `could_commit`, but supposing that `grant` were in force. The witness counts towards
     /// the quorum only if the witness gate would let entries through to it.
-    pub fn could_commit_under(&self, grant: Grant, group: GroupId, node: NodeId, report: &Report) -> bool {
-        let members = self.topology.members(group);
-        let Some(site) = members.site_of(node) else { return false };
-        let alone = grant.covers(site, report.closing) && (report.up & members.site(site)).len() >= 2;
-        let gate_opens =
-            alone || report.voters.spans_both_sites(report.up, members) || !self.tuning.keeps(Rule::Gate);
-        let usable = if gate_opens && !grant.excludes(site) { report.up } else { report.up & members.data() };
-        report.up.has(node) && report.voters.is_quorum(usable)
+    pub fn could_commit_under(
+        &self,
+        grant: Grant,
+        group: GroupId,
+        node: NodeId,
+        status: &ReplicaStatus,
+    ) -> bool {
+        let group_config = self.topology.members(group);
+        let Some(site) = group_config.site_of(node) else { return false };
+        let alone = grant.covers(site, status.closing) && (status.up & group_config.site(site)).len() >= 2;
+        let gate_opens = alone
+            || status.voters.spans_both_sites(status.up, group_config)
+            || !self.tuning.keeps(Rule::Gate);
+        let usable =
+            if gate_opens && !grant.excludes(site) { status.up } else { status.up & group_config.data() };
+        status.up.has(node) && status.voters.is_quorum(usable)
     }
 
     /// How long it takes for a request to reach `node`, be fsynced there and be answered.
@@ -223,36 +239,40 @@ impl Cluster {
 
     /// Sends a heartbeat to every other node. Given a node and its incarnation, `recovery_entries`
     /// returns the committed recovery entries that name it.
-    pub fn ping_all(&mut self, urgent: bool, markers: impl Fn(NodeId, u64) -> Vec<(GroupId, Position)>) {
+    pub fn send_heartbeats(
+        &mut self,
+        urgent: bool,
+        recovery_entries: impl Fn(NodeId, u64) -> Vec<(GroupId, Position)>,
+    ) {
         self.stamp = self.now.max(self.stamp + Duration::from_nanos(1));
-        let (me, reports) = (self.me, Arc::from(&self.reports[..]));
+        let (me, statuses) = (self.me, Arc::from(&self.statuses[..]));
         let highest = self.topology.nodes().last().map_or(0, |node| node.0.into());
-        let boots: Arc<[u64]> = self.peers[..highest].iter().map(|peer| peer.boot).collect();
+        let incarnations: Arc<[u64]> = self.peers[..highest].iter().map(|peer| peer.incarnation).collect();
         for to in self.topology.nodes().filter(|&node| node != me) {
             let knows = if self.alive.has(to) { self.peer(to).version } else { 0 };
-            let ping = Ping {
+            let heartbeat = Heartbeat {
                 topology: (knows < self.topology.version()).then(|| self.topology.clone()),
                 stamp: self.stamp,
                 echo: self.peer(to).echo(self.now),
-                boots: Arc::clone(&boots),
+                incarnations: Arc::clone(&incarnations),
                 urgent,
                 disk: self.disk,
-                duty: self.own_duty,
-                reports: Arc::clone(&reports),
-                markers: markers(to, self.peer(to).boot),
+                drain_state: self.own_drain_state,
+                statuses: Arc::clone(&statuses),
+                recovery_entries: recovery_entries(to, self.peer(to).incarnation),
             };
-            self.send_body(to, Body::Ping(Box::new(ping)));
+            self.send_body(to, Body::Heartbeat(Box::new(heartbeat)));
         }
     }
 
     fn send_body(&mut self, to: NodeId, body: Body) {
         let packet = Packet {
-            from_boot: self.boot,
-            to_boot: self.peer(to).boot,
-            boots_accepted: self.boots_accepted,
+            from_incarnation: self.incarnation,
+            to_incarnation: self.peer(to).incarnation,
+            incarnations_accepted: self.incarnations_accepted,
             version: self.topology.version(),
             since: self.since,
-            grant: self.grant_told,
+            grant: self.announced_grant,
             body,
         };
         self.effects.push(Effect::Send(to, packet));

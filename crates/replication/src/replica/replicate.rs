@@ -16,18 +16,18 @@ use raft::eraftpb::Entry;
 
 use super::Replica;
 use crate::Effect;
-use crate::causes::Causes;
-use crate::clock::{TICK, Time};
-use crate::cluster::Cluster;
+use crate::cluster_view::ClusterView;
 use crate::disk::LogRead;
-use crate::facts::Position;
+use crate::liveness::clock::{TICK, Time};
+use crate::liveness::replica_status::Backlog;
+use crate::log::config::Position;
+use crate::log::dependencies::Causes;
 use crate::log::{Log, weight};
 use crate::packet::{Append, Message, WireEntry};
-use crate::report::Backlog;
 use crate::topology::{GroupId, NodeId};
 
 /// The leader's replication state for one follower, like `Progress` in other Raft libraries.
-pub struct Feed {
+pub struct FollowerStream {
     pub node: NodeId,
     pub matched: u64,
     next: u64,
@@ -38,9 +38,9 @@ pub struct Feed {
     in_flight: VecDeque<(u64, u64)>,
     in_flight_bytes: u64,
     /// How many bytes of committed entries may be sent before the next tick.
-    ration: i64,
+    catch_up_budget: i64,
     /// The number of bytes that the last tick added to the budget.
-    earned: u64,
+    last_refill: u64,
     /// Entries from `next` on that came from the disk, and whether more have been asked for.
     read: VecDeque<Entry>,
     reading: bool,
@@ -59,7 +59,7 @@ struct Source<'a> {
     unreadable: Option<u64>,
 }
 
-impl Feed {
+impl FollowerStream {
     /// Assumes that the follower has the whole log, until it rejects an append.
     pub fn new(node: NodeId, log: &Log) -> Self {
         Self {
@@ -69,8 +69,8 @@ impl Feed {
             probing: false,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
-            ration: 0,
-            earned: 0,
+            catch_up_budget: 0,
+            last_refill: 0,
             read: VecDeque::new(),
             reading: false,
             commit_sent: 0,
@@ -81,10 +81,10 @@ impl Feed {
 
     /// Adds one tick's catch-up budget. An overdraft carries over to the next tick, but unused
     /// budget does not.
-    pub fn earn(&mut self, cluster: &Cluster, growth: u64) {
+    pub fn refill_budget(&mut self, cluster: &ClusterView, growth: u64) {
         let share = cluster.tuning.catch_up_bytes_per_s * TICK.as_millis() as u64 / 1000;
-        self.earned = share + growth;
-        self.ration = self.ration.min(0) + self.earned as i64;
+        self.last_refill = share + growth;
+        self.catch_up_budget = self.catch_up_budget.min(0) + self.last_refill as i64;
     }
 
     fn probe_from(&mut self, next: u64) {
@@ -93,12 +93,15 @@ impl Feed {
         self.read.clear();
     }
 
-    fn stream(&mut self, cluster: &mut Cluster, source: &Source, rationed: bool) {
+    fn send_entries(&mut self, cluster: &mut ClusterView, source: &Source, throttled: bool) {
         let (log, append_bytes_max) = (source.log, cluster.tuning.append_bytes_max);
         while self.next <= log.last().index && self.in_flight_bytes < cluster.tuning.in_flight_bytes_max {
-            let rationed = rationed && self.next <= source.committed;
-            let allowance =
-                if rationed { append_bytes_max.min(self.ration.max(0) as u64) } else { append_bytes_max };
+            let throttled = throttled && self.next <= source.committed;
+            let allowance = if throttled {
+                append_bytes_max.min(self.catch_up_budget.max(0) as u64)
+            } else {
+                append_bytes_max
+            };
             let (entries, bytes) = if self.read.is_empty() && self.next >= log.window_start() {
                 batch(log.entries_from(self.next), allowance)
             } else {
@@ -112,7 +115,7 @@ impl Feed {
             self.send(cluster, source, entries);
             self.in_flight.push_back((self.next - 1, bytes));
             self.in_flight_bytes += bytes;
-            self.ration -= if rationed { bytes as i64 } else { 0 };
+            self.catch_up_budget -= if throttled { bytes as i64 } else { 0 };
         }
         if self.next < log.window_start()
             && self.read.is_empty()
@@ -125,7 +128,7 @@ impl Feed {
             // One read covers a whole tick's budget, so that a slow disk does not keep a learner
             // behind the growth of the log.
             let bytes_max =
-                self.earned.min(cluster.tuning.in_flight_bytes_max).max(append_bytes_max) as usize;
+                self.last_refill.min(cluster.tuning.in_flight_bytes_max).max(append_bytes_max) as usize;
             let read = LogRead { group: source.group, from: self.next, to, bytes_max };
             cluster.effects.push(Effect::ReadLog(read));
             self.reading = true;
@@ -134,7 +137,7 @@ impl Feed {
 
     /// Sends an empty append to deliver a new commit index when no entry carries it, or to find out
     /// whether earlier appends were lost.
-    fn nudge(&mut self, cluster: &mut Cluster, source: &Source) {
+    fn send_empty_append(&mut self, cluster: &mut ClusterView, source: &Source) {
         let quiet_for = self.sent_at.map_or(Time::MAX, |at| cluster.now - at);
         let owed = source.committed.min(self.next - 1);
         let unanswered = self.probing || self.matched < self.next - 1 || self.commit_known < owed;
@@ -145,16 +148,16 @@ impl Feed {
         }
     }
 
-    fn send(&mut self, cluster: &mut Cluster, source: &Source, entries: Vec<WireEntry>) {
+    fn send(&mut self, cluster: &mut ClusterView, source: &Source, entries: Vec<WireEntry>) {
         let previous = source.log.position(self.next - 1).expect("a feed stays within the log");
         self.next += entries.len() as u64;
         (self.commit_sent, self.sent_at) = (source.committed.min(self.next - 1), Some(cluster.now));
-        let causes = if entries.is_empty() { Causes::default() } else { cluster.causes.clone() };
+        let dependencies = if entries.is_empty() { Causes::default() } else { cluster.dependencies.clone() };
         let append = Append {
             previous,
             oldest: previous == source.log.base(),
             entries,
-            causes,
+            dependencies,
             committed: source.committed,
         };
         cluster.send(self.node, source.group, source.term, Message::Append(append));
@@ -176,7 +179,7 @@ fn batch<'a>(entries: impl Iterator<Item = &'a Entry>, allowance: u64) -> (Vec<W
 impl Replica {
     /// Sends each follower what is due. `starved` means that commits have stopped, so there is no
     /// live traffic to protect, and catching up is not throttled.
-    pub(super) fn feed_followers(&mut self, cluster: &mut Cluster, tick: bool, starved: bool) {
+    pub(super) fn replicate_to_followers(&mut self, cluster: &mut ClusterView, tick: bool, starved: bool) {
         let Some(leader) = &mut self.leader else { return };
         let (log, committed) = (self.raft.store(), self.raft.raft_log.committed);
         let source = Source {
@@ -187,61 +190,67 @@ impl Replica {
             unreadable: self.catch_up.unreadable,
         };
         let last_at_tick = leader.last_at_tick();
-        for feed in &mut leader.feeds {
-            if feed.next <= log.base().index || !leader.listening.has(feed.node) {
-                feed.probe_from(feed.next.max(log.base().index + 1));
+        for follower in &mut leader.followers {
+            if follower.next <= log.base().index || !leader.listening.has(follower.node) {
+                follower.probe_from(follower.next.max(log.base().index + 1));
             }
-            if !leader.listening.has(feed.node) {
+            if !leader.listening.has(follower.node) {
                 continue;
             }
             // If the grant's holder is destroyed, the other site may have to continue from what it
             // has. If each leader sent to it on its own tick, it could hold a credit in one log
             // without the debit in another.
-            let is_eager = self.facts.voters.all().has(feed.node) || cluster.is_excluded(feed.node);
+            let is_eager =
+                self.log_config.voters.all().has(follower.node) || cluster.is_excluded(follower.node);
             // Entries that the last tick could not send follow as soon as possible. A learner that
             // waited for the next tick would get only `in_flight_bytes_max` in each tick, while the
             // voters let the log grow by that much in each round trip.
-            let is_overdue = feed.next <= last_at_tick;
+            let is_overdue = follower.next <= last_at_tick;
             let due = tick || leader.hurried || is_eager || is_overdue;
             let has_room = || {
-                cluster.report(feed.node, self.group).is_some_and(|report| report.backlog != Backlog::Full)
+                cluster
+                    .status(follower.node, self.group)
+                    .is_some_and(|status| status.backlog != Backlog::Full)
             };
-            if due && !feed.probing && has_room() {
-                feed.stream(cluster, &source, !starved);
+            if due && !follower.probing && has_room() {
+                follower.send_entries(cluster, &source, !starved);
             }
-            if tick || feed.sent_at.is_none() {
-                feed.nudge(cluster, &source);
+            if tick || follower.sent_at.is_none() {
+                follower.send_empty_append(cluster, &source);
             }
         }
     }
 
     pub(super) fn note_appended(&mut self, from: NodeId, index: u64, committed: u64) {
         let Some(leader) = &mut self.leader else { return };
-        let Some(feed) = leader.feed(from) else { return leader.gate.acknowledge(index) };
-        feed.matched = feed.matched.max(index);
-        feed.commit_known = feed.commit_known.max(committed);
-        while let Some((_, bytes)) = feed.in_flight.pop_front_if(|(last, _)| *last <= index) {
-            feed.in_flight_bytes -= bytes;
+        let Some(follower) = leader.follower(from) else { return leader.gate.acknowledge(index) };
+        follower.matched = follower.matched.max(index);
+        follower.commit_known = follower.commit_known.max(committed);
+        while let Some((_, bytes)) = follower.in_flight.pop_front_if(|(last, _)| *last <= index) {
+            follower.in_flight_bytes -= bytes;
         }
-        if index >= feed.next {
-            feed.probe_from(index + 1);
+        if index >= follower.next {
+            follower.probe_from(index + 1);
         }
-        feed.probing &= index + 1 < feed.next;
+        follower.probing &= index + 1 < follower.next;
     }
 
-    pub(super) fn note_refused(&mut self, from: NodeId, index: u64, hint: Position) {
-        let Some(feed) = self.leader.as_mut().and_then(|leader| leader.feed(from)) else { return };
+    pub(super) fn note_rejected(&mut self, from: NodeId, index: u64, hint: Position) {
+        let Some(follower) = self.leader.as_mut().and_then(|leader| leader.follower(from)) else { return };
         // After one append is lost, the follower rejects every later one. Only the first rejection
         // needs action.
-        if index <= feed.matched || index >= feed.next || feed.probing && index + 1 != feed.next {
+        if index <= follower.matched
+            || index >= follower.next
+            || follower.probing && index + 1 != follower.next
+        {
             return;
         }
         let (may_match, _) = self.raft.raft_log.find_conflict_by_term(hint.index.min(index - 1), hint.term);
-        feed.probe_from(may_match.max(feed.matched) + 1);
+        follower.probe_from(may_match.max(follower.matched) + 1);
         // Probe again at once, unless the rejection is at the start of our log. That one will be
         // repeated until the follower has fetched a checkpoint.
         if index > self.raft.store().base().index {
-            (feed.sent_at, self.stirred) = (None, true);
+            (follower.sent_at, self.dirty) = (None, true);
         }
     }
 
@@ -256,10 +265,10 @@ impl Replica {
             );
             self.catch_up.unreadable = self.catch_up.unreadable.max(Some(read.from));
         }
-        for feed in self.leader.iter_mut().flat_map(|leader| &mut leader.feeds) {
-            if feed.next == read.from && feed.read.is_empty() {
-                feed.read.extend(entries.iter().cloned());
-                (feed.reading, self.stirred) = (false, true);
+        for follower in self.leader.iter_mut().flat_map(|leader| &mut leader.followers) {
+            if follower.next == read.from && follower.read.is_empty() {
+                follower.read.extend(entries.iter().cloned());
+                (follower.reading, self.dirty) = (false, true);
             }
         }
     }

@@ -12,17 +12,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::admission::Admission;
-use crate::clock::Time;
-use crate::cluster::Cluster;
+use crate::cluster_view::ClusterView;
 use crate::disk::{GroupWrite, StoredLog};
-use crate::facts::Position;
-use crate::grant::{self, Grant, Use};
+use crate::failover::grant::{self, Grant, Use};
+use crate::failover::restart_recovery::RestartRecovery;
+use crate::liveness::clock::Time;
+use crate::liveness::replica_status::ReplicaStatus;
+use crate::log::config::Position;
+use crate::log::writer::{AfterSync, decode, encode};
 use crate::packet::Message;
-use crate::report::Report;
 use crate::rules::Rule;
 use crate::topology::{GroupId, NodeId};
-use crate::writer::{Promises, decode, encode};
 
 /// How many failure timeouts the witness waits after it has rejoined, before it issues a grant.
 /// After a power loss the nodes start one by one, and a grant to the first complete site would be a
@@ -30,63 +30,67 @@ use crate::writer::{Promises, decode, encode};
 const DETECTIONS_BEFORE_FIRST_GRANT: u32 = 3;
 
 pub struct Witness {
-    pub seats: Vec<Seat>,
+    pub replicas: Vec<WitnessReplica>,
     /// When it finished restart recovery in the last of the groups.
-    admitted_at: Option<Time>,
+    rejoined_at: Option<Time>,
     /// When a site last held the grant. A new grant soon after that counts as a flap.
     last_held_at: Option<Time>,
     /// The grant that was on its disk when it started.
-    found: Grant,
+    grant_at_start: Grant,
 }
 
 impl Witness {
-    pub fn start(cluster: &Cluster, log: &StoredLog) -> Self {
-        let seat = |group| {
+    pub fn start(cluster: &ClusterView, log: &StoredLog) -> Self {
+        let replica = |group| {
             let stored = log.groups.iter().find(|stored| stored.group == group);
-            let ballot = decode(stored.map(|stored| &stored.state[..]));
-            Seat::new(group, ballot)
+            let state = decode(stored.map(|stored| &stored.state[..]));
+            WitnessReplica::new(group, state)
         };
-        let seats = cluster.topology.groups().map(seat).collect();
-        Self { seats, admitted_at: None, last_held_at: None, found: cluster.grant }
+        let replicas = cluster.topology.groups().map(replica).collect();
+        Self { replicas, rejoined_at: None, last_held_at: None, grant_at_start: cluster.grant }
     }
 
     /// Advances restart recovery in each group. Once that has finished in all of them, it issues or
     /// releases the grant as the replicas' statuses require.
-    pub fn steer(&mut self, cluster: &mut Cluster) {
-        for seat in &mut self.seats {
-            if let Some(term) = seat.admission.review(cluster, seat.durable) {
-                seat.ballot =
-                    Ballot { term: term.max(seat.ballot.term), vote: Some(cluster.me), ..seat.ballot };
-                seat.grant_use = grant::use_in(cluster, seat.group);
+    pub fn reconcile(&mut self, cluster: &mut ClusterView) {
+        for replica in &mut self.replicas {
+            if let Some(term) = replica.restart_recovery.review(cluster, replica.durable) {
+                replica.state = WitnessState {
+                    term: term.max(replica.state.term),
+                    vote: Some(cluster.me),
+                    ..replica.state
+                };
+                replica.grant_use = grant::use_in(cluster, replica.group);
             }
         }
         if cluster.grant.holder().is_some() {
             self.last_held_at = Some(cluster.now);
         }
-        if !self.seats.iter().all(|seat| seat.admission.is_admitted()) {
+        if !self.replicas.iter().all(|replica| replica.restart_recovery.has_rejoined()) {
             return;
         }
-        if self.admitted_at.is_none() && cluster.tuning.keeps(Rule::GrantInUse) {
+        if self.rejoined_at.is_none() && cluster.tuning.keeps(Rule::GrantInUse) {
             cluster.grant =
-                grant::reconcile(cluster.grant, self.seats.iter().filter_map(|seat| seat.grant_use));
+                grant::reconcile(cluster.grant, self.replicas.iter().filter_map(|replica| replica.grant_use));
         }
-        let admitted_for = cluster.now - *self.admitted_at.get_or_insert(cluster.now);
-        if admitted_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning.detect
+        let rejoined_for = cluster.now - *self.rejoined_at.get_or_insert(cluster.now);
+        if rejoined_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning.detect
             && cluster.tuning.keeps(Rule::Grant)
         {
             let flapping = self.last_held_at.is_some_and(|at| cluster.now < at + cluster.tuning.calm);
             let next = grant::decide(cluster, flapping);
             assert!(next >= cluster.grant, "nodes would ignore a grant that is less than the last");
             if next != cluster.grant && cluster.tuning.keeps(Rule::RecordClosing) {
-                self.seats.iter_mut().for_each(|seat| seat.record_closing(cluster));
+                self.replicas.iter_mut().for_each(|replica| replica.record_closing(cluster));
             }
             cluster.grant = next;
         }
     }
 
-    /// Whether it has checked its grant against every group's log. Until then the grant may be from an old disk.
-    pub fn is_admitted(&self) -> bool {
-        self.admitted_at.is_some()
+    /// Whether it has checked its grant against every group's log. Until then the grant may be from
+    /// an old disk.
+    pub fn has_rejoined(&self) -> bool {
+        self.rejoined_at.is_some()
     }
 
     /// Returns the grant to hold after hearing of a greater one, which this disk must have
@@ -99,9 +103,9 @@ impl Witness {
     /// During restart recovery it adopts what it hears, with one exception. If this disk gave the
     /// same epoch to the other site, either grant may be the one in use, so it keeps its own until
     /// `grant::reconcile` decides.
-    pub fn answer_hearsay(&self, cluster: &Cluster, heard: Grant) -> Grant {
-        let is_rival = heard.epoch == self.found.epoch && heard.excludes(self.found.site);
-        match self.admitted_at {
+    pub fn on_unknown_grant(&self, cluster: &ClusterView, heard: Grant) -> Grant {
+        let is_rival = heard.epoch == self.grant_at_start.epoch && heard.excludes(self.grant_at_start.site);
+        match self.rejoined_at {
             _ if !cluster.tuning.keeps(Rule::Outbid) => heard,
             Some(_) => Grant { epoch: heard.epoch + 1, ..cluster.grant },
             None if is_rival => cluster.grant,
@@ -113,95 +117,96 @@ impl Witness {
 /// All that the witness stores for one group: Raft's term and vote, and the last log position that
 /// a leader sent it.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Ballot {
+pub struct WitnessState {
     pub term: u64,
     pub vote: Option<NodeId>,
     pub position: Position,
 }
 
-impl Ballot {
+impl WitnessState {
     /// Raft's voting rule, for a candidate in `term` whose log ends at `last`.
     ///
     /// One vote in each term prevents two leaders in that term. The comparison of logs prevents a
     /// leader that lacks a committed entry. `vote_floor` covers positions that this disk has lost.
-    fn may_vote_for(self, candidate: NodeId, term: u64, last: Position, floor: Position) -> bool {
+    fn may_vote_for(self, candidate: NodeId, term: u64, last: Position, vote_floor: Position) -> bool {
         let Self { term: own_term, vote, position } = self;
         let unspent = term > own_term || term == own_term && vote.is_none_or(|vote| vote == candidate);
-        unspent && last >= position.max(floor)
+        unspent && last >= position.max(vote_floor)
     }
 }
 
 /// The witness's part in one Raft group.
-pub struct Seat {
+pub struct WitnessReplica {
     pub group: GroupId,
-    pub admission: Admission,
+    pub restart_recovery: RestartRecovery,
     /// What the group's newest log showed about the grant when this replica rejoined.
     grant_use: Option<Use>,
-    pub ballot: Ballot,
-    written: Ballot,
+    pub state: WitnessState,
+    written: WitnessState,
     durable: Position,
-    pub promises: Promises,
+    pub after_sync: AfterSync,
 }
 
-impl Seat {
-    fn new(group: GroupId, ballot: Ballot) -> Self {
-        let (admission, promises) = (Admission::mute(group), Promises::default());
+impl WitnessReplica {
+    fn new(group: GroupId, state: WitnessState) -> Self {
+        let (restart_recovery, after_sync) = (RestartRecovery::begin(group), AfterSync::default());
         Self {
             group,
-            admission,
+            restart_recovery,
             grant_use: None,
-            ballot,
-            written: ballot,
-            durable: ballot.position,
-            promises,
+            state,
+            written: state,
+            durable: state.position,
+            after_sync,
         }
     }
 
-    pub fn report(&self) -> Report {
-        let admitted = self.admission.is_admitted();
-        Report { admitted, term: self.ballot.term, durable: self.durable, ..Report::default() }
+    pub fn status(&self) -> ReplicaStatus {
+        let rejoined = self.restart_recovery.has_rejoined();
+        ReplicaStatus { rejoined, term: self.state.term, durable: self.durable, ..ReplicaStatus::default() }
     }
 
-    /// Raises the position past the `Close` of the grant that is ending, in the same write that ends it.
+    /// Raises the position past the `Close` of the grant that is ending, in the same write that
+    /// ends it.
     ///
-    /// Without this, a site whose disks all went back to the time of that grant could elect a leader that lacks what
-    /// both sites have committed since. Those commits do not need the witness, so it may have been told of none.
-    /// Now its position is past every log from that time, and no census accepts such a log.
-    /// The position is a committed one, which the gate would have let through as well.
-    fn record_closing(&mut self, cluster: &Cluster) {
-        let reports = cluster.data_reports(self.group).map(|(_, report)| report);
-        let closed =
-            reports.filter(|report| cluster.grant.holder().is_some() && report.closed == cluster.grant.epoch);
-        self.ballot.position =
-            closed.map(|report| report.committed).fold(self.ballot.position, Position::max);
+    /// Without this, a site whose disks all went back to the time of that grant could elect a
+    /// leader that lacks what both sites have committed since. Those commits do not need the
+    /// witness, so it may have been told of none. Now its position is past every log from that
+    /// time, and no poll of the voters accepts such a log. The position is a committed one, which
+    /// the gate would have let through as well.
+    fn record_closing(&mut self, cluster: &ClusterView) {
+        let statuses = cluster.data_statuses(self.group).map(|(_, status)| status);
+        let closed = statuses
+            .filter(|status| cluster.grant.holder().is_some() && status.closed == cluster.grant.epoch);
+        self.state.position = closed.map(|status| status.committed).fold(self.state.position, Position::max);
     }
 
-    pub fn receive(&mut self, cluster: &mut Cluster, from: NodeId, term: u64, message: Message) {
-        if !self.admission.is_admitted() || !Self::listens(cluster, from, &message) {
+    pub fn receive(&mut self, cluster: &mut ClusterView, from: NodeId, term: u64, message: Message) {
+        if !self.restart_recovery.has_rejoined() || !Self::listens(cluster, from, &message) {
             return;
         }
-        if term > self.ballot.term && !matches!(message, Message::Canvass { trial: true, .. }) {
-            self.ballot = Ballot { term, vote: None, ..self.ballot };
+        if term > self.state.term && !matches!(message, Message::RequestVote { pre_vote: true, .. }) {
+            self.state = WitnessState { term, vote: None, ..self.state };
         }
         match message {
-            Message::Record { position, .. } if term == self.ballot.term => {
-                self.ballot.position = self.ballot.position.max(position);
-                self.promises.hold(from, term, Message::Appended { index: position.index, committed: 0 });
+            Message::WitnessAppend { position, .. } if term == self.state.term => {
+                self.state.position = self.state.position.max(position);
+                self.after_sync.hold(from, term, Message::AppendAck { index: position.index, committed: 0 });
             }
             // The sender's term is stale. The rejection makes it step down, where it might
             // otherwise wait for this answer for ever.
-            Message::Record { position, .. } => {
+            Message::WitnessAppend { position, .. } => {
                 cluster.send(
                     from,
                     self.group,
-                    self.ballot.term,
-                    Message::Refused { index: position.index, hint: Position::default() },
+                    self.state.term,
+                    Message::AppendReject { index: position.index, hint: Position::default() },
                 );
             }
-            Message::Confirm { round } => {
-                cluster.send(from, self.group, self.ballot.term, Message::Confirmed { round })
+            Message::ReadIndex { round } => {
+                cluster.send(from, self.group, self.state.term, Message::ReadIndexAck { round })
             }
-            Message::Canvass { trial, last, .. } => self.vote(cluster, from, term, trial, last),
+            Message::RequestVote { pre_vote, last, .. } => self.vote(cluster, from, term, pre_vote, last),
             _ => {}
         }
     }
@@ -211,45 +216,54 @@ impl Seat {
     /// The witness ignores the site that lacks the grant, which then has only two of the five
     /// votes, and can neither elect a leader nor commit. It also ignores a leader that relies on
     /// any other grant than its own, or on one that it has not yet announced and may still replace.
-    fn listens(cluster: &Cluster, from: NodeId, message: &Message) -> bool {
+    fn listens(cluster: &ClusterView, from: NodeId, message: &Message) -> bool {
         let heard = match *message {
-            Message::Record { under: Some(epoch), .. } => {
-                let is_told = cluster.grant == cluster.grant_told;
-                is_told && epoch == cluster.grant.epoch && cluster.grant.holder() == cluster.site_of(from)
+            Message::WitnessAppend { under: Some(epoch), .. } => {
+                let is_announced = cluster.grant == cluster.announced_grant;
+                is_announced
+                    && epoch == cluster.grant.epoch
+                    && cluster.grant.holder() == cluster.site_of(from)
             }
             _ => !cluster.is_excluded(from),
         };
         heard || !cluster.tuning.keeps(Rule::WitnessFilter) || !cluster.tuning.keeps(Rule::Grant)
     }
 
-    fn vote(&mut self, cluster: &mut Cluster, candidate: NodeId, term: u64, trial: bool, last: Position) {
-        let own_term = self.ballot.term;
-        let granted = self.ballot.may_vote_for(candidate, term, last, self.admission.floor());
-        let answer = Message::Vote { trial, granted, committed: Position::default() };
+    fn vote(
+        &mut self,
+        cluster: &mut ClusterView,
+        candidate: NodeId,
+        term: u64,
+        pre_vote: bool,
+        last: Position,
+    ) {
+        let own_term = self.state.term;
+        let granted = self.state.may_vote_for(candidate, term, last, self.restart_recovery.vote_floor());
+        let answer = Message::Vote { pre_vote, granted, committed: Position::default() };
         if !granted {
             cluster.send(candidate, self.group, own_term, answer);
-        } else if trial {
+        } else if pre_vote {
             cluster.send(candidate, self.group, term, answer);
         } else {
-            self.ballot.vote = Some(candidate);
-            self.promises.hold(candidate, term, answer);
+            self.state.vote = Some(candidate);
+            self.after_sync.hold(candidate, term, answer);
         }
     }
 
     /// Returns what the next log write must store for this group, if anything has changed.
-    pub fn cut_write(&mut self) -> Option<GroupWrite> {
-        self.promises.seal();
-        (self.ballot != self.written).then(|| {
-            self.written = self.ballot;
-            let state = encode(&self.ballot);
+    pub fn prepare_write(&mut self) -> Option<GroupWrite> {
+        self.after_sync.seal();
+        (self.state != self.written).then(|| {
+            self.written = self.state;
+            let state = encode(&self.state);
             GroupWrite { group: self.group, clear: false, entries: Vec::new(), compact_below: None, state }
         })
     }
 
-    pub fn finish_write(&mut self, cluster: &mut Cluster) {
+    pub fn finish_write(&mut self, cluster: &mut ClusterView) {
         assert!(self.written.position >= self.durable, "the witness's position must never decrease");
         self.durable = self.written.position;
-        self.promises.release(cluster, self.group);
+        self.after_sync.release(cluster, self.group);
     }
 }
 
@@ -274,9 +288,9 @@ mod tests {
             ("the log ends below the vote floor", None, 6, at(4, 11), at(4, 12), false),
             ("the log ends at the vote floor", None, 6, at(4, 12), at(4, 12), true),
         ];
-        for (case, vote, term, last, floor, granted) in cases {
-            let ballot = Ballot { term: 5, vote, position: at(4, 10) };
-            assert_eq!(ballot.may_vote_for(candidate, term, last, floor), granted, "{case}");
+        for (case, vote, term, last, vote_floor, granted) in cases {
+            let state = WitnessState { term: 5, vote, position: at(4, 10) };
+            assert_eq!(state.may_vote_for(candidate, term, last, vote_floor), granted, "{case}");
         }
     }
 }

@@ -12,12 +12,12 @@
 
 use std::sync::Arc;
 
-use super::{Effect, Replicator, seats};
+use super::{Effect, Replicator, witness_replicas};
 use crate::disk::GroupWrite;
-use crate::machines::{Change, ChangeRefused};
-use crate::peers::Peer;
+use crate::liveness::peers::Peer;
 use crate::replica::{self, Replica};
 use crate::rules::Rule;
+use crate::topology::machines::{Change, ChangeRefused};
 use crate::topology::{GroupId, NodeId, Topology};
 
 /// What is on the disk, or being done there, for a group of which this node runs no replica.
@@ -62,19 +62,19 @@ impl Replicator {
     pub fn held(&mut self, group: GroupId) -> bool {
         let cluster = &mut self.cluster;
         self.remains.insert(group, Remains::Files);
-        let is_member = cluster.topology.members(group).data().has(cluster.me);
-        if is_member && self.writer.has_stored(cluster.topology.version()) {
+        let is_in_group = cluster.topology.members(group).data().has(cluster.me);
+        if is_in_group && self.writer.has_stored(cluster.topology.version()) {
             self.remains.remove(&group);
             self.replicas.0[usize::from(group.0)] = Some(Replica::start(cluster, group, false, None, None));
         }
-        self.should_steer = true;
+        self.should_reconcile = true;
         self.holds_group(group)
     }
 
     /// Answers `Effect::Release`.
     pub fn released(&mut self, group: GroupId) {
         self.remains.remove(&group);
-        self.should_steer = true;
+        self.should_reconcile = true;
     }
 
     pub(super) fn learn_topology(&mut self, next: Arc<Topology>) {
@@ -82,29 +82,30 @@ impl Replicator {
             return;
         }
         let before = std::mem::replace(&mut self.cluster.topology, next.clone());
-        tell(&before, &next);
-        (self.should_steer, self.should_ping) = (true, true);
+        log_changes(&before, &next);
+        (self.should_reconcile, self.should_heartbeat) = (true, true);
         if self.cluster.is_retired() {
-            return self.cluster.forget_reports();
+            return self.cluster.forget_statuses();
         }
         for (&node, _) in before.machines.iter().filter(|&(&node, machine)| !next.has(node, machine.since)) {
-            self.part_with(node);
+            self.forget_machine(node);
         }
         for (group, place) in next.groups().zip(&mut self.replicas.0) {
             if place.take_if(|_| !next.members(group).data().has(self.cluster.me)).is_some() {
                 self.remains.insert(group, Remains::Log);
             }
-            place.iter_mut().for_each(|replica| replica.reseat(&mut self.cluster));
+            place.iter_mut().for_each(|replica| replica.adopt_group_config(&mut self.cluster));
         }
     }
 
     /// Forgets a machine that has been replaced or removed, with its votes and acknowledgements.
-    fn part_with(&mut self, node: NodeId) {
+    fn forget_machine(&mut self, node: NodeId) {
         if self.cluster.tuning.keeps(Rule::Retire) {
             *self.cluster.peer_mut(node) = Peer::default();
             self.cluster.alive = self.cluster.alive.without(node);
             self.replicas.iter_mut().for_each(|replica| replica.forget(node));
-            seats(&mut self.witness).for_each(|seat| seat.promises.forget(node));
+            witness_replicas(&mut self.witness)
+                .for_each(|witness_replica| witness_replica.after_sync.forget(node));
         }
     }
 
@@ -121,8 +122,8 @@ impl Replicator {
                 *remains = Remains::FilesBeingDeleted;
                 cluster.effects.push(Effect::Release(group));
             }
-            let is_member = cluster.topology.members(group).data().has(cluster.me);
-            if is_member && place.is_none() && !self.remains.contains_key(&group) {
+            let is_in_group = cluster.topology.members(group).data().has(cluster.me);
+            if is_in_group && place.is_none() && !self.remains.contains_key(&group) {
                 cluster.effects.push(Effect::Hold(group));
                 self.remains.insert(group, Remains::FilesBeingMade);
             }
@@ -145,7 +146,7 @@ impl Replicator {
 }
 
 /// Logs the differences between two topologies.
-fn tell(before: &Topology, after: &Topology) {
+fn log_changes(before: &Topology, after: &Topology) {
     let version = after.version();
     for machine in after.machines.values().filter(|machine| machine.since > before.version()) {
         let (name, address) = (&machine.name, machine.address.as_ref().map_or("", |it| &it.api));

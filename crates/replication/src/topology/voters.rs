@@ -5,7 +5,7 @@ use std::ops::{BitAnd, BitOr, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::members::Members;
+use crate::topology::group_config::Members;
 use crate::topology::{NodeId, Site};
 
 /// A set of nodes, as a bitmap indexed by node ID.
@@ -112,9 +112,10 @@ impl Voters {
 
     /// Whether `nodes` has three data replicas, among them a voter of each site. An entry that they
     /// all hold survives the loss of either site, or of any two machines.
-    pub fn spans_both_sites(self, nodes: NodeSet, members: &Members) -> bool {
-        let in_each_site =
-            |half: NodeSet| Site::BOTH.iter().all(|&site| !(members.site(site) & half & nodes).is_empty());
-        (nodes & members.data()).len() >= 3 && in_each_site(self.incoming) && in_each_site(self.outgoing)
+    pub fn spans_both_sites(self, nodes: NodeSet, group_config: &Members) -> bool {
+        let in_each_site = |half: NodeSet| {
+            Site::BOTH.iter().all(|&site| !(group_config.site(site) & half & nodes).is_empty())
+        };
+        (nodes & group_config.data()).len() >= 3 && in_each_site(self.incoming) && in_each_site(self.outgoing)
     }
 }

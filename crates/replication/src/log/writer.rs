@@ -8,9 +8,9 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Time;
-use crate::cluster::Cluster;
-use crate::grant::Grant;
+use crate::cluster_view::ClusterView;
+use crate::failover::grant::Grant;
+use crate::liveness::clock::Time;
 use crate::packet::Message;
 use crate::topology::{GroupId, NodeId, Topology};
 
@@ -92,15 +92,15 @@ impl Writer {
 /// The queue stays bounded even on a hung disk, because it keeps only the newest message of each
 /// kind for each peer.
 #[derive(Default)]
-pub struct Promises {
+pub struct AfterSync {
     for_next_write: Vec<(NodeId, u64, Message)>,
     for_this_write: Vec<(NodeId, u64, Message)>,
 }
 
-impl Promises {
+impl AfterSync {
     pub fn hold(&mut self, to: NodeId, term: u64, message: Message) {
         let reach =
-            |message: &Message| if let Message::Appended { index, .. } = message { *index } else { 0 };
+            |message: &Message| if let Message::AppendAck { index, .. } = message { *index } else { 0 };
         let mut waiting = self.for_next_write.iter_mut();
         match waiting.find(|(peer, _, held)| *peer == to && discriminant(held) == discriminant(&message)) {
             Some(held) if (held.1, reach(&held.2)) <= (term, reach(&message)) => *held = (to, term, message),
@@ -116,7 +116,7 @@ impl Promises {
     }
 
     /// Sends the messages that were waiting for the write that has just finished.
-    pub fn release(&mut self, cluster: &mut Cluster, group: GroupId) {
+    pub fn release(&mut self, cluster: &mut ClusterView, group: GroupId) {
         for (to, term, message) in self.for_this_write.drain(..) {
             cluster.send(to, group, term, message);
         }

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::Cluster;
-use crate::report::Report;
+use crate::cluster_view::ClusterView;
+use crate::liveness::replica_status::ReplicaStatus;
 use crate::topology::{GroupId, Site};
 
 /// How many times flapping can double the hold-down.
@@ -31,7 +31,8 @@ pub struct Grant {
     pub site: Site,
     /// How many grants came shortly before this one. Each of them doubles the hold-down.
     pub flaps: u8,
-    /// Whether the witness has recorded it. Only a recovery in which the witness was lost makes one that it has not.
+    /// Whether the witness has recorded it. Only a recovery in which the witness was lost makes one
+    /// that it has not.
     pub witnessed: bool,
 }
 
@@ -80,19 +81,22 @@ pub struct Use {
 
 /// Which site, if any, is using a grant according to the newest log that has been reported. At the
 /// end of restart recovery, that log has every committed entry.
-pub fn use_in(cluster: &Cluster, group: GroupId) -> Option<Use> {
-    let members = cluster.topology.members(group);
-    let reports = members.data().iter().filter_map(|node| cluster.report(node, group));
-    let newest = reports.max_by_key(|report| (report.durable, report.committed))?;
-    let votes_alone = |&site: &Site| members.site(site).with(members.witness).covers(newest.voters.incoming);
+pub fn use_in(cluster: &ClusterView, group: GroupId) -> Option<Use> {
+    let group_config = cluster.topology.members(group);
+    let statuses = group_config.data().iter().filter_map(|node| cluster.status(node, group));
+    let newest = statuses.max_by_key(|status| (status.durable, status.committed))?;
+    let votes_alone =
+        |&site: &Site| group_config.site(site).with(group_config.witness).covers(newest.voters.incoming);
     let alone = Site::BOTH.into_iter().find(votes_alone);
     alone.or(newest.opened).map(|site| Use { site, votes_alone: alone.is_some() })
 }
 
-/// The grant that a witness must hold once it is admitted, given the greatest that it has found or heard.
+/// The grant that a witness must hold after restart recovery, given the greatest that it has found
+/// or heard.
 ///
-/// That one may have been issued from a disk that was then out of use for a while, during which the other site
-/// got a grant and committed alone. The logs show which site that is, and it gets a new epoch above both.
+/// That one may have been issued from a disk that was then out of use for a while, during which the
+/// other site got a grant and committed alone. The logs show which site that is, and it gets a new
+/// epoch above both.
 pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
     let is_holder = |it: &Use| grant.holder() == Some(it.site);
     match uses.max_by_key(|it| (it.votes_alone, is_holder(it))) {
@@ -105,10 +109,10 @@ pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
 
 /// The grant that the replicas' statuses call for. Nobody asks for a grant. The witness issues one
 /// when some group cannot commit, and every group could under the new grant.
-pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
+pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
     let groups = || cluster.topology.groups();
     let mut grant = Grant { witnessed: true, ..cluster.grant };
-    let closed = |group| cluster.data_reports(group).any(|(_, report)| report.closed == grant.epoch);
+    let closed = |group| cluster.data_statuses(group).any(|(_, status)| status.closed == grant.epoch);
     grant.released = grant.released || groups().all(closed);
 
     if let Some(evicting) = evict(cluster, grant) {
@@ -127,7 +131,7 @@ pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
     };
     let flaps = if flapping { grant.flaps.saturating_add(1) } else { 0 };
     let next = |site| Grant { epoch: grant.epoch + 1, released: false, site, flaps, witnessed: true };
-    cluster.sites_by_duty().map(next).into_iter().find(helps).unwrap_or(grant)
+    cluster.sites_by_preference().map(next).into_iter().find(helps).unwrap_or(grant)
 }
 
 /// The grant that an operator's eviction of one site calls for, once the other site could serve
@@ -135,16 +139,16 @@ pub fn decide(cluster: &Cluster, flapping: bool) -> Grant {
 ///
 /// It never takes the grant from its holder. If the evicted site holds it, the eviction waits until
 /// it is released.
-fn evict(cluster: &Cluster, grant: Grant) -> Option<Grant> {
-    let site = cluster.orders.evicted?.other();
+fn evict(cluster: &ClusterView, grant: Grant) -> Option<Grant> {
+    let site = cluster.maintenance.evicted?.other();
     let groups = || cluster.topology.groups();
-    let is_closing = |group| cluster.data_reports(group).any(|(_, report)| report.closing == grant.epoch);
+    let is_closing = |group| cluster.data_statuses(group).any(|(_, status)| status.closing == grant.epoch);
     let next = Grant { epoch: grant.epoch + 1, released: false, site, flaps: 0, witnessed: true };
     let works_alone = |group| {
         let evicted = cluster.topology.members(group).site(site.other());
-        cluster.data_reports(group).any(|(node, report)| {
-            let report = Report { up: report.without_stragglers().up - evicted, ..*report };
-            cluster.could_commit_under(next, group, node, &report)
+        cluster.data_statuses(group).any(|(node, status)| {
+            let status = ReplicaStatus { up: status.without_stragglers().up - evicted, ..*status };
+            cluster.could_commit_under(next, group, node, &status)
         })
     };
     let is_due = grant.holder().is_none_or(|holder| holder == site && groups().any(is_closing));
@@ -152,14 +156,14 @@ fn evict(cluster: &Cluster, grant: Grant) -> Option<Grant> {
 }
 
 /// Whether some live replica could lead the group and commit under `grant`.
-fn would_work(cluster: &Cluster, group: GroupId, grant: Grant) -> bool {
-    let Some((_, newest)) = cluster.data_reports(group).max_by_key(|(_, report)| report.committed) else {
+fn would_work(cluster: &ClusterView, group: GroupId, grant: Grant) -> bool {
+    let Some((_, newest)) = cluster.data_statuses(group).max_by_key(|(_, status)| status.committed) else {
         return false;
     };
     let is_new = grant.epoch > cluster.grant.epoch;
-    cluster.data_reports(group).any(|(node, report)| {
-        let report = if is_new { report.without_stragglers() } else { *report };
-        cluster.could_commit_under(grant, group, node, &Report { voters: newest.voters, ..report })
+    cluster.data_statuses(group).any(|(node, status)| {
+        let status = if is_new { status.without_stragglers() } else { *status };
+        cluster.could_commit_under(grant, group, node, &ReplicaStatus { voters: newest.voters, ..status })
     })
 }
 

@@ -12,13 +12,13 @@
 
 use std::time::Duration;
 
-use crate::clock::Time;
-use crate::packet::{Echo, Ping, Stamp};
+use crate::liveness::clock::Time;
+use crate::packet::{Echo, Heartbeat, Stamp};
 use crate::topology::{NODES_MAX, NodeId};
 
 #[derive(Default)]
 pub struct Peer {
-    pub boot: u64,
+    pub incarnation: u64,
     /// The last stamp that we had sent when we accepted `incarnation`.
     accepted_after: Stamp,
     /// The heartbeat to echo, even if its incarnation is not accepted yet: the incarnation, the
@@ -31,28 +31,28 @@ pub struct Peer {
     /// peer, which may be later than the accepted one.
     pub doubted_after: Stamp,
     /// `Packet::incarnations_accepted` of the packet that carried `heartbeat`.
-    boots_accepted: u64,
+    incarnations_accepted: u64,
     pub round_trip: Duration,
     /// The topology version in the peer's last packet.
     pub version: u64,
     /// The peer's newest heartbeat that was addressed to our current incarnation.
-    pub ping: Option<Box<Ping>>,
+    pub heartbeat: Option<Box<Heartbeat>>,
 }
 
 impl Peer {
     /// Records a heartbeat from any incarnation, so that we echo it. Returns whether the
     /// incarnation differs from that of the previous heartbeat.
-    pub fn hear(&mut self, boot: u64, stamp: Stamp, now: Time) -> bool {
-        let surprise = boot != self.heard.0;
+    pub fn hear(&mut self, incarnation: u64, stamp: Stamp, now: Time) -> bool {
+        let surprise = incarnation != self.heard.0;
         if surprise || stamp > self.heard.1 {
-            self.heard = (boot, stamp, now);
+            self.heard = (incarnation, stamp, now);
         }
         surprise
     }
 
     pub fn echo(&self, now: Time) -> Echo {
-        let (boot, stamp, heard_at) = self.heard;
-        Echo { boot, stamp, held: now - heard_at }
+        let (incarnation, stamp, heard_at) = self.heard;
+        Echo { incarnation, stamp, held: now - heard_at }
     }
 
     /// Whether an incarnation that echoes this stamp of ours must be later than the accepted one.
@@ -60,9 +60,9 @@ impl Peer {
         echoed > self.accepted_after
     }
 
-    pub fn accept_boot(&mut self, boot: u64, last_stamp: Stamp) {
+    pub fn accept_incarnation(&mut self, incarnation: u64, last_stamp: Stamp) {
         *self = Self {
-            boot,
+            incarnation,
             accepted_after: last_stamp,
             heard: self.heard,
             doubted_after: self.doubted_after,
@@ -75,28 +75,29 @@ impl Peer {
     /// and that the previous heartbeat did not.
     pub fn take(
         &mut self,
-        ping: Box<Ping>,
+        heartbeat: Box<Heartbeat>,
         echoed: Stamp,
-        boots_accepted: u64,
+        incarnations_accepted: u64,
         now: Time,
     ) -> Vec<(NodeId, u64)> {
-        if self.ping.as_ref().is_some_and(|newest| newest.stamp >= ping.stamp) {
+        if self.heartbeat.as_ref().is_some_and(|newest| newest.stamp >= heartbeat.stamp) {
             return Vec::new();
         }
         if echoed > self.echoed {
             // The estimate falls at once and rises slowly, so that it reflects the network's
             // latency and not the last stall.
-            let sample = now.saturating_sub(echoed + ping.echo.held);
+            let sample = now.saturating_sub(echoed + heartbeat.echo.held);
             let risen = self.round_trip + sample.saturating_sub(self.round_trip) / 16;
             self.round_trip = if self.echoed_at.is_some() { sample.min(risen) } else { sample };
             (self.echoed, self.echoed_at) = (echoed, Some(now));
         }
-        let before = self.ping.as_ref().map_or(&[][..], |last| &last.boots);
-        let named = (1..=NODES_MAX as u8).map(NodeId).zip(ping.boots.iter().copied());
-        let news =
-            named.filter(|&(node, boot)| boot != 0 && before.get(usize::from(node.0) - 1) != Some(&boot));
+        let before = self.heartbeat.as_ref().map_or(&[][..], |last| &last.incarnations);
+        let named = (1..=NODES_MAX as u8).map(NodeId).zip(heartbeat.incarnations.iter().copied());
+        let news = named.filter(|&(node, incarnation)| {
+            incarnation != 0 && before.get(usize::from(node.0) - 1) != Some(&incarnation)
+        });
         let news = news.collect();
-        (self.ping, self.boots_accepted) = (Some(ping), boots_accepted);
+        (self.heartbeat, self.incarnations_accepted) = (Some(heartbeat), incarnations_accepted);
         news
     }
 
@@ -105,8 +106,8 @@ impl Peer {
     /// We must already have seen every incarnation that the peer had accepted when it sent the
     /// message. The peer must also have completed a round trip since its own incarnation was last
     /// doubted. `Replicator::compare_incarnation` describes the lost commit that this prevents.
-    pub fn may_be_counted(&self, boots_accepted: u64) -> bool {
-        boots_accepted <= self.boots_accepted && self.echoed > self.doubted_after
+    pub fn may_be_counted(&self, incarnations_accepted: u64) -> bool {
+        incarnations_accepted <= self.incarnations_accepted && self.echoed > self.doubted_after
     }
 
     pub fn answered_within(&self, wait: Duration, now: Time) -> bool {

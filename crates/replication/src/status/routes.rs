@@ -3,9 +3,9 @@
 //! A route is only a hint. A wrong one costs a retry, because the receiver checks for itself that
 //! it leads.
 
-use crate::clock::Time;
-use crate::cluster::Cluster;
-use crate::report::Report;
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
+use crate::liveness::replica_status::ReplicaStatus;
 use crate::topology::{GroupId, NodeId};
 
 /// Where a group's requests should go.
@@ -25,7 +25,7 @@ pub enum Route {
 pub struct Routes(Vec<(Route, Time)>);
 
 impl Routes {
-    pub fn new(cluster: &Cluster) -> Self {
+    pub fn new(cluster: &ClusterView) -> Self {
         Self(cluster.topology.groups().map(|_| (Route::Pending, cluster.now)).collect())
     }
 
@@ -33,13 +33,13 @@ impl Routes {
         self.0[usize::from(group.0)].0
     }
 
-    pub fn review(&mut self, cluster: &Cluster) {
+    pub fn review(&mut self, cluster: &ClusterView) {
         for (group, (route, led_at)) in cluster.topology.groups().zip(&mut self.0) {
             *route = if is_shut_out(cluster, group) {
                 Route::OtherSiteServes
-            } else if let Some((node, report)) = serving_leader(cluster, group) {
+            } else if let Some((node, status)) = serving_leader(cluster, group) {
                 *led_at = cluster.now;
-                Route::Leader { node, term: report.term }
+                Route::Leader { node, term: status.term }
             } else if cluster.now < *led_at + cluster.tuning.no_quorum_after && !is_cut_off(cluster) {
                 Route::Pending
             } else {
@@ -51,25 +51,25 @@ impl Routes {
 
 /// Whether the other site holds the grant and is unreachable. The last heartbeats from its leaders
 /// may still say that they serve.
-pub fn is_shut_out(cluster: &Cluster, group: GroupId) -> bool {
+pub fn is_shut_out(cluster: &ClusterView, group: GroupId) -> bool {
     let holder = cluster.grant.holder().filter(|_| cluster.is_excluded(cluster.me));
     holder.is_some_and(|holder| (cluster.topology.members(group).site(holder) & cluster.fresh).is_empty())
 }
 
 /// Whether this site lacks the grant, and reaches neither the other site nor the witness. It cannot
 /// get the grant, so its clients should go elsewhere at once.
-fn is_cut_off(cluster: &Cluster) -> bool {
+fn is_cut_off(cluster: &ClusterView) -> bool {
     let here = cluster.topology.at(cluster.topology.location(cluster.me));
     here.covers(cluster.alive)
         && cluster.grant.holder().is_none_or(|holder| cluster.site_of(cluster.me) != Some(holder))
 }
 
-pub fn newest_leader(cluster: &Cluster, group: GroupId) -> Option<(NodeId, &Report)> {
-    cluster.data_reports(group).filter(|(_, report)| report.leads).max_by_key(|(_, report)| report.term)
+pub fn newest_leader(cluster: &ClusterView, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
+    cluster.data_statuses(group).filter(|(_, status)| status.leads).max_by_key(|(_, status)| status.term)
 }
 
-pub fn serving_leader(cluster: &Cluster, group: GroupId) -> Option<(NodeId, &Report)> {
-    newest_leader(cluster, group).filter(|&(node, report)| {
-        report.serves && !cluster.is_excluded(node) && cluster.could_commit(group, node, report)
+pub fn serving_leader(cluster: &ClusterView, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
+    newest_leader(cluster, group).filter(|&(node, status)| {
+        status.serves && !cluster.is_excluded(node) && cluster.could_commit(group, node, status)
     })
 }

@@ -5,19 +5,19 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::facts::Position;
+use crate::log::config::Position;
 use crate::topology::Site;
-use crate::voters::{NodeSet, Voters};
+use crate::topology::voters::{NodeSet, Voters};
 
 /// The witness fills in only `rejoined`, `term` and `durable`.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Report {
+pub struct ReplicaStatus {
     /// Whether it has finished restart recovery.
-    pub admitted: bool,
+    pub rejoined: bool,
     /// Whether this disk bootstrapped the cluster or has since been written to by a leader, and its
     /// log reaches `Members::changed_at`. Restart recovery needs one such replica, so empty disks
     /// never start a ledger.
-    pub founded: bool,
+    pub has_cluster_data: bool,
     pub term: u64,
     pub leads: bool,
     /// Whether it leads, and has applied all earlier terms' entries.
@@ -33,7 +33,7 @@ pub struct Report {
     /// If it is fetching a checkpoint, an index that the checkpoint will reach. Otherwise 0.
     pub fetching: u64,
     /// Whether it can acknowledge nothing until it has fetched a checkpoint.
-    pub stranded: bool,
+    pub needs_checkpoint: bool,
 
     pub voters: Voters,
     pub possible_voters: NodeSet,
@@ -52,7 +52,7 @@ pub struct Report {
     /// The peers that have answered it within half of the failure timeout.
     pub fresh: NodeSet,
     /// If it leads, the peers that are caught up.
-    pub level: NodeSet,
+    pub caught_up: NodeSet,
 }
 
 /// How much is committed and waits to be applied.
@@ -66,7 +66,7 @@ pub enum Backlog {
     Full,
 }
 
-impl Report {
+impl ReplicaStatus {
     /// This status, without the peers that have not answered recently. Nodes that fail together
     /// time out a little apart, and an election or a grant should not count on the last of them.
     pub fn without_stragglers(&self) -> Self {
@@ -75,6 +75,6 @@ impl Report {
 
     /// The fields whose change is worth an immediate heartbeat.
     pub fn news(&self) -> impl PartialEq + use<> {
-        (self.admitted, self.term, self.leads, self.serves, self.voters, self.closing, self.closed, self.up)
+        (self.rejoined, self.term, self.leads, self.serves, self.voters, self.closing, self.closed, self.up)
     }
 }

@@ -16,23 +16,23 @@
 
 use super::Replica;
 use super::leader::Leader;
-use crate::cluster::Cluster;
-use crate::facts::Control;
-use crate::members::Members;
+use crate::cluster_view::ClusterView;
+use crate::log::config::Control;
 use crate::rules::Rule;
 use crate::topology::Site;
-use crate::voters::{NodeSet, Voters};
+use crate::topology::group_config::Members;
+use crate::topology::voters::{NodeSet, Voters};
 
 /// Whether `nodes` includes what `site` needs to vote again: two of its replicas, and the witness.
-fn is_back(nodes: NodeSet, members: &Members, site: Site) -> bool {
-    (nodes & members.site(site)).len() >= 2 && nodes.has(members.witness)
+fn is_back(nodes: NodeSet, group_config: &Members, site: Site) -> bool {
+    (nodes & group_config.site(site)).len() >= 2 && nodes.has(group_config.witness)
 }
 
 impl Replica {
     /// Appends an `Open` entry if this site holds the grant and the log has none for it, and
     /// returns whether it did. It does not wait for the term's first commit, which may be
     /// impossible without it.
-    pub(super) fn open_epoch(&mut self, cluster: &mut Cluster) -> bool {
+    pub(super) fn open_epoch(&mut self, cluster: &mut ClusterView) -> bool {
         let due = self.is_covered(cluster) && self.opening(cluster).is_none();
         if due {
             self.append(cluster, Control::Open { epoch: cluster.grant.epoch, site: self.site }.into_entry());
@@ -40,12 +40,12 @@ impl Replica {
         due
     }
 
-    pub(super) fn reshape(&mut self, cluster: &mut Cluster) {
+    pub(super) fn propose_conf_change(&mut self, cluster: &mut ClusterView) {
         let Some(leader) = &mut self.leader else { return };
         // A short lag does not restart the hold-down. Otherwise a busy cluster would never finish
         // it.
-        let lately = leader.listening & leader.level_within(cluster.tuning.replace_after, cluster.now);
-        let back = is_back(lately, &self.members, self.site.other());
+        let lately = leader.listening & leader.caught_up_within(cluster.tuning.replace_after, cluster.now);
+        let back = is_back(lately, &self.group_config, self.site.other());
         leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now));
 
         let busy = self.awaits_control();
@@ -59,13 +59,13 @@ impl Replica {
         self.log().controls_after(self.committed_here()).next().is_some()
     }
 
-    fn next_step(&self, cluster: &Cluster) -> Option<Control> {
-        let (leader, voters) = (self.leader.as_ref()?, self.facts.voters.incoming);
-        if self.facts.voters.is_joint() {
+    fn next_step(&self, cluster: &ClusterView) -> Option<Control> {
+        let (leader, voters) = (self.leader.as_ref()?, self.log_config.voters.incoming);
+        if self.log_config.voters.is_joint() {
             return Some(Control::Voters(voters));
         }
-        if self.facts.possible_voters != voters {
-            return Some(Control::Settled);
+        if self.log_config.possible_voters != voters {
+            return Some(Control::ConfChangeDone);
         }
         if cluster.grant.excludes(self.site) {
             return None;
@@ -73,12 +73,12 @@ impl Replica {
         let hold_down = cluster.grant.hold_down(cluster.tuning.hold_down);
         let returned = leader.back_since.is_some_and(|since| cluster.now >= since + hold_down)
             && !cluster.is_evicted(self.site.other())
-            && is_back(leader.level(), &self.members, self.site.other());
-        let shrunk = (voters & self.members.site(self.site.other())).is_empty();
+            && is_back(leader.caught_up(), &self.group_config, self.site.other());
+        let shrunk = (voters & self.group_config.site(self.site.other())).is_empty();
         let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
 
         let wanted = self.wanted_voters(cluster, leader, alone);
-        if wanted != voters && Voters::simple(wanted).is_quorum(leader.level()) {
+        if wanted != voters && Voters::simple(wanted).is_quorum(leader.caught_up()) {
             return Some(Control::Voters(wanted));
         }
         (returned && !shrunk && self.is_covered(cluster) && cluster.tuning.keeps(Rule::Grant))
@@ -91,10 +91,10 @@ impl Replica {
     /// The witness must first have acknowledged the `Open` entry, which proves that it still knows
     /// of this grant. Three local voters commit without the witness, so under a forgotten grant
     /// they could carry on while the witness gave a new grant to the other site.
-    fn may_shrink(&self, cluster: &Cluster, leader: &Leader) -> bool {
+    fn may_shrink(&self, cluster: &ClusterView, leader: &Leader) -> bool {
         let tuning = &cluster.tuning;
         let recorded = |opening| opening <= leader.gate.acknowledged || !tuning.keeps(Rule::WaitForWitness);
-        let away = self.members.site(self.site.other()) & self.facts.voters.all();
+        let away = self.group_config.site(self.site.other()) & self.log_config.voters.all();
         let gone = (away & leader.listening & self.fit(cluster, leader)).is_empty()
             || cluster.is_evicted(self.site.other());
         gone && self.opening(cluster).is_some_and(recorded) && tuning.keeps(Rule::Grant)
@@ -102,25 +102,33 @@ impl Replica {
 
     /// The usual voters, except that a learner replaces one that is unfit, is drained, or has only
     /// just come back.
-    fn wanted_voters(&self, cluster: &Cluster, leader: &Leader, alone: bool) -> NodeSet {
-        let (fit, voters) = (self.fit(cluster, leader), self.facts.voters.all());
-        let trusted = voters | leader.level_for(cluster.tuning.settle, cluster.now);
+    fn wanted_voters(&self, cluster: &ClusterView, leader: &Leader, alone: bool) -> NodeSet {
+        let (fit, voters) = (self.fit(cluster, leader), self.log_config.voters.all());
+        let trusted = voters | leader.caught_up_for(cluster.tuning.settle, cluster.now);
         // A voter that is down and is about to move must give up its vote, even to a replica that
         // is down too.
         let gone = self.leaver() - leader.listening - fit;
-        let heirs = (gone & voters).iter().flat_map(|node| self.members.beside(node).iter()).collect();
+        let successors =
+            (gone & voters).iter().flat_map(|node| self.group_config.beside(node).iter()).collect();
         let drawback = |node| {
-            (node != self.me, !fit.has(node), gone.has(node), self.duty(cluster, node), !trusted.has(node))
+            (
+                node != self.me,
+                !fit.has(node),
+                gone.has(node),
+                self.drain_state(cluster, node),
+                !trusted.has(node),
+            )
         };
         // No other replica that is down is given a vote, because after a power loss restart
         // recovery would wait for it.
-        let among = (self.members.all() & (voters | fit | heirs)) - self.vacated();
-        self.members.choose_voters(among, alone.then_some(self.site), fit, drawback)
+        let among = (self.group_config.all() & (voters | fit | successors)) - self.vacated();
+        self.group_config.choose_voters(among, alone.then_some(self.site), fit, drawback)
     }
 
     /// The peers that are caught up, and the voters that were caught up a moment ago.
-    fn fit(&self, cluster: &Cluster, leader: &Leader) -> NodeSet {
-        leader.level()
-            | (self.facts.voters.all() & leader.level_within(cluster.tuning.replace_after, cluster.now))
+    fn fit(&self, cluster: &ClusterView, leader: &Leader) -> NodeSet {
+        leader.caught_up()
+            | (self.log_config.voters.all()
+                & leader.caught_up_within(cluster.tuning.replace_after, cluster.now))
     }
 }

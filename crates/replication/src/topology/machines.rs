@@ -7,9 +7,9 @@
 //! Invariant: a change names the state that it expects to find. It is therefore idempotent, and of
 //! two changes that conflict, one is refused.
 
-use crate::cluster::Cluster;
-use crate::members::REPLICAS_PER_SITE;
-use crate::routes::serving_leader;
+use crate::cluster_view::ClusterView;
+use crate::status::routes::serving_leader;
+use crate::topology::group_config::REPLICAS_PER_SITE;
 use crate::topology::{Address, Location, Machine, NODES_MAX, NodeId, Site, Topology};
 
 /// A change to the list of machines. `since` is `Machine::since`, which tells apart machines that
@@ -65,7 +65,7 @@ impl Change {
     }
 
     /// Returns the next version of the topology, with this change made.
-    pub(crate) fn apply(&self, cluster: &Cluster) -> Result<Topology, ChangeRefused> {
+    pub(crate) fn apply(&self, cluster: &ClusterView) -> Result<Topology, ChangeRefused> {
         let mut next = cluster.topology.successor();
         let (node, machine) = match self.clone() {
             Self::Replace { name, since, address } => {
@@ -113,7 +113,7 @@ fn identify(topology: &Topology, name: String, since: u64) -> Result<(NodeId, Ma
 
 /// Checks that a machine can be replaced, which gives up its disk. Each of its groups must have a
 /// serving leader, which shows that the machine does not hold the last copy of a committed entry.
-fn check_dispensable(cluster: &Cluster, node: NodeId) -> Result<(), ChangeRefused> {
+fn check_dispensable(cluster: &ClusterView, node: NodeId) -> Result<(), ChangeRefused> {
     let (topology, name) = (&cluster.topology, cluster.topology.name(node).to_owned());
     if cluster.alive.has(node) {
         return Err(ChangeRefused::StillAnswering(name));

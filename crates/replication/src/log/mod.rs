@@ -10,14 +10,18 @@
 //!
 //! Invariant: the window holds every entry that has not been applied.
 
+pub mod config;
+pub mod dependencies;
+pub mod writer;
+
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::facts::{Applied, Control, Facts, Position};
-use crate::voters::NodeSet;
+use crate::log::config::{Applied, Control, LogConfig, Position};
+use crate::topology::voters::NodeSet;
 
 /// What an entry costs beyond its payload, so that bounds in bytes hold for tiny entries too.
 const ENTRY_OVERHEAD: u64 = 64;
@@ -110,12 +114,12 @@ impl Log {
     }
 
     /// The configuration as of `index`, which must not be below the applied index.
-    pub fn facts_at(&self, index: u64) -> Facts {
-        let mut facts = self.applied.facts;
+    pub fn config_at(&self, index: u64) -> LogConfig {
+        let mut log_config = self.applied.log_config;
         for (position, control) in self.controls.iter().take_while(|(position, _)| position.index <= index) {
-            facts.note(position.index, control);
+            log_config.note(position.index, control);
         }
-        facts
+        log_config
     }
 
     /// Every node that some replica may regard as a voter, given that the log is committed through
@@ -125,7 +129,7 @@ impl Log {
             Control::Voters(voters) => Some(voters),
             _ => None,
         });
-        proposed.fold(self.facts_at(committed).possible_voters, |possible, voters| possible | voters)
+        proposed.fold(self.config_at(committed).possible_voters, |possible, voters| possible | voters)
     }
 
     /// The first position of each term, beginning with the term of the base.
@@ -162,7 +166,7 @@ impl Log {
         self.unapplied_bytes -= weight(entry);
         self.applied_bytes += weight(entry);
         if let Some((position, control)) = self.controls.pop_front_if(|(at, _)| at.index == entry.index) {
-            self.applied.facts.note(position.index, &control);
+            self.applied.log_config.note(position.index, &control);
         }
         while let Some(oldest) = self.window.pop_front_if(|_| self.applied_bytes > window_bytes) {
             self.applied_bytes -= weight(&oldest);

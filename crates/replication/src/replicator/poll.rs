@@ -6,14 +6,14 @@
 
 use std::mem::take;
 
-use super::{Effect, Replicator, seats};
-use crate::clock::{TICK, Time};
+use super::{Effect, Replicator, witness_replicas};
 use crate::disk::LogWrite;
-use crate::overview::is_ready;
+use crate::failover::witness::WitnessReplica;
+use crate::liveness::clock::{TICK, Time};
+use crate::liveness::replica_status::ReplicaStatus;
+use crate::log::writer::encode;
 use crate::replica::Replica;
-use crate::report::Report;
-use crate::witness::Seat;
-use crate::writer::encode;
+use crate::status::overview::is_ready;
 
 impl Replicator {
     /// Runs the timers that are due, and appends to `effects` everything that the calls so far have
@@ -26,8 +26,8 @@ impl Replicator {
             self.next_tick = now + TICK;
         }
         let news = self.replicas.iter_mut().fold(false, |news, replica| news | take(&mut replica.has_news));
-        if take(&mut self.should_steer) || self.should_ping || news || tick {
-            self.steer();
+        if take(&mut self.should_reconcile) || self.should_heartbeat || news || tick {
+            self.reconcile();
         }
         for replica in self.replicas.iter_mut() {
             replica.flush(&mut self.cluster, tick);
@@ -56,31 +56,36 @@ impl Replicator {
 
     /// Updates the view of the cluster, lets every group act on it, and sends heartbeats if they
     /// are due.
-    fn steer(&mut self) {
+    fn reconcile(&mut self) {
         self.follow_topology();
         let cluster = &mut self.cluster;
         cluster.disk = self.writer.health(cluster.now, cluster.tuning.hung_disk);
         cluster.detect_failures();
-        self.renew_reports();
-        self.replicas.iter_mut().for_each(|replica| replica.steer(&mut self.cluster));
-        self.witness.iter_mut().for_each(|witness| witness.steer(&mut self.cluster));
+        self.refresh_statuses();
+        self.replicas.iter_mut().for_each(|replica| replica.reconcile(&mut self.cluster));
+        self.witness.iter_mut().for_each(|witness| witness.reconcile(&mut self.cluster));
         if !self.replicas.iter().any(Replica::is_fetching) {
             self.replicas.iter_mut().any(|replica| replica.start_fetch(&mut self.cluster));
         }
-        self.renew_reports();
+        self.refresh_statuses();
         self.announce_grant();
         self.cluster.has_caught_up = self.cluster.has_caught_up || is_ready(&self.cluster, self.cluster.me);
         self.routes.review(&self.cluster);
-        self.story.follow(&self.cluster, &self.routes);
-        self.ping();
+        self.events.follow(&self.cluster, &self.routes);
+        self.send_heartbeats_if_due();
     }
 
-    fn renew_reports(&mut self) {
+    fn refresh_statuses(&mut self) {
         for group in self.cluster.topology.groups() {
-            let seat = || Some(self.witness.as_ref()?.seats[usize::from(group.0)].report());
-            let report = self.replicas.get(group).map(|replica| replica.report(&self.cluster)).or_else(seat);
-            let before = std::mem::replace(&mut self.cluster.reports[usize::from(group.0)], report);
-            self.should_ping |= before.as_ref().map(Report::news) != report.as_ref().map(Report::news);
+            let witness_replica = || Some(self.witness.as_ref()?.replicas[usize::from(group.0)].status());
+            let status = self
+                .replicas
+                .get(group)
+                .map(|replica| replica.status(&self.cluster))
+                .or_else(witness_replica);
+            let before = std::mem::replace(&mut self.cluster.statuses[usize::from(group.0)], status);
+            self.should_heartbeat |=
+                before.as_ref().map(ReplicaStatus::news) != status.as_ref().map(ReplicaStatus::news);
         }
     }
 
@@ -91,11 +96,11 @@ impl Replicator {
         let grant = self.cluster.grant;
         // The witness also waits for the end of restart recovery. Every node adopts the greatest
         // grant that it hears, so one from an old disk could stop the real holder.
-        if self.witness.as_ref().is_some_and(|it| !it.is_admitted() || grant != self.writer.durable.grant) {
+        if self.witness.as_ref().is_some_and(|it| !it.has_rejoined() || grant != self.writer.durable.grant) {
             return;
         }
-        if std::mem::replace(&mut self.cluster.grant_told, grant) != grant {
-            self.should_ping = true;
+        if std::mem::replace(&mut self.cluster.announced_grant, grant) != grant {
+            self.should_heartbeat = true;
             match grant.holder() {
                 Some(site) => {
                     tracing::warn!(
@@ -113,17 +118,23 @@ impl Replicator {
         }
     }
 
-    fn ping(&mut self) {
-        let urgent = take(&mut self.should_ping);
+    fn send_heartbeats_if_due(&mut self) {
+        let urgent = take(&mut self.should_heartbeat);
         if self.cluster.is_retired() {
             return;
         }
-        if urgent || self.cluster.now >= self.next_ping {
-            self.next_ping = self.cluster.now + self.cluster.tuning.ping_every;
-            let marker = |replica: &Replica, node, boot| Some((replica.group, replica.marker(node, boot)?));
-            let markers =
-                |node, boot| self.replicas.iter().filter_map(|replica| marker(replica, node, boot)).collect();
-            self.cluster.ping_all(urgent, markers);
+        if urgent || self.cluster.now >= self.next_heartbeat {
+            self.next_heartbeat = self.cluster.now + self.cluster.tuning.ping_every;
+            let recovery_entry = |replica: &Replica, node, incarnation| {
+                Some((replica.group, replica.recovery_entry(node, incarnation)?))
+            };
+            let recovery_entries = |node, incarnation| {
+                self.replicas
+                    .iter()
+                    .filter_map(|replica| recovery_entry(replica, node, incarnation))
+                    .collect()
+            };
+            self.cluster.send_heartbeats(urgent, recovery_entries);
         }
     }
 
@@ -132,11 +143,12 @@ impl Replicator {
     fn begin_write(&mut self) {
         let state = self.cluster.state();
         let cleared = self.clear_logs();
-        let groups = self.replicas.iter_mut().filter_map(|replica| replica.cut_write(&self.cluster.causes));
+        let groups =
+            self.replicas.iter_mut().filter_map(|replica| replica.prepare_write(&self.cluster.dependencies));
         let write = LogWrite {
             node_state: (state != self.writer.durable).then(|| encode(&state)),
             groups: groups
-                .chain(seats(&mut self.witness).filter_map(Seat::cut_write))
+                .chain(witness_replicas(&mut self.witness).filter_map(WitnessReplica::prepare_write))
                 .chain(cleared)
                 .collect(),
         };
@@ -152,6 +164,7 @@ impl Replicator {
         self.logs_cleared();
         self.announce_grant();
         self.replicas.iter_mut().for_each(|replica| replica.finish_write(&mut self.cluster));
-        seats(&mut self.witness).for_each(|seat| seat.finish_write(&mut self.cluster));
+        witness_replicas(&mut self.witness)
+            .for_each(|witness_replica| witness_replica.finish_write(&mut self.cluster));
     }
 }

@@ -5,58 +5,58 @@
 
 use std::time::Duration;
 
-use crate::clock::Time;
-use crate::cluster::Cluster;
-use crate::overview::{Mode, obstacles, serving_mode};
-use crate::routes::{Route, Routes};
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
+use crate::status::overview::{Mode, obstacles, serving_mode};
+use crate::status::routes::{Route, Routes};
 
 /// A shorter pause is not logged, unless a node was lost.
-const PAUSE_WORTH_TELLING: Duration = Duration::from_millis(50);
+const PAUSE_WORTH_LOGGING: Duration = Duration::from_millis(50);
 /// Every node refuses calls until it has reached its peers. That is logged as an error only if it
 /// lasts this long.
-const START_WORTH_TELLING: Duration = Duration::from_secs(1);
+const START_WORTH_LOGGING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Story {
-    told: Option<Mode>,
+pub struct EventLogger {
+    logged_mode: Option<Mode>,
     /// The time since which some group has had no leader.
     paused: Option<Time>,
     /// Whether contact with a node was lost during that pause.
-    struck: bool,
+    lost_a_node: bool,
     alive: u32,
 }
 
-impl Story {
-    pub fn follow(&mut self, cluster: &Cluster, routes: &Routes) {
+impl EventLogger {
+    pub fn follow(&mut self, cluster: &ClusterView, routes: &Routes) {
         let routes = || cluster.topology.groups().map(|group| routes.get(group));
         let alive_before = std::mem::replace(&mut self.alive, cluster.alive.len());
         if routes().all(|route| matches!(route, Route::Leader { .. })) {
             return self.serve(cluster);
         }
         let pause = cluster.now - *self.paused.get_or_insert(cluster.now);
-        if self.told.is_none() && pause < START_WORTH_TELLING {
+        if self.logged_mode.is_none() && pause < START_WORTH_LOGGING {
             return;
         }
-        self.struck |= self.alive < alive_before;
+        self.lost_a_node |= self.alive < alive_before;
         let refuses = routes().any(|route| matches!(route, Route::OtherSiteServes | Route::NoQuorum));
         // A process that has just started has had no time to reach anybody.
         let has_looked = cluster.now >= cluster.tuning.detect;
-        if refuses && has_looked && self.told.replace(Mode::Unavailable) != Some(Mode::Unavailable) {
+        if refuses && has_looked && self.logged_mode.replace(Mode::Unavailable) != Some(Mode::Unavailable) {
             let awaited = obstacles(cluster).join("; ");
             tracing::error!(event = "unavailable", "refusing calls, and waiting for {awaited}");
         }
     }
 
-    fn serve(&mut self, cluster: &Cluster) {
-        let struck = std::mem::take(&mut self.struck);
+    fn serve(&mut self, cluster: &ClusterView) {
+        let lost_a_node = std::mem::take(&mut self.lost_a_node);
         if let Some(pause) = self.paused.take().map(|since| cluster.now - since)
-            && (struck || pause >= PAUSE_WORTH_TELLING)
+            && (lost_a_node || pause >= PAUSE_WORTH_LOGGING)
         {
             let leaderless_ms = pause.as_millis() as u64;
             tracing::info!(event = "resumed", leaderless_ms, "every partition has a leader");
         }
         let mode = serving_mode(cluster);
-        if self.told.replace(mode) == Some(mode) {
+        if self.logged_mode.replace(mode) == Some(mode) {
             return;
         }
         let (holder, other) = (cluster.grant.site, cluster.grant.site.other());

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::facts::Position;
+use crate::log::config::Position;
+use crate::topology::voters::NodeSet;
 use crate::topology::{NodeId, Site};
-use crate::voters::NodeSet;
 
 pub const REPLICAS_PER_SITE: usize = 3;
 
