@@ -1,6 +1,6 @@
 //! Hands calls to the node, and gets their replies back.
 //!
-//! Invariant: every call gets exactly one reply, and none reaches the node without a ticket from `share`.
+//! Invariant: every call gets exactly one reply, and none reaches the node without a ticket from `admission`.
 //! The tickets are also what bounds the channels here.
 
 use std::ops::Range;
@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cluster::{Certificate, Identity, Serial};
-use ledger::{ArchivePosition, CutTag, OperatorName, PartitionId, Signature, Snapshot};
+use ledger::{ArchiveOffset, Attribution, BackupCut, CutTag, OperatorName, PartitionId};
 use monitor::Timer;
-use service::{Call, Caller, OtherVerification, Reply, RetryReason, Verification, VerificationOrder};
+use service::{Call, Caller, OtherVerification, Reply, RetryReason, Verification, VerifyRequest};
 use tokio::sync::mpsc::{self, UnboundedSender};
 
-use crate::callers::Seat;
-use crate::share::{Allowance, Kind, Ticket};
+use crate::admission::{Allowance, Kind, Permit};
+use crate::callers::ConnectionSlot;
 
 /// The node answers far sooner by itself, unless it is stuck.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,16 +28,16 @@ pub trait Backend: Send + Sync + 'static {
     fn calls_max(&self) -> usize;
 
     /// Takes up the order if it is new, and says how far it has come. It must not block.
-    fn verify(&self, order: VerificationOrder) -> Result<Verification, OtherVerification>;
+    fn verify(&self, order: VerifyRequest) -> Result<Verification, OtherVerification>;
 
     /// Asks for a cut, for a backup. It must not block.
     fn begin_cut(&self, tag: CutTag);
 
     /// Of the latest cut, if this node has it to hand. It may block.
-    fn snapshot(&self, partition: PartitionId) -> Option<Arc<Snapshot>>;
+    fn snapshot(&self, partition: PartitionId) -> Option<Arc<BackupCut>>;
 
     /// A step of sound records, unless this node's archive ends before them. It may block.
-    fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>>;
+    fn records(&self, partition: PartitionId, wanted: Range<ArchiveOffset>) -> Option<Vec<u8>>;
 }
 
 /// The way back for one call's reply. It never blocks, and works on any thread. Dropping it answers
@@ -46,7 +46,7 @@ pub trait Backend: Send + Sync + 'static {
 pub struct Responder {
     tag: u64,
     timer: Timer,
-    way_back: Option<(UnboundedSender<Answer>, Ticket)>,
+    way_back: Option<(UnboundedSender<Answer>, Permit)>,
 }
 
 impl Responder {
@@ -73,7 +73,7 @@ impl Drop for Responder {
 pub(crate) struct Answer {
     pub tag: u64,
     pub reply: Reply,
-    _allowance: Option<Ticket>,
+    _allowance: Option<Permit>,
 }
 
 /// One connection's access to the backend.
@@ -87,7 +87,7 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(seat: &Seat, backend: Arc<dyn Backend>) -> Self {
+    pub fn new(seat: &ConnectionSlot, backend: Arc<dyn Backend>) -> Self {
         let Certificate { identity, serial, .. } = &seat.certificate;
         let operator = if let Identity::Operator(name) = *identity { Some(name) } else { None };
         Self {
@@ -145,17 +145,17 @@ impl Session {
         answer.map_or(Reply::Retry(RetryReason::OutcomeUnknown), |answer| answer.reply)
     }
 
-    fn sign(&self) -> Signature {
+    fn sign(&self) -> Attribution {
         let now = monitor::unix_time();
-        Signature { operator: self.operator.unwrap_or_default(), at_unix_ms: now.as_millis() as u64 }
+        Attribution { operator: self.operator.unwrap_or_default(), at_unix_ms: now.as_millis() as u64 }
     }
 
-    fn admit(&self, call: &Call) -> Result<Ticket, Reply> {
+    fn admit(&self, call: &Call) -> Result<Permit, Reply> {
         // A large call, or one with a large reply, counts as many small ones.
         let weight = match call {
             Call::Transfer(_) | Call::Balance(_) | Call::Lookup(_) => 1,
             Call::Feed(_) | Call::Statement(_) | Call::Status | Call::Cutoff(_) => 16,
-            Call::OpenAccounts(..) | Call::ChangeMachines(_) | Call::Order(_) | Call::Audit { .. } => {
+            Call::OpenAccounts(..) | Call::ChangeMachines(_) | Call::AdminOp(_) | Call::Audit { .. } => {
                 self.operator.map(|_| 256).ok_or(Reply::Forbidden)?
             }
         };

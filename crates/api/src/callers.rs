@@ -1,6 +1,6 @@
 //! Who is connected, and on what terms.
 //!
-//! Invariant: a connection is served only while it has a [`Seat`], and a seat is kept only while its
+//! Invariant: a connection is served only while it has a [`ConnectionSlot`], and a seat is kept only while its
 //! certificate is in date and not revoked.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use service::Caller;
 use tracing::info;
 use wire::{Class, Problem};
 
-use crate::share::{Room, Share};
+use crate::admission::{Capacity, Share};
 
 /// A caller may take no more seats than are still free, so there is always one for a newcomer.
 const SEATS: usize = 16_384;
@@ -22,7 +22,7 @@ const CALLER_SEATS_MAX: usize = 1_024;
 
 pub(crate) struct Callers {
     policy: Arc<PolicyFile>,
-    room: Arc<Room>,
+    room: Arc<Capacity>,
     seated: AtomicUsize,
     /// Nobody is forgotten, or a member could refill its bucket by connecting anew.
     known: Mutex<BTreeMap<Caller, Known>>,
@@ -33,7 +33,7 @@ struct Known {
     seated: usize,
 }
 
-pub(crate) struct Seat {
+pub(crate) struct ConnectionSlot {
     pub caller: Caller,
     pub certificate: Certificate,
     pub share: Arc<Share>,
@@ -42,10 +42,10 @@ pub(crate) struct Seat {
 
 impl Callers {
     pub fn new(policy: Arc<PolicyFile>, calls_max: usize) -> Self {
-        Self { policy, room: Room::new(calls_max), seated: 0.into(), known: Mutex::default() }
+        Self { policy, room: Capacity::new(calls_max), seated: 0.into(), known: Mutex::default() }
     }
 
-    pub fn seat(self: Arc<Self>, certificate: &Certificate) -> Result<Seat, Problem> {
+    pub fn seat(self: Arc<Self>, certificate: &Certificate) -> Result<ConnectionSlot, Problem> {
         let caller = certificate.identity.caller().ok_or_else(Problem::forbidden)?;
         if self.policy.current().is_revoked(certificate.serial) {
             let message = "this certificate has been revoked; ask an operator for a new one";
@@ -65,7 +65,12 @@ impl Callers {
         }
         own.seated += 1;
         self.seated.fetch_add(1, Relaxed);
-        Ok(Seat { caller, certificate: certificate.clone(), share: own.share.clone(), callers: self.clone() })
+        Ok(ConnectionSlot {
+            caller,
+            certificate: certificate.clone(),
+            share: own.share.clone(),
+            callers: self.clone(),
+        })
     }
 
     pub fn follow_policy(&self) {
@@ -84,7 +89,7 @@ impl Callers {
     }
 }
 
-impl Seat {
+impl ConnectionSlot {
     /// Cuts the conversation short if the certificate is revoked or expires.
     pub async fn keep_during(self, conversation: impl Future<Output = ()>) {
         let Certificate { identity, serial, expires } = &self.certificate;
@@ -98,7 +103,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         self.callers.known().entry(self.caller).and_modify(|own| own.seated -= 1);
         self.callers.seated.fetch_sub(1, Relaxed);

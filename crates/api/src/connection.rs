@@ -22,8 +22,8 @@ use tracing::debug;
 use wire::{CONNECTION_WINDOW, Class, Problem};
 
 use crate::backend::Session;
-use crate::clerk::Clerk;
-use crate::{ServedLedger, grpc, http, port};
+use crate::fair_executor::FairExecutor;
+use crate::{ServedLedger, grpc, http, listener};
 
 const REQUESTS_MAX: u32 = 128;
 /// A request's line and its headers together.
@@ -35,7 +35,7 @@ pub(crate) async fn converse(
     mut stream: TlsStream<TcpStream>,
     session: Session,
     router: axum::Router,
-    clerk: Clerk,
+    clerk: FairExecutor,
     ledger: ServedLedger,
 ) {
     let grpc = grpc::service(session.clone());
@@ -65,7 +65,7 @@ pub(crate) async fn converse(
         served.right_future()
     };
     if speak(&mut stream, clerk, ledger, answer).await.is_err_and(|error| error.is_parse()) {
-        let _ = port::turn_away(stream, b"").await;
+        let _ = listener::turn_away(stream, b"").await;
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures_util::{Stream, stream};
-use ledger::Epoch;
+use ledger::CutoffNumber;
 use service::{Call, FeedQuery, Reply, RetryReason};
 use tokio::time::{Instant, sleep_until};
 use wire::SIGN_OF_LIFE;
@@ -21,14 +21,14 @@ struct Follower {
     session: Session,
     query: FeedQuery,
     has_more: bool,
-    told_cutoff: Epoch,
+    told_cutoff: CutoffNumber,
     tell_by: Instant,
 }
 
 /// It ends with the first reply that is not a page.
 pub(crate) fn follow(session: Session, query: FeedQuery) -> impl Stream<Item = Reply> {
     let follower =
-        Follower { session, query, has_more: true, told_cutoff: Epoch(0), tell_by: Instant::now() };
+        Follower { session, query, has_more: true, told_cutoff: CutoffNumber(0), tell_by: Instant::now() };
     stream::unfold(Some(follower), async |follower| {
         let mut follower = follower?;
         let reply = follower.news().await;

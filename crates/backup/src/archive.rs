@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use ledger::{ArchiveBatch, ArchivePosition, PartitionId};
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 
 use crate::{Defect, Folder, Manifest};
 
@@ -32,11 +32,11 @@ impl Archive {
             }
             files.push((std::mem::replace(&mut start, end)..end, path));
         }
-        Ok(Self { files, tail: ArchiveBatch::at(ArchivePosition(start)) })
+        Ok(Self { files, tail: ArchiveBatch::at(ArchiveOffset(start)) })
     }
 
     pub fn of_file(path: PathBuf, range: Range<u64>) -> Self {
-        Self { tail: ArchiveBatch::at(ArchivePosition(range.end)), files: vec![(range, path)] }
+        Self { tail: ArchiveBatch::at(ArchiveOffset(range.end)), files: vec![(range, path)] }
     }
 
     pub fn read(&self, wanted: Range<u64>) -> Result<Vec<u8>, Defect> {
@@ -55,7 +55,7 @@ impl Archive {
 
     /// All its records, a step at a time. It ends with an error at the first that is damaged.
     pub fn batches(&self) -> impl Iterator<Item = Result<ArchiveBatch, Defect>> {
-        let mut next = self.files.first().map(|(held, _)| ArchivePosition(held.start));
+        let mut next = self.files.first().map(|(held, _)| ArchiveOffset(held.start));
         std::iter::from_fn(move || {
             let at = next.take().filter(|&at| at < self.tail.end())?;
             let batch = self.read(at.0..at.0 + STEP_LEN).map(|bytes| store::sound_records(at, bytes));
@@ -65,7 +65,7 @@ impl Archive {
         })
     }
 
-    pub fn damage(&self, ArchivePosition(at): ArchivePosition) -> Defect {
+    pub fn damage(&self, ArchiveOffset(at): ArchiveOffset) -> Defect {
         let (held, path) = self.files.iter().rfind(|(held, _)| held.start <= at).unwrap_or(&self.files[0]);
         Defect::new(path, format!("the record at byte {} is damaged", at - held.start))
     }

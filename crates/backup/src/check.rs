@@ -5,7 +5,7 @@
 //! both its legs and its decision, and that all adds up to zero.
 
 use anyhow::Result;
-use ledger::{ArchiveBatch, Evidence, Legs, Partition, PartitionId, Proof, Register, Revival};
+use ledger::{ArchiveBatch, AuditLog, Evidence, Legs, Partition, PartitionId, Proof, Rebuild};
 use serde::Serialize;
 
 use crate::archive::Archive;
@@ -55,7 +55,7 @@ impl Folder {
         let evidence = Crew::new("proving balances", manifest.bytes()).run(jobs, progress, prove)?;
         judge(&evidence).map_err(whole)?;
 
-        let register = ledgers[Register::KEEPER.index()].register();
+        let register = ledgers[AuditLog::ADMIN_PARTITION.index()].audit_log();
         let finished_after_the_cut = archives.iter().map(|it| it.tail.decisions.len() as u64).sum();
         let contents = Contents {
             accounts: evidence.iter().map(|it| it.accounts).sum(),
@@ -78,7 +78,7 @@ impl Folder {
         crew: &Crew,
     ) -> Result<(Partition, u64)> {
         let defect = |why| Defect::new(&self.place(manifest.number).snapshot(id), why);
-        let (mut revival, mut decided) = (Revival::new(self.snapshot(manifest, id)?), 0);
+        let (mut revival, mut decided) = (Rebuild::new(self.snapshot(manifest, id)?), 0);
         for batch in archive.batches() {
             let batch = batch?;
             revival.read(&batch.bytes).map_err(defect)?;

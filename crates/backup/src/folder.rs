@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use ledger::{PartitionId, Snapshot};
+use ledger::{BackupCut, PartitionId};
 
 use crate::Manifest;
 use crate::manifest::checksum;
@@ -73,13 +73,13 @@ impl Folder {
         (manifest.number == number).then_some(manifest).ok_or_else(|| Defect::new(&path, misplaced))
     }
 
-    pub(crate) fn snapshot(&self, manifest: &Manifest, partition: PartitionId) -> Result<Snapshot, Defect> {
+    pub(crate) fn snapshot(&self, manifest: &Manifest, partition: PartitionId) -> Result<BackupCut, Defect> {
         let path = self.place(manifest.number).snapshot(partition);
         let bytes = read(&path)?;
         if checksum(&bytes) != manifest.partitions[partition.index()].snapshot_checksum {
             return Err(Defect::new(&path, "it does not match its checksum"));
         }
-        Snapshot::from_bytes(&bytes).map_err(|error| Defect::new(&path, error))
+        BackupCut::from_bytes(&bytes).map_err(|error| Defect::new(&path, error))
     }
 
     pub(crate) fn place(&self, number: u32) -> Place {
@@ -98,7 +98,12 @@ impl Folder {
     }
 
     /// The records must be durable already.
-    pub(crate) fn finish(&self, partial: Partial, manifest: &Manifest, snapshots: &[Snapshot]) -> Result<()> {
+    pub(crate) fn finish(
+        &self,
+        partial: Partial,
+        manifest: &Manifest,
+        snapshots: &[BackupCut],
+    ) -> Result<()> {
         for snapshot in snapshots {
             write(&partial.place.snapshot(snapshot.partition()), &snapshot.to_bytes())?;
         }

@@ -1,7 +1,7 @@
 //! What one backup consists of. It names every file that a restore needs, so no earlier manifest is.
 
 use cluster::{Policy, Serial};
-use ledger::{ArchiveDigest, Snapshot};
+use ledger::{ArchiveDigest, BackupCut};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -86,7 +86,7 @@ impl Manifest {
 }
 
 impl Part {
-    pub fn of(snapshot: &Snapshot) -> Self {
+    pub fn of(snapshot: &BackupCut) -> Self {
         Self { snapshot_checksum: checksum(snapshot.to_bytes()), archive_digest: snapshot.archive_digest() }
     }
 }

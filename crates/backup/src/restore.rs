@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use cluster::{Amendment, Cluster, Identity, Loss, NodePlan, PolicyFile, Predecessor, Site, Stamp};
 use ledger::Partition;
-use server::Seedbed;
+use server::RestoreTarget;
 
 use crate::archive::Archive;
 use crate::crew::Crew;
@@ -67,7 +67,8 @@ impl Checked {
             fill.is_empty() || node.site == Site::Witness || fill.contains(&node.name)
         };
         let filled: Vec<_> = cluster.nodes.iter().filter(is_filled).collect();
-        let beds = filled.iter().map(|node| Seedbed::new(&cluster, node)).collect::<Result<Vec<_>>>()?;
+        let beds =
+            filled.iter().map(|node| RestoreTarget::new(&cluster, node)).collect::<Result<Vec<_>>>()?;
         // Before the data, so that no folder can serve without it.
         for node in filled {
             PolicyFile::open(&node.data)?.change(|policy| policy.merge(self.manifest.policy.clone()))?;
@@ -76,7 +77,7 @@ impl Checked {
         Ok(cluster)
     }
 
-    fn plant(&self, beds: &[Seedbed], progress: Progress) -> Result<()> {
+    fn plant(&self, beds: &[RestoreTarget], progress: Progress) -> Result<()> {
         let mut jobs = Vec::new();
         for (ledger, archive) in self.ledgers.iter().zip(&self.archives) {
             let holders: Vec<_> = beds.iter().filter(|bed| bed.holds(ledger.id())).collect();
@@ -88,7 +89,7 @@ impl Checked {
             jobs.extend(holders.into_iter().map(|bed| (bed, ledger, archive)));
         }
         let total = jobs.iter().map(|(_, ledger, _)| ledger.archive_end().0).sum();
-        let plant = |(bed, ledger, archive): (&Seedbed, &Partition, &Archive), crew: &Crew| {
+        let plant = |(bed, ledger, archive): (&RestoreTarget, &Partition, &Archive), crew: &Crew| {
             let batches = archive.batches().map(|batch| {
                 let batch = batch?;
                 crew.advance(batch.bytes.len()).map(|()| batch)

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use client::{BackupLine, Endpoint};
-use ledger::{ArchiveBatch, ArchivePosition, CutTag, PartitionId, Register, Snapshot};
+use ledger::{ArchiveBatch, ArchiveOffset, AuditLog, BackupCut, CutTag, PartitionId};
 use tokio::runtime::Handle;
 
 use crate::Progress;
@@ -40,11 +40,11 @@ impl Source {
     }
 
     /// Every partition's snapshot of a cut in which all that was acknowledged before this call has committed.
-    pub fn cut(&mut self, progress: Progress) -> Result<Vec<Snapshot>> {
-        let (started, mut first) = (Instant::now(), None::<Vec<Snapshot>>);
+    pub fn cut(&mut self, progress: Progress) -> Result<Vec<BackupCut>> {
+        let (started, mut first) = (Instant::now(), None::<Vec<BackupCut>>);
         loop {
             let trouble = match (self.try_cut(), &first) {
-                (Ok(cut), Some(first)) if Snapshot::covers(&cut, first) => return Ok(cut),
+                (Ok(cut), Some(first)) if BackupCut::covers(&cut, first) => return Ok(cut),
                 (Ok(_), Some(_)) => anyhow!("some partition is behind with the others' messages"),
                 (Ok(cut), None) => {
                     first = Some(cut);
@@ -65,10 +65,10 @@ impl Source {
         }
     }
 
-    fn try_cut(&mut self) -> Result<Vec<Snapshot>> {
+    fn try_cut(&mut self) -> Result<Vec<BackupCut>> {
         let tag = CutTag(rand::random());
         self.insist(CUT_PATIENCE, async |line| Ok(line.begin_cut(tag).await?))?;
-        let keeper = self.snapshot(Register::KEEPER, |snapshot| snapshot.tag() == tag)?;
+        let keeper = self.snapshot(AuditLog::ADMIN_PARTITION, |snapshot| snapshot.tag() == tag)?;
         let (partitions, cut) = (keeper.placement().all(), keeper.cut());
         let others = partitions.skip(1).map(|it| self.snapshot(it, |snapshot| snapshot.cut() == cut));
         std::iter::once(Ok(keeper)).chain(others).collect()
@@ -77,10 +77,10 @@ impl Source {
     fn snapshot(
         &mut self,
         partition: PartitionId,
-        is_wanted: impl Fn(&Snapshot) -> bool,
-    ) -> Result<Snapshot> {
+        is_wanted: impl Fn(&BackupCut) -> bool,
+    ) -> Result<BackupCut> {
         self.insist(CUT_PATIENCE, async |line| {
-            let snapshot = Snapshot::from_bytes(&line.snapshot(partition).await?)?;
+            let snapshot = BackupCut::from_bytes(&line.snapshot(partition).await?)?;
             ensure!(is_wanted(&snapshot), "its partition {} has had no part in the cut", partition.0);
             Ok(snapshot)
         })
@@ -90,8 +90,8 @@ impl Source {
     pub fn records(
         &mut self,
         partition: PartitionId,
-        from: ArchivePosition,
-        to: ArchivePosition,
+        from: ArchiveOffset,
+        to: ArchiveOffset,
     ) -> Result<ArchiveBatch> {
         let mut denials = 0;
         let batch = self.insist(self.patience, async |line| {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, ensure};
 use client::Endpoint;
 use cluster::{Cluster, Policy, Serial, Site};
-use ledger::{ArchiveDigest, ArchivePosition, Snapshot};
+use ledger::{ArchiveDigest, ArchiveOffset, BackupCut};
 use service::Caller;
 use tokio::runtime::{Builder, Runtime};
 
@@ -100,7 +100,7 @@ pub fn take(cluster: &Cluster, folder: &Folder, options: Options, progress: Prog
 }
 
 /// The backup to build on, if its files are all there. It does not read them: that is for `check`.
-fn base(folder: &Folder, number: u32, snapshots: &[Snapshot]) -> Result<Manifest> {
+fn base(folder: &Folder, number: u32, snapshots: &[BackupCut]) -> Result<Manifest> {
     let manifest = folder.manifest(number)?;
     snapshots.iter().try_for_each(|it| Archive::open(folder, &manifest, it.partition()).map(drop))?;
     Ok(manifest)
@@ -115,7 +115,7 @@ impl Session<'_> {
     fn copy_since(
         &self,
         base: Result<Option<Manifest>>,
-        snapshots: &[Snapshot],
+        snapshots: &[BackupCut],
         progress: Progress,
     ) -> Result<(Vec<Piece>, Option<String>)> {
         let (base, defect) = base.map_or_else(|defect| (None, Some(defect.to_string())), |base| (base, None));
@@ -133,11 +133,11 @@ impl Session<'_> {
         }
     }
 
-    fn copy(&self, base: Option<&Manifest>, snapshots: &[Snapshot], progress: Progress) -> Result<()> {
+    fn copy(&self, base: Option<&Manifest>, snapshots: &[BackupCut], progress: Progress) -> Result<()> {
         let total: u64 = snapshots.iter().map(|snapshot| snapshot.archive_end().0).sum();
         let crew = Crew::new("copying records", total.saturating_sub(base.map_or(0, Manifest::bytes)));
         let reached = |at: usize| Some((base?.pieces.last()?.ends[at], base?.partitions[at].archive_digest));
-        let copy = |it: &Snapshot, crew: &Crew| {
+        let copy = |it: &BackupCut, crew: &Crew| {
             self.copy_partition(it, reached(it.partition().index()).unwrap_or_default(), crew)
         };
         crew.run(snapshots, progress, copy).map(drop)
@@ -145,7 +145,7 @@ impl Session<'_> {
 
     fn copy_partition(
         &self,
-        snapshot: &Snapshot,
+        snapshot: &BackupCut,
         (from, mut digest): (u64, ArchiveDigest),
         crew: &Crew,
     ) -> Result<()> {
@@ -153,7 +153,7 @@ impl Session<'_> {
         let path = self.place.records(partition);
         let mut file = fs_err::File::options().write(true).create(true).truncate(false).open(&path)?;
         let left_by_interruption = Archive::of_file(path, from..to.0.min(from + file.metadata()?.len()));
-        let mut at = ArchivePosition(from);
+        let mut at = ArchiveOffset(from);
         for batch in left_by_interruption.batches().map_while(Result::ok) {
             (at, digest) = (batch.end(), digest.after(&batch.bytes));
             crew.advance(batch.bytes.len())?;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hyper::Method;
 use hyper::body::Bytes;
-use ledger::{ArchivePosition, CutTag, PartitionId};
+use ledger::{ArchiveOffset, CutTag, PartitionId};
 
 use crate::json::{Requests, TIMEOUT, exchange};
 use crate::link::silent;
@@ -36,7 +36,7 @@ impl BackupLine {
     pub async fn records(
         &mut self,
         partition: PartitionId,
-        wanted: Range<ArchivePosition>,
+        wanted: Range<ArchiveOffset>,
     ) -> Result<Vec<u8>, Broken> {
         let path = format!("partitions/{}/records?from={}&to={}", partition.0, wanted.start.0, wanted.end.0);
         self.call(Method::GET, path, String::new()).await.map(Vec::from)

@@ -52,7 +52,7 @@ pub use cluster::{LedgerChanged, Loss};
 pub use follower::Follower;
 pub use import::{ImportError, Tally, import};
 pub use known_ledger::KnownLedger;
-pub use office::{ChangeAnswer, OfficeError};
+pub use office::{AdminError, ChangeAnswer};
 pub use past::ReadError;
 pub use policy::{NodePolicy, policies};
 pub use status::{status, views};

@@ -2,7 +2,7 @@
 //!
 //! Like a transfer, an order has an ID. Store it before sending, and after an error send the same again.
 
-use ledger::{Action, AuditEntry, Change, Cutoff, Epoch, Order, OrderId, Refusal};
+use ledger::{AdminAction, AdminOp, AdminOpId, AuditEntry, Change, Cutoff, CutoffNumber, Refusal};
 use service::{AUDIT_PAGE_MAX, Call, Reply};
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
@@ -22,7 +22,7 @@ pub enum ChangeAnswer {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
-pub enum OfficeError {
+pub enum AdminError {
     #[error("only an operator may do that")]
     Forbidden,
     #[error("this ID was used for another order; nothing was done for this one")]
@@ -33,7 +33,7 @@ pub enum OfficeError {
     LedgerChanged(#[from] LedgerChanged),
 }
 
-impl From<CallError> for OfficeError {
+impl From<CallError> for AdminError {
     fn from(error: CallError) -> Self {
         error.widen()
     }
@@ -41,13 +41,13 @@ impl From<CallError> for OfficeError {
 
 impl Client {
     /// It includes every transfer that was acknowledged before this call. The same ID gets the same cut-off.
-    pub async fn take_cutoff(&self, id: OrderId) -> Result<Cutoff, OfficeError> {
+    pub async fn take_cutoff(&self, id: AdminOpId) -> Result<Cutoff, AdminError> {
         let accept = |reply| if let Reply::Cutoff(cutoff) = reply { Some(*cutoff) } else { None };
-        self.ask_office(Call::Order(Order::new(id, Action::CutOff).into()), accept).await
+        self.ask_office(Call::AdminOp(AdminOp::new(id, AdminAction::CutOff).into()), accept).await
     }
 
     /// With no number, the latest; `None` if it has not been taken. A member is shown only its own position.
-    pub async fn cutoff(&self, number: Option<Epoch>) -> Result<Option<Cutoff>, CallError> {
+    pub async fn cutoff(&self, number: Option<CutoffNumber>) -> Result<Option<Cutoff>, CallError> {
         let accept = |reply| match reply {
             Reply::Cutoff(cutoff) => Some(Some(*cutoff)),
             Reply::UnknownCutoff => Some(None),
@@ -57,7 +57,7 @@ impl Client {
     }
 
     /// Once it is done, it binds every transfer that is first sent afterwards.
-    pub async fn change(&self, id: OrderId, change: Change) -> Result<ChangeAnswer, OfficeError> {
+    pub async fn change(&self, id: AdminOpId, change: Change) -> Result<ChangeAnswer, AdminError> {
         let accept = |reply| match reply {
             Reply::Changed { refusal: None, replayed } => Some(ChangeAnswer::Done { replayed }),
             Reply::Changed { refusal: Some(reason), replayed } => {
@@ -65,19 +65,19 @@ impl Client {
             }
             _ => None,
         };
-        self.ask_office(Call::Order(Order::new(id, Action::Change(change)).into()), accept).await
+        self.ask_office(Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into()), accept).await
     }
 
     /// One page of the entries after number `after`, oldest first. It is empty when there are no more yet.
-    pub async fn audit_log(&self, after: u64) -> Result<Vec<AuditEntry>, OfficeError> {
+    pub async fn audit_log(&self, after: u64) -> Result<Vec<AuditEntry>, AdminError> {
         let accept = |reply| if let Reply::Audit(entries) = reply { Some(entries) } else { None };
         self.ask_office(Call::Audit { after, limit: AUDIT_PAGE_MAX }, accept).await
     }
 
-    async fn ask_office<T>(&self, call: Call, accept: impl Fn(Reply) -> Option<T>) -> Result<T, OfficeError> {
+    async fn ask_office<T>(&self, call: Call, accept: impl Fn(Reply) -> Option<T>) -> Result<T, AdminError> {
         let accept = |reply| match reply {
-            Reply::Forbidden => Some(Err(OfficeError::Forbidden)),
-            Reply::Conflict => Some(Err(OfficeError::Conflict)),
+            Reply::Forbidden => Some(Err(AdminError::Forbidden)),
+            Reply::Conflict => Some(Err(AdminError::Conflict)),
             other => accept(other).map(Ok),
         };
         self.persist(call, accept).await?

@@ -7,8 +7,8 @@ use std::time::Duration;
 use cluster::Cluster;
 use futures_util::future::join_all;
 use hyper::{Method, StatusCode};
-use ledger::InspectionId;
-use service::{Caller, Verification, VerificationOrder};
+use ledger::VerifyId;
+use service::{Caller, Verification, VerifyRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::json::Failure;
@@ -42,8 +42,8 @@ pub async fn verify(
 ) -> Result<Vec<(String, Result<Verification, Broken>)>, VerifyError> {
     let endpoints = Endpoint::all(cluster, Caller::Operator)?;
     // Small enough for any reader of JSON.
-    let id = InspectionId(rand::random_range(1..1 << 53));
-    let order = VerificationOrder { id, begin: false, mb_per_s: options.mb_per_s };
+    let id = VerifyId(rand::random_range(1..1 << 53));
+    let order = VerifyRequest { id, begin: false, mb_per_s: options.mb_per_s };
     let firsts = join_all(endpoints.iter().map(|endpoint| ask(endpoint, order))).await;
     endpoints[0].ledger.check(cluster.id).map_err(cluster::Error::from)?;
     for (endpoint, first) in endpoints.iter().zip(&firsts) {
@@ -69,14 +69,14 @@ pub async fn verify(
 
 async fn follow(
     endpoint: &Endpoint,
-    order: VerificationOrder,
+    order: VerifyRequest,
     patience: Duration,
     heard: impl Fn(&Verification),
 ) -> Result<Verification, Broken> {
     let (began, mut heard_at) = (Instant::now(), Instant::now());
     loop {
         let is_patient = began.elapsed() < patience;
-        match ask(endpoint, VerificationOrder { begin: is_patient, ..order }).await {
+        match ask(endpoint, VerifyRequest { begin: is_patient, ..order }).await {
             Ok(answer) if answer.under_way == 0 && (answer.awaited.is_empty() || !is_patient) => {
                 return Ok(answer);
             }
@@ -91,7 +91,7 @@ async fn follow(
     }
 }
 
-async fn ask(endpoint: &Endpoint, order: VerificationOrder) -> Result<Verification, Failure> {
+async fn ask(endpoint: &Endpoint, order: VerifyRequest) -> Result<Verification, Failure> {
     let body = serde_json::to_vec(&order).expect("an order is plain data");
     Ok(endpoint.call_json(Method::POST, "/v1/verification", body).await?.0)
 }

@@ -40,5 +40,5 @@ pub use file::{Cluster, Credentials};
 pub use identity::Identity;
 pub use ledger_id::{LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor, new_ledger_id};
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};
-pub use policy::{Amendment, Decree, Eviction, Limit, LimitSet, Limited, Policy, Stamp};
+pub use policy::{Amendment, Eviction, Limit, LimitSet, Limited, Policy, Stamp, Versioned};
 pub use policy_file::PolicyFile;

@@ -3,7 +3,7 @@
 //! This judges by one node's view, which may be stale, and two operators may race. So it is only the first
 //! guard. The second is that nodes disobey an order for as long as obeying it would stop the service.
 
-use service::{Duty, NodeStatus, Status};
+use service::{DrainState, NodeStatus, Status};
 
 use crate::{Amendment, Eviction, Site};
 
@@ -62,7 +62,7 @@ impl Amendment {
     /// How many of the site's nodes would be in service.
     fn left_in(&self, site: Site, status: &Status) -> usize {
         let stays = |node: &NodeStatus| match (node.duty, self.drain.get(&node.name)) {
-            (Duty::Serving, None) | (Duty::Serving | Duty::Drained, Some(false)) => node.up,
+            (DrainState::Serving, None) | (DrainState::Serving | DrainState::Drained, Some(false)) => node.up,
             _ => false,
         };
         status.nodes.iter().filter(|node| node.site == site.name() && stays(node)).count()

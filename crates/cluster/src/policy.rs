@@ -23,9 +23,9 @@ pub struct Policy {
     pub revoked: BTreeMap<Serial, Stamp>,
     pub limits: BTreeMap<Limited, LimitSet>,
     /// By the node's name.
-    pub drained: BTreeMap<String, Decree<bool>>,
+    pub drained: BTreeMap<String, Versioned<bool>>,
     /// One decree for both sites, so that no merge can evict the two.
-    pub evicted: Option<Decree<Eviction>>,
+    pub evicted: Option<Versioned<Eviction>>,
 }
 
 /// An operator's change to the policy. It is safe to repeat.
@@ -42,7 +42,7 @@ pub struct Amendment {
 
 /// The greater is the later.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct Decree<T> {
+pub struct Versioned<T> {
     pub set: Stamp,
     pub value: T,
 }
@@ -110,10 +110,10 @@ impl Policy {
         }
         for (name, value) in drain {
             let set = stamp.after(self.drained.get(&name).map(|old| old.set));
-            self.drained.insert(name, Decree { set, value });
+            self.drained.insert(name, Versioned { set, value });
         }
         if let Some(value) = evict {
-            self.evicted = Some(Decree { set: stamp.after(self.evicted.map(|old| old.set)), value });
+            self.evicted = Some(Versioned { set: stamp.after(self.evicted.map(|old| old.set)), value });
         }
     }
 

@@ -46,7 +46,7 @@ pub trait Switches: Send + Sync + 'static {
 }
 
 /// Open until it is dropped. The key dies with it.
-pub struct Door {
+pub struct Proxy {
     link: String,
     _runtime: Runtime,
 }
@@ -58,7 +58,7 @@ struct Hall {
     switches: Option<Arc<dyn Switches>>,
 }
 
-impl Door {
+impl Proxy {
     /// With port 0, any free one is taken.
     pub fn open(cluster: &Cluster, port: u16, switches: Option<Arc<dyn Switches>>) -> Result<Self> {
         let tls = cluster.api_client_tls(Caller::Operator)?;

@@ -15,5 +15,5 @@ mod door;
 mod line;
 mod page;
 
-pub use door::{Door, Switches};
+pub use door::{Proxy, Switches};
 pub use page::page;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lab::Target;
-use service::{Duty, Status};
+use service::{DrainState, Status};
 
 use crate::faults::NOTICE;
 use crate::stage::GLANCE;
@@ -17,7 +17,7 @@ pub(crate) fn run(trial: &mut Trial) -> Result<()> {
         lab.stop(Target::One(machine))?;
         // Until every view shows this, an old one could pass for normal service.
         let has_heard = |view: &Status| {
-            view.nodes.iter().any(|node| node.name == machine.name() && node.duty == Duty::Stopped)
+            view.nodes.iter().any(|node| node.name == machine.name() && node.duty == DrainState::Stopped)
         };
         let end = trial.now() + 20 * NOTICE;
         while !trial.stage.watch.views().iter().all(has_heard) {

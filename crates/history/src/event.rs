@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply, RetryReason};
 use uuid::Uuid;
 
-use crate::{Lookup, OfficeAttempt, Page};
+use crate::{AdminAttempt, Lookup, Page};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Event {
@@ -19,7 +19,7 @@ pub enum Event {
     Opening(Opening),
     Attempt(Attempt),
     Fault(Time, Fault),
-    Office(Box<OfficeAttempt>),
+    Office(Box<AdminAttempt>),
     /// No money has ever moved in this ledger but as the history records. So it explains each cut-off.
     WholeLedger,
     Lookup(Lookup),

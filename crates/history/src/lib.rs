@@ -29,6 +29,6 @@ pub use check::Checker;
 pub use event::{Answer, Attempt, Event, Fault, Request, Site, Time};
 pub use file::{ReadError, Reader, Writer};
 pub use lines::{read_lines, write_line};
-pub use office::{OfficeAnswer, OfficeAttempt, OfficeRequest};
+pub use office::{AdminAnswer, AdminAttempt, AdminRequest};
 pub use past::{Found, Lookup, Page};
 pub use verdict::{Coverage, Promise, Verdict, Violations};

@@ -1,6 +1,6 @@
 //! The part of a history that is about operators' orders and cut-offs.
 
-use ledger::{Action, Cutoff, Epoch, Order, OrderId, Refusal};
+use ledger::{AdminAction, AdminOp, AdminOpId, Cutoff, CutoffNumber, Refusal};
 use serde::{Deserialize, Serialize};
 use service::{Call, Caller, Reply};
 
@@ -8,23 +8,23 @@ use crate::Time;
 
 /// One sending of one such request to one node.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct OfficeAttempt {
+pub struct AdminAttempt {
     pub caller: Caller,
-    pub request: OfficeRequest,
+    pub request: AdminRequest,
     pub sent: Time,
     /// `None` after `retry` or silence.
-    pub answer: Option<(Time, OfficeAnswer)>,
+    pub answer: Option<(Time, AdminAnswer)>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum OfficeRequest {
-    Order(OrderId, Action),
+pub enum AdminRequest {
+    Order(AdminOpId, AdminAction),
     /// With no number, the latest.
-    Fetch(Option<Epoch>),
+    Fetch(Option<CutoffNumber>),
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum OfficeAnswer {
+pub enum AdminAnswer {
     Changed {
         refusal: Option<Refusal>,
         replayed: bool,
@@ -37,29 +37,29 @@ pub enum OfficeAnswer {
     Unrelated,
 }
 
-impl OfficeAttempt {
+impl AdminAttempt {
     /// `None` for any other kind of call.
     pub fn of(caller: Caller, call: &Call, sent: Time, reply: Option<(Time, &Reply)>) -> Option<Self> {
         let request = match call {
-            Call::Order(order) => OfficeRequest::Order(order.id, order.action),
-            Call::Cutoff(number) => OfficeRequest::Fetch(*number),
+            Call::AdminOp(order) => AdminRequest::Order(order.id, order.action),
+            Call::Cutoff(number) => AdminRequest::Fetch(*number),
             _ => return None,
         };
-        let answer = reply.and_then(|(at, reply)| Some((at, OfficeAnswer::of(reply)?)));
+        let answer = reply.and_then(|(at, reply)| Some((at, AdminAnswer::of(reply)?)));
         Some(Self { caller, request, sent, answer })
     }
 }
 
-impl From<OfficeRequest> for Call {
-    fn from(request: OfficeRequest) -> Self {
+impl From<AdminRequest> for Call {
+    fn from(request: AdminRequest) -> Self {
         match request {
-            OfficeRequest::Order(id, action) => Self::Order(Order::new(id, action).into()),
-            OfficeRequest::Fetch(number) => Self::Cutoff(number),
+            AdminRequest::Order(id, action) => Self::AdminOp(AdminOp::new(id, action).into()),
+            AdminRequest::Fetch(number) => Self::Cutoff(number),
         }
     }
 }
 
-impl OfficeAnswer {
+impl AdminAnswer {
     fn of(reply: &Reply) -> Option<Self> {
         Some(match *reply {
             Reply::Changed { refusal, replayed } => Self::Changed { refusal, replayed },

@@ -5,14 +5,14 @@
 //! {"event":"office","caller":7,"action":"fetch","cutoff":null,"sent":60,"answer":null}
 //! ```
 
-use ledger::{Action, Change, Cutoff, Epoch, Invalid, MemberId, Position, Refusal, TransferId};
+use ledger::{AdminAction, Change, Cutoff, CutoffNumber, Invalid, MemberId, Position, Refusal, TransferId};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use service::Caller;
 use uuid::Uuid;
 
 use crate::lines::Timed;
-use crate::{OfficeAnswer, OfficeAttempt, OfficeRequest, Time};
+use crate::{AdminAnswer, AdminAttempt, AdminRequest, Time};
 
 #[serde_as]
 #[derive(Clone, Copy, Deserialize, Serialize)]
@@ -76,15 +76,15 @@ struct PositionLine {
     opening_balance: Sum,
 }
 
-impl From<&OfficeAttempt> for OfficeLine {
-    fn from(&OfficeAttempt { caller, request, sent, ref answer }: &OfficeAttempt) -> Self {
+impl From<&AdminAttempt> for OfficeLine {
+    fn from(&AdminAttempt { caller, request, sent, ref answer }: &AdminAttempt) -> Self {
         let caller = if let Caller::Member(member) = caller { Some(member) } else { None };
         let answer = answer.as_ref().map(|(at, answer)| Timed { at: *at, told: answer.into() });
         Self { caller, asked: request.into(), sent, answer }
     }
 }
 
-impl TryFrom<OfficeLine> for OfficeAttempt {
+impl TryFrom<OfficeLine> for AdminAttempt {
     type Error = Invalid;
 
     fn try_from(OfficeLine { caller, asked, sent, answer }: OfficeLine) -> Result<Self, Invalid> {
@@ -93,12 +93,14 @@ impl TryFrom<OfficeLine> for OfficeAttempt {
     }
 }
 
-impl From<OfficeRequest> for Asked {
-    fn from(request: OfficeRequest) -> Self {
+impl From<AdminRequest> for Asked {
+    fn from(request: AdminRequest) -> Self {
         let (id, change) = match request {
-            OfficeRequest::Fetch(number) => return Self::Fetch { cutoff: number.map(|it| Number(it.0)) },
-            OfficeRequest::Order(id, Action::CutOff) => return Self::Cutoff { id: Uuid::from_u128(id.0) },
-            OfficeRequest::Order(id, Action::Change(change)) => (Uuid::from_u128(id.0), change),
+            AdminRequest::Fetch(number) => return Self::Fetch { cutoff: number.map(|it| Number(it.0)) },
+            AdminRequest::Order(id, AdminAction::CutOff) => {
+                return Self::Cutoff { id: Uuid::from_u128(id.0) };
+            }
+            AdminRequest::Order(id, AdminAction::Change(change)) => (Uuid::from_u128(id.0), change),
         };
         let account = Number(change.account().map_or(0, |account| account.get()));
         match change {
@@ -115,13 +117,13 @@ impl From<OfficeRequest> for Asked {
     }
 }
 
-impl TryFrom<Asked> for OfficeRequest {
+impl TryFrom<Asked> for AdminRequest {
     type Error = Invalid;
 
     fn try_from(asked: Asked) -> Result<Self, Invalid> {
         let (id, change) = match asked {
-            Asked::Fetch { cutoff } => return Ok(Self::Fetch(cutoff.map(|number| Epoch(number.0)))),
-            Asked::Cutoff { id } => return Ok(Self::Order(TransferId(id.as_u128()), Action::CutOff)),
+            Asked::Fetch { cutoff } => return Ok(Self::Fetch(cutoff.map(|number| CutoffNumber(number.0)))),
+            Asked::Cutoff { id } => return Ok(Self::Order(TransferId(id.as_u128()), AdminAction::CutOff)),
             Asked::Block { id, account } => (id, Change::Block(account.0.try_into()?)),
             Asked::Unblock { id, account } => (id, Change::Unblock(account.0.try_into()?)),
             Asked::Close { id, account } => (id, Change::Close(account.0.try_into()?)),
@@ -134,21 +136,21 @@ impl TryFrom<Asked> for OfficeRequest {
             Asked::Suspend { id, member } => (id, Change::Suspend(member)),
             Asked::Reinstate { id, member } => (id, Change::Reinstate(member)),
         };
-        Ok(Self::Order(TransferId(id.as_u128()), Action::Change(change)))
+        Ok(Self::Order(TransferId(id.as_u128()), AdminAction::Change(change)))
     }
 }
 
-impl From<&OfficeAnswer> for Told {
-    fn from(answer: &OfficeAnswer) -> Self {
+impl From<&AdminAnswer> for Told {
+    fn from(answer: &AdminAnswer) -> Self {
         let line = |(&member, position): (&MemberId, &Position)| PositionLine {
             member,
             balance: Sum(position.balance),
             opening_balance: Sum(position.opening_balance),
         };
         match *answer {
-            OfficeAnswer::Changed { refusal: None, replayed } => Self::Done { replayed },
-            OfficeAnswer::Changed { refusal: Some(reason), replayed } => Self::Refused { reason, replayed },
-            OfficeAnswer::Cutoff(Cutoff { number, asked_at_unix_ms, total, issuer, ref positions }) => {
+            AdminAnswer::Changed { refusal: None, replayed } => Self::Done { replayed },
+            AdminAnswer::Changed { refusal: Some(reason), replayed } => Self::Refused { reason, replayed },
+            AdminAnswer::Cutoff(Cutoff { number, asked_at_unix_ms, total, issuer, ref positions }) => {
                 Self::Cutoff {
                     cutoff: Number(number.0),
                     asked_at_unix_ms,
@@ -157,15 +159,15 @@ impl From<&OfficeAnswer> for Told {
                     positions: positions.iter().map(line).collect(),
                 }
             }
-            OfficeAnswer::UnknownCutoff => Self::UnknownCutoff,
-            OfficeAnswer::Conflict => Self::Conflict,
-            OfficeAnswer::Forbidden => Self::Forbidden,
-            OfficeAnswer::Unrelated => Self::Unrelated,
+            AdminAnswer::UnknownCutoff => Self::UnknownCutoff,
+            AdminAnswer::Conflict => Self::Conflict,
+            AdminAnswer::Forbidden => Self::Forbidden,
+            AdminAnswer::Unrelated => Self::Unrelated,
         }
     }
 }
 
-impl From<Told> for OfficeAnswer {
+impl From<Told> for AdminAnswer {
     fn from(told: Told) -> Self {
         let position = |line: PositionLine| {
             (line.member, Position { balance: line.balance.0, opening_balance: line.opening_balance.0 })
@@ -174,7 +176,7 @@ impl From<Told> for OfficeAnswer {
             Told::Done { replayed } => Self::Changed { refusal: None, replayed },
             Told::Refused { reason, replayed } => Self::Changed { refusal: Some(reason), replayed },
             Told::Cutoff { cutoff, asked_at_unix_ms, total, issuer, positions } => Self::Cutoff(Cutoff {
-                number: Epoch(cutoff.0),
+                number: CutoffNumber(cutoff.0),
                 asked_at_unix_ms,
                 total: total.0,
                 issuer: issuer.map(|sum| sum.0),

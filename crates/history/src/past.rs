@@ -1,6 +1,6 @@
 //! What clients were told of the past: lookups, and the pages of feeds.
 
-use ledger::{Decision, Epoch, MemberId, Movement, TransferId};
+use ledger::{CutoffNumber, Decision, MemberId, Movement, TransferId};
 use serde::{Deserialize, Serialize};
 use service::{Caller, Reply};
 
@@ -43,7 +43,7 @@ pub struct Page {
     pub number: u32,
     pub answered: Time,
     pub postings: Vec<Movement>,
-    pub complete_through: Epoch,
+    pub complete_through: CutoffNumber,
     /// The cluster had long been at rest, and said that there was no more. So nothing may be missing.
     pub is_last: bool,
 }

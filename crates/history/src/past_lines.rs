@@ -6,7 +6,8 @@
 //! ```
 
 use ledger::{
-    Balance, Decision, DeclineReason, Epoch, Invalid, MemberId, Movement, Outcome, Transfer, TransferId,
+    Balance, CutoffNumber, Decision, DeclineReason, Invalid, MemberId, Movement, Outcome, Transfer,
+    TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -133,11 +134,18 @@ impl TryFrom<PageLine> for Page {
                 counterparty: line.counterparty.map(TryInto::try_into).transpose()?,
                 change: line.amount,
                 balance: Balance(line.balance),
-                cutoff: Epoch(line.cutoff),
+                cutoff: CutoffNumber(line.cutoff),
             })
         };
         let PageLine { member, number, at: answered, complete_through, last: is_last, postings } = line;
         let postings = postings.into_iter().map(posting).collect::<Result<_, _>>()?;
-        Ok(Self { member, number, answered, postings, complete_through: Epoch(complete_through), is_last })
+        Ok(Self {
+            member,
+            number,
+            answered,
+            postings,
+            complete_through: CutoffNumber(complete_through),
+            is_last,
+        })
     }
 }

@@ -31,12 +31,12 @@ pub fn interrupted(signal: i32) -> i32 {
 
 /// Dropping it returns once the lab is down.
 #[derive(Debug)]
-pub struct Keeper {
+pub struct Watchdog {
     lab: Lab,
     process: Arc<Mutex<Child>>,
 }
 
-impl Keeper {
+impl Watchdog {
     /// A new, empty folder, which goes with the keeper.
     pub fn of_temporary_lab(program: &Path) -> Result<Self> {
         let folder = temporary_root().join(format!("meridian-lab-{:012x}", rand::random::<u64>() >> 16));
@@ -83,7 +83,7 @@ impl Keeper {
     }
 }
 
-impl Drop for Keeper {
+impl Drop for Watchdog {
     fn drop(&mut self) {
         // Waiting closes the pipe first.
         let _ = self.process.lock().map(|mut process| process.wait());
@@ -91,7 +91,7 @@ impl Drop for Keeper {
 }
 
 /// The keeper's own process.
-pub fn run_keeper(folder: &Path, remove: bool) -> Result<()> {
+pub fn run_watchdog(folder: &Path, remove: bool) -> Result<()> {
     let _ignored = Signals::new(ENDING_SIGNALS)?;
     let mut last_words = Vec::new();
     io::stdin().read_to_end(&mut last_words)?;

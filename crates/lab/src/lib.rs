@@ -31,7 +31,7 @@ mod wire;
 
 pub use control::Lab;
 pub use floor::probe_floor;
-pub use keeper::{Farewell, Keeper, interrupted, run_keeper};
+pub use keeper::{Farewell, Watchdog, interrupted, run_watchdog};
 pub use machine::{BadTarget, Link, Machine, Roster, Target};
 pub use relay::run_relay;
 pub use setup::Plan;

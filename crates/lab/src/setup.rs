@@ -74,7 +74,7 @@ impl Lab {
         let partitions = plan.partitions.map_or_else(one_each, Ok)?;
         let state = State::new(roster, ports);
         let cluster = Cluster::create(&self.cluster_file(), partitions, node_plans(&state))?;
-        server::found(&cluster)?;
+        server::bootstrap(&cluster)?;
         state.save(&self.folder)
     }
 }

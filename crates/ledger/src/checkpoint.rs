@@ -19,12 +19,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::account_table::{AccountTable, Page, Row, Rows};
 use crate::partition::State;
-use crate::{ArchiveBatch, ArchiveDigest, ArchivePosition, Partition, PartitionId};
+use crate::{ArchiveBatch, ArchiveDigest, ArchiveOffset, Partition, PartitionId};
 
 pub(crate) const VERSION: u8 = 9;
 
 #[derive(Clone, Debug)]
-pub struct Image {
+pub struct CheckpointImage {
     header: Box<Header>,
     rows: Rows,
 }
@@ -32,13 +32,13 @@ pub struct Image {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 struct Header {
     state: State,
-    archive_end: ArchivePosition,
+    archive_end: ArchiveOffset,
     archive_digest: ArchiveDigest,
     pages: usize,
 }
 
-impl Image {
-    pub fn archive_end(&self) -> ArchivePosition {
+impl CheckpointImage {
+    pub fn archive_end(&self) -> ArchiveOffset {
         self.header.archive_end
     }
 
@@ -59,26 +59,26 @@ impl Image {
     }
 
     pub fn write_to(self, writer: &mut impl Write) -> io::Result<()> {
-        self.write_changes(ArchivePosition(0), writer)
+        self.write_changes(ArchiveOffset(0), writer)
     }
 
     /// Writes what is needed to rebuild this image from any earlier one whose archive reaches
     /// `since`. Each page is released once it is written, so that the partition can change it in
     /// place again.
-    pub fn write_changes(self, since: ArchivePosition, writer: &mut impl Write) -> io::Result<()> {
+    pub fn write_changes(self, since: ArchiveOffset, writer: &mut impl Write) -> io::Result<()> {
         writer.write_all(&[VERSION])?;
         write_piece(writer, &(since, self.header))?;
         self.rows.into_pages().try_for_each(|page| write_piece(writer, &changes(&page, since)))
     }
 
-    /// Reads what [`Image::write_changes`] wrote, over an earlier image if it needs one.
+    /// Reads what [`CheckpointImage::write_changes`] wrote, over an earlier image if it needs one.
     pub fn read_over(earlier: Option<Self>, reader: &mut impl Read) -> io::Result<Self> {
         let mut version = [0];
         reader.read_exact(&mut version)?;
         if version != [VERSION] {
             return Err(invalid(format!("the ledger's image has version {}, not {VERSION}", version[0])));
         }
-        let (since, header): (ArchivePosition, Box<Header>) = read_piece(reader)?;
+        let (since, header): (ArchiveOffset, Box<Header>) = read_piece(reader)?;
         let (reached, rows) = earlier.map(|it| (it.archive_end(), it.rows)).unwrap_or_default();
         if !(since..=header.archive_end).contains(&reached) {
             return Err(invalid("the incremental checkpoint does not continue the one before it"));
@@ -92,7 +92,7 @@ impl Image {
 /// Each changed row of a page, after the count of unchanged rows before it.
 type Changes = Vec<(usize, Row)>;
 
-fn changes(page: &[Row], since: ArchivePosition) -> Changes {
+fn changes(page: &[Row], since: ArchiveOffset) -> Changes {
     let changed = page.iter().enumerate().filter(|(_, row)| row.last_record >= since || row.amended);
     let mut next = 0;
     changed.map(|(place, &row)| (place - std::mem::replace(&mut next, place + 1), row)).collect()
@@ -112,8 +112,8 @@ fn apply_changes(mut page: Page, changes: Changes) -> io::Result<Page> {
     Ok(page)
 }
 
-impl From<Image> for Partition {
-    fn from(Image { header, rows }: Image) -> Self {
+impl From<CheckpointImage> for Partition {
+    fn from(CheckpointImage { header, rows }: CheckpointImage) -> Self {
         let Header { state, archive_end, archive_digest, .. } = *header;
         let accounts = AccountTable::from_pages(rows.into_pages().collect());
         Self {
@@ -122,7 +122,7 @@ impl From<Image> for Partition {
             records: ArchiveBatch::at(archive_end),
             archive_digest,
             verify_image: None,
-            snapshot: None,
+            backup_cut: None,
         }
     }
 }
@@ -130,22 +130,22 @@ impl From<Image> for Partition {
 impl Partition {
     /// Takes an image. Call [`Self::take_records`] first: the image assumes that the archive holds
     /// every record so far, so a replica loaded from it would never write the ones left out.
-    pub fn image(&self) -> Image {
+    pub fn image(&self) -> CheckpointImage {
         assert!(self.records.bytes.is_empty(), "an image would leave records out of the archive");
         self.freeze()
     }
 
-    pub(crate) fn freeze(&self) -> Image {
+    pub(crate) fn freeze(&self) -> CheckpointImage {
         let rows = self.accounts.share();
         let (archive_end, archive_digest) = self.archive_so_far();
         let header =
             Header { state: self.state.clone(), archive_end, archive_digest, pages: rows.page_count() };
-        Image { header: Box::new(header), rows }
+        CheckpointImage { header: Box::new(header), rows }
     }
 
-    /// Reads exactly what [`Image::write_to`] wrote.
+    /// Reads exactly what [`CheckpointImage::write_to`] wrote.
     pub fn read_from(reader: &mut impl Read) -> io::Result<Self> {
-        Image::read_over(None, reader).map(Self::from)
+        CheckpointImage::read_over(None, reader).map(Self::from)
     }
 }
 

@@ -7,20 +7,20 @@ use crate::admin::AdminMessage;
 use crate::commit::coordinator::{ClaimVote, DebitVote};
 use crate::verify::Round;
 use crate::{
-    AccountId, ArchivePosition, CutTag, Decision, Delivery, EndedDebit, InspectionId, Opening, OpeningResult,
-    Order, OrderId, Outcome, PartitionId, Signature, Transfer, TransferId,
+    AccountId, AdminOp, AdminOpId, ArchiveOffset, Attribution, CutTag, Decision, Delivery, EndedDebit,
+    Opening, OpeningResult, Outcome, PartitionId, Transfer, TransferId, VerifyId,
 };
 
 /// Identifies the client call that started some work, so that the answer can be routed back to it.
 /// The ledger only carries it along. It plays no part in deduplication.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
-pub struct Origin(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct CallRef(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// A transfer whose caller has already been authorized to make it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Request {
     pub transfer: Transfer,
-    pub origin: Origin,
+    pub origin: CallRef,
 }
 
 /// What a partition's log holds. A command may be lost, delayed or duplicated on its way into the
@@ -28,23 +28,23 @@ pub struct Request {
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Command {
     /// Asks the ID's partition to claim the transfer's ID.
-    Claim(Request, Prior),
+    Claim(Request, ArchiveLookup),
     /// Asks the debit account's partition to reserve the amount.
     Reserve(Request),
     /// Brings messages from another partition's channel.
     Deliver(Delivery),
     /// Opens accounts that belong to this partition.
-    Open(Origin, Vec<Opening>, Signature),
+    Open(CallRef, Vec<Opening>, Attribution),
     /// Submits an admin operation to the admin partition.
-    Order(Origin, Box<Order>),
+    AdminOp(CallRef, Box<AdminOp>),
     /// Opens a barrier. It is a new leader's first command: see [`crate::Foresight`].
-    Fence,
+    Barrier,
     /// Tells the credit account's partition to expect a credit: see [`crate::Expected`].
     Expect(AccountId),
     /// Ages the list of expected credits, and drops its oldest accounts.
     AgeExpected,
     /// Asks the admin partition to start a verification: see [`crate::Sample`].
-    Inspect(InspectionId),
+    Verify(VerifyId),
     /// Asks the admin partition to start a backup cut: see [`crate::Snapshot`].
     Cut(CutTag),
 }
@@ -52,10 +52,10 @@ pub enum Command {
 /// The result of looking a transfer ID up in the archive. The lookup is made before the claim is
 /// logged, because applying a command must never wait for a disk.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum Prior {
+pub enum ArchiveLookup {
     Decided,
     /// No decision for the ID lies below this offset.
-    AbsentBelow(ArchivePosition),
+    AbsentBelow(ArchiveOffset),
 }
 
 /// A message between partitions. It travels over a channel, and so is applied exactly once.
@@ -83,19 +83,19 @@ pub(crate) enum Message {
 
 /// A decision, and the call that caused it. Any other call with that ID gets it as a replay.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Ruling {
+pub struct DecisionNotice {
     pub decision: Decision,
     /// This is `None` if the decision was read from the archive, which does not keep the call.
-    pub origin: Option<Origin>,
+    pub origin: Option<CallRef>,
 }
 
 /// Something that applying a command caused, and that the node may have to act on.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Event {
     /// This partition has made or learnt of a decision. `tell` is the call to answer, if any.
-    Ruled {
-        ruling: Ruling,
-        tell: Option<Origin>,
+    Decided {
+        ruling: DecisionNotice,
+        tell: Option<CallRef>,
     },
     /// This call found its ID claimed by a transfer that has not been decided yet.
     Late(Request),
@@ -103,10 +103,10 @@ pub enum Event {
     /// the request that [`crate::Partition::missing_half`] returns.
     Lone(Transfer),
     DebitEnded(EndedDebit),
-    Opened(Origin, Vec<OpeningResult>),
+    Opened(CallRef, Vec<OpeningResult>),
     /// The admin operation with this ID has finished, and `tell` is the call to answer.
-    Registered {
-        id: OrderId,
-        tell: Origin,
+    AdminOpFinished {
+        id: AdminOpId,
+        tell: CallRef,
     },
 }

@@ -38,15 +38,15 @@ mod query;
 mod verify;
 mod view;
 
-pub use admin::admin_op::{Action, AuditEntry, Deed, Order, OrderId, Signature};
-pub use admin::audit_log::Register;
+pub use admin::admin_op::{AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry};
+pub use admin::audit_log::AuditLog;
 pub use admin::change::{Change, Refusal};
-pub use admin::cutoff::{Cutoff, Epoch, Position};
+pub use admin::cutoff::{Cutoff, CutoffNumber, Position};
 pub use admin::operator::{BadOperatorName, OperatorName};
-pub use backup::cut::{CutTag, Snapshot};
-pub use backup::rebuild::{BadCut, Revival};
-pub use checkpoint::Image;
-pub use command::{Command, Event, Origin, Prior, Request, Ruling};
+pub use backup::cut::{BackupCut, CutTag};
+pub use backup::rebuild::{BadCut, Rebuild};
+pub use checkpoint::CheckpointImage;
+pub use command::{ArchiveLookup, CallRef, Command, DecisionNotice, Event, Request};
 pub use commit::channel::{Channel, Delivery};
 pub use commit::coordinator::MissingHalf;
 pub use commit::early_ack::Foresight;
@@ -56,17 +56,17 @@ pub use commit::reservations::EndedDebit;
 pub use model::account::{Account, AccountId, AccountStatus, MemberId, Opening, OpeningResult};
 pub use model::money::{Amount, Balance, OverdraftLimit};
 pub use model::placement::{PartitionId, Placement};
-pub use model::record::{ArchiveBatch, ArchiveDigest, ArchivePosition, DamagedRecord, Posting, Record};
+pub use model::record::{ArchiveBatch, ArchiveDigest, ArchiveOffset, DamagedRecord, Posting, Record};
 pub use model::transfer::{Decision, DeclineReason, Invalid, Outcome, Transfer, TransferId};
 pub use partition::Partition;
 pub use query::balance::Reads;
-pub use query::feed::{FeedExcerpt, FeedMark, FeedPlace, FeedReading, FeedRequest};
-pub use query::scan::{Excerpt, Movement, Reading};
-pub use query::statement::{Period, Rest, StatementExcerpt, StatementPlace, StatementRequest};
-pub use verify::evidence::{Evidence, Flaw, Legs, Milestones};
+pub use query::feed::{FeedChecksum, FeedCursor, FeedRequest, FeedScan, FeedScanResult};
+pub use query::scan::{Movement, Scan, ScanResult};
+pub use query::statement::{Period, Rest, StatementCursor, StatementRequest, StatementScanResult};
+pub use verify::evidence::{Discrepancy, Evidence, Legs, Milestones};
 pub use verify::proof::Proof;
 pub use verify::sketch::{Sketch, Suspects};
-pub use verify::{InspectionId, Sample};
+pub use verify::{VerifyId, VerifyImage};
 
 /// A map that iterates in the same order on every replica. The hash is seeded at random, so that
 /// clients cannot choose keys that collide. The order of iteration depends only on the insertions

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::admin::cutoff::Positions;
 use crate::backup::cut::LatestCut;
 use crate::command::Message;
-use crate::commit::barrier::{self, BarrierAction, Fence};
-use crate::commit::channels::Post;
+use crate::commit::barrier::{self, Barrier, BarrierAction};
+use crate::commit::channels::Channels;
 use crate::commit::coordinator::{ClaimVote, Coordinator, DebitVote, VoteResult};
 use crate::commit::id_claims::IdClaims;
 use crate::commit::reservations::Reservations;
@@ -25,9 +25,9 @@ use crate::query::feed::Feeds;
 use crate::query::skip_links::SkipLinks;
 use crate::verify::VerifyState;
 use crate::{
-    AccountId, ArchiveBatch, ArchiveDigest, Command, Decision, DeclineReason, Event, Expected, IdState,
-    MemberId, Outcome, PartitionId, Placement, Prior, Record, Register, Request, Ruling, Sample, Snapshot,
-    Transfer, TransferId,
+    AccountId, ArchiveBatch, ArchiveDigest, ArchiveLookup, AuditLog, BackupCut, Command, Decision,
+    DecisionNotice, DeclineReason, Event, Expected, IdState, MemberId, Outcome, PartitionId, Placement,
+    Record, Request, Transfer, TransferId, VerifyImage,
 };
 
 /// One replica's copy of a partition. On a running node, only [`Self::apply`] changes its
@@ -40,8 +40,8 @@ pub struct Partition {
     pub(crate) records: ArchiveBatch,
     /// The digest of the records that have been taken.
     pub(crate) archive_digest: ArchiveDigest,
-    pub(crate) verify_image: Option<Box<Sample>>,
-    pub(crate) snapshot: Option<Arc<Snapshot>>,
+    pub(crate) verify_image: Option<Box<VerifyImage>>,
+    pub(crate) backup_cut: Option<Arc<BackupCut>>,
 }
 
 /// Everything that is replicated, apart from the accounts. A checkpoint clones it whole.
@@ -52,13 +52,13 @@ pub(crate) struct State {
     pub feeds: Feeds,
     pub skip_links: SkipLinks,
     pub coordinator: Coordinator,
-    pub barrier: Fence,
+    pub barrier: Barrier,
     pub expected: Expected,
-    pub channels: Post,
+    pub channels: Channels,
     pub positions: Positions,
     pub suspended: BTreeSet<MemberId>,
     /// This is empty except in the admin partition.
-    pub audit_log: Register,
+    pub audit_log: AuditLog,
     pub verify: VerifyState,
     pub cut: LatestCut,
 }
@@ -66,27 +66,27 @@ pub(crate) struct State {
 impl Partition {
     /// The least number of decisions that the dedup window holds. It limits how old the archive
     /// lookup that comes with a claim may be.
-    pub const RECALL: usize = 1 << 15;
+    pub const DEDUP_WINDOW: usize = 1 << 15;
 
     pub fn new(id: PartitionId, placement: Placement) -> Self {
-        Self::with_recall(id, placement, Self::RECALL)
+        Self::with_dedup_window(id, placement, Self::DEDUP_WINDOW)
     }
 
     /// All replicas of a partition must be given the same `window_len`. Otherwise one could grant a
     /// claim that another ignores, and they would diverge.
-    pub fn with_recall(id: PartitionId, placement: Placement, window_len: usize) -> Self {
+    pub fn with_dedup_window(id: PartitionId, placement: Placement, window_len: usize) -> Self {
         let state = State {
             id_claims: IdClaims::new(window_len),
             reservations: Reservations::default(),
             feeds: Feeds::default(),
             skip_links: SkipLinks::default(),
             coordinator: Coordinator::default(),
-            barrier: Fence::default(),
+            barrier: Barrier::default(),
             expected: Expected::default(),
-            channels: Post::new(id, placement),
+            channels: Channels::new(id, placement),
             positions: Positions::new(placement),
             suspended: BTreeSet::new(),
-            audit_log: Register::default(),
+            audit_log: AuditLog::default(),
             verify: VerifyState::default(),
             cut: LatestCut::default(),
         };
@@ -96,7 +96,7 @@ impl Partition {
             records: ArchiveBatch::default(),
             archive_digest: ArchiveDigest::default(),
             verify_image: None,
-            snapshot: None,
+            backup_cut: None,
         }
     }
 
@@ -138,12 +138,12 @@ impl Partition {
                 self.report_openings(&openings, &results, signature);
                 events.push(Event::Opened(origin, results));
             }
-            Command::Order(origin, order) => self.submit_admin_op(origin, *order, events),
+            Command::AdminOp(origin, order) => self.submit_admin_op(origin, *order, events),
             Command::Cut(tag) => self.begin_cut(tag),
-            Command::Fence => self.open_barrier(None),
+            Command::Barrier => self.open_barrier(None),
             Command::Expect(account) => self.state.expected.add(account),
             Command::AgeExpected => self.state.expected.age(),
-            Command::Inspect(id) => self.begin_verify(id),
+            Command::Verify(id) => self.begin_verify(id),
         }
         while let Some(message) = self.state.channels.next_message() {
             self.receive(message, events);
@@ -152,12 +152,14 @@ impl Partition {
 
     /// The prepare phase in the ID's partition. A repeat is answered at once if its decision is in
     /// the dedup window. If the ID is still claimed, the node is told that the decision is to come.
-    fn claim(&mut self, request: Request, prior: Prior, events: &mut Vec<Event>) {
+    fn claim(&mut self, request: Request, prior: ArchiveLookup, events: &mut Vec<Event>) {
         let vote = self.state.id_claims.claim(request, prior);
         vote.into_iter().for_each(|vote| self.state.channels.send(Message::ClaimVote(request, vote)));
         if vote != Some(ClaimVote::Granted) {
             match self.id_state(request.transfer.id) {
-                IdState::Ruled(ruling) => events.push(Event::Ruled { ruling, tell: Some(request.origin) }),
+                IdState::Decided(ruling) => {
+                    events.push(Event::Decided { ruling, tell: Some(request.origin) })
+                }
                 IdState::Claimed(_) => events.push(Event::Late(request)),
                 IdState::NotRecent => {}
             }
@@ -263,8 +265,8 @@ impl Partition {
             (ClaimVote::Denied, _) => None,
         };
         if let Some(outcome) = outcome {
-            let ruling = Ruling { decision: Decision { transfer, outcome }, origin: Some(origin) };
-            events.push(Event::Ruled { ruling, tell: Some(origin) });
+            let ruling = DecisionNotice { decision: Decision { transfer, outcome }, origin: Some(origin) };
+            events.push(Event::Decided { ruling, tell: Some(origin) });
             self.state.channels.send(Message::FinishClaim(transfer.id, outcome));
         }
         if debit == DebitVote::Reserved {
@@ -299,7 +301,7 @@ impl Partition {
     fn finish_claim(&mut self, id: TransferId, outcome: Outcome, events: &mut Vec<Event>) {
         let ruling = self.state.id_claims.decide(id, outcome, self.records.end());
         self.records.push(&Record::Decided(ruling.decision));
-        events.push(Event::Ruled { ruling, tell: None });
+        events.push(Event::Decided { ruling, tell: None });
     }
 
     /// Posts or releases a reservation, and then reconsiders whatever was waiting for it.

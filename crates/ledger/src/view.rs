@@ -4,8 +4,8 @@ use std::mem;
 
 use crate::partition::State;
 use crate::{
-    Account, AccountId, ArchiveBatch, ArchiveDigest, ArchivePosition, Channel, Expected, IdState,
-    MissingHalf, Partition, PartitionId, Placement, Transfer, TransferId,
+    Account, AccountId, ArchiveBatch, ArchiveDigest, ArchiveOffset, Channel, Expected, IdState, MissingHalf,
+    Partition, PartitionId, Placement, Transfer, TransferId,
 };
 
 impl Partition {
@@ -40,7 +40,7 @@ impl Partition {
 
     /// The start of the dedup window: [`Self::id_state`] knows every decision from this offset in
     /// the archive onwards.
-    pub fn recalls_since(&self) -> ArchivePosition {
+    pub fn dedup_window_start(&self) -> ArchiveOffset {
         self.state.id_claims.dedup_window_start()
     }
 
@@ -84,11 +84,11 @@ impl Partition {
     }
 
     /// Where the next record goes.
-    pub fn archive_end(&self) -> ArchivePosition {
+    pub fn archive_end(&self) -> ArchiveOffset {
         self.records.end()
     }
 
-    pub(crate) fn archive_so_far(&self) -> (ArchivePosition, ArchiveDigest) {
+    pub(crate) fn archive_so_far(&self) -> (ArchiveOffset, ArchiveDigest) {
         (self.records.end(), self.archive_digest.after(&self.records.bytes))
     }
 

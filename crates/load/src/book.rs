@@ -9,10 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use history::{
-    Answer, Attempt, Checker, Event, OfficeAttempt, OfficeRequest, Request, Time, Verdict, Writer,
-};
-use ledger::{AccountId, Action, TransferId};
+use history::{AdminAttempt, AdminRequest, Answer, Attempt, Checker, Event, Request, Time, Verdict, Writer};
+use ledger::{AccountId, AdminAction, TransferId};
 
 use crate::population::scramble;
 use crate::recovery::Recoveries;
@@ -73,8 +71,8 @@ impl Book {
         self.record(&Event::Attempt(attempt));
     }
 
-    pub fn record_office(&mut self, attempt: OfficeAttempt) {
-        if let OfficeRequest::Order(_, Action::Change(change)) = attempt.request {
+    pub fn record_office(&mut self, attempt: AdminAttempt) {
+        if let AdminRequest::Order(_, AdminAction::Change(change)) = attempt.request {
             change.account().into_iter().for_each(|account| self.name(account));
         }
         self.record(&Event::Office(attempt.into()));

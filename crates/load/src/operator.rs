@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use client::{CallError, Client, Options};
 use cluster::Cluster;
-use history::{OfficeAttempt, OfficeRequest};
-use ledger::{AccountId, Action, Change, Deed, Opening, OrderId, Refusal, TransferId};
+use history::{AdminAttempt, AdminRequest};
+use ledger::{AccountId, AdminAction, AdminOpId, AuditAction, Change, Opening, Refusal, TransferId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use service::{Call, Caller, Reply};
 use tokio::sync::watch;
@@ -50,7 +50,7 @@ struct Desk {
     start: Instant,
     stop: watch::Receiver<bool>,
     /// Every order that was answered, with its refusal if any.
-    orders: RefCell<Vec<(OrderId, Action, Option<Refusal>)>>,
+    orders: RefCell<Vec<(AdminOpId, AdminAction, Option<Refusal>)>>,
 }
 
 impl Operator {
@@ -109,7 +109,7 @@ impl Desk {
         let mut due = every / 2;
         while self.is_on_duty_after(due.saturating_sub(self.start.elapsed())).await {
             let began = self.start.elapsed();
-            let reply = self.order(Action::CutOff).await?;
+            let reply = self.order(AdminAction::CutOff).await?;
             spans.push(began..self.start.elapsed());
             if let Reply::Cutoff(cutoff) = reply {
                 self.call(self.member.0, &self.member.1, Call::Cutoff(Some(cutoff.number))).await?;
@@ -124,12 +124,12 @@ impl Desk {
         let pause = |random: &mut SmallRng| Duration::from_millis(random.random_range(0..=PAUSE_MS_MAX));
         while self.duties.changes && self.is_on_duty_after(pause(&mut random)).await {
             for change in self.draw_changes(&mut random) {
-                self.order(Action::Change(change)).await?;
+                self.order(AdminAction::Change(change)).await?;
                 sleep(pause(&mut random)).await;
             }
             // However old an order is, repeating it must change nothing.
             let (id, action, _) = self.orders.borrow()[random.random_range(0..self.orders.borrow().len())];
-            self.call(Caller::Operator, &self.operator, OfficeRequest::Order(id, action).into()).await?;
+            self.call(Caller::Operator, &self.operator, AdminRequest::Order(id, action).into()).await?;
         }
         Ok(())
     }
@@ -170,8 +170,9 @@ impl Desk {
         while let page @ [.., last] = &self.operator.audit_log(after).await?[..] {
             after = last.number;
             for entry in page {
-                let Some((id, action)) = entry.deed.order() else { continue };
-                let refusal = if let Deed::Changed { refusal, .. } = entry.deed { refusal } else { None };
+                let Some((id, action)) = entry.deed.admin_op() else { continue };
+                let refusal =
+                    if let AuditAction::Changed { refusal, .. } = entry.deed { refusal } else { None };
                 logged.entry(id).or_default().push((action, refusal));
             }
         }
@@ -185,10 +186,10 @@ impl Desk {
         Ok(())
     }
 
-    async fn order(&self, action: Action) -> Result<Reply> {
+    async fn order(&self, action: AdminAction) -> Result<Reply> {
         let id = TransferId(rand::random());
         let reply =
-            self.call(Caller::Operator, &self.operator, OfficeRequest::Order(id, action).into()).await?;
+            self.call(Caller::Operator, &self.operator, AdminRequest::Order(id, action).into()).await?;
         let refusal = if let Reply::Changed { refusal, .. } = reply { refusal } else { None };
         self.orders.borrow_mut().push((id, action, refusal));
         Ok(reply)
@@ -204,7 +205,7 @@ impl Desk {
             reply = client.call(call.clone()).await;
         }
         let answer = reply.as_ref().ok().map(|reply| (self.load.clock.now(), reply));
-        self.load.record_office(OfficeAttempt::of(caller, &call, sent, answer).expect("it is the office's"));
+        self.load.record_office(AdminAttempt::of(caller, &call, sent, answer).expect("it is the office's"));
         Ok(reply?)
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use client::{Client, KnownLedger, Options};
 use cluster::Cluster;
-use history::{Attempt, Event, Fault, OfficeAttempt, Time, Verdict};
+use history::{AdminAttempt, Attempt, Event, Fault, Time, Verdict};
 use ledger::Placement;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use service::Caller;
@@ -123,7 +123,7 @@ impl Load {
         self.to_hand_in.as_ref().map_or_else(Vec::new, |kept| std::mem::take(&mut lock(kept)))
     }
 
-    pub(crate) fn record_office(&self, attempt: OfficeAttempt) {
+    pub(crate) fn record_office(&self, attempt: AdminAttempt) {
         if let Some(book) = &mut *lock(&self.book) {
             book.record_office(attempt);
         }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use lab::{Farewell, Keeper, Lab, Plan, Roster};
+use lab::{Farewell, Lab, Plan, Roster, Watchdog};
 use load::Population;
 
 use crate::progress::Progress;
@@ -50,16 +50,16 @@ pub fn bring_up(
     plan: &Plan,
     progress: &Progress,
     farewell: Farewell,
-) -> Result<Keeper> {
+) -> Result<Watchdog> {
     let keeper = match folder {
         Some(folder) => {
             // A plan that does not fit a running lab must be refused before there is a keeper to end it.
             if let Ok(lab) = Lab::open(folder, &current_exe()?) {
                 lab.prepare(plan)?;
             }
-            Keeper::of_lab_in(folder, &current_exe()?)?
+            Watchdog::of_lab_in(folder, &current_exe()?)?
         }
-        None => Keeper::of_temporary_lab(&current_exe()?)?,
+        None => Watchdog::of_temporary_lab(&current_exe()?)?,
     };
     keeper.clean_up_on_signal(farewell)?;
     keeper.lab().prepare(plan)?;

@@ -1,8 +1,8 @@
 //! What the commands that give an operator's order share: its ID, and how its outcome is told.
 
-use api::office_json;
-use client::{ChangeAnswer, Client, OfficeError};
-use ledger::{Change, OrderId, TransferId};
+use api::admin_json;
+use client::{AdminError, ChangeAnswer, Client};
+use ledger::{AdminOpId, Change, TransferId};
 use wire::{Problem, text};
 
 use crate::arguments::ClientArgs;
@@ -13,7 +13,7 @@ use crate::report::Report;
 pub struct OrderArgs {
     /// The order's ID; the same ID never takes effect twice [default: a new one]
     #[arg(long, value_name = "UUID", value_parser = text::id)]
-    id: Option<OrderId>,
+    id: Option<AdminOpId>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -21,14 +21,14 @@ pub struct OrderArgs {
 impl OrderArgs {
     pub fn give(
         self,
-        order: impl AsyncFnOnce(Client, OrderId) -> Result<Report, OfficeError>,
+        order: impl AsyncFnOnce(Client, AdminOpId) -> Result<Report, AdminError>,
     ) -> anyhow::Result<Report> {
         let (client, id) = (self.client.client()?, self.id.unwrap_or_else(|| TransferId(rand::random())));
         if self.id.is_none() {
             eprintln!("If this is interrupted, repeat it with --id {}", text::of_id(id));
         }
         Ok(block_on(order(client, id))?.unwrap_or_else(|error| match error {
-            OfficeError::NoAnswer(no_answer) => {
+            AdminError::NoAnswer(no_answer) => {
                 let message = format!("{no_answer}\nRepeat the command with --id {}", text::of_id(id));
                 Report::failure("outcome_unknown", message)
             }
@@ -45,18 +45,18 @@ impl OrderArgs {
             let outcome = refusal.map_or("done".into(), |reason| format!("refused: {reason}"));
             let earlier = if replayed { " (decided by an earlier attempt)" } else { "" };
             let text = format!("{change}: {outcome}{earlier}\nID: {}", text::of_id(id));
-            Ok(Report::new(&office_json::changed(id, change, refusal, replayed), text)
+            Ok(Report::new(&admin_json::changed(id, change, refusal, replayed), text)
                 .answer(refusal.is_none()))
         })
     }
 }
 
-pub fn came_to_nothing(error: &OfficeError) -> Report {
+pub fn came_to_nothing(error: &AdminError) -> Report {
     let problem = match error {
-        OfficeError::Forbidden => Problem::forbidden(),
-        OfficeError::LedgerChanged(change) => return Report::ledger_changed(*change),
-        OfficeError::Conflict => Problem::conflict(),
-        OfficeError::NoAnswer(no_answer) => {
+        AdminError::Forbidden => Problem::forbidden(),
+        AdminError::LedgerChanged(change) => return Report::ledger_changed(*change),
+        AdminError::Conflict => Problem::conflict(),
+        AdminError::NoAnswer(no_answer) => {
             return Report::failure("unavailable", format!("no node could answer ({})", no_answer.last));
         }
     };

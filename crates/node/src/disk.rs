@@ -4,8 +4,8 @@
 //! `Done` for it.
 
 use ledger::{
-    ArchiveBatch, ArchivePosition, Decision, Excerpt, Image, MemberId, Origin, Partition, PartitionId,
-    Reading, TransferId,
+    ArchiveBatch, ArchiveOffset, CallRef, CheckpointImage, Decision, MemberId, Partition, PartitionId, Scan,
+    ScanResult, TransferId,
 };
 use replication::disk::{Entry, LogRead, LogWrite, StoredLog};
 use replication::{Applied, NodeId};
@@ -22,13 +22,13 @@ pub enum Job {
     Archive(PartitionId, ArchiveBatch),
     LookUp(Vec<Lookup>),
     /// Runs readings, which see every batch that came before them.
-    ReadArchive(Vec<(ArchiveRead, Reading)>),
+    ReadArchive(Vec<(ArchiveRead, Scan)>),
     /// Makes the archive durable up to the image's end of it, and then the checkpoint, unless a later
     /// one is stored. A node has one of these in flight at a time.
     Checkpoint {
         partition: PartitionId,
         applied: Applied,
-        image: Image,
+        image: CheckpointImage,
     },
     /// Copies a peer's newest checkpoint and the part of its archive that is missing here, and makes
     /// both durable. A checkpoint older than the one stored here is a failure.
@@ -50,11 +50,11 @@ pub enum Done {
     LogRead(LogRead, Vec<Entry>),
     /// Lookups now see the archive up to this position. One of these may stand for many batches, and
     /// they need come no more often than once for each MiB.
-    Archived(PartitionId, ArchivePosition),
+    Archived(PartitionId, ArchiveOffset),
     /// Every lookup is answered once, in any order and grouping.
-    LookedUp(Vec<(Lookup, Finding)>),
+    LookedUp(Vec<(Lookup, LookupResult)>),
     /// Likewise for readings. One that met with damage has no excerpt.
-    ArchiveRead(Vec<(ArchiveRead, Option<Excerpt>)>),
+    ArchiveRead(Vec<(ArchiveRead, Option<ScanResult>)>),
     Checkpointed {
         partition: PartitionId,
         index: u64,
@@ -84,17 +84,17 @@ pub struct Lookup {
 #[derive(Clone, Copy, Debug)]
 pub struct ArchiveRead {
     pub partition: PartitionId,
-    pub origin: Origin,
+    pub origin: CallRef,
     pub member: MemberId,
-    /// It must not wait behind readings that are not. See [`Reading::is_live`].
+    /// It must not wait behind readings that are not. See [`Scan::is_live`].
     pub live: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum Finding {
+pub enum LookupResult {
     Decided(Decision),
     /// No record before this position decides the ID. Settling at most once rests on this.
-    AbsentBelow(ArchivePosition),
+    AbsentBelow(ArchiveOffset),
     /// The archive is damaged or being repaired, and cannot say.
     Unreadable,
 }

@@ -6,16 +6,16 @@
 use std::mem;
 
 use indexmap::IndexSet;
-use ledger::{AccountId, Command, Delivery, Event, Foresight, Origin, Partition, PartitionId, Transfer};
-use replication::{Cause, Replicator};
+use ledger::{AccountId, CallRef, Command, Delivery, Event, Foresight, Partition, PartitionId, Transfer};
+use replication::{CommitDependency, Replicator};
 
-use crate::chaser::Chaser;
-use crate::confirmation::{Queries, Query};
-use crate::courier::Courier;
+use crate::admin::Report;
+use crate::channel_sender::ChannelSender;
 use crate::entry::Backlog;
-use crate::mail::Mail;
-use crate::message::{Answer, Work};
-use crate::office::Report;
+use crate::message::{LeaderRequest, Response};
+use crate::outbox::Outbox;
+use crate::read_index::{Queries, Query};
+use crate::resolver::Resolver;
 use crate::{Bounds, Config, Time, group};
 
 #[derive(Debug)]
@@ -24,8 +24,8 @@ pub(crate) struct Leader {
     bounds: Bounds,
     backlog: Backlog,
     next_entry_at: Time,
-    courier: Courier,
-    chaser: Chaser,
+    courier: ChannelSender,
+    chaser: Resolver,
     foresight: Foresight,
     /// Of the expected accounts, in all terms.
     ageings_logged: u64,
@@ -36,10 +36,10 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(term: u64, cause: Cause, ledger: &Partition, config: &Config, now: Time) -> Self {
+    pub fn new(term: u64, cause: CommitDependency, ledger: &Partition, config: &Config, now: Time) -> Self {
         let bounds = config.tuning.bounds;
         let mut backlog = Backlog::new(bounds.full_entry_bytes);
-        backlog.push(&Command::Fence);
+        backlog.push(&Command::Barrier);
         Self {
             term,
             bounds,
@@ -48,8 +48,8 @@ impl Leader {
             ageings_logged: ledger.expected().ageings(),
             next_ageing_at: now,
             next_entry_at: now,
-            courier: Courier::new(ledger, config, cause, now),
-            chaser: Chaser::at_once(ledger, now),
+            courier: ChannelSender::new(ledger, config, cause, now),
+            chaser: Resolver::at_once(ledger, now),
             queries: Queries::default(),
             reserves: Default::default(),
         }
@@ -61,19 +61,23 @@ impl Leader {
     }
 
     /// Until it has caught up, it takes no work that could depend on such a credit.
-    pub fn is_ready_for(&self, work: &Work, ledger: &Partition) -> bool {
+    pub fn is_ready_for(&self, work: &LeaderRequest, ledger: &Partition) -> bool {
         self.has_caught_up(ledger)
             || match work {
-                Work::Deliver(..)
-                | Work::Claim(..)
-                | Work::ClaimAgain(_)
-                | Work::Open(..)
-                | Work::Cut(_)
-                | Work::Expect(_) => true,
-                Work::Reserve(it) | Work::ReserveAgain(it) => !ledger.expected().lists(it.transfer.debit),
-                Work::Read(_, account) => !ledger.expected().lists(*account),
-                Work::Consult(_, matter) => !matter.needs_every_credit(),
-                Work::Order(..) | Work::Inquire(..) | Work::Inspect(_) => false,
+                LeaderRequest::Deliver(..)
+                | LeaderRequest::Claim(..)
+                | LeaderRequest::ClaimAgain(_)
+                | LeaderRequest::Open(..)
+                | LeaderRequest::Cut(_)
+                | LeaderRequest::Expect(_) => true,
+                LeaderRequest::Reserve(it) | LeaderRequest::ReserveAgain(it) => {
+                    !ledger.expected().lists(it.transfer.debit)
+                }
+                LeaderRequest::Read(_, account) => !ledger.expected().lists(*account),
+                LeaderRequest::Query(_, matter) => !matter.needs_every_credit(),
+                LeaderRequest::AdminOp(..) | LeaderRequest::AdminQuery(..) | LeaderRequest::Verify(_) => {
+                    false
+                }
             }
     }
 
@@ -109,7 +113,7 @@ impl Leader {
     ///
     /// New messages are logged even if the backlog is full. To drop one would void all that follow it, and stop
     /// the channel until its sender timed out. Each sender's limit on unacknowledged messages bounds them.
-    pub fn take(&mut self, mut delivery: Delivery, ledger: &Partition, config: &Config, mail: &mut Mail) {
+    pub fn take(&mut self, mut delivery: Delivery, ledger: &Partition, config: &Config, mail: &mut Outbox) {
         if delivery.is_ahead_of(ledger.channel(delivery.from())) {
             return;
         }
@@ -148,7 +152,7 @@ impl Leader {
 
     pub fn read(
         &mut self,
-        origin: Origin,
+        origin: CallRef,
         query: Query,
         partition: PartitionId,
         replicator: &mut Replicator,
@@ -160,7 +164,7 @@ impl Leader {
 
     pub fn read_balance(
         &mut self,
-        origin: Origin,
+        origin: CallRef,
         account: AccountId,
         partition: PartitionId,
         replicator: &mut Replicator,
@@ -175,35 +179,37 @@ impl Leader {
         self.queries.has_room(self.bounds.queries).then(|| replicator.confirm_read(group(partition)))?
     }
 
-    pub fn begin_reads(&mut self, ledger: &Partition, replicator: &Replicator, mail: &mut Mail) {
+    pub fn begin_reads(&mut self, ledger: &Partition, replicator: &Replicator, mail: &mut Outbox) {
         if replicator.has_applied_all(group(ledger.id())) {
             self.queries.begin_reads(u64::MAX, ledger, &self.foresight, mail);
         }
     }
 
-    pub fn reads_confirmed(&mut self, through: u64, ledger: &Partition, mail: &mut Mail) {
+    pub fn reads_confirmed(&mut self, through: u64, ledger: &Partition, mail: &mut Outbox) {
         self.queries.confirm(through, ledger, &self.foresight, mail);
     }
 
     /// Every replica sees the events; only the leader acts on them.
-    fn act_on(&mut self, event: Event, ledger: &Partition, config: &Config, mail: &mut Mail) {
+    fn act_on(&mut self, event: Event, ledger: &Partition, config: &Config, mail: &mut Outbox) {
         match event {
-            Event::Ruled { ruling, tell: Some(origin) } => mail.answer(origin, Answer::Ruled(ruling)),
-            Event::Ruled { tell: None, .. } | Event::Late(_) => {}
+            Event::Decided { ruling, tell: Some(origin) } => mail.answer(origin, Response::Decided(ruling)),
+            Event::Decided { tell: None, .. } | Event::Late(_) => {}
             Event::Lone(transfer) => self.chaser.watch(transfer, mail.now + config.tuning.chase_after),
             Event::DebitEnded(ended) => self.queries.debit_ended(&ended, mail),
-            Event::Opened(origin, results) => mail.answer(origin, Answer::Opened(ledger.id(), results)),
-            Event::Registered { id, tell } => mail.answer(tell, Answer::Office(Report::on(id, ledger))),
+            Event::Opened(origin, results) => mail.answer(origin, Response::Opened(ledger.id(), results)),
+            Event::AdminOpFinished { id, tell } => {
+                mail.answer(tell, Response::Office(Report::on(id, ledger)))
+            }
         }
     }
 
     pub fn applied(
         &mut self,
         mut events: Vec<Event>,
-        cause: Cause,
+        cause: CommitDependency,
         ledger: &Partition,
         config: &Config,
-        mail: &mut Mail,
+        mail: &mut Outbox,
     ) {
         self.foresight.follow(ledger, &mut events);
         events.into_iter().for_each(|event| self.act_on(event, ledger, config, mail));
@@ -212,13 +218,13 @@ impl Leader {
         self.courier.send(ledger, mail);
     }
 
-    pub fn routes_changed(&mut self, changed: &[PartitionId], ledger: &Partition, mail: &mut Mail) {
+    pub fn routes_changed(&mut self, changed: &[PartitionId], ledger: &Partition, mail: &mut Outbox) {
         changed.iter().for_each(|&other| self.courier.start_again(other, mail.now));
         self.courier.send(ledger, mail);
-        self.chaser = Chaser::at_once(ledger, mail.now);
+        self.chaser = Resolver::at_once(ledger, mail.now);
     }
 
-    pub fn sweep(&mut self, ledger: &Partition, config: &Config, mail: &mut Mail) {
+    pub fn sweep(&mut self, ledger: &Partition, config: &Config, mail: &mut Outbox) {
         self.courier.sweep(ledger, &config.tuning, mail);
         self.chaser.sweep(ledger, config, mail);
         self.age_expected(ledger, config, mail.now);

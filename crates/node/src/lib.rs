@@ -5,33 +5,33 @@
 //! fake network, clock and disk.
 //!
 //! A transfer's way: `gateway` screens it and sends its two halves; each `leader` puts its half in the
-//! log; every `replica` applies it; the leader's `courier` carries the vote to the credit partition,
-//! whose ruling goes back to the gateway. `chaser` sends a lost half again.
+//! log; every `replica` applies it; the leader's `channel_sender` carries the vote to the credit partition,
+//! whose ruling goes back to the gateway. `resolver` sends a lost half again.
 
-mod chaser;
+mod admin;
+mod apply;
+mod channel_sender;
 mod config;
-mod confirmation;
-mod courier;
-mod desk;
 pub mod disk;
+mod duplicate_waiters;
 mod entry;
 mod gateway;
-mod latecomers;
 mod leader;
-mod mail;
 mod message;
 mod node;
-mod office;
-mod replay;
+mod outbox;
+mod query_handler;
+mod read_index;
 mod replica;
+mod resolver;
 mod status;
 mod tuning;
 
+pub use apply::ApplyTask;
 pub use config::Config;
 pub use entry::commands;
-pub use message::{Message, Work};
+pub use message::{LeaderRequest, Message};
 pub use node::{CallId, Effect, Input, Node};
-pub use replay::Replay;
 pub use replication::Time;
 pub use tuning::{Bounds, Tuning};
 

@@ -1,40 +1,41 @@
 //! What nodes tell each other. Any message may be lost, delayed, repeated or reordered.
 
 use ledger::{
-    Account, AccountId, ArchivePosition, CutTag, Delivery, FeedRequest, InspectionId, MemberId, Opening,
-    OpeningResult, Order, Origin, PartitionId, Prior, Request, Ruling, Signature, Transfer, TransferId,
+    Account, AccountId, AdminOp, ArchiveLookup, ArchiveOffset, Attribution, CallRef, CutTag, DecisionNotice,
+    Delivery, FeedRequest, MemberId, Opening, OpeningResult, PartitionId, Request, Transfer, TransferId,
+    VerifyId,
 };
-use replication::{Cause, NodeId, Packet};
+use replication::{CommitDependency, NodeId, Packet};
 use serde::{Deserialize, Serialize};
 use service::CatchUp;
 
-use crate::desk::{Fact, Matter};
-use crate::office::{Inquiry, Report};
+use crate::admin::{AdminQuery, Report};
+use crate::query_handler::{LeaderQuery, QueryResult};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Message {
     Replication(Packet),
     /// For any replica of the partition.
-    Ask(PartitionId, Origin, Question),
+    ReplicaRequest(PartitionId, CallRef, ReplicaRequest),
     /// For the partition's leader.
-    Work(PartitionId, Work),
+    LeaderRequest(PartitionId, LeaderRequest),
     /// For the gateway that the origin names.
-    Answer(Origin, Answer),
+    Response(CallRef, Response),
     /// How far the sender has come in copying checkpoints, for `status`.
     Copying(CatchUp),
 }
 
 /// A question whose positive answer never changes, so that a stale replica may give it.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-pub enum Question {
+pub enum ReplicaRequest {
     Owner(AccountId),
     Decision(TransferId),
     Feed(FeedRequest),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub enum Work {
-    Claim(Request, Prior),
+pub enum LeaderRequest {
+    Claim(Request, ArchiveLookup),
     Reserve(Request),
     /// If it is lost, the transfer takes two rounds.
     Expect(AccountId),
@@ -42,37 +43,37 @@ pub enum Work {
     ClaimAgain(Request),
     /// Likewise, and it is never dropped as a repeat.
     ReserveAgain(Request),
-    Deliver(Delivery, Cause),
-    Open(Origin, Vec<Opening>, Signature),
-    Order(Origin, Box<Order>),
-    Inquire(Origin, Inquiry),
-    Read(Origin, AccountId),
-    Consult(Origin, Matter),
+    Deliver(Delivery, CommitDependency),
+    Open(CallRef, Vec<Opening>, Attribution),
+    AdminOp(CallRef, Box<AdminOp>),
+    AdminQuery(CallRef, AdminQuery),
+    Read(CallRef, AccountId),
+    Query(CallRef, LeaderQuery),
     Cut(CutTag),
-    Inspect(InspectionId),
+    Verify(VerifyId),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub enum Answer {
+pub enum Response {
     /// `None` proves nothing: the replica may be behind.
     Owner(Option<MemberId>),
     /// The replica found no decision. Its archive says so up to this position, if it could be read.
-    Undecided(Option<ArchivePosition>),
+    Undecided(Option<ArchiveOffset>),
     /// This transfer holds the ID, and is sure to be decided.
     Claimed(Transfer),
-    Ruled(Ruling),
+    Decided(DecisionNotice),
     /// As of some instant since the read was sent.
     Account(Option<Account>),
     Opened(PartitionId, Vec<OpeningResult>),
     Office(Report),
-    Fact(Box<Fact>),
+    Fact(Box<QueryResult>),
 }
 
 /// An origin is the gateway's node in the top byte, and the call's number below that.
-pub(crate) fn origin(gateway: NodeId, number: u64) -> Origin {
-    Origin(u64::from(gateway.0) << 56 | number)
+pub(crate) fn origin(gateway: NodeId, number: u64) -> CallRef {
+    CallRef(u64::from(gateway.0) << 56 | number)
 }
 
-pub(crate) fn gateway_of(origin: Origin) -> NodeId {
+pub(crate) fn gateway_of(origin: CallRef) -> NodeId {
     NodeId((origin.0 >> 56) as u8)
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use ledger::PartitionId;
 use replication::{Location, Machine, NodeId, Overview, Topology};
-use service::{CatchUp, Duty, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
+use service::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
 
-use crate::mail::Mail;
+use crate::outbox::Outbox;
 use crate::{Message, Time};
 
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
@@ -58,7 +58,7 @@ impl Copies {
         self.news.insert(from, (now, progress));
     }
 
-    pub fn announce(&mut self, topology: &Topology, mail: &mut Mail) {
+    pub fn announce(&mut self, topology: &Topology, mail: &mut Outbox) {
         if self.own.is_empty() || mail.now < self.announced + ANNOUNCE_EVERY {
             return;
         }
@@ -96,10 +96,10 @@ pub(crate) fn status(
         up: node.up,
         ready: node.ready,
         duty: match node.duty {
-            replication::Duty::Serving => Duty::Serving,
-            replication::Duty::Drained => Duty::Drained,
-            replication::Duty::Stopping => Duty::Stopping,
-            replication::Duty::Stopped => Duty::Stopped,
+            replication::DrainState::Serving => DrainState::Serving,
+            replication::DrainState::Drained => DrainState::Drained,
+            replication::DrainState::Stopping => DrainState::Stopping,
+            replication::DrainState::Stopped => DrainState::Stopped,
         },
         release: None,
         protocol: None,

@@ -8,9 +8,9 @@ pub struct Tuning {
     /// The least time between two entries of a partition. Work that arrives sooner shares the next one.
     pub entry_gap: Duration,
     /// The least time between two replays of a partition that is led elsewhere.
-    pub replay_gap: Duration,
+    pub apply_gap: Duration,
     /// How often whatever was put off is done: acknowledgements, the archive, resends.
-    pub sweep: Duration,
+    pub tick: Duration,
     /// How long a credit may take from its announcement to its votes, and still be answered in one round.
     pub expect_for: Duration,
     /// How long a vote may be lone before its other half is sent again.
@@ -31,8 +31,8 @@ pub struct Tuning {
     pub work_in_flight_max: usize,
     /// The most log that a small partition applies between two checkpoints.
     pub checkpoint_after_bytes: u64,
-    /// See [`ledger::Partition::RECALL`]. It must be the same on all nodes.
-    pub recall: usize,
+    /// See [`ledger::Partition::DEDUP_WINDOW`]. It must be the same on all nodes.
+    pub dedup_window: usize,
     pub bounds: Bounds,
 }
 
@@ -79,8 +79,8 @@ impl Default for Tuning {
         Self {
             replication: replication::Tuning::default(),
             entry_gap: Duration::from_micros(200),
-            replay_gap: Duration::from_millis(5),
-            sweep: Duration::from_millis(10),
+            apply_gap: Duration::from_millis(5),
+            tick: Duration::from_millis(10),
             expect_for: Duration::from_millis(50),
             chase_after: Duration::from_millis(100),
             resend_after: Duration::from_millis(200),
@@ -91,7 +91,7 @@ impl Default for Tuning {
             window_min: 1024,
             work_in_flight_max: 200_000,
             checkpoint_after_bytes: 64 << 20,
-            recall: ledger::Partition::RECALL,
+            dedup_window: ledger::Partition::DEDUP_WINDOW,
             bounds: Bounds::default(),
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use replication::offline::{DiskSummary, Grant, GroupStart, LogSummary, NewStart, NodeSet};
-use replication::{GroupId, Machine, NODES_MAX, NodeId, Position, Site, Topology};
+use replication::{GroupId, LogId, Machine, NODES_MAX, NodeId, Site, Topology};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -119,7 +119,7 @@ impl Plan {
             flaps: 0,
             witnessed: survivors.has_witness(),
         };
-        let term = 1 + logs().map(|log| log.term).fold(Position::ORIGIN.term, u64::max);
+        let term = 1 + logs().map(|log| log.term).fold(LogId::ORIGIN.term, u64::max);
         let version = logs().map(|log| log.topology).fold(survivors.topology.version(), u64::max);
         let start = |(group, log): (GroupId, &&LogSummary)| GroupStart {
             after: log.last,
@@ -194,7 +194,8 @@ impl<'a> Survivors<'a> {
 
     fn incomplete(&self) -> Vec<String> {
         let lacks = |node, folder: &Folder| {
-            let mut groups = self.topology.groups().filter(|&it| self.topology.members(it).all().has(node));
+            let mut groups =
+                self.topology.groups().filter(|&it| self.topology.group_config(it).all().has(node));
             groups.any(|group| !folder.is_whole(group))
         };
         let incomplete = self.folders.iter().filter(|&(&node, folder)| lacks(node, folder));
@@ -205,11 +206,11 @@ impl<'a> Survivors<'a> {
     /// true copy only on a founding disk, and only until the group's members first change. After that it may be
     /// the log of a replica that had just begun to move in, and keeping it would empty the partition.
     pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (&'a LogSummary, &'a Folder)> {
-        let members = self.topology.members(group);
-        let has_founders = members.changed_at <= Position::ORIGIN;
+        let members = self.topology.group_config(group);
+        let has_founders = members.changed_at <= LogId::ORIGIN;
         members.data().iter().filter_map(move |node| {
             let (log, &folder) = (self.log(node, group)?, self.folders.get(&node)?);
-            (log.last > Position::ORIGIN || folder.disk.founding && has_founders).then_some((log, folder))
+            (log.last > LogId::ORIGIN || folder.disk.bootstrap && has_founders).then_some((log, folder))
         })
     }
 
@@ -222,7 +223,7 @@ impl<'a> Survivors<'a> {
     }
 
     fn has_witness(&self) -> bool {
-        self.folders.contains_key(&self.topology.members(GroupId(0)).witness)
+        self.folders.contains_key(&self.topology.group_config(GroupId(0)).witness)
     }
 
     /// Raft's order of logs finds one with every committed entry only among a quorum. Among fewer, a deposed
@@ -238,7 +239,7 @@ impl<'a> Survivors<'a> {
     fn check_causes(&self, kept: &[&LogSummary]) -> Result<(), Refusal> {
         for (node, folder) in &self.folders {
             for (group, log) in self.topology.groups().zip(kept) {
-                if !log.holds(folder.disk.causes.of(group)) {
+                if !log.holds(folder.disk.dependencies.of(group)) {
                     let name = self.machines[node].name.clone();
                     return Err(Refusal::WouldNotAddUp { name, partition: group.0, give_up: Vec::new() });
                 }
@@ -252,7 +253,8 @@ impl<'a> Survivors<'a> {
     fn choose_holder(&self) -> Result<Option<Site>, Refusal> {
         let all = self.those(|_| true);
         let in_every_group = |test: &dyn Fn([u32; 2]) -> bool| {
-            let left = |group| Site::BOTH.map(|site| (self.topology.members(group).site(site) & all).len());
+            let left =
+                |group| Site::BOTH.map(|site| (self.topology.group_config(group).site(site) & all).len());
             self.topology.groups().all(|group| test(left(group)))
         };
         let can_serve_alone = |&site: &Site| in_every_group(&|left| left[site as usize] >= 2);
@@ -269,9 +271,9 @@ impl<'a> Survivors<'a> {
 
     /// Only survivors vote, because a group that has just started waits for all its voters.
     fn choose_voters(&self, group: GroupId, holder: Option<Site>) -> NodeSet {
-        let members = self.topology.members(group);
+        let members = self.topology.group_config(group);
         let among = members.all() & self.those(|_| true);
-        let has_data = |node| self.log(node, group).is_some_and(|log| log.last > Position::ORIGIN);
+        let has_data = |node| self.log(node, group).is_some_and(|log| log.last > LogId::ORIGIN);
         members.choose_voters(among, holder, among.those(has_data), |node| !has_data(node))
     }
 }

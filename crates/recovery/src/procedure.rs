@@ -114,7 +114,7 @@ fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folder
         if is_witness(name, later) {
             later.disk.logs = earlier.disk.logs;
         }
-        later.disk.causes = earlier.disk.causes;
+        later.disk.dependencies = earlier.disk.dependencies;
     }
     Ok(second)
 }
@@ -150,7 +150,7 @@ fn can_serve(plan: &Plan, folders: &Folders) -> bool {
     let topology = &plan.start.topology;
     let is_kept = |group| {
         let mut logs = folders.values().filter_map(|folder| folder.disk.logs.get(&group));
-        logs.any(|log| log.committed >= topology.members(group).changed_at)
+        logs.any(|log| log.committed >= topology.group_config(group).changed_at)
     };
     folders.keys().eq(plan.survivors.keys())
         && folders.values().all(|folder| folder.ledger == Some(plan.ledger) && !folder.sealed)

@@ -49,7 +49,7 @@ impl Risk {
         let reason = groups().zip(kept).find_map(|(group, kept)| reason(survivors, group, kept))?;
         // A replica that is still copying a partition noted its time before the partition moved to it.
         let up_to_date_at = |group| {
-            let changed_at = survivors.topology.members(group).changed_at;
+            let changed_at = survivors.topology.group_config(group).changed_at;
             let settled = survivors.replicas(group).filter(|(log, _)| log.last >= changed_at);
             settled.filter_map(|(_, folder)| folder.up_to_date_at(group)).max()
         };
@@ -58,7 +58,7 @@ impl Risk {
 }
 
 fn reason(survivors: &Survivors, group: GroupId, kept: &LogSummary) -> Option<Reason> {
-    let members = survivors.topology.members(group);
+    let members = survivors.topology.group_config(group);
     let whole = survivors.those(|folder| folder.is_whole(group));
     // A replica that is moving in may have been counted already, under a topology that the survivors lack.
     let arriving: NodeSet = members.moving.iter().map(|moving| moving.to).collect();

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use replication::offline::{DiskSummary, UpToDate};
-use replication::{GroupId, Position};
+use replication::{GroupId, LogId};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -65,14 +65,14 @@ impl Folder {
     /// Whether it holds nothing of any ledger. It may still have an ID, if a node has started on it.
     pub fn is_blank(&self) -> bool {
         self.plan.is_none()
-            && !self.disk.founding
-            && self.disk.logs.values().all(|log| log.last <= Position::ORIGIN)
+            && !self.disk.bootstrap
+            && self.disk.logs.values().all(|log| log.last <= LogId::ORIGIN)
     }
 
     /// Whether, as far as anyone can tell, the folder has all that its node ever acknowledged in the group. A copy
     /// of the folder that was taken earlier looks just the same.
     pub(crate) fn is_whole(&self, group: GroupId) -> bool {
-        !self.is_blank() && (self.disk.founding || self.up_to_date.is_some()) && !self.has_shrunk(group)
+        !self.is_blank() && (self.disk.bootstrap || self.up_to_date.is_some()) && !self.has_shrunk(group)
     }
 
     /// A time, in Unix seconds, before which this folder has every transfer that the group acknowledged.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use replication::offline::{DiskSummary, Grant, LogSummary, NodeSet, UpToDate, Voters};
-use replication::{GroupId, Location, Machine, NodeId, Position, Site, Topology};
+use replication::{GroupId, Location, LogId, Machine, NodeId, Site, Topology};
 use uuid::Uuid;
 
 use crate::{Folder, Folders, Plan, Reason, Refusal, Roster, Step, StepRefused};
@@ -28,13 +28,13 @@ fn nodes(names: &str) -> NodeSet {
     names.split(' ').map(|name| topology().find(name).unwrap()).collect()
 }
 
-fn at(term: u64, index: u64) -> Position {
-    Position { term, index }
+fn at(term: u64, index: u64) -> LogId {
+    LogId { term, index }
 }
 
 /// A log that is level with the others: ten entries of term 2, all committed.
 fn log(voters: NodeSet) -> LogSummary {
-    let (base, terms, last) = (Position::ORIGIN, vec![Position::ORIGIN, at(2, 2)], at(2, 11));
+    let (base, terms, last) = (LogId::ORIGIN, vec![LogId::ORIGIN, at(2, 2)], at(2, 11));
     let (possible_voters, voters) = (voters, Voters::simple(voters));
     LogSummary { term: 2, last, committed: last, base, terms, voters, possible_voters, epoch: 0, topology: 0 }
 }
@@ -46,11 +46,11 @@ fn noted(at: u64) -> Option<UpToDate> {
 /// The survivors of a cluster in which `holder` served alone, or else both sites served.
 fn folders(survivors: NodeSet, holder: Option<Site>) -> Folders {
     let (topology, usual) = (Arc::new(topology()), Grant::default());
-    let voters = holder.map_or(nodes("a1 a2 b1 b2 witness"), |site| topology.members(GROUP).site(site));
+    let voters = holder.map_or(nodes("a1 a2 b1 b2 witness"), |site| topology.group_config(GROUP).site(site));
     let grant = holder.map_or(usual, |site| Grant { epoch: 1, released: false, site, ..usual });
     let logs = [(GROUP, log(voters))].into();
     let disk =
-        DiskSummary { founding: true, grant, topology: Some(topology.clone()), logs, ..Default::default() };
+        DiskSummary { bootstrap: true, grant, topology: Some(topology.clone()), logs, ..Default::default() };
     let folder = Folder { ledger: Some(OLD), up_to_date: noted(100), disk, ..Folder::default() };
     survivors.iter().map(|node| (topology.name(node).to_owned(), folder.clone())).collect()
 }
@@ -73,7 +73,7 @@ fn everyone() -> NodeSet {
 
 #[test]
 fn whoever_survives_the_new_voters_commit_on_as_many_disks_as_p1_promises() {
-    let members = *topology().members(GROUP);
+    let members = *topology().group_config(GROUP);
     for (survivors, holder) in subsets(everyone()).flat_map(|it| [None, Some(Site::A)].map(|site| (it, site)))
     {
         let Ok(Plan { start, .. }) = plan(&folders(survivors, holder)) else {
@@ -128,7 +128,7 @@ fn a_grant_that_only_the_witness_knows_of_is_a_risk() {
 fn a_survivor_that_has_not_caught_up_since_it_was_emptied_counts_as_lost() {
     let mut folders = folders(everyone() - nodes("a1 a2"), None);
     let b1 = folders.get_mut("b1").unwrap();
-    (b1.disk.founding, b1.up_to_date) = (false, None);
+    (b1.disk.bootstrap, b1.up_to_date) = (false, None);
     assert!(matches!(plan(&folders).unwrap().risk.unwrap().reason, Reason::ThreeCopiesLost { .. }));
 }
 
@@ -147,7 +147,7 @@ fn a_replica_that_is_still_copying_a_partition_does_not_say_from_when_it_is_lost
     let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
     let changed = plan(&folders).unwrap().start.topology;
     folders.values_mut().for_each(|folder| folder.disk.topology = Some(changed.clone()));
-    log_of(&mut folders, "b1").last = changed.members(GROUP).changed_at;
+    log_of(&mut folders, "b1").last = changed.group_config(GROUP).changed_at;
     folders.get_mut("b3").unwrap().up_to_date = noted(900);
     assert_eq!(plan(&folders).unwrap().risk.unwrap().since, Some(100));
 }
@@ -179,7 +179,7 @@ fn the_empty_log_of_a_replica_that_was_moving_in_is_not_a_copy() {
     let changed = plan(&folders).unwrap().start.topology;
     for folder in folders.values_mut() {
         folder.disk.topology = Some(changed.clone());
-        folder.disk.logs.insert(GROUP, LogSummary { last: Position::ORIGIN, ..LogSummary::default() });
+        folder.disk.logs.insert(GROUP, LogSummary { last: LogId::ORIGIN, ..LogSummary::default() });
     }
     assert_eq!(plan(&folders), Err(Refusal::NoCopy(0)));
 }
@@ -215,7 +215,7 @@ fn an_effect_whose_cause_no_surviving_log_holds_is_refused() {
     // The second cause lies within the log that is kept, which has an entry of another term there.
     for (cause, is_held) in [(at(2, 11), true), (at(2, 12), false), (at(1, 7), false)] {
         let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
-        folders.get_mut("b2").unwrap().disk.causes.note(GROUP, cause);
+        folders.get_mut("b2").unwrap().disk.dependencies.note(GROUP, cause);
         let refusal = (!is_held).then(|| Refusal::WouldNotAddUp {
             name: "b2".into(),
             partition: 0,

@@ -9,12 +9,12 @@ use crate::failover::grant::Grant;
 use crate::liveness::clock::{TICK, Time};
 use crate::liveness::peers::Peer;
 use crate::liveness::replica_status::ReplicaStatus;
-use crate::log::config::Position;
-use crate::log::dependencies::Causes;
+use crate::log::config::LogId;
+use crate::log::dependencies::CommitDependencies;
 use crate::log::writer::{DiskHealth, NodeState};
 use crate::packet::{Body, Heartbeat, Message, Packet, Stamp};
 use crate::rules::Rule;
-use crate::topology::drain::{Duty, Orders};
+use crate::topology::drain::{DrainState, Maintenance};
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, Location, NODES_MAX, NodeId, Site, Topology};
 use crate::{Effect, Tuning};
@@ -32,11 +32,11 @@ pub struct ClusterView {
     /// The grant that outgoing packets carry. The witness announces a grant only after it has
     /// finished restart recovery and fsynced that grant.
     pub announced_grant: Grant,
-    pub dependencies: Causes,
+    pub dependencies: CommitDependencies,
     pub disk: DiskHealth,
-    pub maintenance: Orders,
+    pub maintenance: Maintenance,
     /// Whether this process is stopping.
-    pub own_drain_state: Duty,
+    pub own_drain_state: DrainState,
     /// Whether this node has caught up at any time since it started. It is never reset, because
     /// redirecting clients at every later lag would only bounce them between nodes.
     pub has_caught_up: bool,
@@ -77,10 +77,10 @@ impl ClusterView {
             now: Time::ZERO,
             grant,
             announced_grant,
-            dependencies: Causes::default(),
+            dependencies: CommitDependencies::default(),
             disk: DiskHealth::default(),
-            maintenance: Orders::default(),
-            own_drain_state: Duty::Serving,
+            maintenance: Maintenance::default(),
+            own_drain_state: DrainState::Serving,
             has_caught_up: false,
             statuses: topology.groups().map(|_| None).collect(),
             alive: NodeSet::EMPTY.with(me),
@@ -135,12 +135,12 @@ impl ClusterView {
     /// The failure detector. It recomputes `alive` and `fresh`, and logs what changed.
     pub fn detect_failures(&mut self) {
         let stopped: NodeSet =
-            self.topology.nodes().filter(|&it| self.drain_state(it) == Duty::Stopped).collect();
+            self.topology.nodes().filter(|&it| self.drain_state(it) == DrainState::Stopped).collect();
         let within = |wait| {
             let answers = |&node: &NodeId| self.peer(node).answered_within(wait, self.now);
             (self.topology.nodes().filter(answers).collect::<NodeSet>() - stopped).with(self.me)
         };
-        let (alive, fresh) = (within(self.tuning.detect), within(self.tuning.detect / 2));
+        let (alive, fresh) = (within(self.tuning.failure_timeout), within(self.tuning.failure_timeout / 2));
         for node in ((self.alive - alive) & stopped).iter() {
             tracing::info!(event = "peer_stopped", "{} has stopped, as planned", self.topology.name(node));
         }
@@ -173,7 +173,7 @@ impl ClusterView {
 
     /// The statuses of the group's live replicas, without the witness.
     pub fn data_statuses(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
-        self.live_statuses(self.topology.members(group).data(), group)
+        self.live_statuses(self.topology.group_config(group).data(), group)
     }
 
     pub fn disk_of(&self, node: NodeId) -> DiskHealth {
@@ -191,7 +191,7 @@ impl ClusterView {
 
     /// The peers that are alive, have finished restart recovery, and have a disk that works.
     pub fn listening(&self, group: GroupId) -> NodeSet {
-        let statuses = self.live_statuses(self.topology.members(group).all(), group);
+        let statuses = self.live_statuses(self.topology.group_config(group).all(), group);
         statuses
             .filter(|&(node, status)| status.rejoined && !self.disk_of(node).hung)
             .map(|(node, _)| node)
@@ -212,12 +212,12 @@ impl ClusterView {
         node: NodeId,
         status: &ReplicaStatus,
     ) -> bool {
-        let group_config = self.topology.members(group);
+        let group_config = self.topology.group_config(group);
         let Some(site) = group_config.site_of(node) else { return false };
         let alone = grant.covers(site, status.closing) && (status.up & group_config.site(site)).len() >= 2;
         let gate_opens = alone
             || status.voters.spans_both_sites(status.up, group_config)
-            || !self.tuning.keeps(Rule::Gate);
+            || !self.tuning.keeps(Rule::WitnessGate);
         let usable =
             if gate_opens && !grant.excludes(site) { status.up } else { status.up & group_config.data() };
         status.up.has(node) && status.voters.is_quorum(usable)
@@ -242,7 +242,7 @@ impl ClusterView {
     pub fn send_heartbeats(
         &mut self,
         urgent: bool,
-        recovery_entries: impl Fn(NodeId, u64) -> Vec<(GroupId, Position)>,
+        recovery_entries: impl Fn(NodeId, u64) -> Vec<(GroupId, LogId)>,
     ) {
         self.stamp = self.now.max(self.stamp + Duration::from_nanos(1));
         let (me, statuses) = (self.me, Arc::from(&self.statuses[..]));

@@ -45,7 +45,7 @@ pub struct LogRead {
 pub struct StoredLog {
     /// Whether this disk was formatted when the cluster was bootstrapped. Any other empty disk must
     /// not start a ledger, because it may have replaced one that held data.
-    pub founding: bool,
+    pub bootstrap: bool,
     pub node_state: Option<Vec<u8>>,
     /// Only the groups for which something was written.
     pub groups: Vec<StoredGroup>,

@@ -38,13 +38,13 @@ mod topology;
 mod tuning;
 
 pub use liveness::clock::Time;
-pub use log::config::{Applied, Position};
-pub use log::dependencies::Cause;
+pub use log::config::{Applied, LogId};
+pub use log::dependencies::CommitDependency;
 pub use packet::Packet;
 pub use replicator::{Effect, Replicator};
 pub use status::overview::{GroupOverview, Mode, NodeOverview, Overview};
 pub use status::routes::Route;
-pub use topology::drain::{Duty, Orders};
+pub use topology::drain::{DrainState, Maintenance};
 pub use topology::group_config::Move;
 pub use topology::machines::{Change, ChangeRefused};
 pub use topology::{Address, GroupId, Location, Machine, NODES_MAX, NodeId, Site, Topology, TopologyError};

@@ -12,11 +12,11 @@ use crate::disk::{Entry, GroupWrite, LogWrite, StoredLog};
 pub use crate::failover::grant::Grant;
 use crate::failover::witness::WitnessState;
 use crate::log::Log;
-use crate::log::config::{Applied, Control, Position};
-pub use crate::log::dependencies::Causes;
+use crate::log::config::{Applied, Control, LogId};
+pub use crate::log::dependencies::CommitDependencies;
 use crate::log::writer::{NodeState, decode, encode};
 use crate::replica::storage::{self, GroupState};
-pub use crate::topology::group_config::Members;
+pub use crate::topology::group_config::GroupConfig;
 pub use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{GroupId, Location, Machine, NodeId, Topology};
 
@@ -24,10 +24,10 @@ use crate::topology::{GroupId, Location, Machine, NodeId, Topology};
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct DiskSummary {
     /// Whether this disk was formatted when the cluster was created.
-    pub founding: bool,
+    pub bootstrap: bool,
     pub grant: Grant,
     pub topology: Option<Arc<Topology>>,
-    pub causes: Causes,
+    pub dependencies: CommitDependencies,
     pub logs: BTreeMap<GroupId, LogSummary>,
 }
 
@@ -45,11 +45,11 @@ pub struct UpToDate {
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct LogSummary {
     pub term: u64,
-    pub last: Position,
-    pub committed: Position,
+    pub last: LogId,
+    pub committed: LogId,
     /// The checkpoint's position, and the first position of each term from there on.
-    pub base: Position,
-    pub terms: Vec<Position>,
+    pub base: LogId,
+    pub terms: Vec<LogId>,
     /// As they are if the whole log commits.
     pub voters: Voters,
     pub possible_voters: NodeSet,
@@ -68,7 +68,7 @@ impl DiskSummary {
     ) -> Self {
         let NodeState { grant, topology } = decode(stored.node_state.as_deref());
         let topology = topology.or(initial_topology.map(Arc::new));
-        let mut summary = Self { founding: stored.founding, grant, topology, ..Self::default() };
+        let mut summary = Self { bootstrap: stored.bootstrap, grant, topology, ..Self::default() };
         let Some(topology) = summary.topology.clone() else { return summary };
         for group in topology.groups() {
             let stored = stored.groups.extract_if(.., |stored| stored.group == group).next();
@@ -77,8 +77,8 @@ impl DiskSummary {
                 LogSummary { term, last: position, ..LogSummary::default() }
             } else {
                 let checkpoint = checkpoints.iter().find(|(of, _)| *of == group).map(|(_, it)| it.clone());
-                let applied = checkpoint.unwrap_or_else(|| Applied::origin(topology.members(group)));
-                let (log, state, _) = storage::recover(&mut summary.causes, applied, stored);
+                let applied = checkpoint.unwrap_or_else(|| Applied::origin(topology.group_config(group)));
+                let (log, state, _) = storage::recover(&mut summary.dependencies, applied, stored);
                 LogSummary::of(&log, state)
             };
             summary.logs.insert(group, log);
@@ -96,10 +96,10 @@ impl DiskSummary {
             let (entries, state) = if topology.location(me) == Location::Witness {
                 (Vec::new(), encode(&WitnessState { term, ..WitnessState::default() }))
             } else {
-                let is_in_group = topology.members(group).data().has(me);
+                let is_in_group = topology.group_config(group).data().has(me);
                 self.logs.get(&group).filter(|log| is_in_group && log.last == restart.after)?;
                 let state = GroupState { term, vote: raft::INVALID_ID, committed: restart.end(term).index };
-                (restart.entries(term), encode(&(state, &self.causes)))
+                (restart.entries(term), encode(&(state, &self.dependencies)))
             };
             // A log that only has a checkpoint may still store older entries, which a start passes
             // over.
@@ -128,7 +128,7 @@ impl LogSummary {
     }
 
     /// Whether the log, or its checkpoint, has this entry, which must be one that was committed.
-    pub fn holds(&self, committed: Position) -> bool {
+    pub fn holds(&self, committed: LogId) -> bool {
         let term_there = self.terms.iter().rfind(|first| first.index <= committed.index).map(|it| it.term);
         committed.index <= self.base.index
             || committed.index <= self.last.index && term_there == Some(committed.term)
@@ -148,7 +148,7 @@ pub struct NewStart {
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct GroupStart {
     /// The end of the log that is kept, and the voters at that point.
-    pub after: Position,
+    pub after: LogId,
     pub old_voters: Voters,
     pub voters: NodeSet,
 }
@@ -180,7 +180,7 @@ impl GroupStart {
         controls.zip(after.index + 1..).map(|(it, index)| Entry { term, index, ..it.into_entry() }).collect()
     }
 
-    fn end(&self, term: u64) -> Position {
-        Position { term, index: self.after.index + self.entries(term).len() as u64 }
+    fn end(&self, term: u64) -> LogId {
+        LogId { term, index: self.after.index + self.entries(term).len() as u64 }
     }
 }

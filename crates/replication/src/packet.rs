@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::failover::grant::Grant;
 use crate::liveness::replica_status::ReplicaStatus;
-use crate::log::config::{Control, Position};
-use crate::log::dependencies::Causes;
+use crate::log::config::{Control, LogId};
+use crate::log::dependencies::CommitDependencies;
 use crate::log::writer::DiskHealth;
-use crate::topology::drain::Duty;
+use crate::topology::drain::DrainState;
 use crate::topology::{GroupId, Topology};
 
 /// One message between two nodes. The network may lose, delay, duplicate or reorder it.
@@ -53,11 +53,11 @@ pub struct Heartbeat {
     /// Whether the receiver should act on it before its next tick.
     pub urgent: bool,
     pub disk: DiskHealth,
-    pub drain_state: Duty,
+    pub drain_state: DrainState,
     /// The status of each of the sender's replicas, indexed by group.
     pub statuses: Arc<[Option<ReplicaStatus>]>,
     /// The committed recovery entries that name the receiver's incarnation.
-    pub recovery_entries: Vec<(GroupId, Position)>,
+    pub recovery_entries: Vec<(GroupId, LogId)>,
     /// The sender's topology, if the receiver may not have it yet.
     pub topology: Option<Arc<Topology>>,
 }
@@ -79,7 +79,7 @@ pub enum Message {
     /// AppendEntries for the witness, which carries a log position and no entries. `under` is the
     /// epoch of the grant that the leader relies on to send it, if any.
     WitnessAppend {
-        position: Position,
+        position: LogId,
         under: Option<u64>,
     },
     /// The sender has fsynced the leader's log through `index`.
@@ -91,7 +91,7 @@ pub enum Message {
     /// `hint`.
     AppendReject {
         index: u64,
-        hint: Position,
+        hint: LogId,
     },
     /// Asks whether the receiver knows of a later term, so that the leader can serve linearizable
     /// reads.
@@ -104,13 +104,13 @@ pub enum Message {
     /// Asks for a vote. A pre-vote changes no state, and is for the term after the sender's own.
     RequestVote {
         pre_vote: bool,
-        last: Position,
-        committed: Position,
+        last: LogId,
+        committed: LogId,
     },
     Vote {
         pre_vote: bool,
         granted: bool,
-        committed: Position,
+        committed: LogId,
     },
     /// Completes a leadership transfer: the leader asks the receiver to campaign at once.
     TimeoutNow,
@@ -126,13 +126,13 @@ impl Message {
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Append {
-    pub previous: Position,
+    pub previous: LogId,
     /// Whether `previous` is the start of the leader's log. A follower that cannot match it needs a
     /// checkpoint.
     pub oldest: bool,
     pub entries: Vec<WireEntry>,
     /// The commits of other groups that these entries may depend on.
-    pub dependencies: Causes,
+    pub dependencies: CommitDependencies,
     pub committed: u64,
 }
 

@@ -9,7 +9,7 @@ use crate::Tuning;
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Rule {
     /// The witness is told of an entry only once both sites have it, or the grant's holder does.
-    Gate,
+    WitnessGate,
     /// Only the site that the witness names may commit alone.
     Grant,
     /// The witness ignores the site without the grant, and any grant but its own.
@@ -17,15 +17,15 @@ pub enum Rule {
     /// The voters shrink to one site only once the witness has acknowledged the `Open` entry.
     WaitForWitness,
     /// After a start, a replica takes no part until it has finished restart recovery.
-    Mute,
+    RestartRecovery,
     /// A replica never votes for a log that may lack what it acknowledged before it restarted.
-    Floor,
+    VoteFloor,
     /// A peer's vote and acknowledgements stop counting when it restarts.
     Forget,
     /// They also stop counting when another node has accepted a different incarnation of that peer.
-    CompareBoots,
+    CompareIncarnations,
     /// A peer's new incarnation is accepted only when it proves to be the later one.
-    BootOrder,
+    IncarnationOrder,
     /// After restart recovery, the witness answers an unknown grant by reissuing its own with a
     /// higher epoch.
     Outbid,
@@ -41,7 +41,7 @@ pub enum Rule {
     /// The witness gate does not count a replica that is about to delete its log in a move.
     Vacate,
     /// A recovery entry from before a replica left its group does not count when it returns.
-    FreshMarker,
+    FreshRecoveryEntry,
     /// The messages that a replica sent before it left its group do not count when it returns.
     EarlierStay,
     /// A site that serves alone reaches the witness after a start.
@@ -53,22 +53,22 @@ pub enum Rule {
 
 impl Rule {
     pub const ALL: [Self; 19] = [
-        Self::Gate,
+        Self::WitnessGate,
         Self::Grant,
         Self::WitnessFilter,
         Self::WaitForWitness,
-        Self::Mute,
-        Self::Floor,
+        Self::RestartRecovery,
+        Self::VoteFloor,
         Self::Forget,
-        Self::CompareBoots,
-        Self::BootOrder,
+        Self::CompareIncarnations,
+        Self::IncarnationOrder,
         Self::Outbid,
         Self::GrantInUse,
         Self::ReadQuorum,
         Self::Retire,
         Self::OneVersion,
         Self::Vacate,
-        Self::FreshMarker,
+        Self::FreshRecoveryEntry,
         Self::EarlierStay,
         Self::ReachWitness,
         Self::RecordClosing,

@@ -12,20 +12,20 @@ use crate::packet::{Body, Message};
 use crate::replica::GroupState;
 pub use crate::rules::Rule;
 use crate::topology::voters::NodeSet;
-use crate::{GroupId, NodeId, Packet, Position, Replicator};
+use crate::{GroupId, LogId, NodeId, Packet, Replicator};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum PacketKind {
-    Ping,
+    Heartbeat,
     /// Entries for a replica, or a position for the witness.
     Append,
     /// An answer to an append, for or against.
     Acknowledgement,
     /// A ReadIndex request, or the answer to one.
-    Read,
-    Canvass,
+    ReadIndex,
+    RequestVote,
     Vote,
-    TakeOver,
+    TimeoutNow,
 }
 
 /// What a packet asserts, in the term that it carries.
@@ -38,7 +38,7 @@ pub enum Assertion {
     /// The sender has stored the leader's log through this index.
     Acknowledgement(u64),
     /// The witness may count the leader's log through this position.
-    Record(Position),
+    Record(LogId),
     /// The sender knows of no later term.
     Confirmation,
 }
@@ -58,14 +58,14 @@ impl Packet {
     }
 
     pub fn kind(&self) -> PacketKind {
-        let Body::Group { message, .. } = &self.body else { return PacketKind::Ping };
+        let Body::Group { message, .. } = &self.body else { return PacketKind::Heartbeat };
         match message {
             Message::Append(_) | Message::WitnessAppend { .. } => PacketKind::Append,
             Message::AppendAck { .. } | Message::AppendReject { .. } => PacketKind::Acknowledgement,
-            Message::ReadIndex { .. } | Message::ReadIndexAck { .. } => PacketKind::Read,
-            Message::RequestVote { .. } => PacketKind::Canvass,
+            Message::ReadIndex { .. } | Message::ReadIndexAck { .. } => PacketKind::ReadIndex,
+            Message::RequestVote { .. } => PacketKind::RequestVote,
             Message::Vote { .. } => PacketKind::Vote,
-            Message::TimeoutNow => PacketKind::TakeOver,
+            Message::TimeoutNow => PacketKind::TimeoutNow,
         }
     }
 
@@ -98,15 +98,15 @@ impl Packet {
 
 /// The state of one replica. The witness knows nothing of commits, voters or epochs.
 #[derive(Clone, Debug, Default)]
-pub struct Inspection {
+pub struct ReplicaProbe {
     pub admitted: bool,
     pub leads: bool,
     pub candidate: bool,
     pub term: u64,
     pub vote: Option<NodeId>,
-    pub last: Position,
-    pub durable: Position,
-    pub floor: Position,
+    pub last: LogId,
+    pub durable: LogId,
+    pub floor: LogId,
     pub committed: u64,
     pub applied: u64,
     /// Whether it reports a large backlog of entries to apply, and whether one so large that it is
@@ -141,7 +141,7 @@ impl Replicator {
     }
 
     /// Whether the replica's log has this entry. What lies before its checkpoint is taken on trust.
-    pub fn holds(&self, group: GroupId, position: Position) -> bool {
+    pub fn holds(&self, group: GroupId, position: LogId) -> bool {
         let log = self.replicas.get(group).map(|replica| replica.log());
         log.is_some_and(|log| position.index < log.base().index || log.holds(position))
     }
@@ -154,7 +154,7 @@ impl Replicator {
         Some((entry.term, Some(entry.data.clone()).filter(|payload| !payload.is_empty())))
     }
 
-    pub fn inspect(&self, group: GroupId) -> Option<Inspection> {
+    pub fn inspect(&self, group: GroupId) -> Option<ReplicaProbe> {
         let (status, restart_recovery, vote, last, candidate) = if let Some(witness) = &self.witness {
             let witness_replica = &witness.replicas[usize::from(group.0)];
             (
@@ -170,7 +170,7 @@ impl Replicator {
             let candidate = replica.raft.state == StateRole::Candidate;
             (replica.status(&self.cluster), &replica.restart_recovery, vote, replica.log().last(), candidate)
         };
-        Some(Inspection {
+        Some(ReplicaProbe {
             admitted: status.rejoined,
             leads: status.leads,
             candidate,
@@ -197,13 +197,13 @@ impl Replicator {
 }
 
 /// The term, the vote and the witness's position in a `GroupWrite::state`.
-pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<NodeId>, Position) {
+pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<NodeId>, LogId) {
     if of_witness {
         let WitnessState { term, vote, position } = decode(state);
         return (term, vote, position);
     }
     let GroupState { term, vote, .. } = decode(state);
-    (term, Some(NodeId(vote as u8)).filter(|vote| vote.0 > 0), Position::default())
+    (term, Some(NodeId(vote as u8)).filter(|vote| vote.0 > 0), LogId::default())
 }
 
 /// The grant in a `LogWrite::node_state`.

@@ -7,18 +7,18 @@ const MIB: u64 = 1 << 20;
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// How often a node sends a heartbeat to each other node.
-    pub ping_every: Duration,
+    pub heartbeat_interval: Duration,
     /// A peer that completes no round trip for this long is considered down. Most of a failover is
     /// this wait, and a stall that outlasts it causes a needless failover.
-    pub detect: Duration,
+    pub failure_timeout: Duration,
     /// A voter that has not been caught up for this long is replaced by the learner in its site.
     pub replace_after: Duration,
     /// A replica must have been caught up for this long before it gets its usual role back.
-    pub settle: Duration,
+    pub stable_after: Duration,
     /// A site must have been caught up for this long before it votes again. Each flap doubles it.
     pub hold_down: Duration,
     /// The count of flaps is reset after this long without a grant.
-    pub calm: Duration,
+    pub forget_flaps_after: Duration,
     /// When a group has had no leader for this long, its requests are refused instead of held.
     pub no_quorum_after: Duration,
     /// A leader whose fsyncs take this long on average transfers leadership to a voter with a
@@ -56,12 +56,12 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            ping_every: Duration::from_millis(20),
-            detect: Duration::from_millis(180),
+            heartbeat_interval: Duration::from_millis(20),
+            failure_timeout: Duration::from_millis(180),
             replace_after: Duration::from_millis(300),
-            settle: Duration::from_secs(1),
+            stable_after: Duration::from_secs(1),
             hold_down: Duration::from_secs(2),
-            calm: Duration::from_secs(600),
+            forget_flaps_after: Duration::from_secs(600),
             no_quorum_after: Duration::from_secs(1),
             slow_disk: Duration::from_millis(15),
             hung_disk: Duration::from_secs(1),

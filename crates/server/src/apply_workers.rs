@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
 use ledger::PartitionId;
-use node::{Input, Replay};
+use node::{ApplyTask, Input};
 
 use crate::inbox::{Arrival, Inbox};
 
@@ -15,7 +15,7 @@ const SHARED_THREADS: u16 = 2;
 /// it runs.
 pub(crate) struct ApplyWorkers {
     inbox: Arc<Inbox>,
-    queues: BTreeMap<PartitionId, mpsc::Sender<Replay>>,
+    queues: BTreeMap<PartitionId, mpsc::Sender<ApplyTask>>,
 }
 
 impl ApplyWorkers {
@@ -25,7 +25,7 @@ impl ApplyWorkers {
 
     /// Queues a task. An `urgent` one runs on its partition's own thread, and the others share a
     /// few threads.
-    pub fn submit(&mut self, task: Replay, urgent: bool) {
+    pub fn submit(&mut self, task: ApplyTask, urgent: bool) {
         let own = task.partition();
         let thread = if urgent { own } else { PartitionId(own.0 % SHARED_THREADS) };
         let queue = self.queues.entry(thread).or_insert_with(|| start(self.inbox.clone()));
@@ -33,12 +33,12 @@ impl ApplyWorkers {
     }
 }
 
-fn start(inbox: Arc<Inbox>) -> mpsc::Sender<Replay> {
-    let (queue, tasks) = mpsc::channel::<Replay>();
+fn start(inbox: Arc<Inbox>) -> mpsc::Sender<ApplyTask> {
+    let (queue, tasks) = mpsc::channel::<ApplyTask>();
     crate::spawn("replay", move || {
         for mut task in tasks {
             task.run();
-            inbox.push(Arrival::Input(Input::Replayed(task)));
+            inbox.push(Arrival::Input(Input::Applied(task)));
         }
     });
     queue

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use api::Responder;
-use ledger::{ArchivePosition, CutTag, PartitionId, Snapshot};
+use ledger::{ArchiveOffset, BackupCut, CutTag, PartitionId};
 use node::Input;
-use service::{Call, Caller, OtherVerification, Verification, VerificationOrder};
+use service::{Call, Caller, OtherVerification, Verification, VerifyRequest};
 use store::Store;
 
 use crate::inbox::{Arrival, Inbox};
@@ -28,10 +28,10 @@ impl api::Backend for Backend {
         self.inbox.push(Arrival::Calls(caller, calls));
     }
 
-    fn verify(&self, order: VerificationOrder) -> Result<Verification, OtherVerification> {
+    fn verify(&self, order: VerifyRequest) -> Result<Verification, OtherVerification> {
         let progress = self.verifier.ask(order)?;
         if order.begin && !progress.awaited.is_empty() {
-            self.inbox.push(Arrival::Input(Input::Inspect(order.id)));
+            self.inbox.push(Arrival::Input(Input::Verify(order.id)));
         }
         Ok(progress)
     }
@@ -40,13 +40,13 @@ impl api::Backend for Backend {
         self.inbox.push(Arrival::Input(Input::Cut(tag)));
     }
 
-    fn snapshot(&self, partition: PartitionId) -> Option<Arc<Snapshot>> {
+    fn snapshot(&self, partition: PartitionId) -> Option<Arc<BackupCut>> {
         let (reply, snapshot) = mpsc::channel();
         self.inbox.push(Arrival::SnapshotWanted(partition, reply));
         snapshot.recv().ok()
     }
 
-    fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>> {
+    fn records(&self, partition: PartitionId, wanted: Range<ArchiveOffset>) -> Option<Vec<u8>> {
         self.store.records(partition, wanted)
     }
 }

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use api::Responder;
-use node::disk::{Done, Finding, Job, Lookup};
+use node::disk::{Done, Job, Lookup, LookupResult};
 use node::{CallId, Effect, Input, Node, Time};
 use replication::{NodeId, Topology};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -182,7 +182,7 @@ impl EventLoop {
             }
             Arrival::SnapshotWanted(partition, reply) => {
                 let ledger = self.node.ledger(partition);
-                let snapshot = ledger.and_then(|ledger| ledger.snapshot().cloned());
+                let snapshot = ledger.and_then(|ledger| ledger.backup_cut().cloned());
                 snapshot.into_iter().for_each(|snapshot| drop(reply.send(snapshot)));
             }
             Arrival::Retired => {
@@ -215,7 +215,7 @@ impl EventLoop {
         &mut self,
         effects: &mut Vec<Effect>,
         replies: &mut Vec<(Responder, Reply)>,
-    ) -> Vec<(Lookup, Finding)> {
+    ) -> Vec<(Lookup, LookupResult)> {
         let mut findings = Vec::new();
         for effect in effects.drain(..) {
             match effect {
@@ -239,12 +239,12 @@ impl EventLoop {
                     }
                 }
                 Effect::Disk(job) => self.store.submit(job),
-                Effect::Replay(task) => {
+                Effect::Apply(task) => {
                     let has_time =
                         self.started.elapsed() < GENTLE_CATCH_UP && self.node.replicator().is_draining();
                     self.apply_workers.submit(task, !has_time);
                 }
-                Effect::Sample(sample) => self.verifier.take(sample),
+                Effect::VerifyImage(sample) => self.verifier.take(sample),
                 Effect::Discard(ledger) => crate::spawn("discard", move || drop(ledger)),
             }
         }

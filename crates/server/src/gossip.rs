@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cluster::{Certificate, Policy, PolicyFile};
-use replication::Orders;
+use replication::Maintenance;
 use rustls::CommonState;
 use tokio::runtime::{Builder, Handle};
 use tokio::task::{AbortHandle, spawn_blocking};
@@ -52,12 +52,12 @@ impl Gossip {
     /// Tells the node which drains and eviction the policy asks for, at once and after each change.
     pub fn forward_maintenance(&self, inbox: Arc<Inbox>) {
         let mut changes = self.policy.watch();
-        let mut given = Orders::default();
+        let mut given = Maintenance::default();
         let mut give = move |policy: &Policy| {
             let orders = setup::maintenance(policy);
             if given != orders {
                 tracing::warn!(event = "orders", "{orders}");
-                inbox.push(Arrival::Input(node::Input::Orders(orders.clone())));
+                inbox.push(Arrival::Input(node::Input::Maintenance(orders.clone())));
                 given = orders;
             }
         };

@@ -11,7 +11,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
 use api::Responder;
-use ledger::{PartitionId, Snapshot};
+use ledger::{BackupCut, PartitionId};
 use node::Input;
 use replication::NodeId;
 use rustix::event::{EventfdFlags, eventfd};
@@ -25,7 +25,7 @@ pub(crate) enum Arrival {
     DiskFailed(store::Error),
     /// Asks for a partition's part of the latest backup cut. The sender is dropped if there is
     /// none.
-    SnapshotWanted(PartitionId, mpsc::Sender<Arc<Snapshot>>),
+    SnapshotWanted(PartitionId, mpsc::Sender<Arc<BackupCut>>),
     /// A peer knows that this machine has been replaced or removed.
     Retired,
     Link(NodeId, Box<Link>),

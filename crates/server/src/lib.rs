@@ -50,7 +50,7 @@ use crate::event_loop::EventLoop;
 use crate::inbox::{Arrival, Inbox};
 use crate::peer_directory::PeerDirectory;
 use crate::peers::Peers;
-pub use crate::restore_target::Seedbed;
+pub use crate::restore_target::RestoreTarget;
 use crate::setup::ClusterIdentity;
 pub use crate::survivor::{Service, Survivor, adopt, roster};
 use crate::verifier::Verifier;
@@ -68,7 +68,7 @@ pub struct Options {
 
 /// Bootstraps a new cluster by creating each node's data directory. A node never bootstraps from an
 /// empty directory by itself, since one that had lost its disk could then start a second history.
-pub fn found(cluster: &Cluster) -> Result<()> {
+pub fn bootstrap(cluster: &Cluster) -> Result<()> {
     let format = |node: &cluster::Node| {
         Ok(store::format(&node.data, &ClusterIdentity::new(cluster, node)?.identity(node))?)
     };

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use service::{Duty, Status};
+use service::{DrainState, Status};
 
 use crate::handshake::Release;
 
@@ -34,7 +34,7 @@ impl Releases {
             if let Some(why) = release.mismatch().filter(|_| !node.up) {
                 status.waiting_for.insert(0, format!("{} to run a release that fits: {why}", node.name));
                 // Its goodbye is the last that the node has heard, but it has started since.
-                node.duty = if node.duty == Duty::Stopped { Duty::Serving } else { node.duty };
+                node.duty = if node.duty == DrainState::Stopped { DrainState::Serving } else { node.duty };
             }
             (node.release, node.protocol) = (Some(release.name), Some(release.protocol));
         }

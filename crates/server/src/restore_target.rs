@@ -7,15 +7,16 @@ use replication::{Applied, GroupId, Topology};
 
 use crate::setup::{self, ClusterIdentity};
 
-pub struct Seedbed {
+pub struct RestoreTarget {
     topology: Topology,
     name: String,
-    folder: store::Seedbed,
+    folder: store::RestoreTarget,
 }
 
-impl Seedbed {
+impl RestoreTarget {
     pub fn new(cluster: &Cluster, node: &cluster::Node) -> Result<Self> {
-        let folder = store::Seedbed::new(&node.data, &ClusterIdentity::new(cluster, node)?.identity(node))?;
+        let folder =
+            store::RestoreTarget::new(&node.data, &ClusterIdentity::new(cluster, node)?.identity(node))?;
         Ok(Self { topology: setup::initial_topology(cluster)?, name: node.name.clone(), folder })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use cluster::{Cluster, Eviction, Policy, Site};
 use ledger::{PartitionId, Placement};
-use replication::{GroupId, Location, Orders, Topology};
+use replication::{GroupId, Location, Maintenance, Topology};
 use uuid::Uuid;
 
 use crate::handshake::Handshake;
@@ -81,12 +81,12 @@ pub(crate) fn topology(cluster: &Cluster, stored: Option<Topology>, host: &Host)
         .unwrap_or_else(|| Arc::unwrap_or_clone(host.ask_for_topology(cluster.topology_version))))
 }
 
-pub(crate) fn maintenance(policy: &Policy) -> Orders {
+pub(crate) fn maintenance(policy: &Policy) -> Maintenance {
     let drained = policy.drained.iter().filter(|(_, decree)| decree.value).map(|(name, _)| name.clone());
     let evicted = policy.evicted.and_then(|decree| match decree.value {
         Eviction::A => Some(replication::Site::A),
         Eviction::B => Some(replication::Site::B),
         Eviction::None => None,
     });
-    Orders { drained: drained.collect(), evicted }
+    Maintenance { drained: drained.collect(), evicted }
 }

@@ -111,7 +111,7 @@ impl Survivor<'_> {
         let plan = plan.context("the file `recovery` in the data folder is damaged")?;
         // A directory that `init` or `restore` made, and that no node has started on, has not
         // stored its topology.
-        let has_data = log.founding || !checkpoints.is_empty();
+        let has_data = log.bootstrap || !checkpoints.is_empty();
         let is_founder = has_data && self.cluster.topology_version == 0;
         let initial_topology = is_founder.then(|| setup::initial_topology(self.cluster)).transpose()?;
         let disk = DiskSummary::of(log, &checkpoints, self.is_witness()?, initial_topology);

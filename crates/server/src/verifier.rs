@@ -14,8 +14,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ledger::{InspectionId, PartitionId, Proof, Sample};
-use service::{OtherVerification, StoredPart, Verification, VerificationOrder};
+use ledger::{PartitionId, Proof, VerifyId, VerifyImage};
+use service::{OtherVerification, StoredPart, Verification, VerifyRequest};
 use store::Store;
 
 /// After this long without being asked about, a verification may be displaced by another. Later it
@@ -32,11 +32,11 @@ pub(crate) struct Verifier {
     store: Arc<Store>,
     job: Arc<Mutex<Option<Job>>>,
     /// It holds at most one for each partition for longer than it takes to drop it.
-    samples: Sender<Box<Sample>>,
+    samples: Sender<Box<VerifyImage>>,
 }
 
 struct Job {
-    order: VerificationOrder,
+    order: VerifyRequest,
     asked_at: Instant,
     /// Whether the operator has been given all that there is to give.
     delivered: bool,
@@ -59,12 +59,12 @@ impl Verifier {
     }
 
     /// Never blocks.
-    pub fn take(&self, sample: Box<Sample>) {
+    pub fn take(&self, sample: Box<VerifyImage>) {
         self.samples.send(sample).expect("its thread lives as long as the process");
     }
 
     /// Starts the requested verification if it is new, and returns its progress.
-    pub fn ask(&self, order: VerificationOrder) -> Result<Verification, OtherVerification> {
+    pub fn ask(&self, order: VerifyRequest) -> Result<Verification, OtherVerification> {
         let (held, mut slot) = (self.store.partitions(), self.lock());
         slot.take_if(|job| {
             job.order.id != order.id && (job.delivered || job.asked_at.elapsed() > YIELD_AFTER)
@@ -83,7 +83,7 @@ impl Verifier {
         Ok(Verification { awaited, replicas, ..job.progress })
     }
 
-    fn visit(&self, sample: Sample) -> Option<(InspectionId, Proof)> {
+    fn visit(&self, sample: VerifyImage) -> Option<(VerifyId, Proof)> {
         let id = sample.inspection;
         let is_new = self.with_job(id, |job| {
             let is_new = job.sampled.insert(sample.image.partition());
@@ -93,10 +93,10 @@ impl Verifier {
             }
             is_new
         });
-        is_new?.then(|| (id, Proof::of_sample(sample, || thread::sleep(REST))))
+        is_new?.then(|| (id, Proof::of_verify_image(sample, || thread::sleep(REST))))
     }
 
-    fn read(&self, id: InspectionId, proof: Proof) {
+    fn read(&self, id: VerifyId, proof: Proof) {
         let Some(mb_per_s) = self.with_job(id, |job| job.order.mb_per_s.get()) else { return };
         let check = self.store.check(proof, u64::from(mb_per_s) * 1_000_000, &mut |part, len| {
             let len = if part == StoredPart::Archive { len as u64 } else { 0 };
@@ -109,7 +109,7 @@ impl Verifier {
     }
 
     /// Returns `None` unless this verification is still wanted.
-    fn with_job<T>(&self, id: InspectionId, work: impl FnOnce(&mut Job) -> T) -> Option<T> {
+    fn with_job<T>(&self, id: VerifyId, work: impl FnOnce(&mut Job) -> T) -> Option<T> {
         let mut slot = self.lock();
         slot.take_if(|job| job.asked_at.elapsed() > ABANDON_AFTER);
         slot.as_mut().filter(|job| job.order.id == id).map(work)

@@ -12,17 +12,15 @@ mod versions;
 use std::time::Duration;
 
 use ledger::{
-    Account, AccountId, AuditEntry, Cutoff, Decision, Epoch, MemberId, Opening, OpeningResult, Order,
-    Outcome, Refusal, Signature, Transfer, TransferId,
+    Account, AccountId, AdminOp, Attribution, AuditEntry, Cutoff, CutoffNumber, Decision, MemberId, Opening,
+    OpeningResult, Outcome, Refusal, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
 pub use machines::MachineChange;
 pub use pages::{BadCursor, Cursor, FeedPage, FeedQuery, PAGE_MAX, StatementPage, StatementQuery};
-pub use status::{CatchUp, Duty, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
-pub use verification::{
-    Damage, OtherVerification, ReplicaCheck, StoredPart, Verification, VerificationOrder,
-};
+pub use status::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
+pub use verification::{Damage, OtherVerification, ReplicaCheck, StoredPart, Verification, VerifyRequest};
 pub use versions::{RELEASE, Versions};
 
 /// The most accounts that one call may open.
@@ -56,14 +54,14 @@ pub enum Call {
     Feed(FeedQuery),
     Statement(Box<StatementQuery>),
     /// For operators. Safe to repeat.
-    OpenAccounts(Vec<Opening>, Signature),
+    OpenAccounts(Vec<Opening>, Attribution),
     Status,
     /// For operators. Safe to repeat.
     ChangeMachines(Box<MachineChange>),
     /// For operators: a cut-off or a change. Safe to repeat.
-    Order(Box<Order>),
+    AdminOp(Box<AdminOp>),
     /// A cut-off that was taken earlier; with no number, the latest.
-    Cutoff(Option<Epoch>),
+    Cutoff(Option<CutoffNumber>),
     /// For operators: the audit log's entries after this number.
     Audit {
         after: u64,
@@ -73,14 +71,14 @@ pub enum Call {
 
 impl Call {
     pub fn open_accounts(openings: Vec<Opening>) -> Self {
-        Self::OpenAccounts(openings, Signature::default())
+        Self::OpenAccounts(openings, Attribution::default())
     }
 
     /// Where the front writes who made the call, if it goes in the audit log. Clients send no signature.
-    pub fn signature_mut(&mut self) -> Option<&mut Signature> {
+    pub fn signature_mut(&mut self) -> Option<&mut Attribution> {
         match self {
             Self::OpenAccounts(_, signature) => Some(signature),
-            Self::Order(order) => Some(&mut order.signature),
+            Self::AdminOp(order) => Some(&mut order.signature),
             _ => None,
         }
     }

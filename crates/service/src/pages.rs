@@ -1,6 +1,6 @@
 //! Asking for postings, a page at a time: a member's feed, and an account's statement.
 
-use ledger::{AccountId, Epoch, MemberId, Movement, Period, Rest};
+use ledger::{AccountId, CutoffNumber, MemberId, Movement, Period, Rest};
 
 /// The most postings in a page.
 pub const PAGE_MAX: u16 = 1_000;
@@ -25,7 +25,7 @@ pub struct FeedPage {
     /// There may be more to be had at once.
     pub more: bool,
     /// This page and those before it hold every posting of this cut-off. It is 0 while there is `more`.
-    pub complete_through: Epoch,
+    pub complete_through: CutoffNumber,
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]

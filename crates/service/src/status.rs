@@ -59,7 +59,7 @@ pub struct NodeStatus {
     pub up: bool,
     /// Whether it is up, may vote again since its last start, and is level in all its partitions.
     pub ready: bool,
-    pub duty: Duty,
+    pub duty: DrainState,
     /// What it ran when it last spoke to the node whose view this is, if it ever has.
     pub release: Option<String>,
     pub protocol: Option<Versions>,
@@ -74,7 +74,7 @@ pub struct NodeStatus {
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Duty {
+pub enum DrainState {
     #[default]
     Serving,
     /// By an operator's order, it works only where no other node can.

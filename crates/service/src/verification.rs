@@ -3,13 +3,13 @@
 
 use std::num::NonZeroU16;
 
-use ledger::{Evidence, InspectionId, PartitionId};
+use ledger::{Evidence, PartitionId, VerifyId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
-pub struct VerificationOrder {
-    pub id: InspectionId,
+pub struct VerifyRequest {
+    pub id: VerifyId,
     /// Whether to put the inspection in the log. Every node must have had the order before that.
     pub begin: bool,
     /// How fast the node may read its disk.

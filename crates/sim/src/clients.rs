@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use history::{Answer, Attempt, Checker, Event, OfficeAttempt, Request, Verdict};
+use history::{AdminAttempt, Answer, Attempt, Checker, Event, Request, Verdict};
 use ledger::{DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
 use node::{CallId, Input, Time};
 use replication::NodeId;
@@ -113,9 +113,9 @@ impl Clients {
 }
 
 impl Sent {
-    fn office_attempt(&self) -> Option<OfficeAttempt> {
+    fn office_attempt(&self) -> Option<AdminAttempt> {
         let reply = self.reply.as_ref().map(|(at, reply)| ((*at).into(), reply));
-        OfficeAttempt::of(self.caller, &self.call, self.at.into(), reply)
+        AdminAttempt::of(self.caller, &self.call, self.at.into(), reply)
     }
 
     fn attempt(&self) -> Option<Attempt> {
@@ -222,7 +222,7 @@ impl World<'_> {
                 openings.iter().for_each(|opening| self.audit_opening(opening.account));
             }
             (&Call::Balance(account), Reply::Account(_)) => self.check_read(account, sent),
-            (Call::Order(order), reply) => self.audit_order(order, reply),
+            (Call::AdminOp(order), reply) => self.audit_order(order, reply),
             _ => {}
         }
         seen(&reply).for_each(|seen| self.trace.tally.note(seen));

@@ -173,7 +173,7 @@ impl World<'_> {
     /// Every ID has a stored outcome by now.
     fn retries_write_nothing(&mut self) {
         // A replica keeps work that came to it by mistake for this long, and logs it if it comes to lead.
-        self.run(self.setup.tuning.resend_after + self.setup.tuning.sweep);
+        self.run(self.setup.tuning.resend_after + self.setup.tuning.tick);
         let halves = |world: &Self| world.audit.truths().iter().map(|truth| truth.halves).sum::<u64>();
         let (before, first) = (halves(self), self.clients.calls.len());
         self.retry_storm(STORM_CALLS);

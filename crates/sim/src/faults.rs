@@ -89,7 +89,7 @@ impl World<'_> {
         let machine = self.machine_mut(id);
         (machine.process, machine.clock) = (Some(Process::new(node, first_turn)), Clock::new(now, reading));
         machine.disk.contents.label.ledger = Some(machine.ledger);
-        machine.give(Input::Orders(machine.orders.clone()), now);
+        machine.give(Input::Maintenance(machine.orders.clone()), now);
     }
 
     pub fn restart(&mut self, nodes: Nodes) {

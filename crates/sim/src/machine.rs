@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use node::disk::Done;
 use node::{CallId, Input, Node, Time};
-use replication::{NodeId, Orders, Topology};
+use replication::{Maintenance, NodeId, Topology};
 use uuid::Uuid;
 
 use crate::clock::Clock;
@@ -25,7 +25,7 @@ pub struct Machine {
     /// Every volume that was swapped out and every snapshot, oldest first, from the newly formatted disk on.
     pub volumes: Vec<Contents>,
     /// The last that it heard. They outlast its process.
-    pub orders: Orders,
+    pub orders: Maintenance,
     /// What was on the disk before it was swapped for an old or an empty one. No system can help that
     /// loss, so this counts toward P1 until the node has caught up.
     pub lost: Vec<Contents>,
@@ -35,7 +35,7 @@ pub struct Process {
     pub node: Node,
     pub inbox: Vec<Input>,
     /// The ledgers that are lent out, and when each comes back.
-    pub replays: Vec<(Time, node::Replay)>,
+    pub replays: Vec<(Time, node::ApplyTask)>,
     pub turn_at: Time,
     pub paused_until: Time,
     pub is_stopping: bool,
@@ -61,7 +61,7 @@ impl Machine {
             disk,
             backup: Contents::default(),
             lost: Vec::new(),
-            orders: Orders::default(),
+            orders: Maintenance::default(),
         }
     }
 

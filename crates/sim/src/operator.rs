@@ -1,8 +1,10 @@
 //! What an operator does amid the load: cut-offs, and changes to the very accounts that contend, with late
 //! repeats of old orders, reused IDs, and members who try to give orders.
 
-use history::OfficeRequest;
-use ledger::{AccountId, Action, Amount, Change, Epoch, MemberId, Opening, OrderId, TransferId};
+use history::AdminRequest;
+use ledger::{
+    AccountId, AdminAction, AdminOpId, Amount, Change, CutoffNumber, MemberId, Opening, TransferId,
+};
 use service::{Call, Caller};
 
 use crate::dice::Dice;
@@ -11,7 +13,7 @@ use crate::dice::Dice;
 pub struct Operator {
     /// How many of a hundred requests are the operator's.
     pub percent: u32,
-    orders: Vec<(OrderId, Action)>,
+    orders: Vec<(AdminOpId, AdminAction)>,
     cutoffs: u64,
 }
 
@@ -27,12 +29,12 @@ enum Errand {
 
 impl Operator {
     pub fn orders(&self) -> impl Iterator<Item = Call> {
-        self.orders.iter().map(|&(id, action)| OfficeRequest::Order(id, action).into())
+        self.orders.iter().map(|&(id, action)| AdminRequest::Order(id, action).into())
     }
 
     /// Its IDs are those of the transfers too, which must do no harm.
-    pub fn order(&mut self, action: Action) -> Call {
-        self.cutoffs += u64::from(action == Action::CutOff);
+    pub fn order(&mut self, action: AdminAction) -> Call {
+        self.cutoffs += u64::from(action == AdminAction::CutOff);
         self.order_with_id(TransferId(self.orders.len() as u128 + 1), action)
     }
 
@@ -47,27 +49,27 @@ impl Operator {
             (10, Fetch),
         ]);
         let account = if dice.percent(3) { unknown } else { target.account };
-        let change = Action::Change(change(account, target.member, dice));
+        let change = AdminAction::Change(change(account, target.member, dice));
         let earlier = (!self.orders.is_empty()).then(|| dice.pick(&self.orders));
         let call = match (errand, earlier) {
             (Fetch, _) => {
-                let number = dice.percent(70).then(|| Epoch(dice.within(1..=self.cutoffs + 1)));
+                let number = dice.percent(70).then(|| CutoffNumber(dice.within(1..=self.cutoffs + 1)));
                 return (dice.pick(&[Caller::Operator, Caller::Member(target.member)]), Call::Cutoff(number));
             }
             (Impostor, _) => {
-                return (Caller::Member(target.member), OfficeRequest::Order(TransferId(0), change).into());
+                return (Caller::Member(target.member), AdminRequest::Order(TransferId(0), change).into());
             }
-            (Repeat, Some((id, action))) => OfficeRequest::Order(id, action).into(),
+            (Repeat, Some((id, action))) => AdminRequest::Order(id, action).into(),
             (OtherContent, Some((id, _))) => self.order_with_id(id, change),
-            (CutOff, _) => self.order(Action::CutOff),
+            (CutOff, _) => self.order(AdminAction::CutOff),
             _ => self.order(change),
         };
         (Caller::Operator, call)
     }
 
-    fn order_with_id(&mut self, id: OrderId, action: Action) -> Call {
+    fn order_with_id(&mut self, id: AdminOpId, action: AdminAction) -> Call {
         self.orders.push((id, action));
-        OfficeRequest::Order(id, action).into()
+        AdminRequest::Order(id, action).into()
     }
 }
 

@@ -253,10 +253,17 @@ fn order(world: &mut World, drained: Nodes, evicted: Option<Site>) {
 fn hold(world: &mut World, from: Nodes) {
     use PacketKind::*;
     let to = Nodes(world.dice.nonce() | world.dice.nonce()) & world.setup.nodes;
-    let kinds =
-        [Some(Append), Some(Acknowledgement), Some(Read), Some(Canvass), Some(Vote), Some(TakeOver), None];
+    let kinds = [
+        Some(Append),
+        Some(Acknowledgement),
+        Some(ReadIndex),
+        Some(RequestVote),
+        Some(Vote),
+        Some(TimeoutNow),
+        None,
+    ];
     let mut kinds: Vec<_> = kinds.into_iter().filter(|_| world.dice.percent(60)).collect();
-    kinds.extend(world.dice.percent(25).then_some(Some(Ping)));
+    kinds.extend(world.dice.percent(25).then_some(Some(Heartbeat)));
     say!(world, Story, "HOLD {kinds:?} from {} to {to}", from & world.setup.nodes);
     world.hold(move |packet| packet.goes(from, to) && kinds.contains(&packet.kind()));
 }

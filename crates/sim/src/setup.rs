@@ -42,7 +42,12 @@ impl Setup {
             nodes: Nodes::of_cluster(3),
             room: Nodes::of_cluster(4),
             placement: placement(3, dice),
-            tuning: Tuning { replication, checkpoint_after_bytes: 5000, recall: 16, ..Tuning::default() },
+            tuning: Tuning {
+                replication,
+                checkpoint_after_bytes: 5000,
+                dedup_window: 16,
+                ..Tuning::default()
+            },
             to_witness: ms(5),
             sync: us(500),
             reaction: us(50),
@@ -78,7 +83,7 @@ impl Setup {
     }
 
     pub fn empty_ledger(&self, partition: PartitionId) -> Partition {
-        Partition::with_recall(partition, self.placement, self.tuning.recall)
+        Partition::with_dedup_window(partition, self.placement, self.tuning.dedup_window)
     }
 
     pub fn topology(&self) -> Topology {
@@ -97,8 +102,8 @@ fn tuning(dice: &mut Dice) -> Tuning {
     Tuning {
         replication: replication_tuning(dice, tiny_percent),
         entry_gap: dice.pick(&[Duration::ZERO, usual.entry_gap, ms(4)]),
-        replay_gap: dice.pick(&[Duration::ZERO, usual.replay_gap]),
-        sweep: dice.pick(&[usual.sweep, ms(25)]),
+        apply_gap: dice.pick(&[Duration::ZERO, usual.apply_gap]),
+        tick: dice.pick(&[usual.tick, ms(25)]),
         expect_for: dice.pick(&[Duration::ZERO, usual.expect_for]),
         chase_after: dice.pick(&[ms(1), usual.chase_after, ms(80)]),
         resend_after: dice.pick(&[ms(25), usual.resend_after, usual.resend_after]),
@@ -109,7 +114,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
         window_min: dice.pick(&[2, usual.window_min, usual.window_min]),
         work_in_flight_max: dice.pick(&[8, usual.work_in_flight_max, usual.work_in_flight_max]),
         checkpoint_after_bytes: dice.pick(&[500, 3000, 20_000, usual.checkpoint_after_bytes]),
-        recall: dice.pick(&[2, 8, 64]),
+        dedup_window: dice.pick(&[2, 8, 64]),
         bounds: bounds(dice, tiny_percent),
     }
 }
@@ -145,12 +150,12 @@ fn replication_tuning(dice: &mut Dice, percent: u32) -> replication::Tuning {
     let retain_absent_bytes = dice.pick(&[500, 5000, usual.retain_absent_bytes]);
     let large_backlog_bytes = bound(dice, percent, &[100, 400, 1500], usual.large_backlog_bytes);
     replication::Tuning {
-        ping_every: dice.pick(&[usual.ping_every, ms(30)]),
-        detect: dice.pick(&[ms(130), usual.detect]),
+        heartbeat_interval: dice.pick(&[usual.heartbeat_interval, ms(30)]),
+        failure_timeout: dice.pick(&[ms(130), usual.failure_timeout]),
         replace_after: dice.pick(&[ms(20), ms(100), usual.replace_after]),
-        settle: dice.pick(&[ms(20), ms(100), ms(300)]),
+        stable_after: dice.pick(&[ms(20), ms(100), ms(300)]),
         hold_down: dice.pick(&[ms(5), ms(30), ms(150)]),
-        calm: dice.pick(&[ms(100), ms(1000)]),
+        forget_flaps_after: dice.pick(&[ms(100), ms(1000)]),
         no_quorum_after: dice.pick(&[ms(100), usual.no_quorum_after]),
         hung_disk: dice.pick(&[ms(150), usual.hung_disk]),
         window_bytes: dice.pick(&[0, 1000, usual.window_bytes]),

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use ledger::PartitionId;
-use replication::simulation::Inspection;
+use replication::simulation::ReplicaProbe;
 use replication::{NodeId, Replicator, Route, Site};
 
 use crate::audit::{group, voters};
@@ -37,7 +37,7 @@ impl World<'_> {
     }
 
     /// `None` if the node is down, or no member.
-    pub fn replica(&self, node: NodeId, partition: PartitionId) -> Option<&Inspection> {
+    pub fn replica(&self, node: NodeId, partition: PartitionId) -> Option<&ReplicaProbe> {
         self.view(node).replicas.get(partition.index())?.as_ref()
     }
 

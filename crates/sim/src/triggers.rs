@@ -228,7 +228,7 @@ impl World<'_> {
         say!(self, Story, "HOLD {holds:?}");
         let holds = holds.to_vec();
         let is_held = move |packet: &Envelope| {
-            let is_ping = packet.kind() == Some(PacketKind::Ping);
+            let is_ping = packet.kind() == Some(PacketKind::Heartbeat);
             holds.iter().filter(|hold| packet.goes(hold.from, hold.to)).any(|hold| match hold.traffic {
                 Traffic::All => true,
                 Traffic::AllButPings => !is_ping,

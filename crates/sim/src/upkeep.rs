@@ -3,7 +3,7 @@
 //! The gossip that spreads orders is not simulated. Any machines may miss any order, which is worse.
 
 use node::Input;
-use replication::{NodeId, Orders, Site};
+use replication::{Maintenance, NodeId, Site};
 
 use crate::nodes::{ALL, DATA, Nodes, name};
 use crate::tally::Seen;
@@ -63,7 +63,7 @@ impl World<'_> {
     }
 
     pub fn undo_orders(&mut self) {
-        if self.machines.iter().any(|machine| machine.orders != Orders::default()) {
+        if self.machines.iter().any(|machine| machine.orders != Maintenance::default()) {
             self.order(ALL, Nodes::default(), None);
         }
     }
@@ -71,11 +71,12 @@ impl World<'_> {
     /// Replaces the orders of the `hearers`. Nothing is refused here, however foolish.
     pub fn order(&mut self, hearers: Nodes, drained: Nodes, evicted: Option<Site>) {
         let (hearers, drained) = (hearers & self.setup.nodes, drained & DATA & self.setup.nodes);
-        let orders = Orders { drained: drained.iter().map(|node| name(node).to_owned()).collect(), evicted };
+        let orders =
+            Maintenance { drained: drained.iter().map(|node| name(node).to_owned()).collect(), evicted };
         say!(self, Story, "ORDERS at {hearers}: {orders}");
         for node in hearers.iter() {
             self.machine_mut(node).orders = orders.clone();
-            self.give(node, Input::Orders(orders.clone()));
+            self.give(node, Input::Maintenance(orders.clone()));
         }
     }
 }

@@ -4,9 +4,9 @@
 use std::mem;
 use std::time::Duration;
 
-use ledger::{Image, PartitionId};
-use node::disk::{Done, Finding, Job};
-use node::{Effect, Input, Message, Node, Time, Work};
+use ledger::{CheckpointImage, PartitionId};
+use node::disk::{Done, Job, LookupResult};
+use node::{Effect, Input, LeaderRequest, Message, Node, Time};
 use replication::{Applied, Change, NodeId, Topology};
 
 use crate::audit::Audit;
@@ -168,7 +168,7 @@ impl<'run> World<'run> {
         let Machine { process, clock, .. } = &mut self.machines[nodes::index(node)];
         let process = process.as_mut().expect("only a process takes turns");
         let replayed = process.replays.extract_if(.., |(due, _)| *due <= self.now);
-        process.inbox.extend(replayed.map(|(_, replay)| Input::Replayed(replay)));
+        process.inbox.extend(replayed.map(|(_, replay)| Input::Applied(replay)));
         let (reading, had_input) = (clock.read(self.now), !process.inbox.is_empty());
         for input in process.inbox.drain(..) {
             if let Input::Call(call, ..) = input {
@@ -182,8 +182,8 @@ impl<'run> World<'run> {
         }
         process.node.poll(reading, &mut effects);
         process.turn_at = clock.when(process.node.wake_at()).max(self.now + us(1));
-        for effect in effects.extract_if(.., |effect| matches!(effect, Effect::Replay(_))) {
-            let Effect::Replay(mut replay) = effect else { unreachable!("it was picked out") };
+        for effect in effects.extract_if(.., |effect| matches!(effect, Effect::Apply(_))) {
+            let Effect::Apply(mut replay) = effect else { unreachable!("it was picked out") };
             replay.run();
             let longest = if self.dice.percent(3) { SLOW_REPLAY } else { GLANCE };
             process.replays.push((self.now + us(1) + self.dice.up_to(longest), replay));
@@ -202,10 +202,10 @@ impl<'run> World<'run> {
                 Effect::Send(to, message) => {
                     self.send(Envelope { from: node, to, message, ledger: self.ledgers.active })
                 }
-                Effect::Disk(_) | Effect::Sample(_) if self.machine(node).disk.has_failed => {}
+                Effect::Disk(_) | Effect::VerifyImage(_) if self.machine(node).disk.has_failed => {}
                 Effect::Disk(job) => self.begin_disk_job(node, job),
-                Effect::Sample(sample) => self.audit_sample(node, *sample),
-                Effect::Replay(_) | Effect::Discard(_) => {}
+                Effect::VerifyImage(sample) => self.audit_sample(node, *sample),
+                Effect::Apply(_) | Effect::Discard(_) => {}
             }
         }
         self.audit_waiting_calls(node);
@@ -224,8 +224,12 @@ impl<'run> World<'run> {
             envelope.message = postcard::from_bytes(&bytes).expect("a message can be decoded");
         }
         match envelope.message {
-            Message::Work(.., Work::ClaimAgain(_)) => self.trace.tally.note(Seen::ClaimChased),
-            Message::Work(.., Work::ReserveAgain(_)) => self.trace.tally.note(Seen::ReserveChased),
+            Message::LeaderRequest(.., LeaderRequest::ClaimAgain(_)) => {
+                self.trace.tally.note(Seen::ClaimChased)
+            }
+            Message::LeaderRequest(.., LeaderRequest::ReserveAgain(_)) => {
+                self.trace.tally.note(Seen::ReserveChased)
+            }
             _ => {}
         }
         self.audit_message(&envelope);
@@ -286,8 +290,8 @@ impl<'run> World<'run> {
                 self.audit_copied_archive(node, checkpoint.ledger.id());
             }
             Done::LookedUp(findings) => findings.iter().for_each(|(_, finding)| {
-                tally.note_if(matches!(finding, Finding::Decided(_)), Seen::DecisionFromArchive);
-                tally.note_if(*finding == Finding::Unreadable, Seen::ArchiveUnreadable);
+                tally.note_if(matches!(finding, LookupResult::Decided(_)), Seen::DecisionFromArchive);
+                tally.note_if(*finding == LookupResult::Unreadable, Seen::ArchiveUnreadable);
             }),
             _ => {}
         }
@@ -306,7 +310,7 @@ fn checkpoint_file(
     audit: &mut Audit,
     partition: PartitionId,
     applied: Applied,
-    image: Image,
+    image: CheckpointImage,
 ) -> CheckpointFile {
     let file = CheckpointFile::new(applied, image.clone());
     audit.checkpoint(partition, &file, image);

@@ -52,29 +52,29 @@ fn watching_a_run_does_not_change_it() {
 /// Where the lack of each rule shows. With no script, it is in random faults.
 fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
     match rule {
-        Rule::Gate => &["link_is_cut"],
+        Rule::WitnessGate => &["link_is_cut"],
         Rule::Grant => &[],
         Rule::WitnessFilter => &["commit_on_a_forgotten_grant"],
         Rule::WaitForWitness => &["shrink_on_a_forgotten_grant"],
-        Rule::Mute => {
+        Rule::RestartRecovery => {
             &["witness_forgets_the_grant_of_a_dead_holder", "read_confirmed_by_a_witness_that_forgot"]
         }
-        Rule::Floor => &["voter_that_lost_an_entry_is_asked_to_vote"],
+        Rule::VoteFloor => &["voter_that_lost_an_entry_is_asked_to_vote"],
         Rule::Forget => &["acknowledgement_is_forgotten_before_the_commit"],
-        Rule::CompareBoots => &[
+        Rule::CompareIncarnations => &[
             "two_voters_forget_acknowledgements_that_the_leader_has",
             "two_voters_forget_acknowledgements_that_arrive_late",
             "voter_and_candidate_forget_an_election",
             "spare_wins_with_a_forgotten_vote",
             "spare_commits_with_a_forgotten_acknowledgement",
         ],
-        Rule::BootOrder => &["acknowledgement_of_an_old_boot_arrives_late"],
+        Rule::IncarnationOrder => &["acknowledgement_of_an_old_boot_arrives_late"],
         Rule::Outbid => &["forgotten_grant_returns"],
         Rule::GrantInUse => &["witness_gets_back_an_unheard_grant_before_the_voters_shrink"],
         Rule::Retire => &["replaced_witness_runs_on_beside_the_other_site"],
         Rule::OneVersion => &["second_change_is_asked_for_before_the_first_commits"],
         Rule::Vacate => &["replica_that_has_vacated_has_the_third_copy"],
-        Rule::FreshMarker => &["replica_returns_to_a_marker_from_its_earlier_stay"],
+        Rule::FreshRecoveryEntry => &["replica_returns_to_a_marker_from_its_earlier_stay"],
         Rule::EarlierStay => &["acknowledgement_from_an_earlier_stay_arrives_late"],
         Rule::ReachWitness => &[
             "three_voters_restart_without_the_witness",

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use books::{Books, PLACEMENT};
 use ledger::{ArchiveBatch, PartitionId, TransferId};
 use meridian_store::{Identity, Peers, Store, Stream};
-use node::disk::{Done, Finding, Job, Lookup};
+use node::disk::{Done, Job, Lookup, LookupResult};
 use parking_lot::Mutex;
 use replication::disk::{Entry, GroupWrite, LogWrite};
 use replication::{GroupId, NodeId};
@@ -52,7 +52,7 @@ struct Node {
     store: Store,
     archived: Arc<[AtomicU64; 6]>,
     written: Mutex<Receiver<()>>,
-    looked_up: Mutex<Receiver<(Instant, Finding)>>,
+    looked_up: Mutex<Receiver<(Instant, LookupResult)>>,
     stored: Mutex<Receiver<()>>,
 }
 
@@ -84,7 +84,7 @@ impl Node {
         self.store.submit(Job::Archive(partition, batch.clone()));
     }
 
-    fn look_up_new_id(&self, partition: PartitionId) -> (Duration, Finding) {
+    fn look_up_new_id(&self, partition: PartitionId) -> (Duration, LookupResult) {
         let (lookup, asked) =
             (Lookup { partition, id: TransferId(rand::random()), token: 0 }, Instant::now());
         self.store.submit(Job::LookUp(vec![lookup]));
@@ -152,7 +152,7 @@ fn fill(
     for (node, partition) in
         nodes.iter().flat_map(|node| PLACEMENT.all().map(move |partition| (node, partition)))
     {
-        while node.look_up_new_id(partition).1 == Finding::Unreadable {
+        while node.look_up_new_id(partition).1 == LookupResult::Unreadable {
             sleep(ARCHIVE_TICK);
         }
     }

@@ -40,8 +40,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use ledger::{ArchivePosition, PartitionId, Proof};
-use node::disk::{Done, Finding, Job, Lookup, Stored};
+use ledger::{ArchiveOffset, PartitionId, Proof};
+use node::disk::{Done, Job, Lookup, LookupResult, Stored};
 use service::ReplicaCheck;
 
 pub use archive::sound_records;
@@ -52,7 +52,7 @@ pub use error::Error;
 use files::Reaper;
 use log::Log;
 use partitions::{Storage, WITNESS_LOG_FILE_LEN};
-pub use restore_target::Seedbed;
+pub use restore_target::RestoreTarget;
 pub use state_transfer::{Peers, Stream};
 pub use verify::{OnStep, check_folder, place_in_archive};
 use workers::Queues;
@@ -121,8 +121,8 @@ impl Store {
 
     /// Answers a lookup on the caller's thread if memory alone shows that the ID is new, as it
     /// nearly always does. It never blocks. Submit the others.
-    pub fn look_up_at_once(&self, lookup: &Lookup) -> Option<Finding> {
-        self.storage.of(lookup.partition).archive.rule_out(lookup.id).map(Finding::AbsentBelow)
+    pub fn look_up_at_once(&self, lookup: &Lookup) -> Option<LookupResult> {
+        self.storage.of(lookup.partition).archive.rule_out(lookup.id).map(LookupResult::AbsentBelow)
     }
 
     pub fn partitions(&self) -> Vec<PartitionId> {
@@ -142,7 +142,7 @@ impl Store {
 
     /// Reads the next piece of valid records, for a backup. Returns `None` unless the partition is
     /// here and has some of the wanted range.
-    pub fn records(&self, partition: PartitionId, wanted: Range<ArchivePosition>) -> Option<Vec<u8>> {
+    pub fn records(&self, partition: PartitionId, wanted: Range<ArchiveOffset>) -> Option<Vec<u8>> {
         let archive = &self.storage.get(partition)?.archive;
         let end = Some(wanted.end.min(archive.confirmed()))
             .filter(|&end| wanted.start < end || wanted.is_empty())?;

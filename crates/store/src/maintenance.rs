@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use ledger::ArchivePosition;
+use ledger::ArchiveOffset;
 
 use crate::partitions::Storage;
 use crate::state_transfer;
@@ -34,9 +34,9 @@ pub fn scrub_and_repair(storage: &Storage) -> io::Result<()> {
         let held = storage.all();
         // A partition that has left and come back has its records where they were.
         if let Some(archive) = turn.checked_rem(held.len()).map(|place| &held[place].archive) {
-            let cursor = cursors.entry(archive.partition).or_insert(ArchivePosition(0));
+            let cursor = cursors.entry(archive.partition).or_insert(ArchiveOffset(0));
             let is_done = *cursor >= archive.confirmed();
-            *cursor = if is_done { ArchivePosition(0) } else { archive.read_confirmed(*cursor)?.end() };
+            *cursor = if is_done { ArchiveOffset(0) } else { archive.read_confirmed(*cursor)?.end() };
         }
         let mut gap = SCRUB_GAP;
         for partition_files in held {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::thread::{self, ScopedJoinHandle};
 use std::{io, iter};
 
-use ledger::{ArchivePosition, PartitionId};
+use ledger::{ArchiveOffset, PartitionId};
 use node::disk::{Checkpoint, Stored};
 use parking_lot::{Mutex, RwLock};
 use replication::GroupId;
@@ -175,7 +175,7 @@ impl Loader<'_> {
         checkpoints: Checkpoints,
     ) -> io::Result<(PartitionFiles, Option<Checkpoint>)> {
         let newest = checkpoints.newest();
-        let checkpointed = newest.as_ref().map_or(ArchivePosition(0), |newest| newest.header().archive_end);
+        let checkpointed = newest.as_ref().map_or(ArchiveOffset(0), |newest| newest.header().archive_end);
         let runs = Runs::open(self.data_dir.index(partition), self.filter_bytes_max, self.reaper.clone())?;
         let archive = Archive::open(self.data_dir, partition, checkpointed, runs)?;
         let checkpoint = newest.map(|newest| newest.load(partition)).transpose()?;

@@ -7,7 +7,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use ledger::{ArchiveBatch, ArchivePosition, Image};
+use ledger::{ArchiveBatch, ArchiveOffset, CheckpointImage};
 use replication::Applied;
 
 use crate::archive::{Archive, Runs};
@@ -17,13 +17,13 @@ use crate::data_dir::DataDir;
 use crate::files::Reaper;
 use crate::{Error, Identity};
 
-pub struct Seedbed {
+pub struct RestoreTarget {
     data_dir: DataDir,
     control: Arc<Control>,
     reaper: Reaper,
 }
 
-impl Seedbed {
+impl RestoreTarget {
     /// The directory must be missing or empty.
     pub fn new(dir: &Path, identity: &Identity) -> Result<Self, Error> {
         let data_dir = DataDir::claim(dir, identity)?;
@@ -38,13 +38,13 @@ impl Seedbed {
     pub fn plant<E: From<io::Error>>(
         &self,
         applied: Applied,
-        image: Image,
+        image: CheckpointImage,
         batches: impl Iterator<Item = Result<ArchiveBatch, E>>,
     ) -> Result<(), E> {
         let (Self { data_dir, control, reaper }, partition) = (self, image.partition());
         // Nothing is looked up here, so no filter is kept in memory.
         let runs = Runs::open(data_dir.index(partition), 0, reaper.clone())?;
-        let archive = Archive::open(data_dir, partition, ArchivePosition(0), runs)?;
+        let archive = Archive::open(data_dir, partition, ArchiveOffset(0), runs)?;
         for batch in batches {
             archive.append(&batch?)?;
             while archive.maintain_index()? {}

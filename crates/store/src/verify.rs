@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use fs_err::File;
-use ledger::{ArchivePosition, DamagedRecord, Image, PartitionId, Proof};
+use ledger::{ArchiveOffset, CheckpointImage, DamagedRecord, PartitionId, Proof};
 use service::{Damage, ReplicaCheck, StoredPart};
 
 use crate::Error;
@@ -47,7 +47,7 @@ pub fn running(storage: &Storage, proof: Proof, bytes_per_second: u64, on_step: 
     })
 }
 
-fn wait_for_appends(control: &Control, archive: &Archive, end: ArchivePosition) -> io::Result<()> {
+fn wait_for_appends(control: &Control, archive: &Archive, end: ArchiveOffset) -> io::Result<()> {
     for _ in 0..APPEND_WAIT_STEPS_MAX {
         if archive.confirmed() >= end {
             return Ok(());
@@ -74,7 +74,7 @@ pub fn check_folder(dir: &Path, on_step: &mut OnStep) -> Result<(String, Vec<Rep
 }
 
 /// The file that holds a byte of an archive, within the data directory, and the offset there.
-pub fn place_in_archive(partition: PartitionId, at: ArchivePosition) -> (String, u64) {
+pub fn place_in_archive(partition: PartitionId, at: ArchiveOffset) -> (String, u64) {
     let (file, offset) = Segments::at(DataDir::archive_within(partition)).place_of(at.0);
     (file.display().to_string(), offset)
 }
@@ -100,7 +100,7 @@ impl<'a, 'b> Reader<'a, 'b> {
     }
 
     /// Returns where the first damaged record is, if there is one.
-    fn read_archive(&mut self, mut proof: Proof) -> io::Result<Option<ArchivePosition>> {
+    fn read_archive(&mut self, mut proof: Proof) -> io::Result<Option<ArchiveOffset>> {
         let partition = self.check.partition;
         let segments = Segments::at(self.data_dir.archive(partition));
         while let Some(range) = proof.wanted() {
@@ -117,7 +117,7 @@ impl<'a, 'b> Reader<'a, 'b> {
     }
 
     /// Like a start, it passes over what is left of an older stack.
-    fn read_checkpoint(&mut self) -> io::Result<Option<Image>> {
+    fn read_checkpoint(&mut self) -> io::Result<Option<CheckpointImage>> {
         let (mut image, mut below, mut goes_on) = (None, None::<Header>, true);
         for place in 0.. {
             let path = self.checkpoint_path(place);
@@ -127,7 +127,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             self.read_checkpoint_file(place, File::open(path), |header, images| {
                 goes_on = below.replace(header.clone()).is_none_or(|below| header.follows(&below));
                 while goes_on && !images.is_at_end()? {
-                    image = Some(Image::read_over(image.take(), images)?);
+                    image = Some(CheckpointImage::read_over(image.take(), images)?);
                 }
                 Ok(())
             })?;

@@ -12,7 +12,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
-use ledger::{ArchiveBatch, Image, PartitionId};
+use ledger::{ArchiveBatch, CheckpointImage, PartitionId};
 use node::disk::{Done, Job, Lookup};
 use raft_engine::LogBatch;
 use replication::disk::{LogRead, LogWrite};
@@ -48,7 +48,7 @@ enum AppenderJob {
     Move(Move),
 }
 
-type CheckpointJob = (PartitionId, Applied, Box<Image>);
+type CheckpointJob = (PartitionId, Applied, Box<CheckpointImage>);
 
 pub struct Queues {
     log_writes: Sender<LogWrite>,

@@ -5,8 +5,8 @@ mod pages;
 
 use bytes::Bytes;
 use ledger::{
-    Account, AccountStatus, Action, Balance, DeclineReason, Epoch, Invalid, Opening, OpeningResult, Order,
-    Outcome, Refusal, Transfer, TransferId,
+    Account, AccountStatus, AdminAction, AdminOp, Balance, CutoffNumber, DeclineReason, Invalid, Opening,
+    OpeningResult, Outcome, Refusal, Transfer, TransferId,
 };
 use service::{Call, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
 
@@ -29,7 +29,7 @@ pub fn encode_call(call: &Call) -> call::Kind {
         Call::ChangeMachines(change) => call::Kind::MachineChange(proto::MachineChange {
             json: serde_json::to_string(change).expect("a change is plain data"),
         }),
-        Call::Order(order) => office::encode_order(order),
+        Call::AdminOp(order) => office::encode_order(order),
         Call::Cutoff(number) => {
             call::Kind::Cutoff(proto::CutoffQuery { cutoff: number.unwrap_or_default().0 })
         }
@@ -49,12 +49,14 @@ pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             call::Kind::Status(_) => Call::Status,
             call::Kind::MachineChange(change) => machine_change(change.json.as_bytes())?,
             call::Kind::TakeCutoff(order) => {
-                Call::Order(Order::new(decode_id(&order.id)?, Action::CutOff).into())
+                Call::AdminOp(AdminOp::new(decode_id(&order.id)?, AdminAction::CutOff).into())
             }
-            call::Kind::Cutoff(query) => Call::Cutoff((query.cutoff > 0).then_some(Epoch(query.cutoff))),
+            call::Kind::Cutoff(query) => {
+                Call::Cutoff((query.cutoff > 0).then_some(CutoffNumber(query.cutoff)))
+            }
             call::Kind::Change(change) => {
                 let (id, change) = office::decode_change(change)?;
-                Call::Order(Order::new(id, Action::Change(change)).into())
+                Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())
             }
             call::Kind::Audit(proto::AuditQuery { after, limit }) => Call::Audit { after, limit },
         },

@@ -3,7 +3,7 @@
 //! A number is ASCII digits and nothing else, after a minus sign if it is a balance. Whatever two
 //! programs might read differently ("+5", "5.0", "1e3", " 5") is refused.
 
-use ledger::{AccountId, Amount, Balance, Epoch, Invalid, MemberId, OverdraftLimit, TransferId};
+use ledger::{AccountId, Amount, Balance, CutoffNumber, Invalid, MemberId, OverdraftLimit, TransferId};
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 
@@ -41,9 +41,9 @@ pub fn balance(text: &str) -> Result<Balance, Problem> {
 }
 
 /// `None` stands for the latest.
-pub fn cutoff_or_latest(text: &str) -> Result<Option<Epoch>, Problem> {
+pub fn cutoff_or_latest(text: &str) -> Result<Option<CutoffNumber>, Problem> {
     match number(text) {
-        Some(number @ 1..) => Ok(Some(Epoch(number))),
+        Some(number @ 1..) => Ok(Some(CutoffNumber(number))),
         _ if text == "latest" => Ok(None),
         _ => Err(Problem::invalid("invalid_cutoff", "a cut-off is a whole number from 1, or latest")),
     }

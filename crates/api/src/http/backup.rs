@@ -11,7 +11,7 @@ use axum::extract::{Path, Request};
 use axum::http::Uri;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use ledger::{ArchivePosition, CutTag, PartitionId};
+use ledger::{ArchiveOffset, CutTag, PartitionId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
@@ -63,8 +63,8 @@ async fn records(
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Parameters {
-        from: ArchivePosition,
-        to: ArchivePosition,
+        from: ArchiveOffset,
+        to: ArchiveOffset,
     }
     let Parameters { from, to } = parameters(&uri)?;
     step(session, turn, partition, "such records", move |backend, it| backend.records(it, from..to)).await

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde_json::{Value, json};
-use service::{Call, Duty, Reply, RetryReason};
+use service::{Call, DrainState, Reply, RetryReason};
 use wire::{Class, Problem};
 
 use super::{Caller, ErrorResponse, status};
@@ -27,9 +27,9 @@ pub(super) async fn ready(session: Caller) -> Result<Json<Value>, ErrorResponse>
     }
     let own = status.nodes.iter().find(|node| node.name == status.seen_by);
     let state = match own.map(|node| node.duty) {
-        Some(Duty::Drained) => "is drained",
-        Some(Duty::Stopping | Duty::Stopped) => "is stopping",
-        Some(Duty::Serving) | None => "is not ready",
+        Some(DrainState::Drained) => "is drained",
+        Some(DrainState::Stopping | DrainState::Stopped) => "is stopping",
+        Some(DrainState::Serving) | None => "is not ready",
     };
     let why = [vec![format!("{} {state}", status.seen_by)], status.waiting_for].concat();
     Err(Problem::new(Class::Retry, "not_ready", why.join("; ")).into())

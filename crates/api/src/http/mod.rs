@@ -3,11 +3,11 @@
 //! Invariant: every error is JSON with a `reason` and a `message`. No handler uses an extractor that
 //! would refuse a request in words of its own.
 
+mod admin;
 mod backup;
 mod batch;
 mod console;
 mod health;
-mod office;
 mod pages;
 mod policy;
 pub(crate) mod postings;
@@ -60,7 +60,7 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .route("/v1/accounts/{account}", get(account))
         .route("/v1/status", get(|session| async { status(session).await.map(Json).map_err(ErrorResponse) }))
         .route("/v1/machines", post(change_machines))
-        .merge(office::routes())
+        .merge(admin::routes())
         .merge(backup::routes())
         .route("/v1/policy", policy::route(policy))
         .route("/v1/verification", post(verification::verify))

@@ -14,7 +14,7 @@ use ledger::{
 };
 use service::{
     Call, Caller, Cursor, FeedPage, Mode, NodeStatus, OtherVerification, Reply, RetryReason, Status,
-    Verification, VerificationOrder,
+    Verification, VerifyRequest,
 };
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Handle};
@@ -159,21 +159,17 @@ impl Backend for State {
         CALLS_MAX
     }
 
-    fn verify(&self, _: VerificationOrder) -> Result<Verification, OtherVerification> {
+    fn verify(&self, _: VerifyRequest) -> Result<Verification, OtherVerification> {
         Err(OtherVerification)
     }
 
     fn begin_cut(&self, _: ledger::CutTag) {}
 
-    fn snapshot(&self, _: ledger::PartitionId) -> Option<Arc<ledger::Snapshot>> {
+    fn snapshot(&self, _: ledger::PartitionId) -> Option<Arc<ledger::BackupCut>> {
         None
     }
 
-    fn records(
-        &self,
-        _: ledger::PartitionId,
-        _: std::ops::Range<ledger::ArchivePosition>,
-    ) -> Option<Vec<u8>> {
+    fn records(&self, _: ledger::PartitionId, _: std::ops::Range<ledger::ArchiveOffset>) -> Option<Vec<u8>> {
         None
     }
 
@@ -203,7 +199,7 @@ impl State {
 
     /// Its cursor is the node's name.
     fn empty_page(&self) -> Reply {
-        let (next, complete_through) = (Cursor(self.name.clone()), ledger::Epoch(0));
+        let (next, complete_through) = (Cursor(self.name.clone()), ledger::CutoffNumber(0));
         Reply::Feed(Box::new(FeedPage { postings: Vec::new(), next, more: false, complete_through }))
     }
 

@@ -6,15 +6,15 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{Cutoff, Epoch, MemberId};
+use ledger::{Cutoff, CutoffNumber, MemberId};
 use service::Caller;
 
 use super::terms::Span;
 use super::timeline::Leg;
-use crate::{OfficeAnswer, OfficeAttempt, OfficeRequest, Page, Promise, Time, Verdict};
+use crate::{AdminAnswer, AdminAttempt, AdminRequest, Page, Promise, Time, Verdict};
 
 #[derive(Debug, Default)]
-pub(super) struct Cutoffs(BTreeMap<Epoch, (Cutoff, Span)>);
+pub(super) struct Cutoffs(BTreeMap<CutoffNumber, (Cutoff, Span)>);
 
 /// The least and the most that each member can have gained by each cut-off.
 #[derive(Debug)]
@@ -26,7 +26,7 @@ pub(super) struct Gains {
 
 /// What each member's feed adds up to in each epoch, and through which cut-off it is complete.
 #[derive(Debug, Default)]
-pub(super) struct FeedSums(BTreeMap<MemberId, (BTreeMap<Epoch, i128>, Epoch)>);
+pub(super) struct FeedSums(BTreeMap<MemberId, (BTreeMap<CutoffNumber, i128>, CutoffNumber)>);
 
 impl FeedSums {
     pub fn record(&mut self, page: &Page) {
@@ -35,7 +35,7 @@ impl FeedSums {
         *complete_through = page.complete_through.max(*complete_through);
     }
 
-    fn through(&self, member: MemberId, cutoff: Epoch) -> Option<i128> {
+    fn through(&self, member: MemberId, cutoff: CutoffNumber) -> Option<i128> {
         let (sums, _) = self.0.get(&member).filter(|(_, complete_through)| *complete_through >= cutoff)?;
         Some(sums.range(..=cutoff).map(|(_, sum)| sum).sum())
     }
@@ -59,14 +59,14 @@ impl Cutoffs {
     }
 
     /// Call it once all are taken.
-    pub fn judge_fetch(&self, attempt: &OfficeAttempt, verdict: &mut Verdict) {
-        let (OfficeRequest::Fetch(asked), Some((at, answer))) = (attempt.request, &attempt.answer) else {
+    pub fn judge_fetch(&self, attempt: &AdminAttempt, verdict: &mut Verdict) {
+        let (AdminRequest::Fetch(asked), Some((at, answer))) = (attempt.request, &attempt.answer) else {
             return;
         };
         let known =
             self.0.iter().rev().find(|(_, (_, span))| span.to < attempt.sent).map(|(&number, _)| number);
         let is_right = match answer {
-            OfficeAnswer::Cutoff(shown) => {
+            AdminAnswer::Cutoff(shown) => {
                 let visible = |cutoff: &Cutoff| match attempt.caller {
                     Caller::Member(member) => cutoff.as_shown_to(member),
                     Caller::Operator => cutoff.clone(),
@@ -75,7 +75,7 @@ impl Cutoffs {
                 asked.map_or(Some(shown.number) >= known, |asked| asked == shown.number)
                     && *shown == visible(original)
             }
-            _ => known < asked.or(Some(Epoch(1))),
+            _ => known < asked.or(Some(CutoffNumber(1))),
         };
         verdict.checked.cutoffs_fetched += 1;
         if !is_right {

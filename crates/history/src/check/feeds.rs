@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use ledger::{Epoch, MemberId, Movement, Opening, Outcome, Transfer};
+use ledger::{CutoffNumber, MemberId, Movement, Opening, Outcome, Transfer};
 use uuid::Uuid;
 
 use super::accounts::Books;
@@ -32,8 +32,8 @@ pub(super) struct Feeds {
 struct Summary {
     member: MemberId,
     number: u32,
-    earliest_cutoff: Option<Epoch>,
-    complete_through: Epoch,
+    earliest_cutoff: Option<CutoffNumber>,
+    complete_through: CutoffNumber,
     is_last: bool,
 }
 
@@ -73,7 +73,7 @@ impl Feeds {
 }
 
 fn judge_cutoffs(pages: &[Summary], verdict: &mut Verdict) {
-    let mut complete = Epoch(0);
+    let mut complete = CutoffNumber(0);
     for &Summary { member, number, earliest_cutoff, complete_through, .. } in pages {
         if let Some(cutoff) = earliest_cutoff.filter(|&cutoff| cutoff <= complete) {
             let explanation = format_args!(

@@ -29,7 +29,7 @@ use self::ids::Submission;
 use self::past::Past;
 use self::reads::Read;
 use self::shards::Shards;
-use crate::{Answer, Attempt, Event, OfficeAttempt, Promise, Request, Time, Verdict};
+use crate::{AdminAttempt, Answer, Attempt, Event, Promise, Request, Time, Verdict};
 
 type Submissions = Shards<Vec<Submission>>;
 
@@ -40,7 +40,7 @@ pub struct Checker {
     books: Books,
     past: Past,
     link_changes: Vec<LinkChange>,
-    office: Vec<OfficeAttempt>,
+    office: Vec<AdminAttempt>,
     is_whole_ledger: bool,
     feed_sums: FeedSums,
     verdict: Verdict,
@@ -51,7 +51,7 @@ impl Checker {
         match event {
             Event::Opening(opening) => self.books.open(*opening),
             Event::Attempt(attempt) => self.record_attempt(attempt),
-            Event::Office(attempt) => self.office.push(OfficeAttempt::clone(attempt)),
+            Event::Office(attempt) => self.office.push(AdminAttempt::clone(attempt)),
             Event::WholeLedger => self.is_whole_ledger = true,
             Event::Lookup(lookup) => self.past.lookups.of(lookup.id.0).push(*lookup),
             Event::Page(page) => {

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use ledger::{Action, Change, OrderId, Refusal};
+use ledger::{AdminAction, AdminOpId, Change, Refusal};
 use service::Caller;
 use uuid::Uuid;
 
 use super::cutoffs::Cutoffs;
 use super::terms::Span;
-use crate::{OfficeAnswer, OfficeAttempt, OfficeRequest, Promise, Time, Verdict};
+use crate::{AdminAnswer, AdminAttempt, AdminRequest, Promise, Time, Verdict};
 
 /// A change that was made or refused; or, if its span never ends, one that may have been made.
 #[derive(Clone, Copy, Debug)]
@@ -30,21 +30,21 @@ impl fmt::Display for Amendment {
 }
 
 struct Giving<'a> {
-    action: Action,
+    action: AdminAction,
     sent: Time,
-    answer: Option<(Time, &'a OfficeAnswer)>,
+    answer: Option<(Time, &'a AdminAnswer)>,
 }
 
 pub(super) fn judge(
-    attempts: &[OfficeAttempt],
+    attempts: &[AdminAttempt],
     cutoffs: &mut Cutoffs,
     verdict: &mut Verdict,
 ) -> Vec<Amendment> {
-    let mut by_id = BTreeMap::<OrderId, Vec<Giving>>::new();
+    let mut by_id = BTreeMap::<AdminOpId, Vec<Giving>>::new();
     for attempt in attempts {
         let answer = attempt.answer.as_ref().map(|(at, answer)| (*at, answer));
         let answer = answer.filter(|&(at, answer)| fits(attempt, at, answer, verdict));
-        if let (OfficeRequest::Order(id, action), Caller::Operator) = (attempt.request, attempt.caller) {
+        if let (AdminRequest::Order(id, action), Caller::Operator) = (attempt.request, attempt.caller) {
             by_id.entry(id).or_default().push(Giving { action, sent: attempt.sent, answer });
         }
     }
@@ -52,14 +52,18 @@ pub(super) fn judge(
     for (id, same_id) in by_id {
         for (action, span, answer) in outcomes(id, &same_id, verdict) {
             match (action, answer) {
-                (Action::CutOff, Some(OfficeAnswer::Cutoff(cutoff))) => cutoffs.taken(cutoff, span, verdict),
-                (Action::CutOff, _) => {}
-                (Action::Change(change), Some(&OfficeAnswer::Changed { refusal, .. })) => {
+                (AdminAction::CutOff, Some(AdminAnswer::Cutoff(cutoff))) => {
+                    cutoffs.taken(cutoff, span, verdict)
+                }
+                (AdminAction::CutOff, _) => {}
+                (AdminAction::Change(change), Some(&AdminAnswer::Changed { refusal, .. })) => {
                     verdict.checked.changes += 1;
                     verdict.checked.changes_refused += u64::from(refusal.is_some());
                     amendments.push(Amendment { change, span, refusal });
                 }
-                (Action::Change(change), _) => amendments.push(Amendment { change, span, refusal: None }),
+                (AdminAction::Change(change), _) => {
+                    amendments.push(Amendment { change, span, refusal: None })
+                }
             }
         }
     }
@@ -67,14 +71,14 @@ pub(super) fn judge(
 }
 
 /// Whether this caller can be given this kind of answer to this request. If not, that is reported.
-fn fits(attempt: &OfficeAttempt, at: Time, answer: &OfficeAnswer, verdict: &mut Verdict) -> bool {
-    use OfficeAnswer::*;
-    let &OfficeAttempt { caller, request, sent, .. } = attempt;
+fn fits(attempt: &AdminAttempt, at: Time, answer: &AdminAnswer, verdict: &mut Verdict) -> bool {
+    use AdminAnswer::*;
+    let &AdminAttempt { caller, request, sent, .. } = attempt;
     let fits = match request {
-        OfficeRequest::Fetch(_) => matches!(answer, Cutoff(_) | UnknownCutoff),
-        OfficeRequest::Order(..) if caller != Caller::Operator => *answer == Forbidden,
-        OfficeRequest::Order(_, Action::CutOff) => matches!(answer, Cutoff(_) | Conflict),
-        OfficeRequest::Order(_, Action::Change(_)) => matches!(answer, Changed { .. } | Conflict),
+        AdminRequest::Fetch(_) => matches!(answer, Cutoff(_) | UnknownCutoff),
+        AdminRequest::Order(..) if caller != Caller::Operator => *answer == Forbidden,
+        AdminRequest::Order(_, AdminAction::CutOff) => matches!(answer, Cutoff(_) | Conflict),
+        AdminRequest::Order(_, AdminAction::Change(_)) => matches!(answer, Changed { .. } | Conflict),
     };
     if at < sent {
         verdict.report(
@@ -93,17 +97,17 @@ fn fits(attempt: &OfficeAttempt, at: Time, answer: &OfficeAnswer, verdict: &mut 
 
 /// What was done under the ID and when. If nobody was told, then each thing that may have been.
 fn outcomes<'a>(
-    id: OrderId,
+    id: AdminOpId,
     same_id: &[Giving<'a>],
     verdict: &mut Verdict,
-) -> Vec<(Action, Span, Option<&'a OfficeAnswer>)> {
+) -> Vec<(AdminAction, Span, Option<&'a AdminAnswer>)> {
     let mut report = |what: &str| {
         verdict.report(Promise::Changes, format_args!("order {} {what}", Uuid::from_u128(id.0)));
     };
     let first_sent = |action| same_id.iter().filter(|it| it.action == action).map(|it| it.sent).min();
     let answered = same_id.iter().filter_map(|giving| Some((giving, giving.answer?)));
     let (conflicts, told): (Vec<_>, Vec<_>) =
-        answered.partition(|(_, (_, it))| **it == OfficeAnswer::Conflict);
+        answered.partition(|(_, (_, it))| **it == AdminAnswer::Conflict);
     let first = told.iter().min_by_key(|(_, (at, _))| *at);
     for (conflict, (at, _)) in &conflicts {
         let may_hold_id =
@@ -115,8 +119,8 @@ fn outcomes<'a>(
     let Some(&(first, (to, answer))) = first else {
         return same_id.iter().map(|it| (it.action, Span { from: it.sent, to: Time::NEVER }, None)).collect();
     };
-    let agrees = |other: &OfficeAnswer| match (answer, other) {
-        (OfficeAnswer::Changed { refusal: one, .. }, OfficeAnswer::Changed { refusal: other, .. }) => {
+    let agrees = |other: &AdminAnswer| match (answer, other) {
+        (AdminAnswer::Changed { refusal: one, .. }, AdminAnswer::Changed { refusal: other, .. }) => {
             one == other
         }
         _ => answer == other,
@@ -127,7 +131,7 @@ fn outcomes<'a>(
         report(&format!("had one outcome at {to}, and another at {at}"));
     }
     let mut originals =
-        told.iter().filter(|(_, (_, it))| matches!(it, OfficeAnswer::Changed { replayed: false, .. }));
+        told.iter().filter(|(_, (_, it))| matches!(it, AdminAnswer::Changed { replayed: false, .. }));
     if originals.next().is_some_and(|(giving, _)| giving.sent > to) || originals.next().is_some() {
         report("was carried out twice");
     }

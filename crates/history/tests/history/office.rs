@@ -1,8 +1,8 @@
 //! Operators' changes and cut-offs: each broken promise planted, beside the legal history that is most like it.
 
-use ledger::{Action, Change, Cutoff, Epoch, Position, TransferId};
+use ledger::{AdminAction, Change, Cutoff, CutoffNumber, Position, TransferId};
 use meridian_history::Promise::{Answers, Changes, Cutoffs, P3, P4, P6};
-use meridian_history::{Event, OfficeAnswer, OfficeAttempt, OfficeRequest, Time, read_lines, write_line};
+use meridian_history::{Event, AdminAnswer, AdminAttempt, AdminRequest, Time, read_lines, write_line};
 use service::Caller;
 
 use crate::story::{breaks, events, number, passes};
@@ -12,42 +12,42 @@ pub fn event(words: &[&str]) -> Event {
     let (sent, answered) = asked[0].split_once('-').unwrap();
     let caller = if asked[1] == "op" { Caller::Operator } else { Caller::Member(number(asked[1])) };
     let answer = answer(&told[1..], caller).map(|answer| (Time(number(answered)), answer));
-    Event::Office(OfficeAttempt { caller, request: request(&asked[2..]), sent: Time(number(sent)), answer }.into())
+    Event::Office(AdminAttempt { caller, request: request(&asked[2..]), sent: Time(number(sent)), answer }.into())
 }
 
-fn request(words: &[&str]) -> OfficeRequest {
+fn request(words: &[&str]) -> AdminRequest {
     let action = match *words {
-        ["fetch", cutoff] => return OfficeRequest::Fetch(cutoff.parse().ok().map(Epoch)),
-        [_, "cutoff"] => Action::CutOff,
-        [_, "block", account] => Action::Change(Change::Block(number(account))),
-        [_, "unblock", account] => Action::Change(Change::Unblock(number(account))),
-        [_, "close", account] => Action::Change(Change::Close(number(account))),
-        [_, "limit", account, limit] => Action::Change(Change::SetLimit(number(account), number(limit))),
-        [_, "fund", account, amount] => Action::Change(Change::Fund(number(account), number(amount))),
-        [_, "suspend", member] => Action::Change(Change::Suspend(number(member))),
-        [_, "reinstate", member] => Action::Change(Change::Reinstate(number(member))),
+        ["fetch", cutoff] => return AdminRequest::Fetch(cutoff.parse().ok().map(CutoffNumber)),
+        [_, "cutoff"] => AdminAction::CutOff,
+        [_, "block", account] => AdminAction::Change(Change::Block(number(account))),
+        [_, "unblock", account] => AdminAction::Change(Change::Unblock(number(account))),
+        [_, "close", account] => AdminAction::Change(Change::Close(number(account))),
+        [_, "limit", account, limit] => AdminAction::Change(Change::SetLimit(number(account), number(limit))),
+        [_, "fund", account, amount] => AdminAction::Change(Change::Fund(number(account), number(amount))),
+        [_, "suspend", member] => AdminAction::Change(Change::Suspend(number(member))),
+        [_, "reinstate", member] => AdminAction::Change(Change::Reinstate(number(member))),
         _ => panic!("not an order: {words:?}"),
     };
-    OfficeRequest::Order(TransferId(number(&words[0][1..])), action)
+    AdminRequest::Order(TransferId(number(&words[0][1..])), action)
 }
 
-fn answer(told: &[&str], caller: Caller) -> Option<OfficeAnswer> {
+fn answer(told: &[&str], caller: Caller) -> Option<AdminAnswer> {
     let replayed = told.contains(&"again");
     Some(match told[0] {
         "silence" => return None,
-        "done" => OfficeAnswer::Changed { refusal: None, replayed },
-        "conflict" => OfficeAnswer::Conflict,
-        "forbidden" => OfficeAnswer::Forbidden,
-        "not-found" => OfficeAnswer::UnknownCutoff,
+        "done" => AdminAnswer::Changed { refusal: None, replayed },
+        "conflict" => AdminAnswer::Conflict,
+        "forbidden" => AdminAnswer::Forbidden,
+        "not-found" => AdminAnswer::UnknownCutoff,
         word => match word.parse() {
-            Ok(cutoff) => OfficeAnswer::Cutoff(gains(Epoch(cutoff), &told[1..], caller)),
-            Err(_) => OfficeAnswer::Changed { refusal: serde_json::from_value(word.into()).unwrap(), replayed },
+            Ok(cutoff) => AdminAnswer::Cutoff(gains(CutoffNumber(cutoff), &told[1..], caller)),
+            Err(_) => AdminAnswer::Changed { refusal: serde_json::from_value(word.into()).unwrap(), replayed },
         },
     })
 }
 
 /// Every member opened with 1,000.
-fn gains(cutoff: Epoch, gains: &[&str], caller: Caller) -> Cutoff {
+fn gains(cutoff: CutoffNumber, gains: &[&str], caller: Caller) -> Cutoff {
     let position = |word: &&str| {
         let (member, gain) = word.split_once(':').unwrap();
         (number(member), Position { balance: 1000 + gain.parse::<i128>().unwrap(), opening_balance: 1000 })

@@ -11,8 +11,8 @@
 //! ```
 
 use ledger::{
-    Account, AccountStatus, Balance, Decision, DeclineReason, Epoch, Movement, Opening, Outcome, Transfer,
-    TransferId,
+    Account, AccountStatus, Balance, CutoffNumber, Decision, DeclineReason, Movement, Opening, Outcome,
+    Transfer, TransferId,
 };
 use meridian_history::{
     Answer, Attempt, Checker, Event, Fault, Found, Lookup, Page, Promise, Request, Site, Time, Verdict,
@@ -111,10 +111,10 @@ fn lookup(times: &str, who: &str, id: &str, found: &[&str]) -> Event {
 
 /// Pages are in the order of their times.
 fn page(at: &str, member: &str, shown: &[&str]) -> Event {
-    let (mut postings, mut complete_through) = (Vec::new(), Epoch(0));
+    let (mut postings, mut complete_through) = (Vec::new(), CutoffNumber(0));
     match *shown {
         ["ends"] => {}
-        ["completes", cutoff] => complete_through = Epoch(number(cutoff)),
+        ["completes", cutoff] => complete_through = CutoffNumber(number(cutoff)),
         [id, accounts, change, "=", balance, ref cutoff @ ..] => {
             let (account, other) = accounts.split_once('<').unwrap();
             postings.push(Movement {
@@ -123,7 +123,7 @@ fn page(at: &str, member: &str, shown: &[&str]) -> Event {
                 counterparty: Some(number(other)),
                 change: change.parse().unwrap(),
                 balance: Balance(balance.parse().unwrap()),
-                cutoff: Epoch(cutoff.last().map_or(1, |cutoff| number(cutoff))),
+                cutoff: CutoffNumber(cutoff.last().map_or(1, |cutoff| number(cutoff))),
             });
         }
         _ => panic!("not a page: {shown:?}"),

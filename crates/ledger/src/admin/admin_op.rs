@@ -2,30 +2,30 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Change, Epoch, OperatorName, Refusal, TransferId};
+use crate::{AccountId, Change, CutoffNumber, OperatorName, Refusal, TransferId};
 
 /// The idempotency key of an admin operation, chosen by the operator and remembered for ever. It
 /// has the form of a transfer ID, but does not use one up.
-pub type OrderId = TransferId;
+pub type AdminOpId = TransferId;
 
 /// An admin operation. It is idempotent: it takes effect at most once, however often or late it is
 /// sent.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Order {
-    pub id: OrderId,
-    pub action: Action,
-    pub signature: Signature,
+pub struct AdminOp {
+    pub id: AdminOpId,
+    pub action: AdminAction,
+    pub signature: Attribution,
 }
 
-impl Order {
+impl AdminOp {
     /// The node that takes the call fills in who asked, and when.
-    pub fn new(id: OrderId, action: Action) -> Self {
-        Self { id, action, signature: Signature::default() }
+    pub fn new(id: AdminOpId, action: AdminAction) -> Self {
+        Self { id, action, signature: Attribution::default() }
     }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum Action {
+pub enum AdminAction {
     CutOff,
     Change(Change),
 }
@@ -33,7 +33,7 @@ pub enum Action {
 /// Who asked, and when. The node that takes the call fills it in from the caller's certificate and
 /// its own clock. It is only for people to read, and no decision depends on it.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Signature {
+pub struct Attribution {
     pub operator: OperatorName,
     pub at_unix_ms: u64,
 }
@@ -42,20 +42,20 @@ pub struct Signature {
 pub struct AuditEntry {
     /// Entries are numbered from 1, with no gaps.
     pub number: u64,
-    pub signature: Signature,
-    pub deed: Deed,
+    pub signature: Attribution,
+    pub deed: AuditAction,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub enum Deed {
+pub enum AuditAction {
     Changed {
-        id: OrderId,
+        id: AdminOpId,
         change: Change,
         refusal: Option<Refusal>,
     },
     CutOff {
-        id: OrderId,
-        cutoff: Epoch,
+        id: AdminOpId,
+        cutoff: CutoffNumber,
     },
     /// What one call opened in one partition.
     Opened {
@@ -65,13 +65,13 @@ pub enum Deed {
     },
 }
 
-impl Deed {
+impl AuditAction {
     /// The admin operation that this entry records. An opening has none, because the account's
     /// number already makes it idempotent.
-    pub fn order(self) -> Option<(OrderId, Action)> {
+    pub fn admin_op(self) -> Option<(AdminOpId, AdminAction)> {
         match self {
-            Self::Changed { id, change, .. } => Some((id, Action::Change(change))),
-            Self::CutOff { id, .. } => Some((id, Action::CutOff)),
+            Self::Changed { id, change, .. } => Some((id, AdminAction::Change(change))),
+            Self::CutOff { id, .. } => Some((id, AdminAction::CutOff)),
             Self::Opened { .. } => None,
         }
     }

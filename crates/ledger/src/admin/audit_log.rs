@@ -14,27 +14,27 @@ use rpds::{RedBlackTreeMapSync, VectorSync};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, AuditEntry, Cutoff, Deed, Epoch, Map, MemberId, Order, OrderId, Origin, PartitionId, Position,
-    Refusal, Signature,
+    AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry, CallRef, Cutoff, CutoffNumber,
+    Map, MemberId, PartitionId, Position, Refusal,
 };
 
 /// The most operations that may be in progress. Further ones are ignored until they are resent.
 const IN_PROGRESS_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub struct Register {
+pub struct AuditLog {
     entries: VectorSync<AuditEntry>,
     /// For each finished operation, its place in `entries` and the call that caused it.
-    finished: RedBlackTreeMapSync<OrderId, (usize, Origin)>,
+    finished: RedBlackTreeMapSync<AdminOpId, (usize, CallRef)>,
     cutoffs: VectorSync<Cutoff>,
-    in_progress: Map<OrderId, InProgress>,
+    in_progress: Map<AdminOpId, InProgress>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 struct InProgress {
-    order: Order,
-    first_call: Origin,
-    latest_call: Origin,
+    order: AdminOp,
+    first_call: CallRef,
+    latest_call: CallRef,
     reports_left: usize,
     /// The sum of the partitions' shares so far, if the operation is a cut-off.
     cutoff: Option<Cutoff>,
@@ -48,18 +48,18 @@ pub(crate) enum Intake {
     Waits,
 }
 
-impl Register {
+impl AuditLog {
     /// The admin partition, which keeps the audit log.
-    pub const KEEPER: PartitionId = PartitionId(0);
+    pub const ADMIN_PARTITION: PartitionId = PartitionId(0);
 
     /// What was done under an ID, and the call that brought it about.
-    pub fn outcome(&self, id: OrderId) -> Option<(Deed, Origin)> {
+    pub fn outcome(&self, id: AdminOpId) -> Option<(AuditAction, CallRef)> {
         self.finished.get(&id).map(|&(place, origin)| (self.entries[place].deed, origin))
     }
 
     /// The cut-off with this number, or the latest if no number is given.
-    pub fn cutoff(&self, number: Option<Epoch>) -> Option<&Cutoff> {
-        let Some(Epoch(number)) = number else { return self.cutoffs.last() };
+    pub fn cutoff(&self, number: Option<CutoffNumber>) -> Option<&Cutoff> {
+        let Some(CutoffNumber(number)) = number else { return self.cutoffs.last() };
         self.cutoffs.get(usize::try_from(number.checked_sub(1)?).ok()?)
     }
 
@@ -75,10 +75,10 @@ impl Register {
     /// is a cut-off, it gets `cutoff_number`.
     pub(crate) fn take(
         &mut self,
-        call: Origin,
-        order: Order,
+        call: CallRef,
+        order: AdminOp,
         reports: usize,
-        cutoff_number: Epoch,
+        cutoff_number: CutoffNumber,
     ) -> Intake {
         if self.finished.contains_key(&order.id) {
             return Intake::Finished;
@@ -90,7 +90,7 @@ impl Register {
         if self.in_progress.len() >= IN_PROGRESS_MAX {
             return Intake::Waits;
         }
-        let cutoff = (order.action == Action::CutOff).then(|| Cutoff {
+        let cutoff = (order.action == AdminAction::CutOff).then(|| Cutoff {
             number: cutoff_number,
             asked_at_unix_ms: order.signature.at_unix_ms,
             ..Cutoff::default()
@@ -101,7 +101,7 @@ impl Register {
         Intake::New
     }
 
-    pub(crate) fn add_position(&mut self, cutoff_number: Epoch, member: MemberId, share: Position) {
+    pub(crate) fn add_position(&mut self, cutoff_number: CutoffNumber, member: MemberId, share: Position) {
         let (_, cutoff) = self.cutoff_in_progress(cutoff_number);
         cutoff.total += share.balance;
         let position = cutoff.positions.entry(member).or_default();
@@ -111,14 +111,14 @@ impl Register {
 
     /// Adds a partition's share of the issuer's balance, and returns the ID of the operation that
     /// asked for the cut-off.
-    pub(crate) fn add_issuer(&mut self, cutoff_number: Epoch, share: i128) -> OrderId {
+    pub(crate) fn add_issuer(&mut self, cutoff_number: CutoffNumber, share: i128) -> AdminOpId {
         let (id, cutoff) = self.cutoff_in_progress(cutoff_number);
         cutoff.total += share;
         *cutoff.issuer.get_or_insert(0) += share;
         id
     }
 
-    fn cutoff_in_progress(&mut self, cutoff_number: Epoch) -> (OrderId, &mut Cutoff) {
+    fn cutoff_in_progress(&mut self, cutoff_number: CutoffNumber) -> (AdminOpId, &mut Cutoff) {
         let mut cutoffs = self.in_progress.iter_mut().filter_map(|(&id, it)| Some((id, it.cutoff.as_mut()?)));
         cutoffs
             .find(|(_, cutoff)| cutoff.number == cutoff_number)
@@ -126,20 +126,20 @@ impl Register {
     }
 
     /// Counts one partition's report. After the last, returns the call that waits for the outcome.
-    pub(crate) fn report(&mut self, id: OrderId, refusal: Option<Refusal>) -> Option<Origin> {
+    pub(crate) fn report(&mut self, id: AdminOpId, refusal: Option<Refusal>) -> Option<CallRef> {
         self.in_progress[&id].reports_left -= 1;
         if self.in_progress[&id].reports_left > 0 {
             return None;
         }
         let InProgress { order, first_call, latest_call, cutoff, .. } = self.in_progress.swap_remove(&id)?;
         let deed = match order.action {
-            Action::Change(change) => Deed::Changed { id, change, refusal },
-            Action::CutOff => {
+            AdminAction::Change(change) => AuditAction::Changed { id, change, refusal },
+            AdminAction::CutOff => {
                 // Each partition reports its cut-offs in order, so they finish in order.
                 let cutoff = cutoff?;
                 assert_eq!(cutoff.number.0, self.cutoffs.len() as u64 + 1, "a cut-off finished out of order");
                 self.cutoffs.push_back_mut(cutoff);
-                Deed::CutOff { id, cutoff: Epoch(self.cutoffs.len() as u64) }
+                AuditAction::CutOff { id, cutoff: CutoffNumber(self.cutoffs.len() as u64) }
             }
         };
         self.finished.insert_mut(id, (self.entries.len(), first_call));
@@ -147,7 +147,7 @@ impl Register {
         Some(latest_call)
     }
 
-    pub(crate) fn write(&mut self, signature: Signature, deed: Deed) {
+    pub(crate) fn write(&mut self, signature: Attribution, deed: AuditAction) {
         self.entries.push_back_mut(AuditEntry { number: self.entries.len() as u64 + 1, signature, deed });
     }
 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::AdminMessage;
 use crate::model::booking::{PostingSource, book};
 use crate::{
-    Account, AccountId, AccountStatus, Amount, MemberId, OrderId, OverdraftLimit, Partition, Record,
+    Account, AccountId, AccountStatus, AdminOpId, Amount, MemberId, OverdraftLimit, Partition, Record,
 };
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -87,7 +87,7 @@ pub enum Refusal {
 }
 
 impl Partition {
-    pub(crate) fn make_change(&mut self, id: OrderId, change: Change) {
+    pub(crate) fn make_change(&mut self, id: AdminOpId, change: Change) {
         let account = change.account().and_then(|account| self.account(account));
         if let Some(account) = account.filter(|&account| self.depends_on_reservations(change, account)) {
             return self.state.reservations.halt(account.id, id, change);
@@ -119,7 +119,7 @@ impl Partition {
         }
     }
 
-    fn change(&mut self, id: OrderId, change: Change) -> Result<(), Refusal> {
+    fn change(&mut self, id: AdminOpId, change: Change) -> Result<(), Refusal> {
         match change {
             Change::Block(account) => self.set_status(account, AccountStatus::Blocked)?,
             Change::Unblock(account) => self.set_status(account, AccountStatus::Open)?,
@@ -164,7 +164,7 @@ impl Partition {
         Ok(())
     }
 
-    fn fund(&mut self, order: OrderId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
+    fn fund(&mut self, order: AdminOpId, id: AccountId, amount: Amount) -> Result<(), Refusal> {
         let account = self.accounts.get_mut(id).ok_or(Refusal::UnknownAccount)?;
         let status = account.account(&self.state.suspended).status;
         require(status != AccountStatus::Closed, Refusal::AccountClosed)?;

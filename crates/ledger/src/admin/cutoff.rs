@@ -23,9 +23,9 @@ use crate::{Map, MemberId, PartitionId, Placement};
 
 /// The number of a cut-off. The first is 1.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct Epoch(pub u64);
+pub struct CutoffNumber(pub u64);
 
-impl fmt::Display for Epoch {
+impl fmt::Display for CutoffNumber {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
     }
@@ -33,7 +33,7 @@ impl fmt::Display for Epoch {
 
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cutoff {
-    pub number: Epoch,
+    pub number: CutoffNumber,
     pub asked_at_unix_ms: u64,
     /// The sum of every balance, including the issuer's. It should be zero, but it is really added
     /// up so that an error would show.
@@ -66,33 +66,33 @@ pub(crate) struct Positions {
     closing: VecDeque<Sums>,
     /// For each partition, the cut-off that was open there when it sent the last message applied
     /// here.
-    heard: Vec<Epoch>,
+    heard: Vec<CutoffNumber>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Sums {
-    pub cutoff_number: Epoch,
+    pub cutoff_number: CutoffNumber,
     pub members: Map<MemberId, Position>,
     pub issuer: i128,
 }
 
 impl Positions {
     pub fn new(placement: Placement) -> Self {
-        let now = Sums { cutoff_number: Epoch(1), members: Map::default(), issuer: 0 };
+        let now = Sums { cutoff_number: CutoffNumber(1), members: Map::default(), issuer: 0 };
         Self { heard: placement.all().map(|_| now.cutoff_number).collect(), now, closing: VecDeque::new() }
     }
 
-    pub fn open_cutoff(&self) -> Epoch {
+    pub fn open_cutoff(&self) -> CutoffNumber {
         self.now.cutoff_number
     }
 
-    pub fn cutoff_of(&self, sender: PartitionId) -> Epoch {
+    pub fn cutoff_of(&self, sender: PartitionId) -> CutoffNumber {
         self.heard[sender.index()]
     }
 
     /// The latest cut-off that will get no more postings here, or 0.
-    pub fn closed_cutoff(&self) -> Epoch {
-        Epoch(self.closing.front().unwrap_or(&self.now).cutoff_number.0 - 1)
+    pub fn closed_cutoff(&self) -> CutoffNumber {
+        CutoffNumber(self.closing.front().unwrap_or(&self.now).cutoff_number.0 - 1)
     }
 
     pub fn issuer(&self) -> i128 {
@@ -104,7 +104,7 @@ impl Positions {
     }
 
     /// Adds a posting to the given cut-off and to every later one.
-    pub fn post(&mut self, member: MemberId, change: i64, cutoff_number: Epoch) {
+    pub fn post(&mut self, member: MemberId, change: i64, cutoff_number: CutoffNumber) {
         assert!(cutoff_number > self.closed_cutoff(), "a posting would change a finished cut-off");
         for sums in
             self.closing.iter_mut().filter(|sums| sums.cutoff_number >= cutoff_number).chain([&mut self.now])
@@ -125,7 +125,7 @@ impl Positions {
     }
 
     /// Opens the next cut-off. The caller must announce it to every partition, including this one.
-    pub fn begin_next_cutoff(&mut self) -> Epoch {
+    pub fn begin_next_cutoff(&mut self) -> CutoffNumber {
         self.closing.push_back(self.now.clone());
         self.now.cutoff_number.0 += 1;
         self.now.cutoff_number
@@ -133,7 +133,7 @@ impl Positions {
 
     /// Notes that `sender` has opened this cut-off. Returns the final sums of an earlier one, if
     /// `sender` was the last partition to leave it.
-    pub fn hear(&mut self, sender: PartitionId, cutoff_number: Epoch) -> Option<Sums> {
+    pub fn hear(&mut self, sender: PartitionId, cutoff_number: CutoffNumber) -> Option<Sums> {
         self.heard[sender.index()] = cutoff_number;
         self.closing.pop_front_if(|sums| self.heard.iter().all(|&heard| heard > sums.cutoff_number))
     }

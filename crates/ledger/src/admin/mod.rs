@@ -21,21 +21,21 @@ use crate::admin::audit_log::Intake;
 use crate::command::Message;
 use crate::commit::barrier::BarrierAction;
 use crate::{
-    AccountId, Action, Change, Deed, Epoch, Event, MemberId, Opening, OpeningResult, Order, OrderId, Origin,
-    Partition, PartitionId, Position, Refusal, Register, Signature,
+    AccountId, AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditLog, CallRef, Change,
+    CutoffNumber, Event, MemberId, Opening, OpeningResult, Partition, PartitionId, Position, Refusal,
 };
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) enum AdminMessage {
-    Change(OrderId, Change),
-    Changed(OrderId, Option<Refusal>),
+    Change(AdminOpId, Change),
+    Changed(AdminOpId, Option<Refusal>),
     /// Everything that the sender sends from now on belongs to the cut-off with this number.
-    Entered(PartitionId, Epoch),
+    Entered(PartitionId, CutoffNumber),
     /// A partition's share of a cut-off is one of these for each member, and then the issuer's.
-    Position(Epoch, MemberId, Position),
-    Issuer(Epoch, i128),
+    Position(CutoffNumber, MemberId, Position),
+    Issuer(CutoffNumber, i128),
     Opened {
-        signature: Signature,
+        signature: Attribution,
         count: u32,
         lowest: AccountId,
         highest: AccountId,
@@ -44,36 +44,36 @@ pub(crate) enum AdminMessage {
 
 impl Partition {
     /// The audit log. It is empty except in the admin partition.
-    pub fn register(&self) -> &Register {
+    pub fn audit_log(&self) -> &AuditLog {
         &self.state.audit_log
     }
 
     /// The number of the cut-off to which a transfer would belong if it committed here now.
-    pub fn epoch(&self) -> Epoch {
+    pub fn epoch(&self) -> CutoffNumber {
         self.state.positions.open_cutoff()
     }
 
     /// The latest cut-off that is complete here, or 0. All its postings, and those of earlier ones,
     /// lie below [`Self::archive_end`].
-    pub fn closed_epoch(&self) -> Epoch {
+    pub fn closed_cutoff(&self) -> CutoffNumber {
         self.state.positions.closed_cutoff()
     }
 
-    pub(crate) fn submit_admin_op(&mut self, origin: Origin, order: Order, events: &mut Vec<Event>) {
-        let Order { id, action, .. } = order;
+    pub(crate) fn submit_admin_op(&mut self, origin: CallRef, order: AdminOp, events: &mut Vec<Event>) {
+        let AdminOp { id, action, .. } = order;
         let placement = self.state.channels.placement;
-        let account = if let Action::Change(change) = action { change.account() } else { None };
+        let account = if let AdminAction::Change(change) = action { change.account() } else { None };
         let concerned =
             account.map_or_else(|| placement.all().collect(), |it| vec![placement.of_account(it)]);
         match (
             self.state.audit_log.take(origin, order, concerned.len(), self.state.positions.open_cutoff()),
             action,
         ) {
-            (Intake::New, Action::CutOff) => self.begin_next_cutoff(),
-            (Intake::New, Action::Change(change)) => {
+            (Intake::New, AdminAction::CutOff) => self.begin_next_cutoff(),
+            (Intake::New, AdminAction::Change(change)) => {
                 self.send_to_each(concerned, AdminMessage::Change(id, change))
             }
-            (Intake::Finished, _) => events.push(Event::Registered { id, tell: origin }),
+            (Intake::Finished, _) => events.push(Event::AdminOpFinished { id, tell: origin }),
             (Intake::Waits, _) => {}
         }
     }
@@ -91,7 +91,7 @@ impl Partition {
                 self.count_report(id, None, events);
             }
             AdminMessage::Opened { signature, count, lowest, highest } => {
-                self.state.audit_log.write(signature, Deed::Opened { count, lowest, highest });
+                self.state.audit_log.write(signature, AuditAction::Opened { count, lowest, highest });
             }
         }
     }
@@ -102,7 +102,7 @@ impl Partition {
         &mut self,
         openings: &[Opening],
         results: &[OpeningResult],
-        signature: Signature,
+        signature: Attribution,
     ) {
         let opened = openings.iter().zip(results).filter(|(_, result)| **result == OpeningResult::Opened);
         let opened = opened.map(|(opening, _)| opening.account);
@@ -116,8 +116,9 @@ impl Partition {
         }
     }
 
-    fn count_report(&mut self, id: OrderId, refusal: Option<Refusal>, events: &mut Vec<Event>) {
-        events.extend(self.state.audit_log.report(id, refusal).map(|tell| Event::Registered { id, tell }));
+    fn count_report(&mut self, id: AdminOpId, refusal: Option<Refusal>, events: &mut Vec<Event>) {
+        events
+            .extend(self.state.audit_log.report(id, refusal).map(|tell| Event::AdminOpFinished { id, tell }));
     }
 
     fn begin_next_cutoff(&mut self) {
@@ -128,7 +129,7 @@ impl Partition {
         );
     }
 
-    fn receive_entered(&mut self, sender: PartitionId, cutoff_number: Epoch) {
+    fn receive_entered(&mut self, sender: PartitionId, cutoff_number: CutoffNumber) {
         if cutoff_number > self.state.positions.open_cutoff() {
             self.begin_next_cutoff();
         }

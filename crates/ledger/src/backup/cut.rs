@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::Message;
 use crate::partition::State;
-use crate::{ArchiveDigest, ArchivePosition, Delivery, Partition, PartitionId, Placement, checkpoint};
+use crate::{ArchiveDigest, ArchiveOffset, Delivery, Partition, PartitionId, Placement, checkpoint};
 
 /// A random number chosen by whoever asks for a cut. A cut that carries it was taken after the
 /// request.
@@ -38,13 +38,13 @@ pub(crate) struct LatestCut {
 
 /// One partition's part of a cut. It is the same on every replica.
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub struct Snapshot {
+pub struct BackupCut {
     pub(crate) state: State,
-    archive_end: ArchivePosition,
+    archive_end: ArchiveOffset,
     archive_digest: ArchiveDigest,
 }
 
-impl Snapshot {
+impl BackupCut {
     pub fn partition(&self) -> PartitionId {
         self.state.channels.id
     }
@@ -63,7 +63,7 @@ impl Snapshot {
         self.state.cut.tag
     }
 
-    pub fn archive_end(&self) -> ArchivePosition {
+    pub fn archive_end(&self) -> ArchiveOffset {
         self.archive_end
     }
 
@@ -101,8 +101,8 @@ impl Snapshot {
 impl Partition {
     /// This partition's part of the latest cut, unless the replica has been loaded from a
     /// checkpoint since.
-    pub fn snapshot(&self) -> Option<&Arc<Snapshot>> {
-        self.snapshot.as_ref()
+    pub fn backup_cut(&self) -> Option<&Arc<BackupCut>> {
+        self.backup_cut.as_ref()
     }
 
     /// The messages to `other` with these numbers, which are still in the outbox.
@@ -131,6 +131,6 @@ impl Partition {
         let state = self.state.clone();
         self.state.id_claims = id_claims;
         let (archive_end, archive_digest) = self.archive_so_far();
-        self.snapshot = Some(Arc::new(Snapshot { state, archive_end, archive_digest }));
+        self.backup_cut = Some(Arc::new(BackupCut { state, archive_end, archive_digest }));
     }
 }

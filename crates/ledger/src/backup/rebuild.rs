@@ -13,8 +13,8 @@ use crate::commit::coordinator::Coordinator;
 use crate::model::account_table::{AccountTable, Row};
 use crate::partition::State;
 use crate::{
-    AccountId, ArchiveBatch, ArchiveDigest, ArchivePosition, Channel, Command, DamagedRecord, Partition,
-    PartitionId, Record, Snapshot,
+    AccountId, ArchiveBatch, ArchiveDigest, ArchiveOffset, BackupCut, Channel, Command, DamagedRecord,
+    Partition, PartitionId, Record,
 };
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
@@ -32,15 +32,15 @@ pub enum BadCut {
 }
 
 /// One partition, while its archive is read from the beginning.
-pub struct Revival {
-    snapshot: Snapshot,
+pub struct Rebuild {
+    snapshot: BackupCut,
     accounts: AccountTable,
-    read: ArchivePosition,
+    read: ArchiveOffset,
     digest: ArchiveDigest,
 }
 
-impl Revival {
-    pub fn new(snapshot: Snapshot) -> Self {
+impl Rebuild {
+    pub fn new(snapshot: BackupCut) -> Self {
         let (read, digest) = Default::default();
         Self { snapshot, accounts: AccountTable::from_pages(Vec::new()), read, digest }
     }
@@ -90,7 +90,7 @@ impl Revival {
             records: ArchiveBatch::at(read),
             archive_digest: digest,
             verify_image: None,
-            snapshot: None,
+            backup_cut: None,
         })
     }
 }

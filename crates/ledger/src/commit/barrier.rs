@@ -12,7 +12,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Balance, Change, OrderId, Request};
+use crate::{AdminOpId, Amount, Balance, Change, Request};
 
 /// A credit is acknowledged early only up to this amount, and only to a balance up to [`ROOMY`].
 const SMALL: u64 = 1 << 36;
@@ -22,7 +22,7 @@ const ROOMY: i64 = 1 << 62;
 const CROWDED: i64 = ROOMY + ROOMY / 2;
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
-pub(crate) struct Fence {
+pub(crate) struct Barrier {
     closed: u64,
     /// This is zero while no barrier is open.
     acks_missing: usize,
@@ -34,10 +34,10 @@ pub(crate) struct Fence {
 pub(crate) enum BarrierAction {
     /// A credit that could make one that was acknowledged early overflow.
     Credit(Request),
-    Change(OrderId, Change),
+    Change(AdminOpId, Change),
 }
 
-impl Fence {
+impl Barrier {
     /// How many barriers have closed. They are numbered from 1.
     pub fn closed(&self) -> u64 {
         self.closed

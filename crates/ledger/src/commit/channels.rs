@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::Message;
 use crate::commit::coordinator::DebitVote;
-use crate::{Channel, Delivery, PartitionId, Placement, Register, Request};
+use crate::{AuditLog, Channel, Delivery, PartitionId, Placement, Request};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub(crate) struct Post {
+pub(crate) struct Channels {
     pub id: PartitionId,
     pub placement: Placement,
     pub by_partition: Vec<Channel>,
@@ -20,7 +20,7 @@ pub(crate) struct Post {
     inbox: VecDeque<Message>,
 }
 
-impl Post {
+impl Channels {
     pub fn new(id: PartitionId, placement: Placement) -> Self {
         let by_partition = placement.all().map(|_| Channel::default()).collect();
         Self { id, placement, by_partition, inbox: VecDeque::new() }
@@ -41,7 +41,7 @@ impl Post {
             }
             Message::FinishClaim(id, _) => self.placement.of_id(id),
             Message::FinishDebit { transfer, .. } => self.placement.of_account(transfer.debit),
-            Message::Admin(_) => Register::KEEPER,
+            Message::Admin(_) => AuditLog::ADMIN_PARTITION,
             Message::BarrierRequest(..)
             | Message::BarrierAck(_)
             | Message::VerifyMarker(..)

@@ -10,7 +10,7 @@
 use indexmap::map::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::{DeclineReason, Map, Origin, Request, Transfer};
+use crate::{CallRef, DeclineReason, Map, Request, Transfer};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) enum ClaimVote {
@@ -27,7 +27,7 @@ pub(crate) enum DebitVote {
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Coordinator {
-    unmatched: Map<Transfer, (Origin, Unmatched)>,
+    unmatched: Map<Transfer, (CallRef, Unmatched)>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -39,7 +39,7 @@ enum Unmatched {
 /// What is known of one transfer's votes.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Votes {
-    pub granted: Option<Origin>,
+    pub granted: Option<CallRef>,
     pub debit: Option<DebitVote>,
 }
 

@@ -16,7 +16,7 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-use crate::{ArchivePosition, Ruling, TransferId};
+use crate::{ArchiveOffset, DecisionNotice, TransferId};
 
 const PAGE_LEN: usize = 256;
 
@@ -33,22 +33,22 @@ impl DedupWindow {
         Self { newer: Generation::default(), older: Generation::default(), generation_len: window_len }
     }
 
-    pub fn emptied_at(&self, position: ArchivePosition) -> Self {
+    pub fn emptied_at(&self, position: ArchiveOffset) -> Self {
         let empty = Generation::from(Decisions { since: position, pages: Vec::new() });
         Self { newer: empty.clone(), older: empty, ..*self }
     }
 
     /// The window holds every decision from this offset in the archive onwards.
-    pub fn since(&self) -> ArchivePosition {
+    pub fn since(&self) -> ArchiveOffset {
         self.older.decisions.since
     }
 
-    pub fn get(&self, id: TransferId) -> Option<Ruling> {
+    pub fn get(&self, id: TransferId) -> Option<DecisionNotice> {
         self.newer.get(id).or_else(|| self.older.get(id))
     }
 
     /// Adds a new decision, which lies at `position` in the archive.
-    pub fn push(&mut self, ruling: Ruling, position: ArchivePosition) {
+    pub fn push(&mut self, ruling: DecisionNotice, position: ArchiveOffset) {
         if self.newer.index.len() >= self.generation_len {
             mem::swap(&mut self.newer, &mut self.older);
             self.newer.decisions = Decisions { since: position, pages: Vec::new() };
@@ -70,23 +70,23 @@ struct Generation {
 /// Every decision from a position in the archive up to the next generation's.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 struct Decisions {
-    since: ArchivePosition,
-    pages: Vec<Arc<Vec<Ruling>>>,
+    since: ArchiveOffset,
+    pages: Vec<Arc<Vec<DecisionNotice>>>,
 }
 
 impl Decisions {
-    fn at(&self, place: u32) -> &Ruling {
+    fn at(&self, place: u32) -> &DecisionNotice {
         &self.pages[place as usize / PAGE_LEN][place as usize % PAGE_LEN]
     }
 }
 
 impl Generation {
-    fn get(&self, id: TransferId) -> Option<Ruling> {
+    fn get(&self, id: TransferId) -> Option<DecisionNotice> {
         let is_it = |&place: &u32| self.decisions.at(place).decision.transfer.id == id;
         self.index.find(self.hasher.hash_one(id), is_it).map(|&place| *self.decisions.at(place))
     }
 
-    fn push(&mut self, ruling: Ruling, final_len: usize) {
+    fn push(&mut self, ruling: DecisionNotice, final_len: usize) {
         let Self { decisions, index, hasher } = self;
         let place = index.len();
         if place.is_multiple_of(PAGE_LEN) {

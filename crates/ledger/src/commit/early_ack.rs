@@ -21,8 +21,8 @@ use crate::command::Message;
 use crate::commit::coordinator::{ClaimVote, DebitVote, Votes};
 use crate::commit::reservations::OpenReservations;
 use crate::{
-    Account, AccountId, Balance, Decision, Delivery, EndedDebit, Event, Map, Outcome, Partition, Ruling,
-    Transfer,
+    Account, AccountId, Balance, Decision, DecisionNotice, Delivery, EndedDebit, Event, Map, Outcome,
+    Partition, Transfer,
 };
 
 #[derive(Debug)]
@@ -178,7 +178,7 @@ impl Foresight {
         }
         let decision = Decision { transfer, outcome };
         self.count_credit(decision, 1);
-        Some(Event::Ruled { ruling: Ruling { decision, origin: Some(origin) }, tell: Some(origin) })
+        Some(Event::Decided { ruling: DecisionNotice { decision, origin: Some(origin) }, tell: Some(origin) })
     }
 
     /// A message that comes after a barrier's acknowledgement may be missing when that barrier
@@ -197,7 +197,7 @@ impl Foresight {
     /// Returns whether the event had been reported early.
     fn forget(&mut self, event: &Event) -> bool {
         match event {
-            Event::Ruled { ruling: Ruling { decision, .. }, tell: Some(_) } => {
+            Event::Decided { ruling: DecisionNotice { decision, .. }, tell: Some(_) } => {
                 let Some(acknowledged) = self.decisions.swap_remove(&decision.transfer) else { return false };
                 assert_eq!(acknowledged, decision.outcome, "the log contradicts an early acknowledgement");
                 self.count_credit(*decision, -1);

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::coordinator::ClaimVote;
 use crate::commit::dedup_window::DedupWindow;
-use crate::{ArchivePosition, Decision, Map, Outcome, Prior, Request, Ruling, Transfer, TransferId};
+use crate::{
+    ArchiveLookup, ArchiveOffset, Decision, DecisionNotice, Map, Outcome, Request, Transfer, TransferId,
+};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct IdClaims {
@@ -25,7 +27,7 @@ pub(crate) struct IdClaims {
 pub enum IdState {
     /// This transfer holds the ID, and is sure to be decided.
     Claimed(Transfer),
-    Ruled(Ruling),
+    Decided(DecisionNotice),
     /// The ID is either free, or was decided before the dedup window begins.
     NotRecent,
 }
@@ -38,7 +40,7 @@ impl IdClaims {
 
     /// A copy with the same claims and an empty dedup window that begins at `end`, the end of the
     /// archive.
-    pub fn without_decisions(&self, end: ArchivePosition) -> Self {
+    pub fn without_decisions(&self, end: ArchiveOffset) -> Self {
         Self { claims: self.claims.clone(), dedup_window: self.dedup_window.emptied_at(end) }
     }
 
@@ -50,7 +52,7 @@ impl IdClaims {
         self.claims.len()
     }
 
-    pub fn dedup_window_start(&self) -> ArchivePosition {
+    pub fn dedup_window_start(&self) -> ArchiveOffset {
         self.dedup_window.since()
     }
 
@@ -58,11 +60,11 @@ impl IdClaims {
         if let Some(claim) = self.claims.get(&id) {
             return IdState::Claimed(claim.transfer);
         }
-        self.dedup_window.get(id).map_or(IdState::NotRecent, IdState::Ruled)
+        self.dedup_window.get(id).map_or(IdState::NotRecent, IdState::Decided)
     }
 
     /// Claims the ID for this request if it is free, and returns the vote to send, if any.
-    pub fn claim(&mut self, request: Request, prior: Prior) -> Option<ClaimVote> {
+    pub fn claim(&mut self, request: Request, prior: ArchiveLookup) -> Option<ClaimVote> {
         let id = request.transfer.id;
         match (self.state(id), prior) {
             // This is a repeat of the open claim, which has voted already. The coordinator relies
@@ -71,10 +73,12 @@ impl IdClaims {
             // The lookup is stale. The ID could have been decided in the gap between what was
             // searched and the start of the dedup window, so a grant might be its second. The claim
             // is ignored, and is resent with a newer lookup.
-            (IdState::NotRecent, Prior::AbsentBelow(searched)) if searched < self.dedup_window.since() => {
+            (IdState::NotRecent, ArchiveLookup::AbsentBelow(searched))
+                if searched < self.dedup_window.since() =>
+            {
                 None
             }
-            (IdState::NotRecent, Prior::AbsentBelow(_)) => {
+            (IdState::NotRecent, ArchiveLookup::AbsentBelow(_)) => {
                 self.claims.insert(id, request);
                 Some(ClaimVote::Granted)
             }
@@ -84,10 +88,10 @@ impl IdClaims {
 
     /// Ends a claim, and puts its decision in the dedup window. The caller must write the decision
     /// to the archive at `position`.
-    pub fn decide(&mut self, id: TransferId, outcome: Outcome, position: ArchivePosition) -> Ruling {
+    pub fn decide(&mut self, id: TransferId, outcome: Outcome, position: ArchiveOffset) -> DecisionNotice {
         let Request { transfer, origin } =
             self.claims.swap_remove(&id).expect("only a granted claim is ended");
-        let ruling = Ruling { decision: Decision { transfer, outcome }, origin: Some(origin) };
+        let ruling = DecisionNotice { decision: Decision { transfer, outcome }, origin: Some(origin) };
         self.dedup_window.push(ruling, position);
         ruling
     }

@@ -14,7 +14,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::commit::coordinator::DebitVote;
-use crate::{Account, AccountId, Amount, Change, DeclineReason, Map, OrderId, Request, Transfer};
+use crate::{Account, AccountId, AdminOpId, Amount, Change, DeclineReason, Map, Request, Transfer};
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Reservations {
@@ -40,7 +40,7 @@ struct AccountQueue {
     /// Oldest first.
     parked: Vec<Parked>,
     /// No debit leaves the queue until all these changes have been made or refused.
-    halted_for: Vec<(OrderId, Change)>,
+    halted_for: Vec<(AdminOpId, Change)>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -118,11 +118,11 @@ impl Reservations {
     }
 
     /// The account must have a reservation. [`Self::end`] returns the change with the last of them.
-    pub fn halt(&mut self, account: AccountId, order: OrderId, change: Change) {
+    pub fn halt(&mut self, account: AccountId, order: AdminOpId, change: Change) {
         self.queues[&account].halted_for.push((order, change));
     }
 
-    pub fn resume(&mut self, account: AccountId, order: OrderId) {
+    pub fn resume(&mut self, account: AccountId, order: AdminOpId) {
         if let Some(queue) = self.queues.get_mut(&account) {
             queue.halted_for.retain(|&(other, _)| other != order);
         }
@@ -138,7 +138,7 @@ impl Reservations {
     }
 
     /// Removes a reservation. Also returns the changes that have no reservation left to wait for.
-    pub fn end(&mut self, transfer: Transfer, settled: bool) -> (EndedDebit, Vec<(OrderId, Change)>) {
+    pub fn end(&mut self, transfer: Transfer, settled: bool) -> (EndedDebit, Vec<(AdminOpId, Change)>) {
         let ended = EndedDebit::of(self.holds.swap_remove(&transfer), transfer, settled);
         let queue = &mut self.queues[&transfer.debit];
         queue.reserved -= transfer.amount.wide();

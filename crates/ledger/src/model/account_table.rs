@@ -18,7 +18,7 @@ use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, AccountId, AccountStatus, ArchivePosition, Balance, Map, MemberId, Opening, OverdraftLimit,
+    Account, AccountId, AccountStatus, ArchiveOffset, Balance, Map, MemberId, Opening, OverdraftLimit,
     Placement,
 };
 
@@ -38,7 +38,7 @@ pub(crate) struct Row {
     pub limit: OverdraftLimit,
     pub status: AccountStatus,
     /// Where the account's latest posting, or else its opening, is in the archive.
-    pub last_record: ArchivePosition,
+    pub last_record: ArchiveOffset,
     /// Whether the row has ever changed without a posting. If so, `last_record` does not show when
     /// it last changed, and every incremental checkpoint includes it.
     pub amended: bool,
@@ -47,7 +47,7 @@ pub(crate) struct Row {
 }
 
 impl Row {
-    pub fn opened(opening: Opening, last_record: ArchivePosition, placement: &Placement) -> Self {
+    pub fn opened(opening: Opening, last_record: ArchiveOffset, placement: &Placement) -> Self {
         let Opening { account: id, member, balance, limit } = opening;
         let money = [balance.0.to_le_bytes(), limit.get().to_le_bytes()];
         let terms = (placement.hash(money.as_flattened()) as u32).to_le_bytes();

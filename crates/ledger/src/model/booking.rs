@@ -9,8 +9,8 @@
 use crate::model::account_table::Row;
 use crate::partition::State;
 use crate::{
-    ArchiveBatch, Balance, Epoch, FeedMark, Opening, OpeningResult, OrderId, Partition, Posting, Record,
-    Transfer,
+    AdminOpId, ArchiveBatch, Balance, CutoffNumber, FeedChecksum, Opening, OpeningResult, Partition, Posting,
+    Record, Transfer,
 };
 
 impl Partition {
@@ -34,8 +34,8 @@ impl Partition {
 /// Why a balance changes.
 pub(crate) enum PostingSource {
     /// A transfer, with the number of the cut-off that was open when it committed.
-    Transfer(Transfer, Epoch),
-    Funding(OrderId),
+    Transfer(Transfer, CutoffNumber),
+    Funding(AdminOpId),
 }
 
 /// Posts the change from the account's balance to `balance`. A running partition changes a balance
@@ -68,12 +68,12 @@ pub(crate) fn book(
         member,
         change,
         balance,
-        epoch,
+        cutoff: epoch,
         late,
         counterparty,
         previous,
         shortcut: skip_links.for_posting(id, epoch, previous, records.end()),
-        mark: FeedMark::default(),
+        mark: FeedChecksum::default(),
     };
     account.last_record = feeds.write(posting, records);
     account.balance = balance;

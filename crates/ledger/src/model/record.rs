@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::feed::FAN_OUT;
 use crate::{
-    AccountId, AccountStatus, Balance, Decision, Epoch, FeedMark, MemberId, Opening, OverdraftLimit,
-    TransferId,
+    AccountId, AccountStatus, Balance, CutoffNumber, Decision, FeedChecksum, MemberId, Opening,
+    OverdraftLimit, TransferId,
 };
 
 /// An offset in bytes from the start of a partition's archive.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct ArchivePosition(pub u64);
+pub struct ArchiveOffset(pub u64);
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Record {
@@ -45,24 +45,24 @@ pub struct Posting {
     pub change: i64,
     pub balance: Balance,
     /// The first cut-off that includes it. Both legs of a transfer have the same.
-    pub epoch: Epoch,
+    pub cutoff: CutoffNumber,
     /// Whether this is a debit that was posted after its partition had moved on to a later cut-off.
     pub late: bool,
     /// The transfer's other account. A funding has none, and its `transfer` is the ID of the admin
     /// operation.
     pub counterparty: Option<AccountId>,
     /// The account's previous posting, or its opening.
-    pub previous: ArchivePosition,
+    pub previous: ArchiveOffset,
     /// A skip link, or zero. This many bytes before `previous` lies another record of the account,
     /// and all its postings since that record belong to the same cut-off as this one.
     pub shortcut: u64,
     /// The checksum of the member's feed in this partition, up to and including this posting.
-    pub mark: FeedMark,
+    pub mark: FeedChecksum,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 #[error("the archive's record at byte {} is cut short or damaged", .0.0)]
-pub struct DamagedRecord(pub ArchivePosition);
+pub struct DamagedRecord(pub ArchiveOffset);
 
 const CHECKSUM_LEN: usize = 4;
 
@@ -71,7 +71,7 @@ impl Record {
     pub const LEN_MAX: usize = 168;
 
     /// Reads the record with which `bytes` begin, and returns it with its framed length.
-    pub fn decode(bytes: &[u8], at: ArchivePosition) -> Result<(Self, usize), DamagedRecord> {
+    pub fn decode(bytes: &[u8], at: ArchiveOffset) -> Result<(Self, usize), DamagedRecord> {
         let decode = || {
             let (framed, rest) = bytes.split_at_checked(1 + usize::from(*bytes.first()?))?;
             (*rest.first_chunk()? == checksum(framed, at)).then_some(())?;
@@ -81,7 +81,7 @@ impl Record {
     }
 }
 
-fn checksum(framed: &[u8], at: ArchivePosition) -> [u8; CHECKSUM_LEN] {
+fn checksum(framed: &[u8], at: ArchiveOffset) -> [u8; CHECKSUM_LEN] {
     (crc32fast::hash(framed) ^ at.0 as u32 ^ (at.0 >> 32) as u32).to_le_bytes()
 }
 
@@ -110,22 +110,22 @@ impl ArchiveDigest {
 /// Whole records that follow one another in an archive.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct ArchiveBatch {
-    pub start: ArchivePosition,
+    pub start: ArchiveOffset,
     pub bytes: Vec<u8>,
     /// Where the decisions among these records are, for the ID index.
-    pub decisions: Vec<(TransferId, ArchivePosition)>,
+    pub decisions: Vec<(TransferId, ArchiveOffset)>,
 }
 
 impl ArchiveBatch {
-    pub fn at(start: ArchivePosition) -> Self {
+    pub fn at(start: ArchiveOffset) -> Self {
         Self { start, ..Self::default() }
     }
 
-    pub fn end(&self) -> ArchivePosition {
-        ArchivePosition(self.start.0 + self.bytes.len() as u64)
+    pub fn end(&self) -> ArchiveOffset {
+        ArchiveOffset(self.start.0 + self.bytes.len() as u64)
     }
 
-    pub fn push(&mut self, record: &Record) -> ArchivePosition {
+    pub fn push(&mut self, record: &Record) -> ArchiveOffset {
         let at = self.end();
         let mut frame = [0; Record::LEN_MAX - CHECKSUM_LEN];
         let body_len = postcard::to_slice(record, &mut frame[1..]).expect("every record fits").len();

@@ -11,8 +11,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArchiveBatch, ArchivePosition, Epoch, Excerpt, Map, MemberId, Movement, Partition, PartitionId, Posting,
-    Record,
+    ArchiveBatch, ArchiveOffset, CutoffNumber, Map, MemberId, Movement, Partition, PartitionId, Posting,
+    Record, ScanResult,
 };
 
 pub(crate) const FAN_OUT: usize = 16;
@@ -23,10 +23,10 @@ pub(crate) struct Feeds(Map<MemberId, Index>);
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 struct Index {
     count: u64,
-    mark: FeedMark,
+    mark: FeedChecksum,
     /// The roots of the index trees, oldest first. Write `count` in base `FAN_OUT`: each digit is
     /// the number of trees of that size.
-    roots: Vec<ArchivePosition>,
+    roots: Vec<ArchiveOffset>,
 }
 
 /// Covers `len` postings from number `first`. If that is one, the record is the posting itself.
@@ -34,17 +34,17 @@ struct Index {
 struct Tree {
     first: u64,
     len: u64,
-    root: ArchivePosition,
+    root: ArchiveOffset,
 }
 
 /// A cursor in one partition's feed: how many postings the reader has seen, and their checksum.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct FeedPlace {
+pub struct FeedCursor {
     count: u64,
-    mark: FeedMark,
+    mark: FeedChecksum,
 }
 
-impl FeedPlace {
+impl FeedCursor {
     pub fn pass(&mut self, movement: &Movement) {
         *self = Self { count: self.count + 1, mark: self.mark.after(movement) };
     }
@@ -56,9 +56,9 @@ impl FeedPlace {
 /// hide that, and the reader would silently miss the replacements. Comparing only the last posting
 /// is not enough either, because the same posting can be made again.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct FeedMark([u8; 4]);
+pub struct FeedChecksum([u8; 4]);
 
-impl FeedMark {
+impl FeedChecksum {
     fn after(self, Movement { transfer, balance, cutoff, .. }: &Movement) -> Self {
         let words = [transfer.0 as u64, (transfer.0 >> 64) as u64, balance.0 as u64, cutoff.0];
         let mut hasher = crc32fast::Hasher::new_with_initial(u32::from_le_bytes(self.0));
@@ -72,34 +72,34 @@ impl FeedMark {
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct FeedRequest {
     pub member: MemberId,
-    pub after: FeedPlace,
+    pub after: FeedCursor,
     pub room: u16,
     pub share: u16,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub struct FeedExcerpt {
+pub struct FeedScanResult {
     pub partition: PartitionId,
-    pub after: FeedPlace,
+    pub after: FeedCursor,
     pub movements: Vec<Movement>,
     /// If these are the newest postings, this is the latest cut-off that will get no more.
-    pub complete_through: Option<Epoch>,
+    pub complete_through: Option<CutoffNumber>,
 }
 
 #[derive(Clone, Debug)]
-pub struct FeedReading {
+pub struct FeedScan {
     pub(crate) member: MemberId,
     /// The number after the last posting to be read.
     end: u64,
     /// What is still to be read, the oldest last.
     trees: Vec<Tree>,
-    excerpt: FeedExcerpt,
+    excerpt: FeedScanResult,
 }
 
 impl Feeds {
     /// Writes the posting with its feed checksum, and any index records that it completes. Returns
     /// the posting's offset.
-    pub fn write(&mut self, posting: Posting, records: &mut ArchiveBatch) -> ArchivePosition {
+    pub fn write(&mut self, posting: Posting, records: &mut ArchiveBatch) -> ArchiveOffset {
         let Index { count, mark, roots } = self.0.entry(posting.member).or_default();
         *mark = mark.after(&posting.into());
         let position = records.push(&Record::Posted(Posting { mark: *mark, ..posting }));
@@ -130,23 +130,23 @@ impl Index {
 impl Partition {
     /// Plans a scan of a feed. Returns `None` if this replica has not reached the cursor, either
     /// because it is behind or because the cursor is from a discarded history.
-    pub fn plan_feed(&self, FeedRequest { member, after, room, share }: FeedRequest) -> Option<FeedReading> {
+    pub fn plan_feed(&self, FeedRequest { member, after, room, share }: FeedRequest) -> Option<FeedScan> {
         let index = self.state.feeds.0.get(&member);
-        let end = index.map(|&Index { count, mark, .. }| FeedPlace { count, mark }).unwrap_or_default();
+        let end = index.map(|&Index { count, mark, .. }| FeedCursor { count, mark }).unwrap_or_default();
         let left = (after == end || after.count < end.count).then(|| end.count - after.count)?;
         let taken = if left <= room.into() { left } else { left.min(share.into()) };
         let trees = index.filter(|_| taken > 0).into_iter().flat_map(Index::trees);
-        let excerpt = FeedExcerpt {
+        let excerpt = FeedScanResult {
             partition: self.id(),
             after,
             movements: Vec::new(),
-            complete_through: (taken == left).then(|| self.closed_epoch()),
+            complete_through: (taken == left).then(|| self.closed_cutoff()),
         };
-        Some(FeedReading { member, end: after.count + taken, trees: trees.collect(), excerpt })
+        Some(FeedScan { member, end: after.count + taken, trees: trees.collect(), excerpt })
     }
 }
 
-impl FeedReading {
+impl FeedScan {
     /// Whether it can be run without an archive.
     pub fn is_empty(&self) -> bool {
         self.trees.is_empty()
@@ -158,8 +158,8 @@ impl FeedReading {
 
     pub(crate) fn run(
         self,
-        record_at: &mut impl FnMut(ArchivePosition) -> Option<Record>,
-    ) -> Option<Excerpt> {
+        record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+    ) -> Option<ScanResult> {
         let Self { member, end, mut trees, mut excerpt } = self;
         let after = excerpt.after;
         // The scan starts one posting before the cursor, to compare that posting's checksum with
@@ -172,7 +172,7 @@ impl FeedReading {
                 Record::Index(distances) if len > 1 => {
                     let len = len / FAN_OUT as u64;
                     for (child, distance) in distances.into_iter().enumerate().rev() {
-                        let root = ArchivePosition(root.0.checked_sub(distance)?);
+                        let root = ArchiveOffset(root.0.checked_sub(distance)?);
                         trees.push(Tree { first: first + child as u64 * len, len, root });
                     }
                 }
@@ -180,12 +180,12 @@ impl FeedReading {
                     if first >= after.count {
                         excerpt.movements.push(posting.into());
                     } else if posting.mark != after.mark {
-                        return Some(Excerpt::PlaceLost);
+                        return Some(ScanResult::CursorLost);
                     }
                 }
                 _ => return None,
             }
         }
-        Some(Excerpt::Feed(excerpt))
+        Some(ScanResult::Feed(excerpt))
     }
 }

@@ -6,9 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::query::feed::{FeedExcerpt, FeedReading};
-use crate::query::statement::{StatementExcerpt, StatementReading};
-use crate::{AccountId, ArchivePosition, Balance, Epoch, MemberId, Posting, Record, TransferId};
+use crate::query::feed::{FeedScan, FeedScanResult};
+use crate::query::statement::{StatementScan, StatementScanResult};
+use crate::{AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Posting, Record, TransferId};
 
 /// A posting as its member sees it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -22,31 +22,33 @@ pub struct Movement {
     pub change: i64,
     pub balance: Balance,
     /// The first cut-off that holds it.
-    pub cutoff: Epoch,
+    pub cutoff: CutoffNumber,
 }
 
 impl From<Posting> for Movement {
-    fn from(Posting { transfer, account, change, balance, epoch, counterparty, .. }: Posting) -> Self {
+    fn from(
+        Posting { transfer, account, change, balance, cutoff: epoch, counterparty, .. }: Posting,
+    ) -> Self {
         Self { transfer, account, change, balance, cutoff: epoch, counterparty }
     }
 }
 
 #[derive(Clone, Debug)]
-pub enum Reading {
-    Feed(FeedReading),
-    Statement(StatementReading),
+pub enum Scan {
+    Feed(FeedScan),
+    Statement(StatementScan),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub enum Excerpt {
-    Feed(FeedExcerpt),
+pub enum ScanResult {
+    Feed(FeedScanResult),
     /// The cursor is not in this history, because a disaster recovery or a restore discarded
     /// postings that the reader had seen.
-    PlaceLost,
-    Statement(StatementExcerpt),
+    CursorLost,
+    Statement(StatementScanResult),
 }
 
-impl Reading {
+impl Scan {
     /// The member whose postings are scanned.
     pub fn member(&self) -> MemberId {
         match self {
@@ -63,10 +65,10 @@ impl Reading {
 
     /// Runs the scan. Returns `None` if a record cannot be read, or is not the one that should be
     /// there.
-    pub fn run(self, record_at: &mut impl FnMut(ArchivePosition) -> Option<Record>) -> Option<Excerpt> {
+    pub fn run(self, record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>) -> Option<ScanResult> {
         match self {
             Self::Feed(reading) => reading.run(record_at),
-            Self::Statement(reading) => reading.run(record_at).map(Excerpt::Statement),
+            Self::Statement(reading) => reading.run(record_at).map(ScanResult::Statement),
         }
     }
 }

@@ -13,7 +13,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, ArchivePosition, Epoch, Map};
+use crate::{AccountId, ArchiveOffset, CutoffNumber, Map};
 
 const STRETCH_LEN: u64 = 2 << 20;
 /// Only one posting in this many carries a link, to keep the archive small.
@@ -27,15 +27,15 @@ pub(crate) struct SkipLinks {
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 struct Stretch {
-    since: ArchivePosition,
+    since: ArchiveOffset,
     runs: Map<AccountId, Run>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 struct Run {
-    cutoff_number: Epoch,
+    cutoff_number: CutoffNumber,
     /// The account's last record before the run.
-    after: ArchivePosition,
+    after: ArchiveOffset,
     until_next_link: u8,
 }
 
@@ -45,9 +45,9 @@ impl SkipLinks {
     pub fn for_posting(
         &mut self,
         account: AccountId,
-        cutoff_number: Epoch,
-        previous: ArchivePosition,
-        here: ArchivePosition,
+        cutoff_number: CutoffNumber,
+        previous: ArchiveOffset,
+        here: ArchiveOffset,
     ) -> u64 {
         let Self { newer, older } = self;
         if here.0 >= newer.since.0 + STRETCH_LEN {

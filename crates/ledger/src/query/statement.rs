@@ -12,7 +12,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::model::account_table::Row;
-use crate::{AccountId, ArchivePosition, Balance, Epoch, MemberId, Movement, Partition, Posting, Record};
+use crate::{
+    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Movement, Partition, Posting, Record,
+};
 
 /// The most records that one page visits, which bounds how long it occupies the disk.
 const STEPS_MAX: usize = 4096;
@@ -20,15 +22,15 @@ const STEPS_MAX: usize = 4096;
 /// The postings after one cut-off, up to and including another. Cut-off 0 is the beginning.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Period {
-    pub after: Epoch,
-    pub through: Option<Epoch>,
+    pub after: CutoffNumber,
+    pub through: Option<CutoffNumber>,
 }
 
 /// The cursor from which the next page continues. It holds a raw offset in the archive, so one that
 /// comes from a client must be authenticated before it is used.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct StatementPlace {
-    at: ArchivePosition,
+pub struct StatementCursor {
+    at: ArchiveOffset,
     stage: Stage,
 }
 
@@ -36,7 +38,7 @@ pub struct StatementPlace {
 enum Stage {
     /// Looking for a stored balance that includes nothing from after the period. This keeps the sum
     /// of the late debits passed on the way, and the offset of the newest.
-    Seeking { late: i64, newest: Option<ArchivePosition> },
+    Seeking { late: i64, newest: Option<ArchiveOffset> },
     /// Listing postings. This is the running balance after the next one to be listed.
     Listing(Balance),
 }
@@ -46,14 +48,14 @@ pub struct StatementRequest {
     pub account: AccountId,
     pub period: Period,
     /// `None` for the first page.
-    pub from: Option<StatementPlace>,
+    pub from: Option<StatementCursor>,
     pub limit: u16,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub struct StatementExcerpt {
+pub struct StatementScanResult {
     pub movements: Vec<Movement>,
-    pub rest: Rest<StatementPlace>,
+    pub rest: Rest<StatementCursor>,
 }
 
 /// What follows a page of a statement.
@@ -65,29 +67,29 @@ pub enum Rest<Place> {
 }
 
 #[derive(Clone, Debug)]
-pub struct StatementReading {
+pub struct StatementScan {
     pub(crate) member: MemberId,
     request: StatementRequest,
-    place: StatementPlace,
+    place: StatementCursor,
 }
 
 impl Partition {
     /// `None` unless the account is known and the period's cut-offs are complete here.
-    pub fn plan_statement(&self, request: StatementRequest) -> Option<StatementReading> {
+    pub fn plan_statement(&self, request: StatementRequest) -> Option<StatementScan> {
         let Period { after, through } = request.period;
         let Row { member, last_record: at, .. } = *self.accounts.get(request.account)?;
-        let first = StatementPlace { at, stage: Stage::Seeking { late: 0, newest: None } };
+        let first = StatementCursor { at, stage: Stage::Seeking { late: 0, newest: None } };
         let place = request.from.unwrap_or(first);
-        let is_complete = after.max(through.unwrap_or_default()) <= self.closed_epoch();
-        is_complete.then_some(StatementReading { member, request, place })
+        let is_complete = after.max(through.unwrap_or_default()) <= self.closed_cutoff();
+        is_complete.then_some(StatementScan { member, request, place })
     }
 }
 
-impl StatementReading {
+impl StatementScan {
     pub(crate) fn run(
         self,
-        record_at: &mut impl FnMut(ArchivePosition) -> Option<Record>,
-    ) -> Option<StatementExcerpt> {
+        record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+    ) -> Option<StatementScanResult> {
         let StatementRequest { account, period, limit, .. } = self.request;
         let (mut place, mut movements) = (self.place, Vec::new());
         for _ in 0..STEPS_MAX {
@@ -98,7 +100,7 @@ impl StatementReading {
             };
             match step {
                 Step::End(balance) => {
-                    return Some(StatementExcerpt { movements, rest: Rest::OpeningBalance(balance) });
+                    return Some(StatementScanResult { movements, rest: Rest::OpeningBalance(balance) });
                 }
                 Step::On(_, Some(_)) if movements.len() == usize::from(limit) => break,
                 Step::On(next, shown) => {
@@ -107,23 +109,23 @@ impl StatementReading {
                 }
             }
         }
-        Some(StatementExcerpt { movements, rest: Rest::From(place) })
+        Some(StatementScanResult { movements, rest: Rest::From(place) })
     }
 }
 
 enum Step {
-    On(StatementPlace, Option<Movement>),
+    On(StatementCursor, Option<Movement>),
     End(Balance),
 }
 
 /// The sums wrap, since only their results are balances, and those fit.
-impl StatementPlace {
+impl StatementCursor {
     fn pass(self, posting: Posting, period: Period) -> Step {
         let movement = Movement::from(posting);
         let on = |stage, shown| Step::On(Self { at: posting.previous, stage }, shown);
         match self.stage {
             _ if period.through.is_some_and(|through| movement.cutoff > through) => Step::On(
-                Self { at: ArchivePosition(posting.previous.0.saturating_sub(posting.shortcut)), ..self },
+                Self { at: ArchiveOffset(posting.previous.0.saturating_sub(posting.shortcut)), ..self },
                 None,
             ),
             Stage::Seeking { late, newest } if posting.late => {

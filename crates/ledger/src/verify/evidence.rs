@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::{AccountId, ArchivePosition, Image, MemberId, PartitionId, Placement, Sketch, Suspects};
+use crate::{AccountId, ArchiveOffset, CheckpointImage, MemberId, PartitionId, Placement, Sketch, Suspects};
 
 const MILESTONES_MAX: usize = 512;
 const DIGEST_STEP_LEN: usize = 16 << 10;
@@ -22,9 +22,9 @@ pub struct Evidence {
     pub round: u64,
     pub accounts: u64,
     pub postings: u64,
-    pub archive_end: ArchivePosition,
+    pub archive_end: ArchiveOffset,
     /// Empty if the balances follow from the postings.
-    pub flaws: Vec<Flaw>,
+    pub flaws: Vec<Discrepancy>,
     pub rows: Sketch,
     /// A digest of everything in memory besides the accounts, such as the dedup window, the work in
     /// flight and the audit log.
@@ -34,7 +34,7 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub(super) fn of(image: &Image, rest: impl FnMut()) -> Self {
+    pub(super) fn of(image: &CheckpointImage, rest: impl FnMut()) -> Self {
         let (state, partition, archive_end) = (image.state(), image.partition(), image.archive_end());
         let digest =
             Digest { hasher: SipHasher13::new_with_key(&state.channels.placement.key), len: 0, rest };
@@ -82,7 +82,7 @@ impl<Rest: FnMut()> Write for Digest<Rest> {
 /// Something that one replica's own state and archive show to be wrong.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
-pub enum Flaw {
+pub enum Discrepancy {
     #[error("the postings do not lead to the balance, for {0}")]
     Unexplained(Suspects),
     /// The first such account.
@@ -118,15 +118,15 @@ impl Legs {
 /// Digests of an archive from its start up to a few evenly spaced positions, and up to its end.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Milestones {
-    passed: Vec<(ArchivePosition, u64)>,
-    last: (ArchivePosition, u64),
+    passed: Vec<(ArchiveOffset, u64)>,
+    last: (ArchiveOffset, u64),
     steps: u64,
     /// How many times every other milestone has been dropped.
     thinnings: u32,
 }
 
 impl Milestones {
-    pub(super) fn pass(&mut self, key: &Placement, bytes: &[u8], end: ArchivePosition) {
+    pub(super) fn pass(&mut self, key: &Placement, bytes: &[u8], end: ArchiveOffset) {
         self.last = (end, key.hash([self.last.1, key.hash(bytes)].map(u64::to_le_bytes).as_flattened()));
         self.steps += 1;
         if self.steps.is_multiple_of(1 << self.thinnings) {
@@ -156,7 +156,7 @@ mod tests {
         let archive = |odd_step| {
             let mut milestones = Milestones::default();
             (0..100_000)
-                .for_each(|it| milestones.pass(&key, &[(it == odd_step).into()], ArchivePosition(it + 1)));
+                .for_each(|it| milestones.pass(&key, &[(it == odd_step).into()], ArchiveOffset(it + 1)));
             milestones
         };
         let truth = archive(u64::MAX);

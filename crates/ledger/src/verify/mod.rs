@@ -17,24 +17,24 @@ pub(crate) mod sketch;
 use serde::{Deserialize, Serialize};
 
 use crate::command::Message;
-use crate::{ArchivePosition, Image, Partition, PartitionId};
+use crate::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
 
 /// A random number chosen by whoever asks for a verification.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct InspectionId(pub u64);
+pub struct VerifyId(pub u64);
 
 /// One verification. A later round cancels an earlier one that is still open.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Round {
     number: u64,
-    id: InspectionId,
+    id: VerifyId,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct VerifyState {
     round: Round,
-    sent_at: ArchivePosition,
-    heard_at: Vec<Option<ArchivePosition>>,
+    sent_at: ArchiveOffset,
+    heard_at: Vec<Option<ArchiveOffset>>,
 }
 
 impl VerifyState {
@@ -46,33 +46,33 @@ impl VerifyState {
 /// Which of a partition's records are about transfers that had committed by the instant.
 #[derive(Clone, Debug)]
 pub(crate) struct VerifyCut {
-    pub credits_below: ArchivePosition,
+    pub credits_below: ArchiveOffset,
     /// The same bound for debits and decisions, indexed by the transfer's credit partition.
-    pub finishes_below: Vec<ArchivePosition>,
+    pub finishes_below: Vec<ArchiveOffset>,
 }
 
 /// A partition as it was at a verification's instant. See [`crate::Proof`].
 #[derive(Clone, Debug)]
-pub struct Sample {
-    pub inspection: InspectionId,
-    pub image: Image,
+pub struct VerifyImage {
+    pub inspection: VerifyId,
+    pub image: CheckpointImage,
     pub(crate) cut: VerifyCut,
 }
 
 impl Partition {
     /// The latest verification that has begun here.
-    pub fn inspection(&self) -> InspectionId {
+    pub fn verify_id(&self) -> VerifyId {
         self.state.verify.round.id
     }
 
     /// The image that was made since the last call, if any. Its records may not have been taken for
     /// the archive yet.
-    pub fn take_sample(&mut self) -> Option<Box<Sample>> {
+    pub fn take_verify_image(&mut self) -> Option<Box<VerifyImage>> {
         self.verify_image.take()
     }
 
-    pub(crate) fn begin_verify(&mut self, id: InspectionId) {
-        if id != self.inspection() {
+    pub(crate) fn begin_verify(&mut self, id: VerifyId) {
+        if id != self.verify_id() {
             self.enter_round(Round { number: self.state.verify.round.number + 1, id });
         }
     }
@@ -88,7 +88,8 @@ impl Partition {
         verify.heard_at[sender.index()] = Some(here);
         if let Some(finishes_below) = verify.heard_at.iter().copied().collect() {
             let cut = VerifyCut { credits_below: verify.sent_at, finishes_below };
-            self.verify_image = Some(Box::new(Sample { inspection: round.id, image: self.freeze(), cut }));
+            self.verify_image =
+                Some(Box::new(VerifyImage { inspection: round.id, image: self.freeze(), cut }));
         }
     }
 

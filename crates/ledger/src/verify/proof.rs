@@ -16,11 +16,11 @@ use std::ops::Range;
 use crate::model::account_table::Row;
 use crate::partition::State;
 use crate::verify::VerifyCut;
-use crate::verify::evidence::{Evidence, Flaw};
+use crate::verify::evidence::{Discrepancy, Evidence};
 use crate::verify::sketch::Fact;
 use crate::{
-    AccountId, ArchivePosition, Balance, DamagedRecord, Image, MemberId, Outcome, PartitionId, Placement,
-    Position, Posting, Record, Sample, Sketch, TransferId,
+    AccountId, ArchiveOffset, Balance, CheckpointImage, DamagedRecord, MemberId, Outcome, PartitionId,
+    Placement, Position, Posting, Record, Sketch, TransferId, VerifyImage,
 };
 
 const STEP_LEN: u64 = 64 << 10;
@@ -31,7 +31,7 @@ const STEP_LEN: u64 = 64 << 10;
 pub struct Proof {
     key: Placement,
     cut: VerifyCut,
-    next: ArchivePosition,
+    next: ArchiveOffset,
     links: Sketch,
     /// The part of the partition's running sums that the rows and the archive have not yet
     /// explained. It must end at zero.
@@ -43,7 +43,7 @@ pub struct Proof {
 impl Proof {
     /// Starts a proof by visiting every account, and releases the image. The whole archive counts
     /// towards the [`Legs`](crate::Legs).
-    pub fn of_image(image: Image) -> Self {
+    pub fn of_image(image: CheckpointImage) -> Self {
         let (end, placement) = (image.archive_end(), image.state().channels.placement);
         let cut = VerifyCut { credits_below: end, finishes_below: placement.all().map(|_| end).collect() };
         Self::begin(image, cut, || {})
@@ -52,16 +52,16 @@ impl Proof {
     /// Starts a proof in which only the transfers that had committed at the verification's instant
     /// count towards the [`Legs`](crate::Legs), so that they match over all partitions. It calls `rest` after
     /// each fraction of a millisecond's work.
-    pub fn of_sample(sample: Sample, rest: impl FnMut()) -> Self {
+    pub fn of_verify_image(sample: VerifyImage, rest: impl FnMut()) -> Self {
         Self::begin(sample.image, sample.cut, rest)
     }
 
-    fn begin(image: Image, cut: VerifyCut, mut rest: impl FnMut()) -> Self {
+    fn begin(image: CheckpointImage, cut: VerifyCut, mut rest: impl FnMut()) -> Self {
         let State { channels, positions, .. } = image.state();
         let mut proof = Self {
             key: channels.placement,
             cut,
-            next: ArchivePosition(0),
+            next: ArchiveOffset(0),
             links: Sketch::default(),
             positions: positions.members().collect(),
             issuer: positions.issuer(),
@@ -79,7 +79,7 @@ impl Proof {
         self.evidence.partition
     }
 
-    pub fn archive_end(&self) -> ArchivePosition {
+    pub fn archive_end(&self) -> ArchiveOffset {
         self.evidence.archive_end
     }
 
@@ -108,10 +108,10 @@ impl Proof {
     pub fn finish(self) -> Evidence {
         assert_eq!(self.wanted(), None, "a proof needs the whole archive");
         let Self { links, positions, issuer, mut evidence, .. } = self;
-        evidence.flaws.extend(links.remainder().map(Flaw::Unexplained));
+        evidence.flaws.extend(links.remainder().map(Discrepancy::Unexplained));
         let wrong = positions.into_iter().find(|(_, rest)| *rest != Position::default());
-        evidence.flaws.extend(wrong.map(|(member, _)| Flaw::Position(member)));
-        evidence.flaws.extend((issuer != 0).then_some(Flaw::Issuer));
+        evidence.flaws.extend(wrong.map(|(member, _)| Discrepancy::Position(member)));
+        evidence.flaws.extend((issuer != 0).then_some(Discrepancy::Issuer));
         evidence
     }
 
@@ -127,11 +127,11 @@ impl Proof {
         evidence.accounts += 1;
         evidence.legs.net += i128::from(balance.0);
         if balance.spendable(limit) < 0 && evidence.flaws.is_empty() {
-            evidence.flaws.push(Flaw::PastLimit(id));
+            evidence.flaws.push(Discrepancy::PastLimit(id));
         }
     }
 
-    fn take_record(&mut self, record: Record, at: ArchivePosition) {
+    fn take_record(&mut self, record: Record, at: ArchiveOffset) {
         match record {
             Record::Opened(opening) => {
                 self.links.add(self.link(opening.account, opening.member, opening.balance, at));
@@ -152,7 +152,7 @@ impl Proof {
         }
     }
 
-    fn take_posting(&mut self, posting: Posting, at: ArchivePosition) {
+    fn take_posting(&mut self, posting: Posting, at: ArchiveOffset) {
         let Posting { transfer, account, member, change, balance, previous, .. } = posting;
         // If this overflows, no link can hold the earlier balance, so there is none to remove.
         if let Some(before) = balance.0.checked_sub(change) {
@@ -177,11 +177,11 @@ impl Proof {
 
     /// Whether the debit or the decision at this offset belongs to a transfer that committed before
     /// the cut.
-    fn had_committed(&self, credit: AccountId, at: ArchivePosition) -> bool {
+    fn had_committed(&self, credit: AccountId, at: ArchiveOffset) -> bool {
         at < self.cut.finishes_below[self.key.of_account(credit).index()]
     }
 
-    fn link(&self, account: AccountId, member: MemberId, balance: Balance, at: ArchivePosition) -> Fact {
+    fn link(&self, account: AccountId, member: MemberId, balance: Balance, at: ArchiveOffset) -> Fact {
         Fact::new(&self.key, account, [member.get().into(), balance.0 as u64, at.0])
     }
 

@@ -1,9 +1,10 @@
 //! Four partitions with their channels carried by hand, so that a story can stop a transfer half way.
 
 use meridian_ledger::{
-    AccountId, Action, ArchivePosition, Balance, Change, Command, Decision, Deed, Epoch, Event, Foresight,
-    Image, InspectionId, MissingHalf, Opening, OpeningResult, Order, Origin, Outcome, Partition, PartitionId,
-    Placement, Posting, Prior, Reads, Record, Refusal, Register, Request, Sample, Transfer, TransferId,
+    AccountId, AdminAction, AdminOp, ArchiveLookup, ArchiveOffset, AuditAction, AuditLog, Balance, CallRef,
+    Change, CheckpointImage, Command, CutoffNumber, Decision, Event, Foresight, MissingHalf, Opening,
+    OpeningResult, Outcome, Partition, PartitionId, Placement, Posting, Reads, Record, Refusal, Request,
+    Transfer, TransferId, VerifyId, VerifyImage,
 };
 
 /// Few enough that a story soon leaves a decision to the archive alone.
@@ -35,7 +36,7 @@ impl Leader {
         Self {
             foresight: Foresight::new(partition),
             reads: Reads::default(),
-            log: vec![Command::Fence],
+            log: vec![Command::Barrier],
             taken,
         }
     }
@@ -50,7 +51,7 @@ pub fn account(number: u64) -> AccountId {
 }
 
 fn request(transfer: Transfer) -> Request {
-    Request { transfer, origin: Origin(0) }
+    Request { transfer, origin: CallRef(0) }
 }
 
 impl Bank {
@@ -66,7 +67,10 @@ impl Bank {
         let placement = placements.into_iter().find(apart).unwrap();
         let mut bank = Self {
             placement,
-            partitions: placement.all().map(|id| Partition::with_recall(id, placement, RECALL)).collect(),
+            partitions: placement
+                .all()
+                .map(|id| Partition::with_dedup_window(id, placement, RECALL))
+                .collect(),
             archives: vec![Vec::new(); 4],
             leaders: Vec::new(),
             balances_read: Vec::new(),
@@ -89,24 +93,24 @@ impl Bank {
         );
         self.apply(
             self.placement.of_account(account(number)),
-            Command::Open(Origin(0), vec![opening.unwrap()], Default::default()),
+            Command::Open(CallRef(0), vec![opening.unwrap()], Default::default()),
         );
         self.opened.pop().unwrap()
     }
 
     /// What the home's archive says of the ID now.
-    pub fn look_up(&self, transfer: Transfer) -> Prior {
+    pub fn look_up(&self, transfer: Transfer) -> ArchiveLookup {
         let home = self.placement.of_id(transfer.id).index();
         let decides =
             |record: &Record| matches!(record, Record::Decided(it) if it.transfer.id == transfer.id);
         if self.archives[home].iter().any(decides) {
-            Prior::Decided
+            ArchiveLookup::Decided
         } else {
-            Prior::AbsentBelow(self.partitions[home].archive_end())
+            ArchiveLookup::AbsentBelow(self.partitions[home].archive_end())
         }
     }
 
-    pub fn claim_with(&mut self, transfer: Transfer, prior: Prior) {
+    pub fn claim_with(&mut self, transfer: Transfer, prior: ArchiveLookup) {
         self.apply(self.placement.of_id(transfer.id), Command::Claim(request(transfer), prior));
     }
 
@@ -262,13 +266,16 @@ impl Bank {
         postings.collect()
     }
 
-    pub fn order(&mut self, id: u128, action: Action) {
-        self.apply(Register::KEEPER, Command::Order(Origin(0), Order::new(TransferId(id), action).into()));
+    pub fn order(&mut self, id: u128, action: AdminAction) {
+        self.apply(
+            AuditLog::ADMIN_PARTITION,
+            Command::AdminOp(CallRef(0), AdminOp::new(TransferId(id), action).into()),
+        );
     }
 
     /// Orders it, carries every message, and returns its refusal if any.
     pub fn change(&mut self, id: u128, change: Change) -> Option<Refusal> {
-        self.order(id, Action::Change(change));
+        self.order(id, AdminAction::Change(change));
         self.carry();
         self.refusal(id).unwrap_or_else(|| panic!("the order to {change} is unfinished"))
     }
@@ -276,40 +283,40 @@ impl Bank {
     /// `None` while the change is unfinished.
     pub fn refusal(&self, id: u128) -> Option<Option<Refusal>> {
         match self.register().outcome(TransferId(id)) {
-            Some((Deed::Changed { refusal, .. }, _)) => Some(refusal),
+            Some((AuditAction::Changed { refusal, .. }, _)) => Some(refusal),
             _ => None,
         }
     }
 
     /// Each member's, once the cut-off is finished.
     pub fn positions(&self, cutoff: u64) -> Option<Vec<i128>> {
-        let cutoff = self.register().cutoff(Some(Epoch(cutoff)))?;
+        let cutoff = self.register().cutoff(Some(CutoffNumber(cutoff)))?;
         assert_eq!(cutoff.total, 0);
         Some(cutoff.positions.values().map(|position| position.balance).collect())
     }
 
-    fn register(&self) -> &Register {
-        self.partitions[Register::KEEPER.index()].register()
+    fn register(&self) -> &AuditLog {
+        self.partitions[AuditLog::ADMIN_PARTITION.index()].audit_log()
     }
 
     pub fn inspect(&mut self, id: u64) {
-        self.apply(Register::KEEPER, Command::Inspect(InspectionId(id)));
+        self.apply(AuditLog::ADMIN_PARTITION, Command::Verify(VerifyId(id)));
     }
 
-    pub fn take_samples(&mut self) -> Vec<Sample> {
-        self.partitions.iter_mut().filter_map(|it| Some(*it.take_sample()?)).collect()
+    pub fn take_samples(&mut self) -> Vec<VerifyImage> {
+        self.partitions.iter_mut().filter_map(|it| Some(*it.take_verify_image()?)).collect()
     }
 
     pub fn archive(&self, partition: PartitionId) -> Vec<Record> {
         self.archives[partition.index()].clone()
     }
 
-    pub fn images(&self) -> Vec<Image> {
+    pub fn images(&self) -> Vec<CheckpointImage> {
         self.partitions.iter().map(Partition::image).collect()
     }
 
     /// Replaces every partition with what its checkpoint holds.
-    pub fn restore(&mut self, images: Vec<Image>) {
+    pub fn restore(&mut self, images: Vec<CheckpointImage>) {
         for (partition, image) in self.partitions.iter_mut().zip(images) {
             let mut bytes = Vec::new();
             image.write_to(&mut bytes).unwrap();
@@ -326,12 +333,12 @@ impl Bank {
     fn act_on(&mut self, id: PartitionId, events: Vec<Event>) {
         for event in events {
             match event {
-                Event::Ruled { ruling, .. } => self.rulings.push(ruling.decision),
+                Event::Decided { ruling, .. } => self.rulings.push(ruling.decision),
                 Event::Opened(_, results) => self.opened.extend(results),
                 Event::DebitEnded(ended) => self.leaders[id.index()].reads.follow(&ended, |name, account| {
                     self.balances_read.push((name, account.unwrap().balance.0));
                 }),
-                Event::Lone(_) | Event::Late(_) | Event::Registered { .. } => {}
+                Event::Lone(_) | Event::Late(_) | Event::AdminOpFinished { .. } => {}
             }
         }
     }
@@ -345,8 +352,7 @@ impl Bank {
         let mut offset = 0;
         while offset < batch.bytes.len() {
             let (record, len) =
-                Record::decode(&batch.bytes[offset..], ArchivePosition(batch.start.0 + offset as u64))
-                    .unwrap();
+                Record::decode(&batch.bytes[offset..], ArchiveOffset(batch.start.0 + offset as u64)).unwrap();
             self.archives[at].push(record);
             offset += len;
         }

@@ -1,9 +1,9 @@
 //! Reading one partition's archive back, and what that costs.
 
 use meridian_ledger::{
-    Action, ArchivePosition, Balance, Command, CutTag, Epoch, Excerpt, FeedPlace, FeedRequest, Movement,
-    Opening, Order, Origin, Partition, PartitionId, Period, Placement, Prior, Reading, Record, Request, Rest,
-    Revival, StatementRequest, TransferId,
+    AdminAction, AdminOp, ArchiveLookup, ArchiveOffset, Balance, CallRef, Command, CutTag, CutoffNumber,
+    FeedCursor, FeedRequest, Movement, Opening, Partition, PartitionId, Period, Placement, Rebuild, Record,
+    Request, Rest, Scan, ScanResult, StatementRequest, TransferId,
 };
 
 use crate::bank::transfer;
@@ -22,15 +22,17 @@ impl Shelf {
             let (account, member) = (number.try_into().unwrap(), number.try_into().unwrap());
             Opening::new(account, member, Balance(1 << 40), Default::default()).unwrap()
         };
-        partition
-            .apply(Command::Open(Origin(0), (1..=3).map(opening).collect(), Default::default()), &mut vec![]);
+        partition.apply(
+            Command::Open(CallRef(0), (1..=3).map(opening).collect(), Default::default()),
+            &mut vec![],
+        );
         Self { partition, archive: Vec::new() }
     }
 
     fn pay(&mut self, ids: impl IntoIterator<Item = u128>, debit: u64, credit: u64) {
         for id in ids {
-            let request = Request { transfer: transfer(id, debit, credit, 1), origin: Origin(0) };
-            let claim = Command::Claim(request, Prior::AbsentBelow(self.partition.archive_end()));
+            let request = Request { transfer: transfer(id, debit, credit, 1), origin: CallRef(0) };
+            let claim = Command::Claim(request, ArchiveLookup::AbsentBelow(self.partition.archive_end()));
             self.partition.apply(claim, &mut Vec::new());
             self.partition.apply(Command::Reserve(request), &mut Vec::new());
         }
@@ -38,23 +40,23 @@ impl Shelf {
     }
 
     fn cut_off(&mut self, id: u128) {
-        let order = Order::new(TransferId(id), Action::CutOff);
-        self.partition.apply(Command::Order(Origin(0), order.into()), &mut Vec::new());
+        let order = AdminOp::new(TransferId(id), AdminAction::CutOff);
+        self.partition.apply(Command::AdminOp(CallRef(0), order.into()), &mut Vec::new());
     }
 
     /// What a restore of a backup taken now would hold.
     fn restored(&mut self) -> Self {
         self.partition.apply(Command::Cut(CutTag(1)), &mut Vec::new());
-        let mut revival = Revival::new((**self.partition.snapshot().unwrap()).clone());
+        let mut revival = Rebuild::new((**self.partition.backup_cut().unwrap()).clone());
         revival.read(&self.archive).unwrap();
         let partition = revival.finish().unwrap();
         Self { partition, archive: self.archive.clone() }
     }
 
     /// Also says how many records it took.
-    fn run(&self, reading: Reading) -> (Excerpt, usize) {
+    fn run(&self, reading: Scan) -> (ScanResult, usize) {
         let mut visits = 0;
-        let excerpt = reading.run(&mut |at: ArchivePosition| {
+        let excerpt = reading.run(&mut |at: ArchiveOffset| {
             visits += 1;
             Some(Record::decode(&self.archive[at.0 as usize..], at).unwrap().0)
         });
@@ -62,15 +64,17 @@ impl Shelf {
     }
 
     /// As a leader answers.
-    fn feed(&self, member: u64, after: FeedPlace, room: u16) -> (Excerpt, usize) {
+    fn feed(&self, member: u64, after: FeedCursor, room: u16) -> (ScanResult, usize) {
         let request = FeedRequest { member: member.try_into().unwrap(), after, room, share: room };
         self.partition
             .plan_feed(request)
-            .map_or((Excerpt::PlaceLost, 0), |plan| self.run(Reading::Feed(plan)))
+            .map_or((ScanResult::CursorLost, 0), |plan| self.run(Scan::Feed(plan)))
     }
 
-    fn turn_page(&self, member: u64, place: &mut FeedPlace, room: u16) -> (Vec<Movement>, usize) {
-        let (Excerpt::Feed(excerpt), visits) = self.feed(member, *place, room) else { panic!("it is lost") };
+    fn turn_page(&self, member: u64, place: &mut FeedCursor, room: u16) -> (Vec<Movement>, usize) {
+        let (ScanResult::Feed(excerpt), visits) = self.feed(member, *place, room) else {
+            panic!("it is lost")
+        };
         excerpt.movements.iter().for_each(|movement| place.pass(movement));
         (excerpt.movements, visits)
     }
@@ -85,7 +89,7 @@ fn a_feed_has_every_posting_once_whatever_the_size_of_its_pages() {
     let mut shelf = Shelf::new();
     shelf.pay(0..4_400, 1, 2);
     for room in [1, 15, 16, 17, 256, 1_000] {
-        let mut place = FeedPlace::default();
+        let mut place = FeedCursor::default();
         let pages = std::iter::repeat_with(|| shelf.turn_page(2, &mut place, room).0);
         let read: Vec<_> = pages.take_while(|page| !page.is_empty()).flatten().collect();
         assert_eq!(ids(&read), Vec::from_iter(0..4_400), "in pages of {room}");
@@ -94,7 +98,7 @@ fn a_feed_has_every_posting_once_whatever_the_size_of_its_pages() {
 
 #[test]
 fn a_follower_gets_each_posting_as_it_comes_and_costs_nothing_in_between() {
-    let (mut shelf, mut place) = (Shelf::new(), FeedPlace::default());
+    let (mut shelf, mut place) = (Shelf::new(), FeedCursor::default());
     for id in 0..300 {
         shelf.pay([id], 1, 2);
         assert_eq!(ids(&shelf.turn_page(2, &mut place, 10).0), [id]);
@@ -109,35 +113,35 @@ fn a_page_costs_what_its_own_postings_do_however_busy_others_are_and_however_old
         shelf.pay([id], 1, 3);
         shelf.pay((1..=1_000).map(|other| other << 8 | id), 1, 2);
     }
-    let (quiet, visits) = shelf.turn_page(3, &mut FeedPlace::default(), 100);
+    let (quiet, visits) = shelf.turn_page(3, &mut FeedCursor::default(), 100);
     assert_eq!((ids(&quiet), visits), (vec![0, 1, 2, 3, 4], 5));
-    let (oldest, visits) = shelf.turn_page(2, &mut FeedPlace::default(), 10);
+    let (oldest, visits) = shelf.turn_page(2, &mut FeedCursor::default(), 10);
     assert_eq!((oldest.len(), visits), (10, 13));
 }
 
 #[test]
 fn a_place_in_a_history_that_was_given_up_is_told_so_and_never_skips() {
-    let (mut lost, mut kept, mut place) = (Shelf::new(), Shelf::new(), FeedPlace::default());
+    let (mut lost, mut kept, mut place) = (Shelf::new(), Shelf::new(), FeedCursor::default());
     lost.pay([1, 2, 3], 1, 2);
     lost.turn_page(2, &mut place, 10);
     for id in [1, 7, 8, 9] {
         kept.pay([id], 1, 2);
-        assert!(matches!(kept.feed(2, place, 10).0, Excerpt::PlaceLost), "after {id}");
+        assert!(matches!(kept.feed(2, place, 10).0, ScanResult::CursorLost), "after {id}");
     }
 }
 
 #[test]
 fn a_place_is_lost_though_its_last_posting_came_about_again_in_the_new_history() {
-    let (mut lost, mut kept, mut place) = (Shelf::new(), Shelf::new(), FeedPlace::default());
+    let (mut lost, mut kept, mut place) = (Shelf::new(), Shelf::new(), FeedCursor::default());
     lost.pay([1, 2, 3], 1, 2);
     lost.turn_page(2, &mut place, 10);
     kept.pay([1, 7, 3, 4], 1, 2);
-    assert!(matches!(kept.feed(2, place, 10).0, Excerpt::PlaceLost));
+    assert!(matches!(kept.feed(2, place, 10).0, ScanResult::CursorLost));
 }
 
 #[test]
 fn after_a_restore_a_place_within_the_cut_goes_on_and_one_beyond_it_is_lost() {
-    let (mut old, mut within) = (Shelf::new(), FeedPlace::default());
+    let (mut old, mut within) = (Shelf::new(), FeedCursor::default());
     old.pay([1, 2], 1, 2);
     old.turn_page(2, &mut within, 10);
     let (mut new, mut beyond) = (old.restored(), within);
@@ -145,7 +149,7 @@ fn after_a_restore_a_place_within_the_cut_goes_on_and_one_beyond_it_is_lost() {
     old.turn_page(2, &mut beyond, 10);
 
     for id in [7, 8, 9] {
-        assert!(matches!(new.feed(2, beyond, 10).0, Excerpt::PlaceLost), "before transfer {id}");
+        assert!(matches!(new.feed(2, beyond, 10).0, ScanResult::CursorLost), "before transfer {id}");
         new.pay([id], 1, 2);
     }
     assert_eq!(ids(&new.turn_page(2, &mut within, 10).0), [7, 8, 9]);
@@ -159,7 +163,7 @@ fn any_place_at_all_gives_only_the_members_own_postings() {
         let place = postcard::from_bytes(&postcard::to_stdvec(&(count, [0_u8; 4])).unwrap()).unwrap();
         for (member, postings) in [(2, 40), (3, 0)] {
             match shelf.feed(member, place, 1_000).0 {
-                Excerpt::Feed(excerpt) => assert_eq!((count, excerpt.movements.len()), (0, postings)),
+                ScanResult::Feed(excerpt) => assert_eq!((count, excerpt.movements.len()), (0, postings)),
                 _ => assert_ne!(count, 0),
             }
         }
@@ -179,10 +183,10 @@ fn a_statement_of_an_old_cutoff_passes_over_a_busy_accounts_later_postings() {
     shelf.pay(150_000..200_000, 2, 1);
     shelf.cut_off(3);
     shelf.pay(200_000..250_000, 3, 2);
-    let period = Period { after: Epoch(1), through: Some(Epoch(2)) };
+    let period = Period { after: CutoffNumber(1), through: Some(CutoffNumber(2)) };
     let request = StatementRequest { account: 2.try_into().unwrap(), period, from: None, limit: 10 };
-    let reading = Reading::Statement(shelf.partition.plan_statement(request).unwrap());
-    let (Excerpt::Statement(page), visits) = shelf.run(reading) else { panic!("it is no statement") };
+    let reading = Scan::Statement(shelf.partition.plan_statement(request).unwrap());
+    let (ScanResult::Statement(page), visits) = shelf.run(reading) else { panic!("it is no statement") };
     assert_eq!(
         (ids(&page.movements), page.rest),
         (vec![22, 21, 20], Rest::OpeningBalance(Balance((1 << 40) + 20)))
@@ -198,8 +202,8 @@ fn a_statement_runs_back_from_the_newest_posting_to_the_opening_balance() {
     let opening = loop {
         let request =
             StatementRequest { account: 2.try_into().unwrap(), period: Period::default(), from, limit: 2 };
-        let reading = Reading::Statement(shelf.partition.plan_statement(request).unwrap());
-        let (Excerpt::Statement(page), _) = shelf.run(reading) else { panic!("it is no statement") };
+        let reading = Scan::Statement(shelf.partition.plan_statement(request).unwrap());
+        let (ScanResult::Statement(page), _) = shelf.run(reading) else { panic!("it is no statement") };
         pages.push(ids(&page.movements));
         match page.rest {
             Rest::From(place) => from = Some(place),

@@ -9,7 +9,7 @@ mod proofs;
 use meridian_ledger::DeclineReason::{InsufficientFunds, Overflow, UnknownAccount};
 use meridian_ledger::Outcome::{Declined, Settled};
 use meridian_ledger::{
-    ArchiveBatch, ArchivePosition, Balance, Command, Epoch, Opening, OpeningResult, Origin, Partition,
+    ArchiveBatch, ArchiveOffset, Balance, CallRef, Command, CutoffNumber, Opening, OpeningResult, Partition,
     PartitionId, Placement, Posting, Record, TransferId,
 };
 
@@ -217,13 +217,13 @@ fn a_checkpoint_holds_the_instant_at_which_it_was_taken() {
             .unwrap()
     };
     partition.apply(
-        Command::Open(Origin(0), (1..=3000).map(opening).collect(), Default::default()),
+        Command::Open(CallRef(0), (1..=3000).map(opening).collect(), Default::default()),
         &mut Vec::new(),
     );
     partition.take_records();
     let image = partition.image();
     partition.apply(
-        Command::Open(Origin(0), (3001..=5000).map(opening).collect(), Default::default()),
+        Command::Open(CallRef(0), (3001..=5000).map(opening).collect(), Default::default()),
         &mut Vec::new(),
     );
     let mut bytes = Vec::new();
@@ -245,24 +245,24 @@ fn structured_account_numbers_spread_evenly() {
 
 #[test]
 fn the_longest_record_is_read_back_and_any_damage_to_it_is_found() {
-    let at = ArchivePosition(1 << 40);
+    let at = ArchiveOffset(1 << 40);
     let record = Record::Posted(Posting {
         transfer: TransferId(u128::MAX),
         account: u64::MAX.try_into().unwrap(),
         member: 65_535.try_into().unwrap(),
         change: -i64::MAX,
         balance: Balance(-i64::MAX),
-        epoch: Epoch(u64::MAX),
+        cutoff: CutoffNumber(u64::MAX),
         late: true,
         counterparty: u64::MAX.try_into().ok(),
-        previous: ArchivePosition(u64::MAX),
+        previous: ArchiveOffset(u64::MAX),
         shortcut: u64::MAX,
         mark: Default::default(),
     });
     let mut batch = ArchiveBatch::at(at);
     batch.push(&record);
     assert_eq!(Record::decode(&batch.bytes, at), Ok((record, batch.bytes.len())));
-    assert!(Record::decode(&batch.bytes, ArchivePosition(0)).is_err());
+    assert!(Record::decode(&batch.bytes, ArchiveOffset(0)).is_err());
     for place in 0..batch.bytes.len() {
         let mut damaged = batch.bytes.clone();
         damaged[place] ^= 1;

@@ -1,10 +1,10 @@
 //! Operators' changes and cut-offs, given while transfers are half done.
 
-use meridian_ledger::Action::CutOff;
+use meridian_ledger::AdminAction::CutOff;
 use meridian_ledger::Change::{Block, Close, Fund, Reinstate, SetLimit, Suspend, Unblock};
 use meridian_ledger::DeclineReason::{AccountBlocked, AccountClosed, InsufficientFunds};
 use meridian_ledger::Outcome::{Declined, Settled};
-use meridian_ledger::{Action, Change, Refusal};
+use meridian_ledger::{AdminAction, Change, Refusal};
 
 use crate::bank::{Bank, account};
 
@@ -39,7 +39,7 @@ fn p1_a_block_cannot_undo_a_credit_that_a_lost_leader_answered() {
     bank.show_votes_to(2);
     assert_eq!(bank.outcome(payment), Some(Settled));
     bank.replace_leader_of(2);
-    bank.order(1, Action::Change(Block(account(2))));
+    bank.order(1, AdminAction::Change(Block(account(2))));
     bank.carry_all_but(2, 1);
     bank.finish();
     assert_eq!((bank.outcome(payment), bank.balance(2)), (Some(Settled), 30));
@@ -51,8 +51,8 @@ fn p3_no_change_leaves_a_reserved_debit_uncovered() {
     let mut bank = Bank::with(&[(0, 100), (0, 0)]);
     let payment = bank.payment(1, 2, 60);
     bank.reserve(payment);
-    bank.order(1, Action::Change(limit(1, 59)));
-    bank.order(2, Action::Change(Close(account(1))));
+    bank.order(1, AdminAction::Change(limit(1, 59)));
+    bank.order(2, AdminAction::Change(Close(account(1))));
     assert_eq!(bank.change(3, limit(1, 60)), None);
     assert_eq!(bank.change(4, Block(account(1))), None);
     assert_eq!([1, 2].map(|id| bank.refusal(id)), [None, None]);
@@ -72,7 +72,7 @@ fn a_change_waits_for_the_reservations_that_it_finds_and_later_debits_wait_for_t
         let mut bank = Bank::with(&[(0, 100), (0, 0)]);
         let (doomed, later) = (bank.payment(1, 9, 60), bank.payment(1, 2, 10));
         bank.reserve(doomed);
-        bank.order(1, Action::Change(change));
+        bank.order(1, AdminAction::Change(change));
         bank.carry();
         assert_eq!((bank.submit(later), bank.refusal(1)), (None, None), "{change}");
         bank.restore(bank.images());
@@ -86,7 +86,7 @@ fn a_funding_gets_the_room_that_a_debit_under_way_makes() {
     let mut bank = Bank::with(&[(i64::MAX, 0), (0, 0)]);
     bank.reserve(bank.payment(1, 2, 5));
     assert_eq!(bank.change(1, fund(1, 6)), Some(Refusal::Overflow));
-    bank.order(2, Action::Change(fund(1, 5)));
+    bank.order(2, AdminAction::Change(fund(1, 5)));
     bank.finish();
     assert_eq!((bank.refusal(2), bank.balance(1)), (Some(None), i64::MAX));
 }
@@ -96,7 +96,7 @@ fn p1_a_closing_that_has_waited_cannot_undo_a_credit_that_was_answered_meanwhile
     let mut bank = Bank::with(&[(30, 0), (0, 0), (100, 0)]);
     let (out, back) = (bank.payment(1, 2, 30), bank.payment(3, 1, 7));
     bank.reserve(out);
-    bank.order(1, Action::Change(Close(account(1))));
+    bank.order(1, AdminAction::Change(Close(account(1))));
     bank.carry();
     bank.vote_on(back);
     bank.show_votes_to(1);

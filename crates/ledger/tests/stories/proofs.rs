@@ -1,13 +1,13 @@
 //! An inspection finds sound books sound while transfers flow, and names what is wrong with others.
 
 use meridian_ledger::{
-    ArchiveBatch, Change, DamagedRecord, Evidence, Flaw, Legs, Proof, Record, Sample, Suspects,
+    ArchiveBatch, Change, DamagedRecord, Discrepancy, Evidence, Legs, Proof, Record, Suspects, VerifyImage,
 };
 
 use crate::bank::{Bank, account, transfer};
 
-fn prove(sample: Sample, archive: &[u8]) -> Result<Evidence, DamagedRecord> {
-    let mut proof = Proof::of_sample(sample, || {});
+fn prove(sample: VerifyImage, archive: &[u8]) -> Result<Evidence, DamagedRecord> {
+    let mut proof = Proof::of_verify_image(sample, || {});
     while let Some(range) = proof.wanted() {
         proof.read(&archive[range.start as usize..archive.len().min(range.end as usize)])?;
     }
@@ -21,7 +21,7 @@ fn encode(records: &[Record]) -> Vec<u8> {
 }
 
 /// The flaws of all partitions and their legs added up, after `forge` has been at every record.
-fn judge(bank: &mut Bank, forge: impl Fn(&mut Record)) -> (Vec<Flaw>, Legs) {
+fn judge(bank: &mut Bank, forge: impl Fn(&mut Record)) -> (Vec<Discrepancy>, Legs) {
     let (samples, mut flaws, mut legs) = (bank.take_samples(), Vec::new(), Legs::default());
     assert_eq!(samples.len(), 4);
     for sample in samples {
@@ -98,7 +98,7 @@ fn a_forged_posting_in_the_middle_of_a_history_names_its_account() {
         Record::Posted(posting) if posting.change == 30 => posting.change = 31,
         _ => {}
     });
-    assert_eq!((flaws, legs.unmatched.remainder()), (vec![Flaw::Unexplained(only(2))], Some(only(1))));
+    assert_eq!((flaws, legs.unmatched.remainder()), (vec![Discrepancy::Unexplained(only(2))], Some(only(1))));
 }
 
 #[test]
@@ -107,7 +107,14 @@ fn a_forged_opening_does_not_fit_the_balance_the_position_or_the_issuer() {
         Record::Opened(opening) if opening.balance.0 == 100 => opening.balance.0 = 101,
         _ => {}
     });
-    assert_eq!(flaws, [Flaw::Unexplained(only(1)), Flaw::Position(1.try_into().unwrap()), Flaw::Issuer]);
+    assert_eq!(
+        flaws,
+        [
+            Discrepancy::Unexplained(only(1)),
+            Discrepancy::Position(1.try_into().unwrap()),
+            Discrepancy::Issuer
+        ]
+    );
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! `meridian audit`
 
-use api::office_json;
-use client::{Client, OfficeError};
-use ledger::{AuditEntry, Deed};
+use api::admin_json;
+use client::{AdminError, Client};
+use ledger::{AuditAction, AuditEntry};
 
 use super::block_on;
 use crate::arguments::ClientArgs;
@@ -26,14 +26,14 @@ pub struct Args {
 pub fn run(Args { after, limit, client }: Args) -> anyhow::Result<Report> {
     Ok(match block_on(read(&client.client()?, after, limit.unwrap_or(usize::MAX)))? {
         Ok(entries) => Report::new(
-            &office_json::audit_page(&entries, after),
+            &admin_json::audit_page(&entries, after),
             entries.iter().map(line).collect::<String>(),
         ),
         Err(error) => came_to_nothing(&error),
     })
 }
 
-async fn read(client: &Client, after: u64, limit: usize) -> Result<Vec<AuditEntry>, OfficeError> {
+async fn read(client: &Client, after: u64, limit: usize) -> Result<Vec<AuditEntry>, AdminError> {
     let mut entries = Vec::new();
     while entries.len() < limit {
         let page = client.audit_log(after + entries.len() as u64).await?;
@@ -48,13 +48,13 @@ async fn read(client: &Client, after: u64, limit: usize) -> Result<Vec<AuditEntr
 
 fn line(&AuditEntry { number, signature, deed }: &AuditEntry) -> String {
     let what = match deed {
-        Deed::Changed { change, refusal: None, .. } => change.to_string(),
-        Deed::Changed { change, refusal: Some(reason), .. } => format!("{change} (refused: {reason})"),
-        Deed::CutOff { cutoff, .. } => format!("take cut-off {cutoff}"),
-        Deed::Opened { count: 1, lowest, .. } => format!("open account {lowest}"),
-        Deed::Opened { count, lowest, highest } => {
+        AuditAction::Changed { change, refusal: None, .. } => change.to_string(),
+        AuditAction::Changed { change, refusal: Some(reason), .. } => format!("{change} (refused: {reason})"),
+        AuditAction::CutOff { cutoff, .. } => format!("take cut-off {cutoff}"),
+        AuditAction::Opened { count: 1, lowest, .. } => format!("open account {lowest}"),
+        AuditAction::Opened { count, lowest, highest } => {
             format!("open {count} accounts between {lowest} and {highest}")
         }
     };
-    format!("{number:>6}  {}  {:<12}  {what}\n", office_json::time(signature.at_unix_ms), signature.operator)
+    format!("{number:>6}  {}  {:<12}  {what}\n", admin_json::time(signature.at_unix_ms), signature.operator)
 }

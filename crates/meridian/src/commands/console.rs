@@ -5,7 +5,7 @@ use std::env::current_exe;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use console::{Door, Switches};
+use console::{Proxy, Switches};
 use lab::{Lab, Link, Target};
 
 use crate::arguments::ClusterArgs;
@@ -36,7 +36,7 @@ pub fn run(Args { cluster, port }: Args) -> Result<Report> {
     // A real cluster's file may lie in a lab's folder.
     let lab = Lab::open(cluster.folder(), &current_exe()?).ok();
     let lab = lab.filter(|lab| lab.cluster().is_ok_and(|its| its.id == cluster.id));
-    let door = Door::open(&cluster, port.unwrap_or(0), lab.map(switches))?;
+    let door = Proxy::open(&cluster, port.unwrap_or(0), lab.map(switches))?;
     let text = format!("The console is at {}\nCtrl-C closes it.", door.link());
     Ok(Report::new(&serde_json::json!({ "link": door.link() }), text).and_stay(door))
 }

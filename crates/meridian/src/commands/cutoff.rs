@@ -1,7 +1,7 @@
 //! `meridian cutoff`
 
-use api::office_json;
-use ledger::{Cutoff, Epoch};
+use api::admin_json;
+use ledger::{Cutoff, CutoffNumber};
 use wire::{Problem, text};
 
 use super::block_on;
@@ -33,7 +33,7 @@ enum Action {
         /// Its number, or `latest`
         #[arg(default_value = "latest", value_parser = text::cutoff_or_latest)]
         // Spelt out, or clap would take the argument for optional and expect a bare number of the parser.
-        cutoff: std::option::Option<Epoch>,
+        cutoff: std::option::Option<CutoffNumber>,
         #[command(flatten)]
         client: ClientArgs,
     },
@@ -54,7 +54,7 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
 
 fn report(cutoff: &Cutoff) -> Report {
     let mut text =
-        format!("cut-off {}, asked for at {}\n", cutoff.number, office_json::time(cutoff.asked_at_unix_ms));
+        format!("cut-off {}, asked for at {}\n", cutoff.number, admin_json::time(cutoff.asked_at_unix_ms));
     let mut line = |name: &str, sum: i128| text += &format!("{name:<12} {sum:>24}\n");
     cutoff
         .positions
@@ -64,5 +64,5 @@ fn report(cutoff: &Cutoff) -> Report {
         line("issuer", issuer);
         line("total", cutoff.total);
     }
-    Report::new(&office_json::cutoff(cutoff), text).answer(cutoff.total == 0)
+    Report::new(&admin_json::cutoff(cutoff), text).answer(cutoff.total == 0)
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use cluster::{Amendment, Cluster, Eviction, Site};
 use serde_json::json;
-use service::{Caller, Duty, Mode, Status};
+use service::{Caller, DrainState, Mode, Status};
 
 use super::{block_on, living_status};
 use crate::arguments::ClusterArgs;
@@ -85,7 +85,7 @@ pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
         let own_views = || views.iter().filter(|view| nodes.contains(&view.seen_by));
         if !drains {
             let is_drained = |view: &&Status| {
-                view.nodes.iter().any(|node| node.name == view.seen_by && node.duty == Duty::Drained)
+                view.nodes.iter().any(|node| node.name == view.seen_by && node.duty == DrainState::Drained)
             };
             return own_views().find(is_drained).map(|view| format!("{} to hear the order", view.seen_by));
         }

@@ -90,7 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let nodes = args.machines.plans();
     let partitions = args.partitions.map_or_else(|| u16::try_from(nodes.len() - 1)?.try_into(), Ok)?;
     let mut cluster = Cluster::create(&args.dir.join("cluster.json"), partitions, nodes)?;
-    server::found(&cluster)?;
+    server::bootstrap(&cluster)?;
     cluster.issue_members(args.members)?;
     let json = json!({ "cluster": cluster.file, "id": cluster.id, "partitions": partitions, "nodes": cluster.nodes });
     Ok(Report::new(&json, next_steps(&cluster, &args.dir)))

@@ -191,7 +191,7 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Down(folder) => folder.apply(&[], Lab::down, "the lab is down".to_owned()),
         Action::Relay(folder) => lab::run_relay(&folder.dir).map(|()| Report::new(&(), "")),
         Action::Keeper { remove, folder } => {
-            lab::run_keeper(&folder.dir, remove).map(|()| Report::new(&(), ""))
+            lab::run_watchdog(&folder.dir, remove).map(|()| Report::new(&(), ""))
         }
     }
 }

@@ -1,6 +1,6 @@
 //! `meridian status`
 
-use service::{CatchUp, Duty, Mode, NodeStatus, Status};
+use service::{CatchUp, DrainState, Mode, NodeStatus, Status};
 
 use super::block_on;
 use crate::arguments::{CallerArgs, ClusterArgs};
@@ -73,10 +73,10 @@ pub(super) fn led_by(status: &Status, node: &NodeStatus) -> String {
 
 pub(super) fn state(node: &NodeStatus) -> String {
     match node.duty {
-        Duty::Serving => health(node),
-        Duty::Drained => health(node) + ", drained",
-        Duty::Stopping if node.up => "stopping".into(),
-        Duty::Stopping | Duty::Stopped => "stopped".into(),
+        DrainState::Serving => health(node),
+        DrainState::Drained => health(node) + ", drained",
+        DrainState::Stopping if node.up => "stopping".into(),
+        DrainState::Stopping | DrainState::Stopped => "stopped".into(),
     }
 }
 

@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
 use fuzz::{Dice, kinds_in, spoil_bytes, spoil_json, spoil_protobuf, spoil_text};
-use ledger::{Action, Balance, Change, Opening, Order, Transfer, TransferId};
+use ledger::{AdminAction, AdminOp, Balance, Change, Opening, Transfer, TransferId};
 use prost::Message;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -150,7 +150,7 @@ fn calls() -> Vec<Call> {
     let [payer, payee, new] = [12, 34, 77].map(|number| number.try_into().unwrap());
     let (bank, amount) = (8.try_into().unwrap(), 5.try_into().unwrap());
     let id = |number: u128| TransferId(u128::from(u32::from_be_bytes(ID_PREFIX)) << 96 | number);
-    let order = |number, action| Call::Order(Order::new(id(number), action).into());
+    let order = |number, action| Call::AdminOp(AdminOp::new(id(number), action).into());
     vec![
         Call::Transfer(Transfer::new(id(1), payer, payee, amount).unwrap()),
         Call::Balance(payer),
@@ -159,12 +159,12 @@ fn calls() -> Vec<Call> {
         Call::Statement(wire::statement_query(payer, [1, 2], String::new(), 5).unwrap().into()),
         Call::open_accounts(vec![Opening::new(new, bank, Balance(9), 3.try_into().unwrap()).unwrap()]),
         Call::Status,
-        order(2, Action::CutOff),
-        order(3, Action::Change(Change::Fund(payer, amount))),
-        order(4, Action::Change(Change::SetLimit(new, 4.try_into().unwrap()))),
-        order(5, Action::Change(Change::Close(new))),
-        order(6, Action::Change(Change::Suspend(9.try_into().unwrap()))),
-        Call::Cutoff(Some(ledger::Epoch(1))),
+        order(2, AdminAction::CutOff),
+        order(3, AdminAction::Change(Change::Fund(payer, amount))),
+        order(4, AdminAction::Change(Change::SetLimit(new, 4.try_into().unwrap()))),
+        order(5, AdminAction::Change(Change::Close(new))),
+        order(6, AdminAction::Change(Change::Suspend(9.try_into().unwrap()))),
+        Call::Cutoff(Some(ledger::CutoffNumber(1))),
         Call::Audit { after: 1, limit: 5 },
     ]
 }

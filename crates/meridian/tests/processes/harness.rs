@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use cluster::Cluster;
-use lab::{Keeper, Lab, Roster};
+use lab::{Lab, Roster, Watchdog};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::Value;
 use service::Caller;
@@ -21,7 +21,7 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A folder for a lab. Commands run inside it, so the lab is `--dir .`.
 pub struct Room {
-    keeper: Keeper,
+    keeper: Watchdog,
     _turn: Turn,
 }
 
@@ -50,7 +50,7 @@ impl Drop for Turn {
 impl Room {
     pub fn new() -> Self {
         let turn = Turn::wait();
-        Self { keeper: Keeper::of_temporary_lab(PROGRAM.as_ref()).unwrap(), _turn: turn }
+        Self { keeper: Watchdog::of_temporary_lab(PROGRAM.as_ref()).unwrap(), _turn: turn }
     }
 
     pub fn with_lab() -> Self {

@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use ledger::{ArchiveBatch, ArchivePosition, Record};
+use ledger::{ArchiveBatch, ArchiveOffset, Record};
 use serde_json::{Value, json};
 
 use crate::harness::{LIGHT_LOAD, Room, until};
@@ -80,7 +80,7 @@ fn a_flipped_byte_and_a_forged_record_in_an_archive_are_named() {
     room.succeed("lab up --dir . --sample 100 --partitions 1");
     assert_sound(&room);
     let segment = |node: &str| data(&room, node).join(SEGMENT);
-    let (first, len) = Record::decode(&fs::read(segment("a1")).unwrap(), ArchivePosition(0)).unwrap();
+    let (first, len) = Record::decode(&fs::read(segment("a1")).unwrap(), ArchiveOffset(0)).unwrap();
 
     room.succeed("lab pause all --dir .");
     NODES.iter().for_each(|node| flip(&segment(node), len as u64 + 3));

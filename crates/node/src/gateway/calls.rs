@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use ledger::Origin;
+use ledger::CallRef;
 use replication::NodeId;
 
 use crate::message;
 
 /// A finished call leaves a gap until all older ones have finished, which their deadline ensures.
 pub(super) struct Calls<T> {
-    oldest: Origin,
+    oldest: CallRef,
     slots: VecDeque<Option<T>>,
 }
 
@@ -19,29 +19,29 @@ impl<T> Calls<T> {
         Self { oldest: message::origin(me, boot % (1 << 55)), slots: VecDeque::new() }
     }
 
-    pub fn oldest(&self) -> Origin {
+    pub fn oldest(&self) -> CallRef {
         self.oldest
     }
 
-    pub fn push(&mut self, call: T) -> Origin {
+    pub fn push(&mut self, call: T) -> CallRef {
         self.slots.push_back(Some(call));
-        Origin(self.oldest.0 + self.slots.len() as u64 - 1)
+        CallRef(self.oldest.0 + self.slots.len() as u64 - 1)
     }
 
-    pub fn get(&mut self, origin: Origin) -> Option<&mut T> {
+    pub fn get(&mut self, origin: CallRef) -> Option<&mut T> {
         self.slots.get_mut(origin.0.checked_sub(self.oldest.0)? as usize)?.as_mut()
     }
 
     /// The first call at or after the cursor, which is moved past it.
-    pub fn next_from(&mut self, cursor: &mut Origin) -> Option<(Origin, &mut T)> {
+    pub fn next_from(&mut self, cursor: &mut CallRef) -> Option<(CallRef, &mut T)> {
         let from = cursor.0.saturating_sub(self.oldest.0) as usize;
         self.slots.range_mut(from..).zip(self.oldest.0 + from as u64..).find_map(|(slot, number)| {
-            *cursor = Origin(number + 1);
-            Some((Origin(number), slot.as_mut()?))
+            *cursor = CallRef(number + 1);
+            Some((CallRef(number), slot.as_mut()?))
         })
     }
 
-    pub fn remove(&mut self, origin: Origin) -> T {
+    pub fn remove(&mut self, origin: CallRef) -> T {
         let call = self.slots[(origin.0 - self.oldest.0) as usize].take().expect("a call ends once");
         while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
             self.oldest.0 += 1;

@@ -3,39 +3,39 @@
 //! Every step of a call is safe to repeat, so there is one cure for every loss: start the call again,
 //! when one of its routes changes or it has been quiet for a while. The steps are in `task`.
 //!
-//! Only so many calls run at a time, and the rest wait here for their `turns`, which costs nothing. Let into
+//! Only so many calls run at a time, and the rest wait here for their `fair_queue`, which costs nothing. Let into
 //! the cluster, they would slow it until every call looked lost, and the repeats would keep it slow for good.
 //! A call whose turn is long in coming is refused. Started at the last moment, it would only waste the work.
 
 mod calls;
+mod concurrency_limit;
+mod fair_queue;
 mod queries;
 mod task;
 #[cfg(test)]
 mod tests;
-mod turns;
-mod window;
 
-use ledger::{Origin, PartitionId, Ruling, TransferId};
+use ledger::{CallRef, DecisionNotice, PartitionId, TransferId};
 use replication::{NodeId, Route};
 use service::{Call, Caller, Reply, RetryReason};
 use smallvec::SmallVec;
 
 use self::calls::Calls;
+use self::concurrency_limit::ConcurrencyLimit;
+use self::fair_queue::{FairQueue, Kind, LineId};
 use self::task::{Step, Task};
-use self::turns::{Kind, LineId, Turns};
-use self::window::Window;
-use crate::mail::Mail;
-use crate::message::Answer;
+use crate::message::Response;
+use crate::outbox::Outbox;
 use crate::{CallId, Config, Effect, Map, Message, Time};
 
 const SEARCHED_A_SWEEP: u64 = 4096;
 
 pub(crate) struct Gateway {
     calls: Calls<Pending>,
-    turns: Turns,
-    window: Window,
+    turns: FairQueue,
+    window: ConcurrencyLimit,
     /// The calls that may hear a transfer's ruling, whoever brought it about.
-    listeners: Map<TransferId, SmallVec<[Origin; 2]>>,
+    listeners: Map<TransferId, SmallVec<[CallRef; 2]>>,
     /// The weight of all the calls.
     held: usize,
     /// When to look for late calls again. In an overload many are late, and time is short.
@@ -74,15 +74,15 @@ impl Gateway {
     pub fn new(me: NodeId, boot: u64) -> Self {
         Self {
             calls: Calls::new(me, boot),
-            turns: Turns::default(),
-            window: Window::default(),
+            turns: FairQueue::default(),
+            window: ConcurrencyLimit::default(),
             listeners: Map::default(),
             held: 0,
             next_search: Time::ZERO,
         }
     }
 
-    pub fn call(&mut self, id: CallId, caller: Caller, call: Call, config: &Config, mail: &mut Mail) {
+    pub fn call(&mut self, id: CallId, caller: Caller, call: Call, config: &Config, mail: &mut Outbox) {
         let reply = match Task::new(call, caller, config) {
             Ok(task) if self.held < config.tuning.calls_max => {
                 let weight = task.weight();
@@ -112,7 +112,7 @@ impl Gateway {
     }
 
     /// A call waits until all its partitions have leaders, so that an outage leaves no half-done work.
-    pub fn start_waiting_calls(&mut self, config: &Config, mail: &mut Mail) {
+    pub fn start_waiting_calls(&mut self, config: &Config, mail: &mut Outbox) {
         let least = config.tuning.window_min;
         while let Some(origin) =
             self.turns.next(self.window.len(least), least, |it| self.calls.get(it).is_some())
@@ -132,12 +132,12 @@ impl Gateway {
         }
     }
 
-    pub fn answer(&mut self, origin: Origin, answer: Answer, mail: &mut Mail) {
+    pub fn answer(&mut self, origin: CallRef, answer: Response, mail: &mut Outbox) {
         if let Some(pending) = self.calls.get(origin).filter(|pending| pending.task.is_early(&answer)) {
-            pending.early = Some(Box::new(Message::Answer(origin, answer)));
+            pending.early = Some(Box::new(Message::Response(origin, answer)));
             return;
         }
-        if let Answer::Ruled(ruling) = answer {
+        if let Response::Decided(ruling) = answer {
             return self.ruled(ruling, mail);
         }
         let Some(Pending { task, caller, early, .. }) = self.calls.get(origin) else { return };
@@ -152,7 +152,7 @@ impl Gateway {
     }
 
     /// A ruling is final wherever it comes from: a leader, a replica here, or an archive.
-    pub fn ruled(&mut self, Ruling { decision, origin: cause }: Ruling, mail: &mut Mail) {
+    pub fn ruled(&mut self, DecisionNotice { decision, origin: cause }: DecisionNotice, mail: &mut Outbox) {
         for origin in self.listeners.swap_remove(&decision.transfer.id).unwrap_or_default() {
             let asked = self.calls.get(origin).and_then(|pending| pending.task.transfer());
             let reply = if asked == Some(decision.transfer) {
@@ -176,7 +176,7 @@ impl Gateway {
         }
     }
 
-    pub fn sweep(&mut self, Config { tuning, .. }: &Config, mail: &mut Mail) {
+    pub fn sweep(&mut self, Config { tuning, .. }: &Config, mail: &mut Outbox) {
         self.window.sweep();
         let (now, oldest) = (mail.now, self.calls.oldest());
         if now < self.next_search {
@@ -200,10 +200,10 @@ impl Gateway {
                 pending.task.start(origin, mail);
             }
         }
-        self.next_search = now + tuning.sweep * ((cursor.0 - oldest.0) / SEARCHED_A_SWEEP).min(10) as u32;
+        self.next_search = now + tuning.tick * ((cursor.0 - oldest.0) / SEARCHED_A_SWEEP).min(10) as u32;
     }
 
-    fn finish(&mut self, origin: Origin, reply: Reply, mail: &mut Mail) {
+    fn finish(&mut self, origin: CallRef, reply: Reply, mail: &mut Outbox) {
         let mut pending = self.calls.remove(origin);
         if matches!(pending.stage, Stage::Running { .. }) {
             self.window.note_finished();
@@ -223,7 +223,7 @@ impl Gateway {
 }
 
 impl Pending {
-    fn enter(&mut self, stage: Stage, turns: &mut Turns) {
+    fn enter(&mut self, stage: Stage, turns: &mut FairQueue) {
         let weight_in = |stage| if matches!(stage, Stage::Running { .. }) { self.weight } else { 0 };
         turns.recount(self.line, weight_in(self.stage), weight_in(stage));
         self.stage = stage;

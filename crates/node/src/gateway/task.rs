@@ -6,16 +6,16 @@
 //! Both are asked at once, since either replica may be on another machine; the answers are heard in order.
 
 use ledger::{
-    AccountId, MemberId, Opening, OpeningResult, Origin, PartitionId, Prior, Request, Signature, Transfer,
-    TransferId,
+    AccountId, ArchiveLookup, Attribution, CallRef, MemberId, Opening, OpeningResult, PartitionId, Request,
+    Transfer, TransferId,
 };
 use service::{Call, Caller, Reply};
 
 use super::queries::{Feed, Lookup, Query, Statement};
 use crate::Config;
-use crate::mail::Mail;
-use crate::message::{Answer, Question, Work};
-use crate::office::Errand;
+use crate::admin::AdminTask;
+use crate::message::{LeaderRequest, ReplicaRequest, Response};
+use crate::outbox::Outbox;
 
 /// So many openings take about the memory and the work of one transfer.
 const OPENINGS_A_WEIGHT: usize = 8;
@@ -37,9 +37,9 @@ pub(super) enum Task {
     Open {
         shares: Vec<Share>,
         results: Vec<OpeningResult>,
-        signature: Box<Signature>,
+        signature: Box<Attribution>,
     },
-    Office(Errand),
+    Office(AdminTask),
 }
 
 /// One partition's openings, and their places in the call.
@@ -72,7 +72,7 @@ impl Task {
             Call::Lookup(id) => Ok(Self::Query(Box::new(Lookup::new(id, caller, *placement)))),
             Call::Feed(query) => Ok(Self::Query(Box::new(Feed::new(query, caller, *placement)?))),
             Call::Statement(query) => Ok(Self::Query(Box::new(Statement::new(*query, caller, config)?))),
-            Call::OpenAccounts(..) | Call::Order(_) | Call::Audit { .. } if caller != Caller::Operator => {
+            Call::OpenAccounts(..) | Call::AdminOp(_) | Call::Audit { .. } if caller != Caller::Operator => {
                 Err(Reply::Forbidden)
             }
             Call::OpenAccounts(openings, _) if openings.is_empty() => Err(Reply::Opened(Vec::new())),
@@ -91,9 +91,9 @@ impl Task {
                     signature: signature.into(),
                 })
             }
-            Call::Order(order) => Ok(Self::Office(Errand::order(order, placement))),
-            Call::Cutoff(number) => Ok(Self::Office(Errand::cutoff(number, caller))),
-            Call::Audit { after, limit } => Ok(Self::Office(Errand::audit(after, limit))),
+            Call::AdminOp(order) => Ok(Self::Office(AdminTask::order(order, placement))),
+            Call::Cutoff(number) => Ok(Self::Office(AdminTask::cutoff(number, caller))),
+            Call::Audit { after, limit } => Ok(Self::Office(AdminTask::audit(after, limit))),
             Call::Status | Call::ChangeMachines(_) => {
                 unreachable!("the node answers these itself")
             }
@@ -130,19 +130,24 @@ impl Task {
         }
     }
 
-    pub fn start(&self, origin: Origin, mail: &mut Mail) {
+    pub fn start(&self, origin: CallRef, mail: &mut Outbox) {
         match *self {
             Self::Transfer { transfer, home, debit, permitted, .. } => {
                 if !permitted {
-                    mail.ask(debit, origin, Question::Owner(transfer.debit));
+                    mail.ask(debit, origin, ReplicaRequest::Owner(transfer.debit));
                 }
-                mail.ask(home, origin, Question::Decision(transfer.id));
+                mail.ask(home, origin, ReplicaRequest::Decision(transfer.id));
             }
-            Self::Balance { account, partition } => mail.work(partition, Work::Read(origin, account)),
+            Self::Balance { account, partition } => {
+                mail.work(partition, LeaderRequest::Read(origin, account))
+            }
             Self::Query(ref query) => query.start(origin, mail),
             Self::Open { ref shares, ref signature, .. } => {
                 for share in shares {
-                    mail.work(share.partition, Work::Open(origin, share.openings.clone(), **signature));
+                    mail.work(
+                        share.partition,
+                        LeaderRequest::Open(origin, share.openings.clone(), **signature),
+                    );
                 }
             }
             Self::Office(ref errand) => errand.start(origin, mail),
@@ -150,46 +155,48 @@ impl Task {
     }
 
     /// Whether this is the home's answer, and the caller is not yet known to have a right to it.
-    pub fn is_early(&self, answer: &Answer) -> bool {
+    pub fn is_early(&self, answer: &Response) -> bool {
         matches!(self, Self::Transfer { permitted: false, .. })
-            && matches!(answer, Answer::Undecided(_) | Answer::Claimed(_) | Answer::Ruled(_))
+            && matches!(answer, Response::Undecided(_) | Response::Claimed(_) | Response::Decided(_))
     }
 
-    pub fn hear(&mut self, answer: Answer, origin: Origin, caller: Caller, mail: &mut Mail) -> Step {
+    pub fn hear(&mut self, answer: Response, origin: CallRef, caller: Caller, mail: &mut Outbox) -> Step {
         match (self, answer) {
             (Self::Transfer { transfer, debit, permitted: permitted @ false, .. }, answer) => {
                 let owner = match answer {
                     // Only a read can tell an unknown account from one that this replica has yet to hear of.
-                    Answer::Owner(None) if caller != Caller::Operator => {
-                        mail.work(*debit, Work::Read(origin, transfer.debit));
+                    Response::Owner(None) if caller != Caller::Operator => {
+                        mail.work(*debit, LeaderRequest::Read(origin, transfer.debit));
                         return Step::Wait;
                     }
-                    Answer::Owner(owner) => owner,
-                    Answer::Account(account) => account.map(|account| account.member),
+                    Response::Owner(owner) => owner,
+                    Response::Account(account) => account.map(|account| account.member),
                     _ => return Step::Wait,
                 };
                 *permitted = may_debit(caller, owner);
                 if *permitted { Step::Permitted(transfer.id) } else { Step::Reply(Reply::Forbidden) }
             }
-            (&mut Self::Transfer { transfer, home, debit, credit, .. }, Answer::Undecided(searched)) => {
+            (&mut Self::Transfer { transfer, home, debit, credit, .. }, Response::Undecided(searched)) => {
                 let request = Request { transfer, origin };
-                let claim = |position| Work::Claim(request, Prior::AbsentBelow(position));
-                mail.work(home, searched.map_or(Work::ClaimAgain(request), claim));
-                mail.work(debit, Work::Reserve(request));
-                mail.work(credit, Work::Expect(transfer.credit));
+                let claim = |position| LeaderRequest::Claim(request, ArchiveLookup::AbsentBelow(position));
+                mail.work(home, searched.map_or(LeaderRequest::ClaimAgain(request), claim));
+                mail.work(debit, LeaderRequest::Reserve(request));
+                mail.work(credit, LeaderRequest::Expect(transfer.credit));
                 Step::Wait
             }
-            (&mut Self::Transfer { transfer, debit, .. }, Answer::Claimed(holder)) if holder == transfer => {
-                mail.work(debit, Work::Reserve(Request { transfer, origin }));
+            (&mut Self::Transfer { transfer, debit, .. }, Response::Claimed(holder))
+                if holder == transfer =>
+            {
+                mail.work(debit, LeaderRequest::Reserve(Request { transfer, origin }));
                 Step::Wait
             }
-            (Self::Balance { .. }, Answer::Account(account)) => Step::Reply(match account {
+            (Self::Balance { .. }, Response::Account(account)) => Step::Reply(match account {
                 Some(account) if caller.acts_for(account.member) => Reply::Account(account),
                 Some(_) => Reply::Forbidden,
                 None => Reply::UnknownAccount,
             }),
             (Self::Query(query), answer) => query.hear(answer, origin, mail).map_or(Step::Wait, Step::Reply),
-            (Self::Open { shares, results, .. }, Answer::Opened(partition, opened)) => {
+            (Self::Open { shares, results, .. }, Response::Opened(partition, opened)) => {
                 for share in shares.extract_if(.., |share| share.partition == partition) {
                     share.places.iter().zip(&opened).for_each(|(&place, &result)| results[place] = result);
                 }
@@ -199,7 +206,7 @@ impl Task {
                     Step::Wait
                 }
             }
-            (Self::Office(errand), Answer::Office(report)) => {
+            (Self::Office(errand), Response::Office(report)) => {
                 errand.hear(report, origin, mail).map_or(Step::Wait, Step::Reply)
             }
             // A late answer to an earlier step, or a rival's claim, whose ruling will come.

@@ -12,7 +12,7 @@ const LEADER: Route = Route::Leader { node: NodeId(1), term: 1 };
 struct Door {
     gateway: Gateway,
     config: Config,
-    mail: Mail,
+    mail: Outbox,
 }
 
 impl Door {
@@ -21,7 +21,7 @@ impl Door {
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
         let tuning = Tuning { window_min: 1, ..Tuning::default() };
         let (config, mut mail) =
-            (Config { me, ledger_id: 0, placement, tuning }, Mail::new(me, 1, Time::ZERO));
+            (Config { me, ledger_id: 0, placement, tuning }, Outbox::new(me, 1, Time::ZERO));
         mail.routes[0] = route;
         let mut gateway = Gateway::new(me, 1);
         for id in 0..count {
@@ -35,7 +35,7 @@ impl Door {
     fn run_until(&mut self, end: Time) -> Vec<RetryReason> {
         while self.mail.now < end {
             self.gateway.start_waiting_calls(&self.config, &mut self.mail);
-            self.mail.now += self.config.tuning.sweep;
+            self.mail.now += self.config.tuning.tick;
             self.gateway.sweep(&self.config, &mut self.mail);
         }
         let reason = |effect| if let Effect::Reply(_, Reply::Retry(it)) = effect { Some(it) } else { None };

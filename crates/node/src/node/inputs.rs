@@ -30,18 +30,18 @@ impl Node {
             _ if replicator.is_retired() => {}
             // The witness is in less trusted hands, and has no business with the ledger.
             _ if replicator.topology().location(from) == Location::Witness => {}
-            Message::Ask(partition, origin, question) => {
+            Message::ReplicaRequest(partition, origin, question) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.ask(origin, question, mail);
                 }
             }
-            Message::Work(partition, work) => {
+            Message::LeaderRequest(partition, work) => {
                 if let Some(replica) = replicas.get_mut(&partition) {
                     replica.follow_role(replicator, config, mail);
                     replica.work(work, replicator, config, mail);
                 }
             }
-            Message::Answer(origin, answer) => self.gateway.answer(origin, answer, mail),
+            Message::Response(origin, answer) => self.gateway.answer(origin, answer, mail),
             Message::Copying(progress) => self.copies.heard(from, progress, mail.now),
         }
     }

@@ -1,26 +1,26 @@
-//! The wiring: a node's parts, what goes in, and what comes out. The work is done in a `turn`.
+//! The wiring: a node's parts, what goes in, and what comes out. The work is done in a `poll`.
 //!
 //! The witness is a node too, with no replicas and no use for its gateway.
 
-mod departure;
-mod holdings;
+mod hosted_partitions;
 mod inputs;
-mod turn;
+mod poll;
+mod shutdown;
 
 use std::collections::BTreeMap;
 
-use ledger::{CutTag, InspectionId, Partition, PartitionId, Register, Sample};
-use replication::{NodeId, Orders, Replicator, Topology};
+use ledger::{AuditLog, CutTag, Partition, PartitionId, VerifyId, VerifyImage};
+use replication::{Maintenance, NodeId, Replicator, Topology};
 use service::{Call, Caller, Reply, Status};
 
-use self::departure::Departure;
+use self::shutdown::Departure;
 use crate::disk::{Checkpoint, Done, Job, Stored};
 use crate::gateway::Gateway;
-use crate::mail::Mail;
-use crate::message::Work;
+use crate::message::LeaderRequest;
+use crate::outbox::Outbox;
 use crate::replica::Replica;
 use crate::status::{self, Copies};
-use crate::{Config, Message, Replay, Time, Tuning, group};
+use crate::{ApplyTask, Config, Message, Time, Tuning, group};
 
 /// Chosen by whoever makes the call, to match its reply.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -31,15 +31,15 @@ pub enum Input {
     Call(CallId, Caller, Call),
     Message(NodeId, Message),
     Disk(Done),
-    Replayed(Replay),
+    Applied(ApplyTask),
     /// Asks for a cut, for a backup. It may be lost: look for the keeper's snapshot with this tag.
     Cut(CutTag),
     /// All that stand. They come after each start, and after each change.
-    Orders(Orders),
+    Maintenance(Maintenance),
     /// Hand everything over. See [`Node::has_stopped`].
     Stop,
-    /// Has every replica in the cluster yield an [`Effect::Sample`]. It may be lost, and is safe to repeat.
-    Inspect(InspectionId),
+    /// Has every replica in the cluster yield an [`Effect::VerifyImage`]. It may be lost, and is safe to repeat.
+    Verify(VerifyId),
 }
 
 #[derive(Debug)]
@@ -47,12 +47,12 @@ pub enum Effect {
     Reply(CallId, Reply),
     Send(NodeId, Message),
     Disk(Job),
-    /// Run it, off the node's thread, and answer with [`Input::Replayed`].
-    Replay(Replay),
+    /// Run it, off the node's thread, and answer with [`Input::Applied`].
+    Apply(ApplyTask),
     /// A ledger that has been replaced. Freeing it takes long enough to be done elsewhere.
     Discard(Box<Partition>),
     /// Check it or drop it, off the node's thread.
-    Sample(Box<Sample>),
+    VerifyImage(Box<VerifyImage>),
 }
 
 pub struct Node {
@@ -66,7 +66,7 @@ pub struct Node {
     gateway: Gateway,
     copies: Copies,
     departure: Departure,
-    mail: Mail,
+    mail: Outbox,
     replication_effects: Vec<replication::Effect>,
     next_sweep: Time,
     /// Whether the last turn left work that needs no further input.
@@ -84,8 +84,9 @@ impl Node {
             stored.checkpoints.iter().map(|it| (group(it.ledger.id()), it.applied.clone())).collect();
         let tuning = config.tuning.replication.clone();
         let replicator = Replicator::start(config.me, topology, tuning, boot, stored.log, applied, now);
-        let Tuning { recall, bounds, .. } = config.tuning;
-        let empty = |id| (id, Replica::new(Partition::with_recall(id, config.placement, recall), bounds));
+        let Tuning { dedup_window: recall, bounds, .. } = config.tuning;
+        let empty =
+            |id| (id, Replica::new(Partition::with_dedup_window(id, config.placement, recall), bounds));
         let mut replicas: BTreeMap<_, _> = config.partitions_held(replicator.topology()).map(empty).collect();
         for Checkpoint { ledger, .. } in stored.checkpoints {
             replicas.entry(ledger.id()).and_modify(|replica| *replica = Replica::new(ledger, bounds));
@@ -98,7 +99,7 @@ impl Node {
             gateway: Gateway::new(config.me, boot),
             copies: Copies::default(),
             departure: Departure::NotPlanned,
-            mail: Mail::new(config.me, config.placement.all().count(), now),
+            mail: Outbox::new(config.me, config.placement.all().count(), now),
             replication_effects: Vec::new(),
             next_sweep: now,
             unfinished: true,
@@ -114,12 +115,12 @@ impl Node {
         match input {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),
-            Input::Cut(tag) => self.mail.work(Register::KEEPER, Work::Cut(tag)),
-            Input::Inspect(id) => self.mail.work(Register::KEEPER, Work::Inspect(id)),
+            Input::Cut(tag) => self.mail.work(AuditLog::ADMIN_PARTITION, LeaderRequest::Cut(tag)),
+            Input::Verify(id) => self.mail.work(AuditLog::ADMIN_PARTITION, LeaderRequest::Verify(id)),
             Input::Disk(done) => self.disk_done(done),
-            Input::Orders(orders) => self.replicator.obey(orders),
+            Input::Maintenance(orders) => self.replicator.set_maintenance(orders),
             Input::Stop => self.begin_departure(),
-            Input::Replayed(replay) => {
+            Input::Applied(replay) => {
                 let rulings = held(&mut self.replicas, replay.partition()).take_back(replay, &mut self.mail);
                 rulings.for_each(|ruling| self.gateway.ruled(ruling, &mut self.mail));
             }

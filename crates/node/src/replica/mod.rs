@@ -1,25 +1,25 @@
 //! One partition on this node: it applies the log to the ledger, and passes work to its `leader` role when
-//! it has one. It also answers `questions`, keeps its `storage` fed, and as a follower makes a `loan`.
+//! it has one. It also answers `requests`, keeps its `storage` fed, and as a follower makes a `async_apply`.
 
-mod loan;
-mod questions;
+mod async_apply;
+mod requests;
 mod storage;
 
 use std::collections::VecDeque;
 use std::mem;
 
-use ledger::{ArchivePosition, Command, Event, Partition, PartitionId, Prior, Ruling};
+use ledger::{ArchiveLookup, ArchiveOffset, Command, DecisionNotice, Event, Partition, PartitionId};
 use replication::Replicator;
 
-use self::loan::Loan;
-use self::questions::Asker;
-use crate::confirmation::Query;
-use crate::desk::Desk;
-use crate::latecomers::Latecomers;
+use self::async_apply::Loan;
+use self::requests::Asker;
+use crate::duplicate_waiters::DuplicateWaiters;
 use crate::leader::Leader;
-use crate::mail::Mail;
-use crate::message::Work;
-use crate::{Bounds, Config, Map, Time, group, replay};
+use crate::message::LeaderRequest;
+use crate::outbox::Outbox;
+use crate::query_handler::QueryHandler;
+use crate::read_index::Query;
+use crate::{Bounds, Config, Map, Time, apply, group};
 
 #[derive(Debug)]
 pub(crate) struct Replica {
@@ -28,14 +28,14 @@ pub(crate) struct Replica {
     /// `None` while it is lent out.
     ledger: Option<Box<Partition>>,
     leader: Option<Leader>,
-    pub desk: Desk,
-    latecomers: Latecomers,
+    pub desk: QueryHandler,
+    latecomers: DuplicateWaiters,
     loan: Loan,
     /// Work for a leader that others have heard of before it was ready, with when it came.
-    early: VecDeque<(Time, Work)>,
+    early: VecDeque<(Time, LeaderRequest)>,
     lookups: Map<u64, Asker>,
     next_lookup: u64,
-    archived: ArchivePosition,
+    archived: ArchiveOffset,
     /// The log applied since the last checkpoint, and the accounts that were in that one.
     bytes_since_checkpoint: u64,
     accounts_checkpointed: u64,
@@ -47,8 +47,8 @@ impl Replica {
             id: ledger.id(),
             bounds,
             leader: None,
-            desk: Desk::default(),
-            latecomers: Latecomers::default(),
+            desk: QueryHandler::default(),
+            latecomers: DuplicateWaiters::default(),
             loan: Loan::default(),
             early: VecDeque::new(),
             lookups: Map::default(),
@@ -79,17 +79,17 @@ impl Replica {
     }
 
     /// Takes up or lays down the leader's role. Call it before anything else touches that role.
-    pub fn follow_role(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+    pub fn follow_role(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Outbox) {
         let Some(ledger) = &self.ledger else { return };
         let term = replicator.leading(group(self.id));
         if term != self.leader.as_ref().map(|leader| leader.term) {
-            let cause = replicator.cause(group(self.id));
+            let cause = replicator.commit_dependency(group(self.id));
             self.leader = term.map(|term| Leader::new(term, cause, ledger, config, mail.now));
             self.take_early_work(replicator, config, mail);
         }
     }
 
-    fn take_early_work(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+    fn take_early_work(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Outbox) {
         for (_, work) in mem::take(&mut self.early) {
             self.work(work, replicator, config, mail);
         }
@@ -99,7 +99,13 @@ impl Replica {
         self.ledger.is_some() && self.leader.is_none() && replicator.leading(group(self.id)).is_some()
     }
 
-    pub fn work(&mut self, work: Work, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+    pub fn work(
+        &mut self,
+        work: LeaderRequest,
+        replicator: &mut Replicator,
+        config: &Config,
+        mail: &mut Outbox,
+    ) {
         let Some((leader, ledger)) = self.leading().filter(|(it, ledger)| it.is_ready_for(&work, ledger))
         else {
             if self.early.len() < self.bounds.early_work {
@@ -108,44 +114,57 @@ impl Replica {
             return;
         };
         match work {
-            Work::Claim(..) | Work::Reserve(_) | Work::Expect(_) | Work::Open(..)
+            LeaderRequest::Claim(..)
+            | LeaderRequest::Reserve(_)
+            | LeaderRequest::Expect(_)
+            | LeaderRequest::Open(..)
                 if !leader.takes_new_work(ledger, config) => {}
             // The word of a replica that is catching up may be too old, and the claim would wait to be chased.
-            Work::Claim(request, Prior::AbsentBelow(searched)) if searched < ledger.recalls_since() => {
+            LeaderRequest::Claim(request, ArchiveLookup::AbsentBelow(searched))
+                if searched < ledger.dedup_window_start() =>
+            {
                 self.look_up(request.transfer.id, Asker::Claim(request), mail)
             }
-            Work::Claim(request, prior) => leader.log(Command::Claim(request, prior)),
-            Work::Reserve(request) if !leader.is_new_reserve(request.transfer) => {}
-            Work::Reserve(request) | Work::ReserveAgain(request) => leader.log(Command::Reserve(request)),
-            Work::Expect(account) => leader.expect(account, ledger),
-            Work::ClaimAgain(request) => self.look_up(request.transfer.id, Asker::Claim(request), mail),
-            Work::Deliver(delivery, cause) => {
-                replicator.rely_on(cause);
+            LeaderRequest::Claim(request, prior) => leader.log(Command::Claim(request, prior)),
+            LeaderRequest::Reserve(request) if !leader.is_new_reserve(request.transfer) => {}
+            LeaderRequest::Reserve(request) | LeaderRequest::ReserveAgain(request) => {
+                leader.log(Command::Reserve(request))
+            }
+            LeaderRequest::Expect(account) => leader.expect(account, ledger),
+            LeaderRequest::ClaimAgain(request) => {
+                self.look_up(request.transfer.id, Asker::Claim(request), mail)
+            }
+            LeaderRequest::Deliver(delivery, cause) => {
+                replicator.add_dependency(cause);
                 leader.take(delivery, ledger, config, mail);
             }
-            Work::Open(origin, openings, signature) => leader.log(Command::Open(origin, openings, signature)),
-            Work::Cut(tag) => leader.log(Command::Cut(tag)),
-            Work::Order(origin, order) => leader.log(Command::Order(origin, order)),
-            Work::Read(origin, account) => leader.read_balance(origin, account, ledger.id(), replicator),
-            Work::Inspect(id) if id == ledger.inspection() => {}
-            Work::Inspect(id) => leader.log(Command::Inspect(id)),
-            Work::Inquire(origin, inquiry) => {
+            LeaderRequest::Open(origin, openings, signature) => {
+                leader.log(Command::Open(origin, openings, signature))
+            }
+            LeaderRequest::Cut(tag) => leader.log(Command::Cut(tag)),
+            LeaderRequest::AdminOp(origin, order) => leader.log(Command::AdminOp(origin, order)),
+            LeaderRequest::Read(origin, account) => {
+                leader.read_balance(origin, account, ledger.id(), replicator)
+            }
+            LeaderRequest::Verify(id) if id == ledger.verify_id() => {}
+            LeaderRequest::Verify(id) => leader.log(Command::Verify(id)),
+            LeaderRequest::AdminQuery(origin, inquiry) => {
                 leader.read(origin, Query::Office(inquiry), ledger.id(), replicator)
             }
-            Work::Consult(origin, matter) => {
+            LeaderRequest::Query(origin, matter) => {
                 leader.read(origin, Query::Desk(matter), ledger.id(), replicator)
             }
         }
     }
 
-    pub fn reads_confirmed(&mut self, through: u64, mail: &mut Mail) {
+    pub fn reads_confirmed(&mut self, through: u64, mail: &mut Outbox) {
         if let Some((leader, ledger)) = self.leading() {
             leader.reads_confirmed(through, ledger, mail);
         }
         self.consult(mail);
     }
 
-    fn consult(&mut self, mail: &mut Mail) {
+    fn consult(&mut self, mail: &mut Outbox) {
         let Some(matters) = self.leader.as_mut().map(|leader| mem::take(&mut leader.queries.matters)) else {
             return;
         };
@@ -159,8 +178,8 @@ impl Replica {
         &mut self,
         replicator: &mut Replicator,
         config: &Config,
-        mail: &mut Mail,
-        mut ruled: impl FnMut(Ruling, &mut Mail),
+        mail: &mut Outbox,
+        mut ruled: impl FnMut(DecisionNotice, &mut Outbox),
     ) -> bool {
         if self.leader.is_none() {
             return false;
@@ -170,20 +189,20 @@ impl Replica {
             && !entries.is_empty()
         {
             let mut events = Vec::new();
-            replay::apply(ledger, &entries, &mut events);
+            apply::apply(ledger, &entries, &mut events);
             for event in &events {
                 match *event {
                     Event::Late(request) => {
                         self.latecomers.add(request.transfer.id, request.origin, self.bounds.latecomer_ids)
                     }
-                    Event::Ruled { ruling, .. } => {
+                    Event::Decided { ruling, .. } => {
                         self.latecomers.tell(ruling, mail);
                         ruled(ruling, mail);
                     }
                     _ => {}
                 }
             }
-            leader.applied(events, replicator.cause(group(self.id)), ledger, config, mail);
+            leader.applied(events, replicator.commit_dependency(group(self.id)), ledger, config, mail);
             if leader.has_caught_up(ledger) {
                 self.take_early_work(replicator, config, mail);
             }
@@ -200,7 +219,7 @@ impl Replica {
         }
     }
 
-    pub fn sweep(&mut self, config: &Config, mail: &mut Mail) {
+    pub fn sweep(&mut self, config: &Config, mail: &mut Outbox) {
         self.archive(mail);
         while self.early.pop_front_if(|(came, _)| *came + config.tuning.resend_after <= mail.now).is_some() {}
         let stale = mail.now.saturating_sub(config.tuning.resend_after);

@@ -3,13 +3,13 @@
 //! Invariant: the disk gets the records before any checkpoint or sample that counts on them.
 
 use bytes::Bytes;
-use ledger::{ArchivePosition, Partition};
+use ledger::{ArchiveOffset, Partition};
 use replication::Replicator;
 
 use super::Replica;
 use crate::disk::Job;
-use crate::latecomers::Latecomers;
-use crate::mail::Mail;
+use crate::duplicate_waiters::DuplicateWaiters;
+use crate::outbox::Outbox;
 use crate::{Config, Effect, group};
 
 /// Applying waits while the disk is this far behind.
@@ -41,15 +41,15 @@ impl Replica {
         (entries, bytes >= bytes_max)
     }
 
-    pub(super) fn archive(&mut self, mail: &mut Mail) {
+    pub(super) fn archive(&mut self, mail: &mut Outbox) {
         let Some(ledger) = &mut self.ledger else { return };
         if let Some(records) = ledger.take_records() {
             mail.disk(Job::Archive(self.id, records));
         }
-        mail.effects.extend(ledger.take_sample().map(Effect::Sample));
+        mail.effects.extend(ledger.take_verify_image().map(Effect::VerifyImage));
     }
 
-    pub fn archived(&mut self, end: ArchivePosition) {
+    pub fn archived(&mut self, end: ArchiveOffset) {
         self.archived = self.archived.max(end);
     }
 
@@ -65,7 +65,7 @@ impl Replica {
         100 * (self.bytes_since_checkpoint + opened * ACCOUNT_BYTES) / worth
     }
 
-    pub fn checkpoint(&mut self, replicator: &Replicator, mail: &mut Mail) {
+    pub fn checkpoint(&mut self, replicator: &Replicator, mail: &mut Outbox) {
         self.archive(mail);
         let (partition, Some(ledger)) = (self.id, &self.ledger) else { return };
         mail.disk(Job::Checkpoint {
@@ -77,10 +77,10 @@ impl Replica {
     }
 
     /// Takes a peer's checkpoint in place of the present ledger.
-    pub fn install(&mut self, ledger: Partition, mail: &mut Mail) {
+    pub fn install(&mut self, ledger: Partition, mail: &mut Outbox) {
         self.archived(ledger.archive_end());
         (self.bytes_since_checkpoint, self.accounts_checkpointed) = (0, ledger.account_count() as u64);
-        (self.leader, self.latecomers) = (None, Latecomers::default());
+        (self.leader, self.latecomers) = (None, DuplicateWaiters::default());
         let place = if self.ledger.is_some() { &mut self.ledger } else { &mut self.loan.successor };
         mail.effects.extend(place.replace(Box::new(ledger)).map(Effect::Discard));
     }

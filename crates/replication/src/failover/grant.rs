@@ -82,7 +82,7 @@ pub struct Use {
 /// Which site, if any, is using a grant according to the newest log that has been reported. At the
 /// end of restart recovery, that log has every committed entry.
 pub fn use_in(cluster: &ClusterView, group: GroupId) -> Option<Use> {
-    let group_config = cluster.topology.members(group);
+    let group_config = cluster.topology.group_config(group);
     let statuses = group_config.data().iter().filter_map(|node| cluster.status(node, group));
     let newest = statuses.max_by_key(|status| (status.durable, status.committed))?;
     let votes_alone =
@@ -145,7 +145,7 @@ fn evict(cluster: &ClusterView, grant: Grant) -> Option<Grant> {
     let is_closing = |group| cluster.data_statuses(group).any(|(_, status)| status.closing == grant.epoch);
     let next = Grant { epoch: grant.epoch + 1, released: false, site, flaps: 0, witnessed: true };
     let works_alone = |group| {
-        let evicted = cluster.topology.members(group).site(site.other());
+        let evicted = cluster.topology.group_config(group).site(site.other());
         cluster.data_statuses(group).any(|(node, status)| {
             let status = ReplicaStatus { up: status.without_stragglers().up - evicted, ..*status };
             cluster.could_commit_under(next, group, node, &status)

@@ -16,7 +16,7 @@
 
 use crate::cluster_view::ClusterView;
 use crate::liveness::replica_status::ReplicaStatus;
-use crate::log::config::Position;
+use crate::log::config::LogId;
 use crate::rules::Rule;
 use crate::topology::GroupId;
 use crate::topology::voters::NodeSet;
@@ -24,7 +24,7 @@ use crate::topology::voters::NodeSet;
 pub struct RestartRecovery {
     group: GroupId,
     /// It is `None` until the replica has rejoined.
-    vote_floor: Option<Position>,
+    vote_floor: Option<LogId>,
 }
 
 impl RestartRecovery {
@@ -36,13 +36,13 @@ impl RestartRecovery {
         self.vote_floor.is_some()
     }
 
-    pub fn vote_floor(&self) -> Position {
+    pub fn vote_floor(&self) -> LogId {
         self.vote_floor.unwrap_or_default()
     }
 
     /// Rejoins if the peers' statuses now allow it. On the call that does so, it returns the
     /// highest term that they report. The caller must treat its vote in that term as already cast.
-    pub fn review(&mut self, cluster: &ClusterView, durable: Position) -> Option<u64> {
+    pub fn review(&mut self, cluster: &ClusterView, durable: LogId) -> Option<u64> {
         if let Some(vote_floor) = &mut self.vote_floor {
             // The only log that reached the floor may since have been lost, and then no candidate
             // could ever satisfy it. Poll again, as a restart would.
@@ -51,28 +51,31 @@ impl RestartRecovery {
             }
             return None;
         }
-        let unasked = (!cluster.tuning.keeps(Rule::Mute) && durable > Position::ORIGIN).then_some(durable);
+        let unasked =
+            (!cluster.tuning.keeps(Rule::RestartRecovery) && durable > LogId::ORIGIN).then_some(durable);
         let vote_floor = unasked
             .or_else(|| recovery_entry(cluster, self.group))
             .or_else(|| poll_all_voters(cluster, self.group))?;
-        self.vote_floor = Some(if cluster.tuning.keeps(Rule::Floor) { vote_floor } else { Position::ORIGIN });
+        self.vote_floor =
+            Some(if cluster.tuning.keeps(Rule::VoteFloor) { vote_floor } else { LogId::ORIGIN });
         tracing::debug!(group = self.group.0, ?vote_floor, "finished restart recovery");
-        let peers = cluster.topology.members(self.group).all().iter();
+        let peers = cluster.topology.group_config(self.group).all().iter();
         peers.filter_map(|node| cluster.status(node, self.group)).map(|status| status.term).max()
     }
 }
 
 /// The position of a committed recovery entry that names this incarnation, if a peer's heartbeat
 /// has reported one.
-fn recovery_entry(cluster: &ClusterView, group: GroupId) -> Option<Position> {
-    let group_config = cluster.topology.members(group);
+fn recovery_entry(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
+    let group_config = cluster.topology.group_config(group);
     let heartbeats = group_config.data().iter().filter_map(|node| cluster.peer(node).heartbeat.as_ref());
     let recovery_entries =
         heartbeats.flat_map(|heartbeat| &heartbeat.recovery_entries).filter(|(named, _)| *named == group);
     // An older entry may date from before this incarnation left the group and deleted its log. It
     // would not cover what the replica acknowledged in between.
-    let is_fresh =
-        |&position: &Position| position > group_config.changed_at || !cluster.tuning.keeps(Rule::FreshMarker);
+    let is_fresh = |&position: &LogId| {
+        position > group_config.changed_at || !cluster.tuning.keeps(Rule::FreshRecoveryEntry)
+    };
     recovery_entries.map(|&(_, position)| position).find(is_fresh)
 }
 
@@ -81,7 +84,7 @@ fn recovery_entry(cluster: &ClusterView, group: GroupId) -> Option<Position> {
 ///
 /// Polling a majority would not be enough. A leader outside that majority could still count an
 /// acknowledgement that this node has forgotten, and commit an entry that is above the floor.
-fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<Position> {
+fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
     let with_data =
         cluster.data_statuses(group).map(|(_, status)| status).filter(|status| status.has_cluster_data);
     let newest = with_data.max_by_key(|status| (status.durable, status.committed))?;
@@ -95,8 +98,8 @@ fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<Position> {
     // log. The voters must not elect one of their own shorter logs, which would start a second
     // history.
     let vote_floor = vote_floor
-        .max(newest.committed.min(Position::RESTORED))
-        .max(cluster.topology.members(group).changed_at);
+        .max(newest.committed.min(LogId::RESTORED))
+        .max(cluster.topology.group_config(group).changed_at);
     // If the witness is ahead of every replica that answered, a longer log exists somewhere else,
     // and this replica must wait for it.
     (answers().count() == awaited.len() as usize && vote_floor <= newest.durable).then_some(vote_floor)
@@ -114,11 +117,11 @@ fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<Position> {
 ///   old ledger when its power returns. The witness then belongs to the new ledger and never
 ///   answers.
 pub fn nodes_to_poll(cluster: &ClusterView, group: GroupId, newest: &ReplicaStatus) -> NodeSet {
-    let witness = cluster.topology.members(group).witness;
+    let witness = cluster.topology.group_config(group).witness;
     // After a recovery without the witness there may be none. The disks that say so may be earlier
     // copies, though, so a witness gets the time to make contact.
     let may_exist =
-        cluster.grant.witnessed || cluster.alive.has(witness) || cluster.now < cluster.tuning.detect;
+        cluster.grant.witnessed || cluster.alive.has(witness) || cluster.now < cluster.tuning.failure_timeout;
     let needs_witness = may_exist && cluster.tuning.keeps(Rule::ReachWitness);
     newest.possible_voters | needs_witness.then_some(witness).into_iter().collect()
 }

@@ -18,7 +18,7 @@ use crate::failover::grant::{self, Grant, Use};
 use crate::failover::restart_recovery::RestartRecovery;
 use crate::liveness::clock::Time;
 use crate::liveness::replica_status::ReplicaStatus;
-use crate::log::config::Position;
+use crate::log::config::LogId;
 use crate::log::writer::{AfterSync, decode, encode};
 use crate::packet::Message;
 use crate::rules::Rule;
@@ -74,10 +74,11 @@ impl Witness {
                 grant::reconcile(cluster.grant, self.replicas.iter().filter_map(|replica| replica.grant_use));
         }
         let rejoined_for = cluster.now - *self.rejoined_at.get_or_insert(cluster.now);
-        if rejoined_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning.detect
+        if rejoined_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning.failure_timeout
             && cluster.tuning.keeps(Rule::Grant)
         {
-            let flapping = self.last_held_at.is_some_and(|at| cluster.now < at + cluster.tuning.calm);
+            let flapping =
+                self.last_held_at.is_some_and(|at| cluster.now < at + cluster.tuning.forget_flaps_after);
             let next = grant::decide(cluster, flapping);
             assert!(next >= cluster.grant, "nodes would ignore a grant that is less than the last");
             if next != cluster.grant && cluster.tuning.keeps(Rule::RecordClosing) {
@@ -120,7 +121,7 @@ impl Witness {
 pub struct WitnessState {
     pub term: u64,
     pub vote: Option<NodeId>,
-    pub position: Position,
+    pub position: LogId,
 }
 
 impl WitnessState {
@@ -128,7 +129,7 @@ impl WitnessState {
     ///
     /// One vote in each term prevents two leaders in that term. The comparison of logs prevents a
     /// leader that lacks a committed entry. `vote_floor` covers positions that this disk has lost.
-    fn may_vote_for(self, candidate: NodeId, term: u64, last: Position, vote_floor: Position) -> bool {
+    fn may_vote_for(self, candidate: NodeId, term: u64, last: LogId, vote_floor: LogId) -> bool {
         let Self { term: own_term, vote, position } = self;
         let unspent = term > own_term || term == own_term && vote.is_none_or(|vote| vote == candidate);
         unspent && last >= position.max(vote_floor)
@@ -143,7 +144,7 @@ pub struct WitnessReplica {
     grant_use: Option<Use>,
     pub state: WitnessState,
     written: WitnessState,
-    durable: Position,
+    durable: LogId,
     pub after_sync: AfterSync,
 }
 
@@ -178,7 +179,7 @@ impl WitnessReplica {
         let statuses = cluster.data_statuses(self.group).map(|(_, status)| status);
         let closed = statuses
             .filter(|status| cluster.grant.holder().is_some() && status.closed == cluster.grant.epoch);
-        self.state.position = closed.map(|status| status.committed).fold(self.state.position, Position::max);
+        self.state.position = closed.map(|status| status.committed).fold(self.state.position, LogId::max);
     }
 
     pub fn receive(&mut self, cluster: &mut ClusterView, from: NodeId, term: u64, message: Message) {
@@ -200,7 +201,7 @@ impl WitnessReplica {
                     from,
                     self.group,
                     self.state.term,
-                    Message::AppendReject { index: position.index, hint: Position::default() },
+                    Message::AppendReject { index: position.index, hint: LogId::default() },
                 );
             }
             Message::ReadIndex { round } => {
@@ -229,17 +230,10 @@ impl WitnessReplica {
         heard || !cluster.tuning.keeps(Rule::WitnessFilter) || !cluster.tuning.keeps(Rule::Grant)
     }
 
-    fn vote(
-        &mut self,
-        cluster: &mut ClusterView,
-        candidate: NodeId,
-        term: u64,
-        pre_vote: bool,
-        last: Position,
-    ) {
+    fn vote(&mut self, cluster: &mut ClusterView, candidate: NodeId, term: u64, pre_vote: bool, last: LogId) {
         let own_term = self.state.term;
         let granted = self.state.may_vote_for(candidate, term, last, self.restart_recovery.vote_floor());
-        let answer = Message::Vote { pre_vote, granted, committed: Position::default() };
+        let answer = Message::Vote { pre_vote, granted, committed: LogId::default() };
         if !granted {
             cluster.send(candidate, self.group, own_term, answer);
         } else if pre_vote {
@@ -274,8 +268,8 @@ mod tests {
     #[test]
     fn the_witness_votes_once_in_a_term_and_never_for_a_log_that_may_lack_a_commit() {
         let (candidate, rival) = (NodeId(1), NodeId(4));
-        let at = |term, index| Position { term, index };
-        let low = Position::ORIGIN;
+        let at = |term, index| LogId { term, index };
+        let low = LogId::ORIGIN;
         // The witness is in term 5, and was last told of index 10 in term 4.
         let cases = [
             ("it has not voted", None, 5, at(4, 10), low, true),

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::config::Position;
+use crate::log::config::LogId;
 use crate::topology::Site;
 use crate::topology::voters::{NodeSet, Voters};
 
@@ -24,8 +24,8 @@ pub struct ReplicaStatus {
     pub serves: bool,
 
     /// The last entry that it has fsynced.
-    pub durable: Position,
-    pub committed: Position,
+    pub durable: LogId,
+    pub committed: LogId,
     pub applied: u64,
     /// The index of its newest checkpoint.
     pub checkpoint: u64,

@@ -10,20 +10,20 @@ use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::failover::grant::Grant;
-use crate::log::dependencies::Causes;
-use crate::topology::group_config::Members;
+use crate::log::dependencies::CommitDependencies;
+use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{GroupId, NodeId, Site, Topology};
 
 /// The term and index of a log entry. Comparing the last entries of two logs gives Raft's "more up
 /// to date".
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct Position {
+pub struct LogId {
     pub term: u64,
     pub index: u64,
 }
 
-impl Position {
+impl LogId {
     /// Where every log starts.
     pub const ORIGIN: Self = Self { term: 1, index: 1 };
     /// Where a log that was restored from a backup starts. Every log that holds anything reaches at
@@ -129,33 +129,32 @@ pub struct Applied {
     pub index: u64,
     pub(crate) term: u64,
     pub(crate) log_config: LogConfig,
-    pub(crate) dependencies: Causes,
+    pub(crate) dependencies: CommitDependencies,
 }
 
 impl Applied {
-    pub(crate) fn origin(group_config: &Members) -> Self {
-        let (Position { term, index }, voters) =
-            (Position::ORIGIN, Voters::simple(group_config.first_voters));
+    pub(crate) fn origin(group_config: &GroupConfig) -> Self {
+        let (LogId { term, index }, voters) = (LogId::ORIGIN, Voters::simple(group_config.first_voters));
         Self {
             index,
             term,
             log_config: LogConfig { voters, possible_voters: voters.all(), ..LogConfig::default() },
-            dependencies: Causes::default(),
+            dependencies: CommitDependencies::default(),
         }
     }
 
     /// Where the log of a restored group starts. It is past the origin, so an empty disk must fetch
     /// a checkpoint.
     pub fn restored(topology: &Topology, group: GroupId) -> Self {
-        Self { index: Position::RESTORED.index, ..Self::origin(topology.members(group)) }
+        Self { index: LogId::RESTORED.index, ..Self::origin(topology.group_config(group)) }
     }
 
     /// A value that has only an index, for tests of code that just stores it.
     pub fn placeholder(index: u64) -> Self {
-        Self { index, term: 0, log_config: LogConfig::default(), dependencies: Causes::default() }
+        Self { index, term: 0, log_config: LogConfig::default(), dependencies: CommitDependencies::default() }
     }
 
-    pub fn position(&self) -> Position {
-        Position { term: self.term, index: self.index }
+    pub fn log_id(&self) -> LogId {
+        LogId { term: self.term, index: self.index }
     }
 }

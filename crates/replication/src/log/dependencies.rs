@@ -12,29 +12,29 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::config::Position;
+use crate::log::config::LogId;
 use crate::topology::GroupId;
 
 /// Accompanies a message from one group to another, and names the commit in the sending group that
 /// produced it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Cause {
+pub struct CommitDependency {
     pub(crate) group: GroupId,
-    pub(crate) position: Position,
+    pub(crate) position: LogId,
 }
 
 /// For each group, the newest commit that something on this node may depend on.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Causes(Vec<Position>);
+pub struct CommitDependencies(Vec<LogId>);
 
-impl Causes {
-    pub fn of(&self, group: GroupId) -> Position {
+impl CommitDependencies {
+    pub fn of(&self, group: GroupId) -> LogId {
         self.0.get(usize::from(group.0)).copied().unwrap_or_default()
     }
 
-    pub fn note(&mut self, group: GroupId, position: Position) {
+    pub fn note(&mut self, group: GroupId, position: LogId) {
         let group = usize::from(group.0);
-        self.0.resize(self.0.len().max(group + 1), Position::default());
+        self.0.resize(self.0.len().max(group + 1), LogId::default());
         self.0[group] = self.0[group].max(position);
     }
 

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::log::config::{Applied, Control, LogConfig, Position};
+use crate::log::config::{Applied, Control, LogConfig, LogId};
 use crate::topology::voters::NodeSet;
 
 /// What an entry costs beyond its payload, so that bounds in bytes hold for tiny entries too.
@@ -34,14 +34,14 @@ pub fn weight(entry: &Entry) -> u64 {
 #[derive(Clone)]
 pub struct Log {
     /// The entries up to and including this one have been compacted away.
-    base: Position,
-    last: Position,
+    base: LogId,
+    last: LogId,
     applied: Applied,
     /// The first position of each term, from one at or before `base`.
-    terms: Vec<Position>,
+    terms: Vec<LogId>,
     window: VecDeque<Entry>,
     /// The control entries that have not been applied.
-    controls: VecDeque<(Position, Control)>,
+    controls: VecDeque<(LogId, Control)>,
     applied_bytes: u64,
     unapplied_bytes: u64,
     /// The total size of all the entries appended since this `Log` was created.
@@ -53,7 +53,7 @@ pub struct Log {
 impl Log {
     /// An empty log that follows a checkpoint.
     pub fn after(applied: Applied) -> Self {
-        let base = applied.position();
+        let base = applied.log_id();
         Self {
             base,
             last: base,
@@ -68,11 +68,11 @@ impl Log {
         }
     }
 
-    pub fn base(&self) -> Position {
+    pub fn base(&self) -> LogId {
         self.base
     }
 
-    pub fn last(&self) -> Position {
+    pub fn last(&self) -> LogId {
         self.last
     }
 
@@ -88,13 +88,13 @@ impl Log {
         self.appended_bytes
     }
 
-    pub fn position(&self, index: u64) -> Option<Position> {
+    pub fn position(&self, index: u64) -> Option<LogId> {
         let within = (self.base.index..=self.last.index).contains(&index);
         let term = || self.terms[self.terms.partition_point(|first| first.index <= index) - 1].term;
-        within.then(|| Position { term: term(), index })
+        within.then(|| LogId { term: term(), index })
     }
 
-    pub fn holds(&self, position: Position) -> bool {
+    pub fn holds(&self, position: LogId) -> bool {
         self.position(position.index) == Some(position)
     }
 
@@ -109,7 +109,7 @@ impl Log {
         self.window.range((index - self.window_start()) as usize..)
     }
 
-    pub fn controls_after(&self, index: u64) -> impl Iterator<Item = (Position, Control)> {
+    pub fn controls_after(&self, index: u64) -> impl Iterator<Item = (LogId, Control)> {
         self.controls.iter().filter(move |(position, _)| position.index > index).cloned()
     }
 
@@ -133,7 +133,7 @@ impl Log {
     }
 
     /// The first position of each term, beginning with the term of the base.
-    pub fn terms(&self) -> &[Position] {
+    pub fn terms(&self) -> &[LogId] {
         &self.terms
     }
 
@@ -146,7 +146,7 @@ impl Log {
             self.terms.retain(|first| first.index < entry.index);
             self.controls.retain(|(position, _)| position.index < entry.index);
         }
-        self.last = Position::of(&entry);
+        self.last = LogId::of(&entry);
         if self.terms.last().is_none_or(|first| first.term != entry.term) {
             self.terms.push(self.last);
         }

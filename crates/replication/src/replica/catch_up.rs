@@ -133,14 +133,14 @@ impl Replica {
 
     pub fn fetch_failed(&mut self, cluster: &ClusterView) {
         self.catch_up.fetching = None;
-        self.catch_up.retry_at = cluster.now + cluster.tuning.detect;
+        self.catch_up.retry_at = cluster.now + cluster.tuning.failure_timeout;
     }
 
     /// Returns whether the checkpoint replaces the log. It does not if the log has meanwhile
     /// reached it. This replica may have acknowledged the entries after that point, and discarding
     /// them could lose a commit.
     pub fn checkpoint_fetched(&mut self, cluster: &mut ClusterView, applied: Applied) -> bool {
-        let position = applied.position();
+        let position = applied.log_id();
         self.checkpointed(position.index);
         cluster.dependencies.merge(&applied.dependencies);
         (self.catch_up.needs, self.catch_up.fetching, self.catch_up.tried) = (None, None, NodeSet::EMPTY);

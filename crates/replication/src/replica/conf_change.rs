@@ -20,11 +20,11 @@ use crate::cluster_view::ClusterView;
 use crate::log::config::Control;
 use crate::rules::Rule;
 use crate::topology::Site;
-use crate::topology::group_config::Members;
+use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
 
 /// Whether `nodes` includes what `site` needs to vote again: two of its replicas, and the witness.
-fn is_back(nodes: NodeSet, group_config: &Members, site: Site) -> bool {
+fn is_back(nodes: NodeSet, group_config: &GroupConfig, site: Site) -> bool {
     (nodes & group_config.site(site)).len() >= 2 && nodes.has(group_config.witness)
 }
 
@@ -104,7 +104,7 @@ impl Replica {
     /// just come back.
     fn wanted_voters(&self, cluster: &ClusterView, leader: &Leader, alone: bool) -> NodeSet {
         let (fit, voters) = (self.fit(cluster, leader), self.log_config.voters.all());
-        let trusted = voters | leader.caught_up_for(cluster.tuning.settle, cluster.now);
+        let trusted = voters | leader.caught_up_for(cluster.tuning.stable_after, cluster.now);
         // A voter that is down and is about to move must give up its vote, even to a replica that
         // is down too.
         let gone = self.leaver() - leader.listening - fit;

@@ -16,15 +16,15 @@ use super::leader::Leader;
 use super::storage::GroupState;
 use crate::cluster_view::ClusterView;
 use crate::log::Log;
-use crate::log::config::{Control, Position};
+use crate::log::config::{Control, LogId};
 use crate::packet::Message;
 use crate::topology::NodeId;
-use crate::topology::group_config::Members;
+use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
 
 pub fn start(
     me: NodeId,
-    group_config: &Members,
+    group_config: &GroupConfig,
     voters: Voters,
     mut log: Log,
     state: GroupState,
@@ -116,7 +116,7 @@ impl Replica {
 
     fn take_entries(&mut self) {
         let log = &mut self.raft.raft_log;
-        let Some(last) = log.unstable.entries.last().map(Position::of) else { return };
+        let Some(last) = log.unstable.entries.last().map(LogId::of) else { return };
         self.storage.note_appended(log.unstable.offset);
         log.unstable.entries.iter().for_each(|entry| log.store.append(entry.clone()));
         log.stable_entries(last.index, last.term);
@@ -136,7 +136,7 @@ impl Replica {
         }
     }
 
-    fn take_control(&mut self, cluster: &ClusterView, position: Position, control: Control) {
+    fn take_control(&mut self, cluster: &ClusterView, position: LogId, control: Control) {
         self.log_config.note(position.index, &control);
         // Write the commit index now. Otherwise an idle group would restart after a power loss and
         // still wait for its former voters.
@@ -168,16 +168,16 @@ impl Replica {
     fn pass_on(&mut self, cluster: &mut ClusterView, raw: &eraftpb::Message) {
         use MessageType::*;
         let pre_vote = matches!(raw.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
-        let committed = Position { term: raw.commit_term, index: raw.commit };
+        let committed = LogId { term: raw.commit_term, index: raw.commit };
         let message = match raw.msg_type {
             MsgAppendResponse if raw.reject => Message::AppendReject {
                 index: raw.index,
-                hint: Position { term: raw.log_term, index: raw.reject_hint },
+                hint: LogId { term: raw.log_term, index: raw.reject_hint },
             },
             MsgAppendResponse => Message::AppendAck { index: raw.index, committed: raw.commit },
             MsgRequestPreVote | MsgRequestVote => Message::RequestVote {
                 pre_vote,
-                last: Position { term: raw.log_term, index: raw.index },
+                last: LogId { term: raw.log_term, index: raw.index },
                 committed,
             },
             MsgRequestPreVoteResponse | MsgRequestVoteResponse => {

@@ -6,7 +6,7 @@ use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
 use crate::cluster_view::ClusterView;
-use crate::log::config::Position;
+use crate::log::config::LogId;
 use crate::packet::{Append, Message};
 use crate::topology::NodeId;
 
@@ -36,7 +36,7 @@ impl Replica {
             return;
         }
         let blank = |msg_type| eraftpb::Message { msg_type, from: from.0.into(), term, ..Default::default() };
-        let voting = |msg_type, committed: Position| eraftpb::Message {
+        let voting = |msg_type, committed: LogId| eraftpb::Message {
             commit: committed.index,
             commit_term: committed.term,
             ..blank(msg_type)

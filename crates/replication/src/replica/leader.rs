@@ -14,7 +14,7 @@ use crate::liveness::clock::Time;
 use crate::log::Log;
 use crate::log::config::Control;
 use crate::topology::NodeId;
-use crate::topology::group_config::Members;
+use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::NodeSet;
 
 pub struct Leader {
@@ -84,7 +84,7 @@ impl Leader {
 
     /// Adjusts to a change in the group's replicas. Every peer that is still in restart recovery
     /// needs a new recovery entry, because those from before the change no longer count.
-    pub fn adopt_group_config(&mut self, group_config: &Members, log: &Log) {
+    pub fn adopt_group_config(&mut self, group_config: &GroupConfig, log: &Log) {
         let known: NodeSet = self.lags.iter().map(|lag| lag.node).collect();
         self.followers.retain(|follower| group_config.data().has(follower.node));
         self.lags.retain(|lag| group_config.all().has(lag.node));
@@ -183,7 +183,8 @@ impl Replica {
             leader.hurried =
                 stalled || !self.log_config.voters.is_quorum(leader.caught_up() & self.group_config.data());
         }
-        let starved = leader.stalled_since.is_some_and(|since| cluster.now >= since + cluster.tuning.detect);
+        let starved =
+            leader.stalled_since.is_some_and(|since| cluster.now >= since + cluster.tuning.failure_timeout);
         self.replicate_to_followers(cluster, tick, starved);
         self.replicate_to_witness(cluster, tick);
         self.serve_reads(cluster);
@@ -203,7 +204,7 @@ impl Replica {
 
     fn update_lags(&mut self, cluster: &ClusterView) {
         let Some(leader) = &mut self.leader else { return };
-        if cluster.now >= leader.horizon_at + cluster.tuning.detect {
+        if cluster.now >= leader.horizon_at + cluster.tuning.failure_timeout {
             leader.horizons = [leader.horizons[1], self.raft.raft_log.committed];
             leader.horizon_at = cluster.now;
         }

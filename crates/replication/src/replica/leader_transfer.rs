@@ -11,7 +11,7 @@ use crate::cluster_view::ClusterView;
 use crate::liveness::replica_status::Backlog;
 use crate::status::overview::is_ready;
 use crate::topology::NodeId;
-use crate::topology::drain::Duty;
+use crate::topology::drain::DrainState;
 use crate::topology::voters::NodeSet;
 
 impl Replica {
@@ -47,8 +47,8 @@ impl Replica {
     /// The replica that should lead in place of this one, if any, and the reason to log.
     fn choose_transferee(&self, cluster: &ClusterView, leader: &Leader) -> Option<(NodeId, &'static str)> {
         let (tuning, voters) = (&cluster.tuning, self.log_config.voters);
-        let can_wait = cluster.drain_state(self.me) < Duty::Stopping;
-        if can_wait && leader.last_transfer.is_some_and(|at| cluster.now < at + tuning.settle) {
+        let can_wait = cluster.drain_state(self.me) < DrainState::Stopping;
+        if can_wait && leader.last_transfer.is_some_and(|at| cluster.now < at + tuning.stable_after) {
             return None;
         }
         let proper = (voters.incoming & self.group_config.data()).those(|node| !cluster.is_excluded(node));
@@ -90,7 +90,7 @@ impl Replica {
         let home = cluster.grant.holder().unwrap_or(self.group_config.leading_site);
         let usual = [home, home.other()].map(|site| self.group_config.ranked(site)).concat();
         let usual = usual.into_iter().min_by_key(|&node| drain_state(node))?;
-        let steady = leader.caught_up_for(tuning.settle, cluster.now);
+        let steady = leader.caught_up_for(tuning.stable_after, cluster.now);
         let ready = (transferees & steady).has(usual) && sync_time(usual) <= tuning.slow_disk / 2;
         let calm = self.log_config.possible_voters == voters.incoming && !self.awaits_control();
         // A node that is still catching up in other groups is too busy to lead well.

@@ -45,16 +45,16 @@ use crate::disk::StoredGroup;
 use crate::failover::restart_recovery::RestartRecovery;
 use crate::liveness::replica_status::{Backlog, ReplicaStatus};
 use crate::log::Log;
-use crate::log::config::{Applied, LogConfig, Position};
+use crate::log::config::{Applied, LogConfig, LogId};
 use crate::log::writer::AfterSync;
-use crate::topology::group_config::Members;
+use crate::topology::group_config::GroupConfig;
 use crate::topology::{GroupId, NodeId, Site, Topology};
 
 pub struct Replica {
     pub group: GroupId,
     me: NodeId,
     site: Site,
-    group_config: Members,
+    group_config: GroupConfig,
     /// For each peer that joined the group while this replica was running, the topology version
     /// from which we learnt of it.
     newcomers: BTreeMap<NodeId, u64>,
@@ -66,7 +66,7 @@ pub struct Replica {
     log_config: LogConfig,
     /// For each node, the incarnation in its newest committed recovery entry, and that entry's
     /// position.
-    recovery_entries: BTreeMap<NodeId, (u64, Position)>,
+    recovery_entries: BTreeMap<NodeId, (u64, LogId)>,
     pub restart_recovery: RestartRecovery,
     storage: Storage,
     after_sync: AfterSync,
@@ -89,7 +89,7 @@ impl Replica {
         stored: Option<StoredGroup>,
         checkpoint: Option<Applied>,
     ) -> Self {
-        let group_config = *cluster.topology.members(group);
+        let group_config = *cluster.topology.group_config(group);
         let applied = checkpoint.unwrap_or_else(|| Applied::origin(&group_config));
         let (log_config, catch_up) = (applied.log_config, CatchUp::new(applied.index));
         let (log, state, storage) = storage::recover(&mut cluster.dependencies, applied, stored);
@@ -126,7 +126,7 @@ impl Replica {
         self.raft.raft_log.applied
     }
 
-    fn committed_position(&self) -> Position {
+    fn committed_position(&self) -> LogId {
         self.log().position(self.committed_here()).expect("only what is committed is compacted")
     }
 
@@ -160,7 +160,7 @@ impl Replica {
         (self.leader.is_some() && self.log().applied().term == self.raft.term).then_some(self.raft.term)
     }
 
-    pub fn recovery_entry(&self, node: NodeId, incarnation: u64) -> Option<Position> {
+    pub fn recovery_entry(&self, node: NodeId, incarnation: u64) -> Option<LogId> {
         self.recovery_entries
             .get(&node)
             .filter(|(named, _)| *named == incarnation)
@@ -171,7 +171,7 @@ impl Replica {
         let logged = self.latest_config();
         ReplicaStatus {
             rejoined: self.restart_recovery.has_rejoined(),
-            has_cluster_data: (self.founding || self.storage.durable > Position::ORIGIN)
+            has_cluster_data: (self.founding || self.storage.durable > LogId::ORIGIN)
                 && self.storage.durable >= self.group_config.changed_at,
             term: self.raft.term,
             leads: self.raft.state == StateRole::Leader,

@@ -6,7 +6,7 @@ use crate::cluster_view::ClusterView;
 use crate::log::config::Control;
 use crate::rules::Rule;
 use crate::status::routes::serving_leader;
-use crate::topology::drain::Duty;
+use crate::topology::drain::DrainState;
 use crate::topology::rebalance;
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, NodeId, Topology};
@@ -14,8 +14,12 @@ use crate::topology::{GroupId, NodeId, Topology};
 impl Replica {
     /// The node's drain state in this group. A replica that is about to move counts as stopping, so
     /// that it gives up leading and voting.
-    pub(super) fn drain_state(&self, cluster: &ClusterView, node: NodeId) -> Duty {
-        cluster.drain_state(node).max(if self.leaver().has(node) { Duty::Stopping } else { Duty::Serving })
+    pub(super) fn drain_state(&self, cluster: &ClusterView, node: NodeId) -> DrainState {
+        cluster.drain_state(node).max(if self.leaver().has(node) {
+            DrainState::Stopping
+        } else {
+            DrainState::Serving
+        })
     }
 
     /// The replica that is about to move, if any.
@@ -68,7 +72,7 @@ impl Replica {
 
     /// Adopts the group's replicas from a new topology, in which this node is still one of them.
     pub fn adopt_group_config(&mut self, cluster: &mut ClusterView) {
-        let group_config = *cluster.topology.members(self.group);
+        let group_config = *cluster.topology.group_config(self.group);
         (self.group_config.all() - group_config.all()).iter().for_each(|node| self.forget(node));
         let before = std::mem::replace(&mut self.group_config, group_config);
         let version = cluster.topology.version();

@@ -20,8 +20,8 @@ use crate::cluster_view::ClusterView;
 use crate::disk::LogRead;
 use crate::liveness::clock::{TICK, Time};
 use crate::liveness::replica_status::Backlog;
-use crate::log::config::Position;
-use crate::log::dependencies::Causes;
+use crate::log::config::LogId;
+use crate::log::dependencies::CommitDependencies;
 use crate::log::{Log, weight};
 use crate::packet::{Append, Message, WireEntry};
 use crate::topology::{GroupId, NodeId};
@@ -152,7 +152,8 @@ impl FollowerStream {
         let previous = source.log.position(self.next - 1).expect("a feed stays within the log");
         self.next += entries.len() as u64;
         (self.commit_sent, self.sent_at) = (source.committed.min(self.next - 1), Some(cluster.now));
-        let dependencies = if entries.is_empty() { Causes::default() } else { cluster.dependencies.clone() };
+        let dependencies =
+            if entries.is_empty() { CommitDependencies::default() } else { cluster.dependencies.clone() };
         let append = Append {
             previous,
             oldest: previous == source.log.base(),
@@ -235,7 +236,7 @@ impl Replica {
         follower.probing &= index + 1 < follower.next;
     }
 
-    pub(super) fn note_rejected(&mut self, from: NodeId, index: u64, hint: Position) {
+    pub(super) fn note_rejected(&mut self, from: NodeId, index: u64, hint: LogId) {
         let Some(follower) = self.leader.as_mut().and_then(|leader| leader.follower(from)) else { return };
         // After one append is lost, the follower rejects every later one. Only the first rejection
         // needs action.

@@ -14,8 +14,8 @@ use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::disk::{GroupWrite, StoredGroup};
 use crate::log::Log;
-use crate::log::config::{Applied, Position};
-use crate::log::dependencies::Causes;
+use crate::log::config::{Applied, LogId};
+use crate::log::dependencies::CommitDependencies;
 use crate::log::writer::{decode, encode};
 use crate::topology::GroupId;
 
@@ -40,9 +40,9 @@ impl GroupState {
 /// Tracks which parts of the replica's state have yet to be written or fsynced.
 pub struct Storage {
     /// The end of the log on disk.
-    pub durable: Position,
+    pub durable: LogId,
     /// The end of the log, and the term and vote, as of the last write that was begun.
-    written: Position,
+    written: LogId,
     written_vote: (u64, u64),
     unwritten_from: Option<u64>,
     clear: bool,
@@ -58,7 +58,7 @@ impl Storage {
     }
 
     /// Replaces the whole log with a checkpoint that is already on disk.
-    pub fn restart_at(&mut self, checkpoint: Position) {
+    pub fn restart_at(&mut self, checkpoint: LogId) {
         (self.durable, self.written) = (checkpoint, checkpoint);
         (self.clear, self.unwritten_from, self.compact_below) = (true, None, None);
     }
@@ -68,17 +68,17 @@ impl Storage {
 /// if they continue the checkpoint. They may not, after a crash between fetching a checkpoint and
 /// clearing the log.
 pub fn recover(
-    dependencies: &mut Causes,
+    dependencies: &mut CommitDependencies,
     applied: Applied,
     stored: Option<StoredGroup>,
 ) -> (Log, GroupState, Storage) {
-    let (state, stored_dependencies): (GroupState, Causes) =
+    let (state, stored_dependencies): (GroupState, CommitDependencies) =
         decode(stored.as_ref().map(|stored| &stored.state[..]));
     dependencies.merge(&stored_dependencies);
     dependencies.merge(&applied.dependencies);
     let mut log = Log::after(applied);
     let mut entries = stored.into_iter().flat_map(|stored| stored.entries).peekable();
-    entries.next_if(|entry| Position::of(entry) == log.base());
+    entries.next_if(|entry| LogId::of(entry) == log.base());
     if entries.peek().is_some_and(|entry| entry.index == log.base().index + 1) {
         entries.for_each(|entry| log.append(entry));
     }
@@ -92,14 +92,14 @@ pub fn recover(
         commit_matters: false,
         // Entries before the checkpoint were kept only for followers. They are not loaded, so they
         // can be deleted.
-        compact_below: (log.base() > Position::ORIGIN).then_some(log.base().index + 1),
+        compact_below: (log.base() > LogId::ORIGIN).then_some(log.base().index + 1),
     };
     (log, state, storage)
 }
 
 /// A write that leaves the group's log as if it had never been written.
 pub fn clearing(group: GroupId) -> GroupWrite {
-    let state = encode(&(GroupState::default(), Causes::default()));
+    let state = encode(&(GroupState::default(), CommitDependencies::default()));
     GroupWrite { group, clear: true, entries: Vec::new(), compact_below: None, state }
 }
 
@@ -110,7 +110,7 @@ impl Replica {
 
     /// Returns what the next log write must store for this group, if anything. A new commit index
     /// alone is seldom worth an fsync, so it waits for the next entries.
-    pub fn prepare_write(&mut self, dependencies: &Causes) -> Option<GroupWrite> {
+    pub fn prepare_write(&mut self, dependencies: &CommitDependencies) -> Option<GroupWrite> {
         self.after_sync.seal();
         let (state, log, storage) = (self.group_state(), self.raft.store(), &mut self.storage);
         let voted = (state.term, state.vote) != storage.written_vote;

@@ -20,7 +20,7 @@ use crate::liveness::clock::Time;
 use crate::packet::Message;
 use crate::rules::Rule;
 use crate::topology::NodeId;
-use crate::topology::group_config::Members;
+use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
 
 /// How often the witness is brought up to date while no commit needs it.
@@ -43,7 +43,7 @@ impl WitnessGate {
 
 /// Everything that the gate's decision depends on, apart from who has the entry.
 struct GateRule<'a> {
-    group_config: &'a Members,
+    group_config: &'a GroupConfig,
     voters: Voters,
     /// The replicas in the leader's site.
     home: NodeSet,
@@ -105,7 +105,7 @@ impl Replica {
 
     /// The highest log index that the leader may send to the witness.
     fn max_index_for_witness(&self, cluster: &ClusterView, opening: Option<u64>) -> u64 {
-        if !cluster.tuning.keeps(Rule::Gate) {
+        if !cluster.tuning.keeps(Rule::WitnessGate) {
             return self.log().last().index;
         }
         let matched =
@@ -134,7 +134,7 @@ mod tests {
     fn the_witness_is_never_ahead_of_a_site_that_may_have_to_take_over() {
         let [a1, a2, a3, b1, b2, b3, witness] = [1, 2, 3, 4, 5, 6, 7].map(NodeId);
         let set = |nodes: &[NodeId]| nodes.iter().copied().collect::<NodeSet>();
-        let group_config = &Members::place(0, &[vec![a1, a2, a3], vec![b1, b2, b3]], witness);
+        let group_config = &GroupConfig::place(0, &[vec![a1, a2, a3], vec![b1, b2, b3]], witness);
         let (voters, home) = (Voters::simple(group_config.first_voters), set(&[a1, a2, a3]));
         let (both_up, a2_down) = (set(&[a1, a2]), set(&[a1]));
         // Each row is about the entry at index 10, with a1 as the leader.

@@ -51,7 +51,7 @@ impl Replicator {
             Body::Group { message, .. }
                 if message.is_ack_or_vote()
                     && !cluster.peer(from).may_be_counted(packet.incarnations_accepted)
-                    && cluster.tuning.keeps(Rule::CompareBoots) => {}
+                    && cluster.tuning.keeps(Rule::CompareIncarnations) => {}
             Body::Group { group, term, message } => {
                 if let Some(replica) = self.replicas.get_mut(group) {
                     if !replica.is_of_an_earlier_stay(from, packet.version)
@@ -75,7 +75,7 @@ impl Replicator {
     fn check_incarnation(&mut self, from: NodeId, packet: &Packet) -> Option<Stamp> {
         let ClusterView { incarnation, now, stamp, .. } = self.cluster;
         let (ordered, forgets) =
-            (self.cluster.tuning.keeps(Rule::BootOrder), self.cluster.tuning.keeps(Rule::Forget));
+            (self.cluster.tuning.keeps(Rule::IncarnationOrder), self.cluster.tuning.keeps(Rule::Forget));
         let (peer, mut echoed) = (self.cluster.peer_mut(from), Stamp::ZERO);
         if let Body::Heartbeat(heartbeat) = &packet.body {
             self.should_heartbeat |= peer.hear(packet.from_incarnation, heartbeat.stamp, now);
@@ -110,7 +110,7 @@ impl Replicator {
     /// still running. See "A node that returns with an old disk" in docs/design/replication.md.
     fn compare_incarnation(&mut self, node: NodeId, incarnation: u64) {
         let cluster = &mut self.cluster;
-        if incarnation != cluster.peer(node).incarnation && cluster.tuning.keeps(Rule::CompareBoots) {
+        if incarnation != cluster.peer(node).incarnation && cluster.tuning.keeps(Rule::CompareIncarnations) {
             cluster.peer_mut(node).doubted_after = cluster.stamp;
             self.replicas.iter_mut().for_each(|replica| replica.forget(node));
         }

@@ -62,7 +62,7 @@ impl Replicator {
     pub fn held(&mut self, group: GroupId) -> bool {
         let cluster = &mut self.cluster;
         self.remains.insert(group, Remains::Files);
-        let is_in_group = cluster.topology.members(group).data().has(cluster.me);
+        let is_in_group = cluster.topology.group_config(group).data().has(cluster.me);
         if is_in_group && self.writer.has_stored(cluster.topology.version()) {
             self.remains.remove(&group);
             self.replicas.0[usize::from(group.0)] = Some(Replica::start(cluster, group, false, None, None));
@@ -91,7 +91,7 @@ impl Replicator {
             self.forget_machine(node);
         }
         for (group, place) in next.groups().zip(&mut self.replicas.0) {
-            if place.take_if(|_| !next.members(group).data().has(self.cluster.me)).is_some() {
+            if place.take_if(|_| !next.group_config(group).data().has(self.cluster.me)).is_some() {
                 self.remains.insert(group, Remains::Log);
             }
             place.iter_mut().for_each(|replica| replica.adopt_group_config(&mut self.cluster));
@@ -122,7 +122,7 @@ impl Replicator {
                 *remains = Remains::FilesBeingDeleted;
                 cluster.effects.push(Effect::Release(group));
             }
-            let is_in_group = cluster.topology.members(group).data().has(cluster.me);
+            let is_in_group = cluster.topology.group_config(group).data().has(cluster.me);
             if is_in_group && place.is_none() && !self.remains.contains_key(&group) {
                 cluster.effects.push(Effect::Hold(group));
                 self.remains.insert(group, Remains::FilesBeingMade);
@@ -156,7 +156,7 @@ fn log_changes(before: &Topology, after: &Topology) {
         tracing::info!(event = "machine_removed", version, "{} is removed", machine.name);
     }
     for group in after.groups() {
-        let (was, is) = (before.members(group).data(), after.members(group).data());
+        let (was, is) = (before.group_config(group).data(), after.group_config(group).data());
         if was != is {
             let (from, to) = (before.names(was - is), after.names(is - was));
             tracing::info!(

@@ -16,8 +16,8 @@ use crate::cluster_view::ClusterView;
 use crate::disk::{Entry, LogRead, LogWrite, StoredLog};
 use crate::failover::witness::{Witness, WitnessReplica};
 use crate::liveness::clock::{Clock, Time};
-use crate::log::config::{Applied, Position};
-use crate::log::dependencies::Cause;
+use crate::log::config::{Applied, LogId};
+use crate::log::dependencies::CommitDependency;
 use crate::log::writer::{NodeState, Writer, decode};
 use crate::offline::UpToDate;
 use crate::packet::Packet;
@@ -25,7 +25,7 @@ use crate::replica::Replica;
 use crate::status::events::EventLogger;
 use crate::status::overview::{self, Overview};
 use crate::status::routes::{Route, Routes};
-use crate::topology::drain::{Duty, Orders};
+use crate::topology::drain::{DrainState, Maintenance};
 use crate::topology::{GroupId, Location, NodeId, Topology};
 use crate::tuning::Tuning;
 
@@ -124,11 +124,11 @@ impl Replicator {
             let stored = log.groups.extract_if(.., |stored| stored.group == group).next();
             let checkpoint =
                 checkpoints.iter().find(|(of, _)| *of == group).map(|(_, applied)| applied.clone());
-            let held = cluster.topology.members(group).data().has(me);
+            let held = cluster.topology.group_config(group).data().has(me);
             if !held && witness.is_none() {
                 remains.insert(group, if stored.is_some() { Remains::Log } else { Remains::Files });
             }
-            held.then(|| Replica::start(&mut cluster, group, log.founding, stored, checkpoint))
+            held.then(|| Replica::start(&mut cluster, group, log.bootstrap, stored, checkpoint))
         });
         Self {
             replicas: Replicas(replicas.collect()),
@@ -218,21 +218,21 @@ impl Replicator {
 
     /// How far `next_committed` has got, in the form that a checkpoint stores.
     pub fn applied(&self, group: GroupId) -> Applied {
-        let origin = || Applied::origin(self.cluster.topology.members(group));
+        let origin = || Applied::origin(self.cluster.topology.group_config(group));
         let applied = self.replicas.get(group).map_or_else(origin, |replica| replica.log().applied().clone());
         Applied { dependencies: self.cluster.dependencies.clone(), ..applied }
     }
 
     /// The commit dependency to send with every message from this group's state machine to another
     /// group.
-    pub fn cause(&self, group: GroupId) -> Cause {
-        let applied = |replica: &Replica| replica.log().applied().position();
-        Cause { group, position: self.replicas.get(group).map_or(Position::ORIGIN, applied) }
+    pub fn commit_dependency(&self, group: GroupId) -> CommitDependency {
+        let applied = |replica: &Replica| replica.log().applied().log_id();
+        CommitDependency { group, position: self.replicas.get(group).map_or(LogId::ORIGIN, applied) }
     }
 
     /// Records the commit dependency that came with a message from another group. Call this before
     /// proposing that message.
-    pub fn rely_on(&mut self, cause: Cause) {
+    pub fn add_dependency(&mut self, cause: CommitDependency) {
         self.cluster.dependencies.note(cause.group, cause.position);
     }
 
@@ -243,7 +243,7 @@ impl Replicator {
 
     /// Whether `node` is reachable, has finished restart recovery in the group, and is caught up
     /// there.
-    pub fn is_level(&self, node: NodeId, group: GroupId) -> bool {
+    pub fn is_caught_up(&self, node: NodeId, group: GroupId) -> bool {
         overview::is_caught_up(&self.cluster, node, group)
     }
 
@@ -253,7 +253,7 @@ impl Replicator {
     pub fn up_to_date(&self, at: u64) -> Option<UpToDate> {
         let ClusterView { topology, me, .. } = &self.cluster;
         let is_led = |group| matches!(self.route(group), Route::Leader { .. });
-        let own = self.replicas.iter().filter(|replica| topology.members(replica.group).data().has(*me));
+        let own = self.replicas.iter().filter(|replica| topology.group_config(replica.group).data().has(*me));
         let stored = own.map(|replica| (replica.group, replica.committed_and_durable())).collect();
         (topology.groups().all(is_led) && overview::is_ready(&self.cluster, *me))
             .then_some(UpToDate { at, stored })
@@ -261,17 +261,17 @@ impl Replicator {
 
     /// Sets which nodes are drained and which site is evicted. This is not stored, so the caller
     /// must set it again after each start.
-    pub fn obey(&mut self, maintenance: Orders) {
+    pub fn set_maintenance(&mut self, maintenance: Maintenance) {
         (self.cluster.maintenance, self.should_reconcile) = (maintenance, true);
     }
 
     /// Tells the other nodes that this process is stopping, or has stopped. It cannot be undone.
-    pub fn announce(&mut self, drain_state: Duty) {
+    pub fn announce_shutdown(&mut self, drain_state: DrainState) {
         (self.cluster.own_drain_state, self.should_heartbeat) =
             (drain_state.max(self.cluster.own_drain_state), true);
     }
 
-    pub fn duty(&self, node: NodeId) -> Duty {
+    pub fn drain_state(&self, node: NodeId) -> DrainState {
         self.cluster.drain_state(node)
     }
 
@@ -281,7 +281,7 @@ impl Replicator {
     }
 
     /// Whether this node leads or votes in any group in which another node could take over.
-    pub fn awaits_relief(&self) -> bool {
+    pub fn has_role_to_hand_over(&self) -> bool {
         self.cluster.topology.groups().any(|group| self.cluster.has_role_to_hand_over(group))
     }
 

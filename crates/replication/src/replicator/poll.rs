@@ -124,7 +124,7 @@ impl Replicator {
             return;
         }
         if urgent || self.cluster.now >= self.next_heartbeat {
-            self.next_heartbeat = self.cluster.now + self.cluster.tuning.ping_every;
+            self.next_heartbeat = self.cluster.now + self.cluster.tuning.heartbeat_interval;
             let recovery_entry = |replica: &Replica, node, incarnation| {
                 Some((replica.group, replica.recovery_entry(node, incarnation)?))
             };

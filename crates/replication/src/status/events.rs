@@ -40,7 +40,7 @@ impl EventLogger {
         self.lost_a_node |= self.alive < alive_before;
         let refuses = routes().any(|route| matches!(route, Route::OtherSiteServes | Route::NoQuorum));
         // A process that has just started has had no time to reach anybody.
-        let has_looked = cluster.now >= cluster.tuning.detect;
+        let has_looked = cluster.now >= cluster.tuning.failure_timeout;
         if refuses && has_looked && self.logged_mode.replace(Mode::Unavailable) != Some(Mode::Unavailable) {
             let awaited = obstacles(cluster).join("; ");
             tracing::error!(event = "unavailable", "refusing calls, and waiting for {awaited}");

@@ -7,7 +7,7 @@ use crate::cluster_view::ClusterView;
 use crate::failover::restart_recovery;
 use crate::liveness::replica_status::{Backlog, ReplicaStatus};
 use crate::status::routes::{is_shut_out, newest_leader, serving_leader};
-use crate::topology::drain::Duty;
+use crate::topology::drain::DrainState;
 use crate::topology::rebalance;
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, Location, NodeId, Site};
@@ -45,7 +45,7 @@ pub struct Overview {
 pub struct NodeOverview {
     pub node: NodeId,
     pub up: bool,
-    pub duty: Duty,
+    pub duty: DrainState,
     /// Whether it has finished restart recovery, and is caught up, in all its groups.
     pub ready: bool,
     /// Its replication lag, summed over its groups. It is 0 for a node that is caught up.
@@ -74,7 +74,7 @@ pub fn is_ready(cluster: &ClusterView, node: NodeId) -> bool {
 }
 
 fn lagging(cluster: &ClusterView, node: NodeId) -> impl Iterator<Item = GroupId> {
-    let is_in_group = move |&group: &GroupId| cluster.topology.members(group).all().has(node);
+    let is_in_group = move |&group: &GroupId| cluster.topology.group_config(group).all().has(node);
     cluster.topology.groups().filter(is_in_group).filter(move |&group| !is_caught_up(cluster, node, group))
 }
 
@@ -107,7 +107,7 @@ pub fn serving_mode(cluster: &ClusterView) -> Mode {
     let in_touch = |site| {
         cluster.topology.groups().all(|group| {
             serving_leader(cluster, group).is_some_and(|(_, status)| {
-                (status.up & cluster.topology.members(group).site(site)).len() >= 2
+                (status.up & cluster.topology.group_config(group).site(site)).len() >= 2
             })
         })
     };
@@ -176,7 +176,7 @@ pub fn obstacles(cluster: &ClusterView) -> Vec<String> {
 }
 
 fn obstacle(cluster: &ClusterView, group: GroupId) -> String {
-    let (group_config, names) = (cluster.topology.members(group), |nodes| cluster.topology.names(nodes));
+    let (group_config, names) = (cluster.topology.group_config(group), |nodes| cluster.topology.names(nodes));
     let is_away = |&holder: &Site| {
         is_shut_out(cluster, group) || (group_config.site(holder) & cluster.alive).is_empty()
     };
@@ -227,7 +227,7 @@ fn obstacle(cluster: &ClusterView, group: GroupId) -> String {
 }
 
 fn lost_logs(cluster: &ClusterView, group: GroupId) -> String {
-    let group_config = cluster.topology.members(group);
+    let group_config = cluster.topology.group_config(group);
     let keepers = cluster.grant.holder().map_or(group_config.data(), |holder| group_config.site(holder));
     format!(
         "a lost log: the witness knows of entries that no node in contact has. Give {} their newest disks \

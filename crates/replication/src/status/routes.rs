@@ -53,7 +53,8 @@ impl Routes {
 /// may still say that they serve.
 pub fn is_shut_out(cluster: &ClusterView, group: GroupId) -> bool {
     let holder = cluster.grant.holder().filter(|_| cluster.is_excluded(cluster.me));
-    holder.is_some_and(|holder| (cluster.topology.members(group).site(holder) & cluster.fresh).is_empty())
+    holder
+        .is_some_and(|holder| (cluster.topology.group_config(group).site(holder) & cluster.fresh).is_empty())
 }
 
 /// Whether this site lacks the grant, and reaches neither the other site nor the witness. It cannot

@@ -19,13 +19,13 @@ use crate::topology::{GroupId, Location, NodeId, Site};
 
 /// The drains and the eviction that operators have requested, as far as this node has heard.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
-pub struct Orders {
+pub struct Maintenance {
     /// The names of the drained nodes.
     pub drained: BTreeSet<String>,
     pub evicted: Option<Site>,
 }
 
-impl fmt::Display for Orders {
+impl fmt::Display for Maintenance {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let drained = self.drained.iter().map(String::as_str).collect::<Vec<_>>().join(", ");
         match (drained.as_str(), self.evicted) {
@@ -42,7 +42,7 @@ impl fmt::Display for Orders {
 /// How far a node is from normal service. Roles go to the nodes whose state is earliest in this
 /// list.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub enum Duty {
+pub enum DrainState {
     #[default]
     Serving,
     /// The node still replicates the logs, but it leads, votes and takes calls only where no other
@@ -57,7 +57,7 @@ pub enum Duty {
 impl ClusterView {
     /// The drain state of `node`. Only a node itself can announce that it is stopping, and that
     /// does not carry over to its next incarnation.
-    pub fn drain_state(&self, node: NodeId) -> Duty {
+    pub fn drain_state(&self, node: NodeId) -> DrainState {
         let reported =
             || self.peer(node).heartbeat.as_ref().map(|heartbeat| heartbeat.drain_state).unwrap_or_default();
         let own_word = if node == self.me { self.own_drain_state } else { reported() };
@@ -65,7 +65,7 @@ impl ClusterView {
             .topology
             .machine(node)
             .is_some_and(|it| it.leaving || self.maintenance.drained.contains(&it.name));
-        own_word.max(if is_drained { Duty::Drained } else { Duty::Serving })
+        own_word.max(if is_drained { DrainState::Drained } else { DrainState::Serving })
     }
 
     /// Whether an eviction of this site has taken effect, which it does when the other site gets
@@ -77,14 +77,14 @@ impl ClusterView {
     /// Whether clients should be sent to another node. A node that is drained, or is catching up
     /// after a start, still serves them while no other node can.
     pub fn is_draining(&self) -> bool {
-        if self.own_drain_state >= Duty::Stopping {
+        if self.own_drain_state >= DrainState::Stopping {
             return true;
         }
         let Some(site) = self.site_of(self.me) else { return false };
-        let is_drained = self.drain_state(self.me) == Duty::Drained;
+        let is_drained = self.drain_state(self.me) == DrainState::Drained;
         let is_fit = !is_drained && (self.has_caught_up || is_ready(self, self.me));
         let relieves = |node| {
-            let is_serving = !self.is_excluded(node) && self.drain_state(node) == Duty::Serving;
+            let is_serving = !self.is_excluded(node) && self.drain_state(node) == DrainState::Serving;
             // No node counts as ready during a leadership transfer, and that should not interrupt a
             // drain.
             self.site_of(node).is_some() && is_serving && (is_drained || is_ready(self, node))
@@ -106,10 +106,10 @@ impl ClusterView {
 
     /// Whether this node has a role in the group that another could take over.
     pub fn has_role_to_hand_over(&self, group: GroupId) -> bool {
-        let group_config = self.topology.members(group);
+        let group_config = self.topology.group_config(group);
         let Some(site) = group_config.site_of(self.me) else { return false };
-        let staying =
-            (self.up(group) & group_config.data()).those(|node| self.drain_state(node) < Duty::Stopping);
+        let staying = (self.up(group) & group_config.data())
+            .those(|node| self.drain_state(node) < DrainState::Stopping);
         // With no leader, this node's vote or its log may be what the election needs.
         let Some((_, status)) = newest_leader(self, group).filter(|&(leader, _)| leader != self.me) else {
             return !staying.is_empty();

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::config::Position;
+use crate::log::config::LogId;
 use crate::topology::voters::NodeSet;
 use crate::topology::{NodeId, Site};
 
@@ -20,7 +20,7 @@ pub struct Move {
 
 /// The placement of one group: three replicas in each site, and the witness.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Members {
+pub struct GroupConfig {
     /// For each site: the preferred leader, the other voter, and the learner.
     ranked: [[NodeId; REPLICAS_PER_SITE]; 2],
     sites: [NodeSet; 2],
@@ -33,10 +33,10 @@ pub struct Members {
     /// The commit position when a move or a disaster recovery last changed the group. A shorter log
     /// may name voters that have gone, so its replica must not lead, and restart recovery must not
     /// take the list of voters from it.
-    pub changed_at: Position,
+    pub changed_at: LogId,
 }
 
-impl Members {
+impl GroupConfig {
     /// Chooses the initial placement of a group. Roles rotate from machine to machine. The leading
     /// site alternates during each pass over the machines and flips between passes, so that two
     /// passes give every machine one leader.
@@ -47,7 +47,7 @@ impl Members {
         Self {
             first_voters: ranked.iter().flat_map(|site| &site[..2]).copied().chain([witness]).collect(),
             moving: None,
-            changed_at: Position::default(),
+            changed_at: LogId::default(),
             ranked,
             sites: ranked.map(NodeSet::from_iter),
             leading_site: Site::BOTH[(group % lap + group / lap) % 2],
@@ -56,7 +56,7 @@ impl Members {
     }
 
     /// The placement after a move. The new replica takes the rank of the one that leaves.
-    pub fn after(mut self, Move { from, to, .. }: Move, committed: Position) -> Self {
+    pub fn after(mut self, Move { from, to, .. }: Move, committed: LogId) -> Self {
         self.ranked.as_flattened_mut().iter_mut().filter(|node| **node == from).for_each(|node| *node = to);
         Self { sites: self.ranked.map(NodeSet::from_iter), moving: None, changed_at: committed, ..self }
     }

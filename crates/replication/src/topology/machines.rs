@@ -119,7 +119,7 @@ fn check_dispensable(cluster: &ClusterView, node: NodeId) -> Result<(), ChangeRe
         return Err(ChangeRefused::StillAnswering(name));
     }
     let waits =
-        |&group: &_| topology.members(group).all().has(node) && serving_leader(cluster, group).is_none();
+        |&group: &_| topology.group_config(group).all().has(node) && serving_leader(cluster, group).is_none();
     topology
         .groups()
         .find(waits)

@@ -15,7 +15,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::topology::group_config::{Members, Move, REPLICAS_PER_SITE};
+use crate::topology::group_config::{GroupConfig, Move, REPLICAS_PER_SITE};
 use crate::topology::voters::NodeSet;
 
 pub const NODES_MAX: usize = 63;
@@ -103,7 +103,7 @@ pub struct Address {
 pub struct Topology {
     pub(crate) version: u64,
     pub(crate) machines: BTreeMap<NodeId, Machine>,
-    pub(crate) groups: Vec<Members>,
+    pub(crate) groups: Vec<GroupConfig>,
 }
 
 impl Topology {
@@ -131,7 +131,8 @@ impl Topology {
         if groups == 0 {
             return Err(TopologyError::NoGroups);
         }
-        topology.groups = (0..groups).map(|group| Members::place(group.into(), &machines, witness)).collect();
+        topology.groups =
+            (0..groups).map(|group| GroupConfig::place(group.into(), &machines, witness)).collect();
         Ok(topology)
     }
 
@@ -143,7 +144,7 @@ impl Topology {
     /// must be checked.
     pub fn is_sound(&self) -> bool {
         let is_id = |node: &NodeId| (1..=NODES_MAX).contains(&node.0.into());
-        let is_sound = |group_config: &Members| {
+        let is_sound = |group_config: &GroupConfig| {
             let is_in_place = |site| {
                 let (ranked, nodes) = (group_config.ranked(site), group_config.site(site));
                 ranked.iter().all(|&node| nodes.has(node))
@@ -160,11 +161,11 @@ impl Topology {
     /// Whether `next` is a valid later version. The witness must keep its name and its role, so
     /// that it cannot obtain account data by sending a topology that gives it a replica.
     pub fn may_become(&self, next: &Self) -> bool {
-        let witness = self.members(GroupId::FIRST).witness;
+        let witness = self.group_config(GroupId::FIRST).witness;
         next.version > self.version
             && next.is_sound()
             && next.groups.len() == self.groups.len()
-            && next.members(GroupId::FIRST).witness == witness
+            && next.group_config(GroupId::FIRST).witness == witness
             && next.find(self.name(witness)) == Some(witness)
     }
 
@@ -204,7 +205,7 @@ impl Topology {
 
     /// The six nodes that hold a group's data, three in each site.
     pub fn replicas(&self, group: GroupId) -> Vec<NodeId> {
-        Site::BOTH.map(|site| self.members(group).ranked(site)).concat()
+        Site::BOTH.map(|site| self.group_config(group).ranked(site)).concat()
     }
 
     /// The group's replicas, nearest first: `me`, then those in its site, then the rest. A replica
@@ -220,10 +221,10 @@ impl Topology {
     }
 
     pub fn moving(&self, group: GroupId) -> Option<Move> {
-        self.members(group).moving
+        self.group_config(group).moving
     }
 
-    pub fn members(&self, group: GroupId) -> &Members {
+    pub fn group_config(&self, group: GroupId) -> &GroupConfig {
         &self.groups[usize::from(group.0)]
     }
 
@@ -265,8 +266,10 @@ mod tests {
     fn with_a_group_for_each_machine_every_machine_leads_one() {
         for machines in 3..=24 {
             let topology = topology(machines, machines, 1, 2 * machines as u16).unwrap();
-            let leaders: NodeSet =
-                topology.groups().filter_map(|group| topology.members(group).succession().next()).collect();
+            let leaders: NodeSet = topology
+                .groups()
+                .filter_map(|group| topology.group_config(group).succession().next())
+                .collect();
             assert_eq!(leaders.len() as usize, 2 * machines);
         }
     }
@@ -274,7 +277,7 @@ mod tests {
     #[test]
     fn whoever_is_left_no_site_is_a_majority_by_itself() {
         let topology = topology(3, 3, 1, 1).unwrap();
-        let group_config = topology.members(GroupId(0));
+        let group_config = topology.group_config(GroupId(0));
         let subsets = (0..128).map(|bits| group_config.all().those(|node| bits >> (node.0 - 1) & 1 == 1));
         for left in subsets
             .filter(|&left| Site::BOTH.iter().all(|&site| !(left & group_config.site(site)).is_empty()))

@@ -16,7 +16,7 @@
 use crate::cluster_view::ClusterView;
 use crate::status::overview::is_caught_up;
 use crate::status::routes::serving_leader;
-use crate::topology::group_config::{Members, Move};
+use crate::topology::group_config::{GroupConfig, Move};
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, Location, NodeId, Site, Topology};
 
@@ -34,7 +34,7 @@ pub fn next(cluster: &ClusterView) -> Option<Topology> {
 
 fn finish(cluster: &ClusterView) -> Option<Topology> {
     cluster.topology.groups().find_map(|group| {
-        let (group_config, moving) = (cluster.topology.members(group), cluster.topology.moving(group)?);
+        let (group_config, moving) = (cluster.topology.group_config(group), cluster.topology.moving(group)?);
         let mut statuses = cluster.data_statuses(group).map(|(_, status)| status);
         let status = statuses.find(|it| it.vacated == moving.begun)?;
         let mut next = cluster.topology.successor();
@@ -63,7 +63,7 @@ fn cancel(cluster: &ClusterView) -> Option<Topology> {
 
 /// Whether this replica is working, and another of the group's replicas in its site is not.
 fn is_needed(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
-    let (group_config, sound) = (cluster.topology.members(group), cluster.listening(group));
+    let (group_config, sound) = (cluster.topology.group_config(group), cluster.listening(group));
     sound.has(node) && !sound.covers(group_config.beside(node))
 }
 
@@ -91,7 +91,7 @@ fn begin(cluster: &ClusterView) -> Option<Topology> {
         wanted(topology, cluster.alive).into_iter().filter(|&(_, from, _)| may_begin(cluster, from));
     let (group, from, to) = wanted.find(|&(group, from, to)| {
         let is_busy = |other| {
-            let group_config = topology.members(other);
+            let group_config = topology.group_config(other);
             planned(group_config).has(to) && !is_caught_up(cluster, to, other)
         };
         can_spare(cluster, group, from) && !is_needed(cluster, group, from) && !topology.groups().any(is_busy)
@@ -104,7 +104,7 @@ fn begin(cluster: &ClusterView) -> Option<Topology> {
 /// Whether the group can do without this replica: no replica is catching up, and the site keeps two
 /// working replicas, or as many as it had.
 fn can_spare(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
-    let group_config = cluster.topology.members(group);
+    let group_config = cluster.topology.group_config(group);
     let beside = group_config.beside(node);
     serving_leader(cluster, group).is_some_and(|(_, status)| {
         let needed = (group_config.data() & cluster.alive)
@@ -114,7 +114,7 @@ fn can_spare(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
 }
 
 /// The group's replicas once its move is over.
-fn planned(group_config: &Members) -> NodeSet {
+fn planned(group_config: &GroupConfig) -> NodeSet {
     group_config
         .moving
         .map_or(group_config.data(), |Move { from, to, .. }| group_config.data().without(from).with(to))

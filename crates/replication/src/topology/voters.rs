@@ -5,7 +5,7 @@ use std::ops::{BitAnd, BitOr, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::topology::group_config::Members;
+use crate::topology::group_config::GroupConfig;
 use crate::topology::{NodeId, Site};
 
 /// A set of nodes, as a bitmap indexed by node ID.
@@ -112,7 +112,7 @@ impl Voters {
 
     /// Whether `nodes` has three data replicas, among them a voter of each site. An entry that they
     /// all hold survives the loss of either site, or of any two machines.
-    pub fn spans_both_sites(self, nodes: NodeSet, group_config: &Members) -> bool {
+    pub fn spans_both_sites(self, nodes: NodeSet, group_config: &GroupConfig) -> bool {
         let in_each_site = |half: NodeSet| {
             Site::BOTH.iter().all(|&site| !(group_config.site(site) & half & nodes).is_empty())
         };

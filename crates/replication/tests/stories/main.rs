@@ -145,7 +145,8 @@ fn across_a_cut_one_site_serves_and_the_other_refuses() {
 
 #[test]
 fn each_flap_lengthens_the_hold_down_until_a_calm_forgives_it() {
-    let mut world = World::founded(Tuning { hold_down: SECOND, calm: 3 * SECOND, ..Tuning::default() });
+    let mut world =
+        World::founded(Tuning { hold_down: SECOND, forget_flaps_after: 3 * SECOND, ..Tuning::default() });
     let mut flap_after = |calm| {
         world.run(calm);
         world.cut(SITE_A, SITE_B);

@@ -51,7 +51,7 @@ impl Disk {
             let entries = entries.iter().filter(|entry| entry.index >= from).cloned().collect();
             StoredGroup { group, state: state.clone(), entries }
         });
-        StoredLog { founding: self.founding, node_state: self.node_state.clone(), groups: groups.collect() }
+        StoredLog { bootstrap: self.founding, node_state: self.node_state.clone(), groups: groups.collect() }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{AccountId, ArchivePosition, Balance, Change, Decision, Opening, Outcome, Record, TransferId};
+use ledger::{AccountId, ArchiveOffset, Balance, Change, Decision, Opening, Outcome, Record, TransferId};
 
 use super::{Truth, office};
 use crate::failure::check;
@@ -47,7 +47,7 @@ pub fn audit(truths: &[Truth]) {
 
 /// Each account's postings form a chain from its opening to its balance, always within its limit.
 fn audit_accounts(truth: &Truth, truths: &[Truth]) {
-    let mut accounts = BTreeMap::<AccountId, (Opening, ArchivePosition, Balance)>::new();
+    let mut accounts = BTreeMap::<AccountId, (Opening, ArchiveOffset, Balance)>::new();
     for (position, record) in truth.records() {
         match record {
             Record::Opened(mut opening) => {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use ledger::{
-    ArchiveBatch, ArchivePosition, Command, CutTag, Decision, Legs, Opening, Partition, Proof, Record,
-    Register, Revival, Snapshot, TransferId,
+    ArchiveBatch, ArchiveOffset, AuditLog, BackupCut, Command, CutTag, Decision, Legs, Opening, Partition,
+    Proof, Rebuild, Record, TransferId,
 };
 use node::{Input, Time};
 use service::{Call, Reply};
@@ -24,8 +24,8 @@ impl World<'_> {
         let truths = self.audit.truths();
         let whole =
             |number| truths.iter().map(|truth| Some((**truth.snapshots.get(number)?).clone())).collect();
-        let cuts: Vec<Vec<Snapshot>> =
-            self.audit.truth(Register::KEEPER).snapshots.keys().filter_map(whole).collect();
+        let cuts: Vec<Vec<BackupCut>> =
+            self.audit.truth(AuditLog::ADMIN_PARTITION).snapshots.keys().filter_map(whole).collect();
         for (place, cut) in cuts.iter().enumerate() {
             let (number, mut ledgers) =
                 (cut[0].cut(), cut.iter().zip(truths).map(revive).collect::<Vec<_>>());
@@ -37,10 +37,14 @@ impl World<'_> {
                 let is_true = credit.ruling(decision.transfer.id).is_some_and(|(_, ruled)| ruled == decision);
                 check!(is_true, "cut {number} invents {decision:?}");
             }
-            let covered = cuts[..=place].iter().rfind(|earlier| Snapshot::covers(cut, earlier));
+            let covered = cuts[..=place].iter().rfind(|earlier| BackupCut::covers(cut, earlier));
             if let Some(earlier) = covered {
-                let asked_at = Time::from_nanos(earlier[Register::KEEPER.index()].tag().0);
-                self.audit_acknowledged(asked_at, &decisions, ledgers[Register::KEEPER.index()].register());
+                let asked_at = Time::from_nanos(earlier[AuditLog::ADMIN_PARTITION.index()].tag().0);
+                self.audit_acknowledged(
+                    asked_at,
+                    &decisions,
+                    ledgers[AuditLog::ADMIN_PARTITION.index()].audit_log(),
+                );
                 self.trace.tally.note_if(was_busy, Seen::CutAmidTransfers);
             }
         }
@@ -48,16 +52,16 @@ impl World<'_> {
         self.audit.truths().iter().for_each(compare_refolded_accounts);
     }
 
-    fn audit_acknowledged(&self, by: Time, decisions: &BTreeMap<TransferId, Decision>, register: &Register) {
+    fn audit_acknowledged(&self, by: Time, decisions: &BTreeMap<TransferId, Decision>, register: &AuditLog) {
         for sent in &self.clients.calls {
             let Some((_, reply)) = sent.reply.as_ref().filter(|(at, _)| *at <= by) else { continue };
             let is_kept = match (&sent.call, reply) {
                 (&Call::Transfer(transfer), &Reply::Decided { outcome, .. }) => {
                     decisions.get(&transfer.id) == Some(&Decision { transfer, outcome })
                 }
-                (Call::Order(order), Reply::Changed { .. } | Reply::Cutoff(_)) => {
+                (Call::AdminOp(order), Reply::Changed { .. } | Reply::Cutoff(_)) => {
                     register.outcome(order.id)
-                        == self.audit.truth(Register::KEEPER).ledger.register().outcome(order.id)
+                        == self.audit.truth(AuditLog::ADMIN_PARTITION).ledger.audit_log().outcome(order.id)
                 }
                 _ => true,
             };
@@ -69,7 +73,7 @@ impl World<'_> {
         for partition in self.partitions() {
             let ledgers =
                 self.holders(partition).iter().filter_map(|node| self.node(node)?.ledger(partition));
-            for snapshot in ledgers.filter_map(Partition::snapshot) {
+            for snapshot in ledgers.filter_map(Partition::backup_cut) {
                 let truth = self.audit.truth(partition).snapshots.get(&snapshot.cut());
                 let is_same = truth.is_some_and(|truth| truth.to_bytes() == snapshot.to_bytes());
                 check!(is_same, "p{}: replicas' snapshots of cut {} differ", partition.0, snapshot.cut());
@@ -78,8 +82,8 @@ impl World<'_> {
     }
 }
 
-fn revive((snapshot, truth): (&Snapshot, &Truth)) -> Partition {
-    let mut revival = Revival::new(Snapshot::from_bytes(&snapshot.to_bytes()).expect("it reads back"));
+fn revive((snapshot, truth): (&BackupCut, &Truth)) -> Partition {
+    let mut revival = Rebuild::new(BackupCut::from_bytes(&snapshot.to_bytes()).expect("it reads back"));
     let read = revival.read(&truth.archive[..snapshot.archive_end().0 as usize]);
     read.and_then(|()| revival.finish()).unwrap_or_else(|why| fail!(Unsafe, "cut {}: {why}", snapshot.cut()))
 }
@@ -88,7 +92,7 @@ fn revive((snapshot, truth): (&Snapshot, &Truth)) -> Partition {
 fn compare_refolded_accounts(truth: &Truth) {
     let mut copy = Partition::from(truth.ledger.image());
     copy.apply(Command::Cut(CutTag(u64::MAX)), &mut Vec::new());
-    let revived = revive((copy.snapshot().expect("it has begun a cut"), truth));
+    let revived = revive((copy.backup_cut().expect("it has begun a cut"), truth));
     for (_, record) in truth.records() {
         if let Record::Opened(Opening { account, .. }) = record {
             let [refolded, held] = [&revived, &truth.ledger].map(|ledger| ledger.account(account));
@@ -111,7 +115,7 @@ fn prove(ledgers: &mut [Partition], truths: &[Truth], number: u64) -> BTreeMap<T
         check!(evidence.flaws.is_empty(), "cut {number}: {:?}", evidence.flaws);
         legs.merge(&evidence.legs);
         let mut at = 0;
-        while let Ok((record, len)) = Record::decode(&archive[at..], ArchivePosition(at as u64)) {
+        while let Ok((record, len)) = Record::decode(&archive[at..], ArchiveOffset(at as u64)) {
             if let Record::Decided(decision) = record {
                 let again = decisions.insert(decision.transfer.id, decision);
                 check!(again.is_none(), "cut {number} decides {decision:?} twice");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{Evidence, InspectionId, Legs, PartitionId, Proof, Sample};
+use ledger::{Evidence, Legs, PartitionId, Proof, VerifyId, VerifyImage};
 use node::Input;
 use replication::NodeId;
 
@@ -16,11 +16,11 @@ pub struct Inspections(BTreeMap<u64, BTreeMap<PartitionId, Evidence>>);
 
 impl World<'_> {
     pub fn ask_for_inspection(&mut self) {
-        self.ask_some_nodes("an inspection", |tag| Input::Inspect(InspectionId(tag)));
+        self.ask_some_nodes("an inspection", |tag| Input::Verify(VerifyId(tag)));
     }
 
-    pub fn audit_sample(&mut self, node: NodeId, sample: Sample) {
-        let mut proof = Proof::of_sample(sample, || {});
+    pub fn audit_sample(&mut self, node: NodeId, sample: VerifyImage) {
+        let mut proof = Proof::of_verify_image(sample, || {});
         let shelf = self.machine(node).disk.contents.shelves.get(&proof.partition());
         let archive = shelf.map_or(&[][..], |shelf| shelf.archive.confirmed());
         while let Some(wanted) = proof.wanted() {

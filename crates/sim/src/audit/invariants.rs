@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use ledger::{AccountId, PartitionId};
 use node::{Message, Time};
-use replication::simulation::{Assertion, Inspection, stored_ballot};
-use replication::{NodeId, Position};
+use replication::simulation::{Assertion, ReplicaProbe, stored_ballot};
+use replication::{LogId, NodeId};
 
 use super::logs::{group, voters};
 use super::quorums::Quorums;
@@ -24,7 +24,7 @@ pub struct Invariants {
     /// By partition, term and sender: the highest index that it has acknowledged, in any of its boots.
     acknowledged: BTreeMap<(PartitionId, u64, NodeId), u64>,
     /// By partition, the leader's term and index: the position that the witness was told of.
-    recorded: BTreeMap<(PartitionId, u64, u64), Position>,
+    recorded: BTreeMap<(PartitionId, u64, u64), LogId>,
     quorums: Quorums,
     /// When a member last confirmed a round of reads.
     confirmed_at: BTreeMap<PartitionId, Time>,
@@ -65,7 +65,7 @@ impl World<'_> {
     pub(super) fn check_member(
         &mut self,
         (node, partition): (NodeId, PartitionId),
-        [before, after]: [&Inspection; 2],
+        [before, after]: [&ReplicaProbe; 2],
         conduct: &mut Conduct,
     ) {
         let (p, who) = (partition.0, name(node));
@@ -74,7 +74,7 @@ impl World<'_> {
             *conduct = Conduct { committed_at_start, admitted_in: after.term, ..Conduct::default() };
             // Its disk may have lost any such entry, and then only the floor stops it from voting for a log without it.
             let entry = self.audit.truth(partition).entry(committed_at_start);
-            let committed = entry.map(|it| Position { term: it.term, index: it.index }).unwrap_or_default();
+            let committed = entry.map(|it| LogId { term: it.term, index: it.index }).unwrap_or_default();
             invariant!(
                 self,
                 after.floor >= committed,
@@ -90,7 +90,7 @@ impl World<'_> {
             "p{p}: {who} has dropped entry {index}, which it acknowledged in this term"
         );
         let is_steady =
-            |it: &Inspection| it.leads && !it.joint && (it.term, &it.voters) == (after.term, &after.voters);
+            |it: &ReplicaProbe| it.leads && !it.joint && (it.term, &it.voters) == (after.term, &after.voters);
         if after.known_committed > before.known_committed && is_steady(before) && is_steady(after) {
             let is_supported = self.audit.invariants.quorums.supports_commit(node, partition, after);
             let index = after.known_committed;
@@ -174,7 +174,7 @@ impl World<'_> {
             let own = &mut self.view_mut(node).conduct[partition.index()].acknowledged;
             *own = (term, index).max(*own);
             let (disk, group) = (&self.machine(node).disk.contents, group(partition));
-            index <= disk.last_index(group).max(disk.checkpoint_index(group)).max(Position::ORIGIN.index)
+            index <= disk.last_index(group).max(disk.checkpoint_index(group)).max(LogId::ORIGIN.index)
         };
         invariant!(
             self,
@@ -189,7 +189,7 @@ impl World<'_> {
 
     /// The witness refuses every candidate that is behind it, so it must not get ahead of a replica that may
     /// have to take over.
-    fn check_record(&mut self, node: NodeId, partition: PartitionId, term: u64, position: Position) {
+    fn check_record(&mut self, node: NodeId, partition: PartitionId, term: u64, position: LogId) {
         let (index, invariants) = (position.index, &mut self.audit.invariants);
         invariants.recorded.insert((partition, term, index), position);
         let Some(leader) = self.replica(node, partition).filter(|it| index > it.known_committed) else {
@@ -213,7 +213,7 @@ impl World<'_> {
         );
     }
 
-    fn stored_ballot(&self, node: NodeId, partition: PartitionId) -> (u64, Option<NodeId>, Position) {
+    fn stored_ballot(&self, node: NodeId, partition: PartitionId) -> (u64, Option<NodeId>, LogId) {
         let log = self.machine(node).disk.contents.logs.get(&group(partition));
         stored_ballot(log.map(|log| &log.state[..]), W.has(node))
     }

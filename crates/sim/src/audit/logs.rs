@@ -3,8 +3,8 @@
 use std::mem;
 
 use ledger::PartitionId;
-use replication::simulation::{Grant, Inspection};
-use replication::{GroupId, NodeId, Position};
+use replication::simulation::{Grant, ReplicaProbe};
+use replication::{GroupId, LogId, NodeId};
 
 use super::invariants::Conduct;
 use crate::failure::{check, fail};
@@ -19,13 +19,13 @@ use crate::world::World;
 pub struct View {
     pub grant: Grant,
     /// By partition, for those of which it is a member.
-    pub replicas: Vec<Option<Inspection>>,
+    pub replicas: Vec<Option<ReplicaProbe>>,
     /// By partition.
     pub(super) conduct: Vec<Conduct>,
 }
 
 impl View {
-    pub fn members(&self) -> impl Iterator<Item = &Inspection> {
+    pub fn members(&self) -> impl Iterator<Item = &ReplicaProbe> {
         self.replicas.iter().flatten()
     }
 
@@ -46,7 +46,7 @@ pub fn group(partition: PartitionId) -> GroupId {
     GroupId(partition.0)
 }
 
-pub fn voters(replica: &Inspection) -> Nodes {
+pub fn voters(replica: &ReplicaProbe) -> Nodes {
     replica.voters.iter().copied().collect()
 }
 
@@ -105,8 +105,8 @@ impl World<'_> {
         &mut self,
         node: NodeId,
         partition: PartitionId,
-        before: &Inspection,
-        after: &Inspection,
+        before: &ReplicaProbe,
+        after: &ReplicaProbe,
     ) {
         let (p, disk) = (partition.0, &self.machines[nodes::index(node)].disk.contents);
         let truth = &mut self.audit.truths[partition.index()];
@@ -141,7 +141,7 @@ impl World<'_> {
         }
     }
 
-    fn audit_election(&mut self, node: NodeId, partition: PartitionId, leader: &Inspection) {
+    fn audit_election(&mut self, node: NodeId, partition: PartitionId, leader: &ReplicaProbe) {
         let (p, who, term) = (partition.0, name(node), leader.term);
         say!(self, Story, "p{p}: {who} leads term {term}, with the voters {}", voters(leader));
         self.trace.tally.note(Seen::Election);
@@ -151,7 +151,7 @@ impl World<'_> {
         if let Some(other) = self.audit.leaders.insert((partition, term), node) {
             fail!(Unsafe, "p{p}: {} and {who} both lead term {term}", name(other));
         }
-        if let Some(last @ Position { index, .. }) = self.audit.truth(partition).last_committed_by(term) {
+        if let Some(last @ LogId { index, .. }) = self.audit.truth(partition).last_committed_by(term) {
             let holds = self.replicator(node).holds(group(partition), last);
             check!(holds, "p{p}: {who} leads term {term} without the committed entry {index}");
         }
@@ -161,8 +161,8 @@ impl World<'_> {
         &mut self,
         node: NodeId,
         partition: PartitionId,
-        before: &Inspection,
-        after: &Inspection,
+        before: &ReplicaProbe,
+        after: &ReplicaProbe,
     ) {
         let (p, who) = (partition.0, name(node));
         self.trace.tally.note_if(after.backlog_is_large && !before.backlog_is_large, Seen::LargeBacklog);

@@ -21,10 +21,10 @@ mod truth;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledger::{Image, PartitionId};
+use ledger::{CheckpointImage, PartitionId};
 use node::disk::Job;
 use node::{Message, Time};
-use replication::{NodeId, Position, Topology};
+use replication::{LogId, NodeId, Topology};
 
 pub use self::logs::{View, group, voters};
 pub use self::truth::Truth;
@@ -42,7 +42,7 @@ pub struct Audit {
     pub topologies: BTreeMap<u64, Arc<Topology>>,
     truths: Vec<Truth>,
     /// How far a partition had committed at each time that it committed more.
-    commits: BTreeMap<(PartitionId, Time), Position>,
+    commits: BTreeMap<(PartitionId, Time), LogId>,
     pub invariants: invariants::Invariants,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// What each node looked like after its last turn.
@@ -71,7 +71,7 @@ impl Audit {
     }
 
     /// The last entry that this ledger committed before that time.
-    pub fn committed_before(&self, partition: PartitionId, time: Time) -> Option<Position> {
+    pub fn committed_before(&self, partition: PartitionId, time: Time) -> Option<LogId> {
         self.commits.range((partition, Time::ZERO)..(partition, time)).next_back().map(|(_, last)| *last)
     }
 
@@ -91,14 +91,15 @@ impl Audit {
         &self.truths
     }
 
-    pub fn checkpoint(&mut self, partition: PartitionId, file: &CheckpointFile, image: Image) {
+    pub fn checkpoint(&mut self, partition: PartitionId, file: &CheckpointFile, image: CheckpointImage) {
         let index = file.applied.index;
         let first = self.images.entry((partition, index)).or_insert_with(|| file.image.clone());
         check!(*first == file.image, "p{}: two replicas' images at {index} differ", partition.0);
         // The real store mostly keeps only the changes since an earlier image.
         if let Some((_, earlier)) = self.images.range((partition, 0)..(partition, index)).next_back() {
-            let read =
-                |earlier, mut bytes: &[u8]| Image::read_over(earlier, &mut bytes).expect("it reads back");
+            let read = |earlier, mut bytes: &[u8]| {
+                CheckpointImage::read_over(earlier, &mut bytes).expect("it reads back")
+            };
             let (earlier, mut changes) = (read(None, earlier), Vec::new());
             image.write_changes(earlier.archive_end(), &mut changes).expect("a vector takes any image");
             let is_same = bytes_of(read(Some(earlier), &changes)) == file.image;
@@ -158,8 +159,7 @@ impl World<'_> {
         let (machine, tuning) = (self.machine(node), &self.setup.tuning);
         if let Some((call, &taken)) =
             machine.process.as_ref().and_then(|process| process.calls.first_key_value())
-            && machine.clock.read(self.now)
-                > taken + tuning.call_deadline + tuning.resend_after + tuning.sweep
+            && machine.clock.read(self.now) > taken + tuning.call_deadline + tuning.resend_after + tuning.tick
         {
             fail!(Stuck, "{} has not replied to call {} by its deadline", name(node), call.0);
         }

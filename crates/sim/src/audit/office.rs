@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use ledger::{
-    AccountId, Action, AuditEntry, Change, Cutoff, Deed, Epoch, MemberId, Order, OverdraftLimit, Position,
-    Posting, Record, Register, TransferId,
+    AccountId, AdminAction, AdminOp, AuditAction, AuditEntry, AuditLog, Change, Cutoff, CutoffNumber,
+    MemberId, OverdraftLimit, Position, Posting, Record, TransferId,
 };
 use node::Time;
 use service::{Call, Caller, Reply};
@@ -14,14 +14,14 @@ use crate::failure::check;
 use crate::tally::Seen;
 use crate::world::World;
 
-pub fn register(truths: &[Truth]) -> &Register {
-    truths[Register::KEEPER.index()].ledger.register()
+pub fn register(truths: &[Truth]) -> &AuditLog {
+    truths[AuditLog::ADMIN_PARTITION.index()].ledger.audit_log()
 }
 
 /// The changes that were made, with their IDs.
 pub fn changes(truths: &[Truth]) -> impl Iterator<Item = (TransferId, Change)> {
     register(truths).entries_after(0).filter_map(|entry| match entry.deed {
-        Deed::Changed { id, change, refusal: None } => Some((id, change)),
+        AuditAction::Changed { id, change, refusal: None } => Some((id, change)),
         _ => None,
     })
 }
@@ -42,14 +42,15 @@ fn postings(truths: &[Truth]) -> impl Iterator<Item = Posting> {
 
 impl World<'_> {
     /// An order is answered only from the committed register.
-    pub fn audit_order(&self, order: &Order, reply: &Reply) {
+    pub fn audit_order(&self, order: &AdminOp, reply: &Reply) {
         let register = register(self.audit.truths());
         let deed = register.outcome(order.id).map(|(deed, _)| deed);
         let is_registered = match (reply, deed) {
-            (&Reply::Changed { refusal, .. }, Some(Deed::Changed { change, refusal: registered, .. })) => {
-                (Action::Change(change), registered) == (order.action, refusal)
-            }
-            (Reply::Cutoff(told), Some(Deed::CutOff { cutoff, .. })) => {
+            (
+                &Reply::Changed { refusal, .. },
+                Some(AuditAction::Changed { change, refusal: registered, .. }),
+            ) => (AdminAction::Change(change), registered) == (order.action, refusal),
+            (Reply::Cutoff(told), Some(AuditAction::CutOff { cutoff, .. })) => {
                 register.cutoff(Some(cutoff)) == Some(told)
             }
             (Reply::Changed { .. } | Reply::Cutoff(_), _) => false,
@@ -67,20 +68,20 @@ impl World<'_> {
         );
         let opened = entries
             .iter()
-            .map(|it| if let Deed::Opened { count, .. } = it.deed { count as usize } else { 0 });
+            .map(|it| if let AuditAction::Opened { count, .. } = it.deed { count as usize } else { 0 });
         let accounts: usize = truths.iter().map(|truth| truth.ledger.account_count()).sum();
         check!(opened.sum::<usize>() == accounts, "the audit log does not account for {accounts} accounts");
 
         let postings: Vec<_> = postings(truths).collect();
         let mut epochs = BTreeMap::new();
         for leg in postings.iter().filter(|posting| posting.counterparty.is_some()) {
-            let epoch = *epochs.entry(leg.transfer).or_insert(leg.epoch);
-            check!(epoch == leg.epoch, "a cut-off parts {leg:?} from its other leg, in epoch {epoch}");
+            let epoch = *epochs.entry(leg.transfer).or_insert(leg.cutoff);
+            check!(epoch == leg.cutoff, "a cut-off parts {leg:?} from its other leg, in epoch {epoch}");
         }
         for entry in entries {
-            let Deed::CutOff { id, cutoff } = entry.deed else { continue };
+            let AuditAction::CutOff { id, cutoff } = entry.deed else { continue };
             audit_positions(register(truths).cutoff(Some(cutoff)).expect("it is kept"), &postings, truths);
-            self.audit_instant(Order::new(id, Action::CutOff), cutoff, &epochs);
+            self.audit_instant(AdminOp::new(id, AdminAction::CutOff), cutoff, &epochs);
         }
         self.trace
             .tally
@@ -108,8 +109,13 @@ impl World<'_> {
     }
 
     /// It has each transfer that was acknowledged before it was asked for, and none first sent after its answer.
-    fn audit_instant(&self, order: Order, cutoff: Epoch, epochs: &BTreeMap<TransferId, Epoch>) {
-        let order = Call::Order(order.into());
+    fn audit_instant(
+        &self,
+        order: AdminOp,
+        cutoff: CutoffNumber,
+        epochs: &BTreeMap<TransferId, CutoffNumber>,
+    ) {
+        let order = Call::AdminOp(order.into());
         let givings = self.clients.calls.iter().filter(|sent| sent.call == order);
         let asked = givings.clone().map(|sent| sent.at).min().expect("somebody asked for it");
         let answers =
@@ -133,7 +139,7 @@ impl World<'_> {
 /// A member's postings up to a cut-off add up to its position, and no account spends what came after it.
 fn audit_positions(cutoff: &Cutoff, postings: &[Posting], truths: &[Truth]) {
     let (mut members, mut accounts) = (BTreeMap::<MemberId, i128>::new(), BTreeMap::<AccountId, i128>::new());
-    for posting in postings.iter().filter(|posting| posting.epoch <= cutoff.number) {
+    for posting in postings.iter().filter(|posting| posting.cutoff <= cutoff.number) {
         *members.entry(posting.member).or_default() += i128::from(posting.change);
         *accounts.entry(posting.account).or_default() += i128::from(posting.change);
     }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use ledger::PartitionId;
-use replication::simulation::{Assertion, Inspection};
+use replication::simulation::{Assertion, ReplicaProbe};
 use replication::{NodeId, Packet};
 
 use super::logs::voters;
@@ -50,7 +50,7 @@ impl Quorums {
     }
 
     /// Whether a majority without a conflict has acknowledged the leader's commit index. The voters are not joint.
-    pub fn supports_commit(&mut self, node: NodeId, partition: PartitionId, leader: &Inspection) -> bool {
+    pub fn supports_commit(&mut self, node: NodeId, partition: PartitionId, leader: &ReplicaProbe) -> bool {
         let (index, voters) = (leader.known_committed, voters(leader));
         let all = self.acknowledgements.entry((partition, leader.term)).or_default();
         all.retain(|acknowledgement| acknowledgement.index >= index);

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use ledger::{
-    AccountId, ArchiveBatch, ArchivePosition, Command, Decision, Epoch, Event, IdState, Partition, Record,
-    Request, Snapshot, Transfer, TransferId,
+    AccountId, ArchiveBatch, ArchiveOffset, BackupCut, Command, CutoffNumber, Decision, Event, IdState,
+    Partition, Record, Request, Transfer, TransferId,
 };
-use replication::Position;
+use replication::LogId;
 use replication::disk::Entry;
 
 use crate::failure::check;
@@ -25,7 +25,7 @@ pub struct Truth {
     /// The entries through this index were committed in an earlier ledger, which was held to P1 for them.
     pub inherited_commits: u64,
     /// By the number of their cut.
-    pub snapshots: BTreeMap<u64, Arc<Snapshot>>,
+    pub snapshots: BTreeMap<u64, Arc<BackupCut>>,
     /// Each entry, with the term of the replica that first called it committed.
     entries: Vec<(Entry, u64)>,
     /// The entry in which this partition first ruled on an ID, and its ruling.
@@ -69,14 +69,14 @@ impl Truth {
     }
 
     /// The last entry that had committed by the end of a term, which every later leader must hold.
-    pub fn last_committed_by(&self, term: u64) -> Option<Position> {
+    pub fn last_committed_by(&self, term: u64) -> Option<LogId> {
         let (entry, _) = self.entries.iter().rfind(|&&(_, committed_in)| committed_in <= term)?;
-        Some(Position { term: entry.term, index: entry.index })
+        Some(LogId { term: entry.term, index: entry.index })
     }
 
     pub fn commit(&mut self, entry: Entry, in_term: u64) {
         let (index, mut events) = (entry.index, Vec::new());
-        let (archive_end, closed_epoch) = (self.ledger.archive_end(), self.ledger.closed_epoch());
+        let (archive_end, closed_epoch) = (self.ledger.archive_end(), self.ledger.closed_cutoff());
         // Replication's own entries have no payload.
         let payload = Some(&entry.data[..]).filter(|payload| !payload.is_empty());
         for command in payload.into_iter().flat_map(node::commands) {
@@ -88,7 +88,7 @@ impl Truth {
                 _ => {}
             }
             self.ledger.apply(command.clone(), &mut events);
-            self.snapshots.extend(self.ledger.snapshot().map(|it| (it.cut(), it.clone())));
+            self.snapshots.extend(self.ledger.backup_cut().map(|it| (it.cut(), it.clone())));
             match command {
                 Command::Claim(Request { transfer, .. }, _)
                     if self.ledger.id_state(transfer.id) == IdState::Claimed(transfer) =>
@@ -102,7 +102,7 @@ impl Truth {
             }
         }
         for event in events {
-            if let Event::Ruled { ruling, .. } = event {
+            if let Event::Decided { ruling, .. } = event {
                 let decision = ruling.decision;
                 self.rulings.entry(decision.transfer.id).or_insert((index, decision));
                 let foretold = self.foretold.remove(&decision.transfer.id).unwrap_or(decision);
@@ -124,12 +124,12 @@ impl Truth {
     }
 
     /// The limit in force binds each new posting, and none belongs to a cut-off that was complete here.
-    fn audit_postings(&self, from: ArchivePosition, closed_epoch: Epoch) {
+    fn audit_postings(&self, from: ArchiveOffset, closed_epoch: CutoffNumber) {
         for (_, record) in self.records_from(from) {
             let Record::Posted(posting) = record else { continue };
             let account = self.ledger.account(posting.account).expect("it has a posting");
             check!(account.balance.spendable(account.limit) >= 0, "P3: {account:?} is past its limit");
-            check!(posting.epoch > closed_epoch, "{posting:?} comes after its cut-off was complete");
+            check!(posting.cutoff > closed_epoch, "{posting:?} comes after its cut-off was complete");
         }
     }
 
@@ -165,11 +165,11 @@ impl Truth {
         self.openings.get(&account).copied()
     }
 
-    pub fn records(&self) -> impl Iterator<Item = (ArchivePosition, Record)> {
-        self.records_from(ArchivePosition(0))
+    pub fn records(&self) -> impl Iterator<Item = (ArchiveOffset, Record)> {
+        self.records_from(ArchiveOffset(0))
     }
 
-    fn records_from(&self, mut next: ArchivePosition) -> impl Iterator<Item = (ArchivePosition, Record)> {
+    fn records_from(&self, mut next: ArchiveOffset) -> impl Iterator<Item = (ArchiveOffset, Record)> {
         std::iter::from_fn(move || {
             let position = next;
             let (record, len) = (position.0 < self.archive.len() as u64).then(|| self.record(position))?;
@@ -178,7 +178,7 @@ impl Truth {
         })
     }
 
-    pub fn record(&self, at: ArchivePosition) -> (Record, usize) {
+    pub fn record(&self, at: ArchiveOffset) -> (Record, usize) {
         Record::decode(&self.archive[at.0 as usize..], at).expect("the true archive is whole")
     }
 }

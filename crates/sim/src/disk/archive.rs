@@ -9,22 +9,22 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use ledger::{ArchiveBatch, ArchivePosition, Record, TransferId};
-use node::disk::Finding;
+use ledger::{ArchiveBatch, ArchiveOffset, Record, TransferId};
+use node::disk::LookupResult;
 
 /// A clone shares the bytes until one side changes them, so snapshots and copies are cheap.
 #[derive(Clone, Default)]
 pub struct Archive {
     records: Rc<Records>,
-    confirmed: ArchivePosition,
+    confirmed: ArchiveOffset,
     /// Lookups see no further than this. It lags behind `confirmed`, as the real store's appender does.
-    searchable: ArchivePosition,
+    searchable: ArchiveOffset,
 }
 
 #[derive(Clone, Default)]
 struct Records {
     bytes: Vec<u8>,
-    decisions: HashMap<TransferId, ArchivePosition>,
+    decisions: HashMap<TransferId, ArchiveOffset>,
 }
 
 /// The bytes that were offered differ from bytes that are confirmed here.
@@ -33,15 +33,15 @@ pub struct OtherHistory;
 
 impl Archive {
     /// The end of all the bytes, confirmed or not.
-    pub fn end(&self) -> ArchivePosition {
-        ArchivePosition(self.records.bytes.len() as u64)
+    pub fn end(&self) -> ArchiveOffset {
+        ArchiveOffset(self.records.bytes.len() as u64)
     }
 
     pub fn confirmed(&self) -> &[u8] {
         &self.records.bytes[..self.confirmed.0 as usize]
     }
 
-    pub fn searchable(&self) -> ArchivePosition {
+    pub fn searchable(&self) -> ArchiveOffset {
         self.searchable
     }
 
@@ -60,7 +60,7 @@ impl Archive {
     /// Copies a peer's whole records up to `to`, and leaves them unconfirmed.
     ///
     /// Like the real store, it compares only the end of what is confirmed here with the peer's bytes.
-    pub fn copy(&mut self, peer: &Self, to: ArchivePosition) -> Result<(), OtherHistory> {
+    pub fn copy(&mut self, peer: &Self, to: ArchiveOffset) -> Result<(), OtherHistory> {
         let theirs = &peer.confirmed()[..to.0 as usize];
         let shared = self.confirmed().len().min(theirs.len());
         let compared = shared.saturating_sub(Record::LEN_MAX)..shared;
@@ -72,13 +72,13 @@ impl Archive {
     }
 
     /// Confirms the bytes below `end`, and lets lookups see them.
-    pub fn publish(&mut self, end: ArchivePosition) {
+    pub fn publish(&mut self, end: ArchiveOffset) {
         assert!(end <= self.end(), "a checkpoint or a batch counts on bytes that the archive lacks");
         (self.confirmed, self.searchable) = (self.confirmed.max(end), self.searchable.max(end));
     }
 
     /// Leaves what a new process would find: the whole records below `kept`, confirmed up to `checkpointed`.
-    pub fn reopen(&mut self, checkpointed: ArchivePosition, kept: ArchivePosition) {
+    pub fn reopen(&mut self, checkpointed: ArchiveOffset, kept: ArchiveOffset) {
         (self.confirmed, self.searchable) = (checkpointed, checkpointed);
         if kept < self.end() {
             let tail = self.records.bytes[checkpointed.0 as usize..kept.0 as usize].to_vec();
@@ -87,17 +87,17 @@ impl Archive {
         }
     }
 
-    pub fn find(&self, id: TransferId) -> Finding {
+    pub fn find(&self, id: TransferId) -> LookupResult {
         let position = self.records.decisions.get(&id).filter(|&&position| position < self.searchable);
         match position.map(|&position| self.record(position)) {
-            Some(Some(Record::Decided(decision))) => Finding::Decided(decision),
+            Some(Some(Record::Decided(decision))) => LookupResult::Decided(decision),
             Some(other) => panic!("the index has {id:?} at {other:?}"),
-            None => Finding::AbsentBelow(self.searchable),
+            None => LookupResult::AbsentBelow(self.searchable),
         }
     }
 
     /// Returns `None` unless a confirmed record starts there.
-    pub fn record(&self, at: ArchivePosition) -> Option<Record> {
+    pub fn record(&self, at: ArchiveOffset) -> Option<Record> {
         Record::decode(self.confirmed().get(at.0 as usize..)?, at).ok().map(|(record, _)| record)
     }
 
@@ -112,7 +112,7 @@ impl Archive {
             self.cut_back(self.confirmed);
         }
         let records = Rc::make_mut(&mut self.records);
-        while let at = ArchivePosition(records.bytes.len() as u64)
+        while let at = ArchiveOffset(records.bytes.len() as u64)
             && let rest = &bytes[records.bytes.len() - start..]
             && let Ok((record, len)) = Record::decode(rest, at)
         {
@@ -123,7 +123,7 @@ impl Archive {
         }
     }
 
-    fn cut_back(&mut self, to: ArchivePosition) {
+    fn cut_back(&mut self, to: ArchiveOffset) {
         let records = Rc::make_mut(&mut self.records);
         records.bytes.truncate(to.0 as usize);
         records.decisions.retain(|_, &mut position| position < to);
@@ -162,8 +162,8 @@ mod tests {
         let (mut ours, theirs) = (archive_of(Outcome::Settled), archive_of(DECLINED));
         assert_eq!(ours.append(&batch(DECLINED)), Err(OtherHistory));
         assert_eq!(ours.copy(&theirs, theirs.end()), Err(OtherHistory));
-        assert_eq!(ours.find(ID), Finding::Decided(decision(Outcome::Settled)));
-        assert_eq!(theirs.find(ID), Finding::Decided(decision(DECLINED)));
+        assert_eq!(ours.find(ID), LookupResult::Decided(decision(Outcome::Settled)));
+        assert_eq!(theirs.find(ID), LookupResult::Decided(decision(DECLINED)));
     }
 
     #[test]
@@ -171,11 +171,11 @@ mod tests {
         let (mut ours, theirs) = (Archive::default(), archive_of(DECLINED));
         ours.copy(&theirs, theirs.end()).unwrap();
         assert_eq!(ours.end(), theirs.end());
-        assert_eq!(ours.find(ID), Finding::AbsentBelow(ArchivePosition(0)));
-        assert!(ours.record(ArchivePosition(0)).is_none());
+        assert_eq!(ours.find(ID), LookupResult::AbsentBelow(ArchiveOffset(0)));
+        assert!(ours.record(ArchiveOffset(0)).is_none());
 
         ours.append(&batch(Outcome::Settled)).unwrap();
         ours.publish(ours.end());
-        assert_eq!(ours.find(ID), Finding::Decided(decision(Outcome::Settled)));
+        assert_eq!(ours.find(ID), LookupResult::Decided(decision(Outcome::Settled)));
     }
 }

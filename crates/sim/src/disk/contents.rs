@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
-use ledger::{ArchivePosition, Image, Partition, PartitionId};
+use ledger::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
 use node::disk::{Checkpoint, Stored};
 use replication::disk::{Entry, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog};
 use replication::simulation::{Grant, stored_grant};
@@ -38,7 +38,7 @@ pub struct Shelf {
 
 pub struct CheckpointFile {
     pub applied: Applied,
-    pub archive_end: ArchivePosition,
+    pub archive_end: ArchiveOffset,
     pub image: Vec<u8>,
 }
 
@@ -52,7 +52,7 @@ impl Contents {
         };
         Stored {
             log: StoredLog {
-                founding: self.founding,
+                bootstrap: self.founding,
                 node_state: self.node_state.clone(),
                 groups: self.logs.iter().map(group).collect(),
             },
@@ -163,13 +163,13 @@ impl Shelf {
         newest
     }
 
-    pub fn synced_end(&self) -> ArchivePosition {
+    pub fn synced_end(&self) -> ArchiveOffset {
         self.checkpoint.as_ref().map_or_else(Default::default, |file| file.archive_end)
     }
 }
 
 impl CheckpointFile {
-    pub fn new(applied: Applied, image: Image) -> Self {
+    pub fn new(applied: Applied, image: CheckpointImage) -> Self {
         Self { applied, archive_end: image.archive_end(), image: bytes_of(image) }
     }
 
@@ -179,7 +179,7 @@ impl CheckpointFile {
     }
 }
 
-pub fn bytes_of(image: Image) -> Vec<u8> {
+pub fn bytes_of(image: CheckpointImage) -> Vec<u8> {
     let mut bytes = Vec::new();
     image.write_to(&mut bytes).expect("a vector takes any image");
     bytes

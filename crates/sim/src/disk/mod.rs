@@ -7,9 +7,9 @@ mod contents;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ledger::{ArchiveBatch, ArchivePosition, PartitionId, Reading, Record};
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Record, Scan};
 use node::Time;
-use node::disk::{ArchiveRead, Done, Finding, Lookup};
+use node::disk::{ArchiveRead, Done, Lookup, LookupResult};
 use replication::disk::{LogRead, LogWrite};
 use replication::{GroupId, NodeId};
 
@@ -24,7 +24,7 @@ pub enum Task {
     /// With how long it takes.
     WriteLog(LogWrite, Time),
     ReadLog(LogRead),
-    Archive(PartitionId, ArchivePosition),
+    Archive(PartitionId, ArchiveOffset),
     Checkpoint(PartitionId, Rc<CheckpointFile>),
     Fetch {
         partition: PartitionId,
@@ -95,7 +95,8 @@ impl Disk {
         for lookup in lookups {
             let archive = &self.contents.shelf(lookup.partition).archive;
             let unreadable = dice.percent(self.unreadable_percent);
-            findings.push((lookup, if unreadable { Finding::Unreadable } else { archive.find(lookup.id) }));
+            findings
+                .push((lookup, if unreadable { LookupResult::Unreadable } else { archive.find(lookup.id) }));
         }
         while !findings.is_empty() {
             let some = findings.split_off(dice.within(0..findings.len()));
@@ -107,7 +108,7 @@ impl Disk {
     pub fn read_archive(
         &mut self,
         now: Time,
-        readings: Vec<(ArchiveRead, Reading)>,
+        readings: Vec<(ArchiveRead, Scan)>,
         dice: &mut Dice,
         tally: &mut Tally,
     ) {
@@ -217,7 +218,7 @@ impl Disk {
         self.has_failed = false;
         for shelf in self.contents.shelves.values_mut() {
             let (synced, written) = (shelf.synced_end(), shelf.archive.end());
-            let between = ArchivePosition(dice.within(synced.0..=written.0));
+            let between = ArchiveOffset(dice.within(synced.0..=written.0));
             shelf.archive.reopen(synced, dice.pick(&[synced, between, written]));
         }
     }
@@ -263,7 +264,7 @@ impl Disk {
 
     /// A copy that stops leaves some of the archive behind, and no checkpoint.
     fn cut_short(&mut self, partition: PartitionId, offer: &Offer, dice: &mut Dice) {
-        let reached = ArchivePosition(dice.within(0..=offer.file.archive_end.0));
+        let reached = ArchiveOffset(dice.within(0..=offer.file.archive_end.0));
         // A peer with another history is refused, and then nothing is left behind.
         _ = self.contents.shelf(partition).archive.copy(&offer.archive, reached);
     }

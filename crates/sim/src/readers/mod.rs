@@ -167,7 +167,7 @@ impl World<'_> {
             let truth = self.audit.truth(partition);
             let committed: Vec<_> =
                 postings(truth).filter(|it| it.member == member).map(Movement::from).collect();
-            let is_whole = truth.ledger.closed_epoch() >= page.complete_through
+            let is_whole = truth.ledger.closed_cutoff() >= page.complete_through
                 && committed.iter().skip(read.len()).all(|it| it.cutoff > page.complete_through);
             check!(
                 committed.starts_with(read) && is_whole,

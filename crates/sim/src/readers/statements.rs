@@ -1,6 +1,6 @@
 //! Statements, page by page, each held against one that is worked out from the true archive.
 
-use ledger::{AccountId, Balance, Epoch, Movement, Outcome, Period, Record, Rest};
+use ledger::{AccountId, Balance, CutoffNumber, Movement, Outcome, Period, Record, Rest};
 use node::Time;
 use service::{Call, Caller, Cursor, Reply, StatementPage, StatementQuery};
 
@@ -13,11 +13,12 @@ use crate::world::World;
 
 impl World<'_> {
     pub(super) fn ask_for_statement(&mut self, account: AccountId) {
-        let closed = self.audit.truths()[0].ledger.closed_epoch().0;
+        let closed = self.audit.truths()[0].ledger.closed_cutoff().0;
         let after = self.dice.within(0..=closed);
-        let through =
-            Some(Epoch(self.dice.within(after..=closed + 1))).filter(|it| it.0 > 0 && self.dice.percent(50));
-        let (period, limit) = (Period { after: Epoch(after), through }, self.dice.pick(&[2, 30, 1000]));
+        let through = Some(CutoffNumber(self.dice.within(after..=closed + 1)))
+            .filter(|it| it.0 > 0 && self.dice.percent(50));
+        let (period, limit) =
+            (Period { after: CutoffNumber(after), through }, self.dice.pick(&[2, 30, 1000]));
         let query = StatementQuery { account, period, cursor: Cursor::default(), limit };
         self.call_anywhere(Caller::Operator, Call::Statement(query.into()));
     }
@@ -43,7 +44,7 @@ impl World<'_> {
         if query.period.through.is_none() {
             expected.drain(..expected.len().saturating_sub(shown.len()));
             let posted =
-                postings(truth).filter(|it| it.account == query.account && it.epoch <= query.period.after);
+                postings(truth).filter(|it| it.account == query.account && it.cutoff <= query.period.after);
             let known: Vec<_> =
                 posted.map(|it| it.transfer).chain(shown.iter().map(|it| it.transfer)).collect();
             for Sent { call, reply, .. } in &self.clients.calls {

@@ -139,7 +139,7 @@ impl World<'_> {
         let (stored, label) = (disk.contents.load(), &disk.contents.label);
         let checkpoints: Vec<_> =
             stored.checkpoints.iter().map(|it| (GroupId(it.ledger.id().0), it.applied.clone())).collect();
-        let has_data = stored.log.founding || !checkpoints.is_empty();
+        let has_data = stored.log.bootstrap || !checkpoints.is_empty();
         let founders = (has_data && topology.version() == 0).then(|| topology.clone());
         Folder {
             ledger: label.ledger,

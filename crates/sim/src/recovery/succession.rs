@@ -262,7 +262,7 @@ impl World<'_> {
         disk.write(summary.conversion(keeper, &plan.start));
 
         let mut truth = Truth::new(self.setup.empty_ledger(partition));
-        for index in truth.last_index() + 1..=topology.members(group).changed_at.index {
+        for index in truth.last_index() + 1..=topology.group_config(group).changed_at.index {
             let is_checkpointed = index <= disk.checkpoint_index(group);
             let entry = if is_checkpointed { old.entry(index) } else { disk.entry(group, index) };
             let entry = entry.expect("a log has no holes");

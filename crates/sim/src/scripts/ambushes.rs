@@ -84,6 +84,6 @@ impl Ambush {
         self.channels.iter().any(|&(from, to)| delivery(packet, from, to))
             || packet.goes(ALL, self.deaf) && packet.kind().is_some()
             || append(packet, self.stalled, ALL)
-            || packet.goes(self.quiet, ALL) && packet.kind() == Some(PacketKind::Ping)
+            || packet.goes(self.quiet, ALL) && packet.kind() == Some(PacketKind::Heartbeat)
     }
 }

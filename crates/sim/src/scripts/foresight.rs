@@ -1,7 +1,7 @@
 //! A credit is answered before its partition has logged it, and then that partition's leader is lost.
 
-use ledger::{Action, Change, PartitionId, Period, Transfer};
-use node::{Message, Work};
+use ledger::{AdminAction, Change, PartitionId, Period, Transfer};
+use node::{LeaderRequest, Message};
 use replication::simulation::PacketKind;
 use service::{Call, Caller, Cursor, StatementQuery};
 
@@ -33,7 +33,8 @@ pub(super) fn answer_a_credit_and_lose_its_leader(
     world.level_out();
     let [sender, leader] = [from, to].map(|partition| Nodes::from_iter(world.leader(partition)));
     let votes = move |packet: &Envelope| {
-        packet.goes(sender, ALL) && matches!(packet.message, Message::Work(partition, _) if partition == to)
+        packet.goes(sender, ALL)
+            && matches!(packet.message, Message::LeaderRequest(partition, _) if partition == to)
     };
     let appends = move |packet: &Envelope| append(packet, leader, ALL);
     world.hold(votes);
@@ -110,7 +111,7 @@ fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) 
     world.level_out();
     let transfer = world.clients.workload.probe_transfer_between(P0, P1);
     world.hold(move |packet| delivery(packet, P2, P0));
-    let change = world.clients.workload.operator.order(Action::Change(Change::Unblock(transfer.debit)));
+    let change = world.clients.workload.operator.order(AdminAction::Change(Change::Unblock(transfer.debit)));
     world.clients.insist(world.now, Caller::Operator, change);
     world.wait(50..=60);
 
@@ -121,7 +122,7 @@ fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) 
     world.hold(move |packet| {
         delivery(packet, P2, P0)
             || append(packet, A1, ALL)
-            || matches!(packet.message, Message::Work(_, Work::Consult(..)))
+            || matches!(packet.message, Message::LeaderRequest(_, LeaderRequest::Query(..)))
     });
     world.release(|packet| delivery(packet, P1, P0));
     let query = StatementQuery {
@@ -156,7 +157,7 @@ fn keep_a_succession_secret(world: &mut World) -> Nodes {
     let heir = if creditor == B1 { B2 } else { B1 };
     world.hold(move |packet| {
         packet.goes(ALL, A1) && packet.kind().is_some()
-            || packet.goes(heir, creditor) && packet.kind() == Some(PacketKind::Ping)
+            || packet.goes(heir, creditor) && packet.kind() == Some(PacketKind::Heartbeat)
     });
     heir
 }

@@ -112,7 +112,7 @@ fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
     // Nobody else but a1 gets a2's first entry, so that entry can commit only with b1.
     world.hold(|packet| {
         packet.partition() == Some(P0)
-            && (append(packet, ALL, ALL - A1 - B1) || packet.kind() == Some(PacketKind::TakeOver))
+            && (append(packet, ALL, ALL - A1 - B1) || packet.kind() == Some(PacketKind::TimeoutNow))
     });
     // The disk is busy with other partitions' entries, so these wait in memory for the next write.
     world.slow_disk(B1.id(), ms(20));

@@ -1,7 +1,7 @@
 //! Calls at gateways that, in a larger cluster, hold no replica of what they ask about.
 
 use ledger::PartitionId;
-use node::{Message, Work};
+use node::{LeaderRequest, Message};
 use service::{Call, Caller};
 
 use super::scripts;
@@ -40,7 +40,7 @@ fn new_calls_do_not_crowd_out_the_lookup_of_a_chased_claim(world: &mut World) {
     world.restart(ALL);
     world.reach("a1 leads again", |world| world.is_normal() && world.member(A1).leads);
     world.level_out();
-    world.hold(|packet| matches!(packet.message, Message::Work(.., Work::Claim(..))));
+    world.hold(|packet| matches!(packet.message, Message::LeaderRequest(.., LeaderRequest::Claim(..))));
     let transfer = world.clients.workload.probe_transfer(P0);
     world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
     world.reach("its debit is logged", |world| world.audit.truth(P0).reserve(transfer).is_some());

@@ -113,7 +113,7 @@ fn acknowledgement_from_an_earlier_stay_arrives_late(world: &mut World) {
 /// b2 and the witness answer it in a1's new term. That must not confirm the reads that a1 has yet to take.
 fn question_about_a_read_from_an_earlier_stay_arrives_late(world: &mut World) {
     world.level_out();
-    world.hold(|packet| is(packet, PacketKind::Read, P0));
+    world.hold(|packet| is(packet, PacketKind::ReadIndex, P0));
     world.read(A1);
     world.wait(100..=120);
     world.hold(|_| false);
@@ -194,7 +194,7 @@ fn remove_b1_so_that_its_site_can_return(world: &mut World) {
 fn leader_that_announces_its_own_move_hands_over_at_the_first_try(world: &mut World) {
     add_a4(world);
     await_move(world, P0, A1);
-    if !world.run_until(world.setup.tuning.replication.settle / 2, |world| world.member(A2).leads) {
+    if !world.run_until(world.setup.tuning.replication.stable_after / 2, |world| world.member(A2).leads) {
         fail!(Stuck, "a1 has to wait for a second try");
     }
 }

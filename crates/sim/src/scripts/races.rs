@@ -94,7 +94,7 @@ fn spare_wins_with_a_forgotten_vote(world: &mut World) {
 /// a3 leads, and has a2's acknowledgement. a2 forgets the entry, and then the other acknowledgements arrive.
 fn spare_commits_with_a_forgotten_acknowledgement(world: &mut World) {
     world.level_out();
-    let handover = |packet: &Envelope| packet.kind() == Some(PacketKind::TakeOver);
+    let handover = |packet: &Envelope| packet.kind() == Some(PacketKind::TimeoutNow);
     world.hold(move |packet| append(packet, A3, ALL - A2) || raft(packet, A1, A3) || handover(packet));
     world.campaign(A3, P0);
     world.reach("a3 leads", |world| world.member(A3).leads);
@@ -131,7 +131,7 @@ fn acknowledgement_is_forgotten_before_the_commit(world: &mut World) {
 fn acknowledgement_of_an_old_boot_arrives_late(world: &mut World) {
     a2_acknowledges_and_forgets(world, |packet| raft(packet, A1, ALL - A2) || packet.goes(A2, A1));
     // The pings go first, because an answer counts only after a ping of the same boot.
-    world.release(|packet| packet.goes(A2, A1) && packet.kind() == Some(PacketKind::Ping));
+    world.release(|packet| packet.goes(A2, A1) && packet.kind() == Some(PacketKind::Heartbeat));
     world.run(us(10));
     let late = world.release(|packet| packet.goes(A2, A1));
     world.require("the old boot has spoken", late > 0);
@@ -188,7 +188,7 @@ fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
     // In half of the runs, b2's acknowledgement is all that the leader hears from those who know the new boots.
     let muffled = if world.dice.percent(50) { ALL } else { pair };
     let hides_restarts = move |packet: &Envelope| {
-        raft(packet, A1, ALL) || packet.goes(muffled, A1) && packet.kind() == Some(PacketKind::Ping)
+        raft(packet, A1, ALL) || packet.goes(muffled, A1) && packet.kind() == Some(PacketKind::Heartbeat)
     };
     world.hold(hides_restarts);
     world.restart_on_bad_disk(pair);

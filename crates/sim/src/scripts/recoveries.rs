@@ -2,7 +2,7 @@
 //!
 //! When a script ends, the lost machines are emptied and must rejoin.
 
-use ledger::Action;
+use ledger::AdminAction;
 use recovery::{Plan, Refusal};
 use replication::{GroupId, Site};
 use service::{BadCursor, Call, Caller, Cursor, FeedQuery, Reply};
@@ -295,7 +295,7 @@ fn claim_from_the_old_ledger_has_no_effect(world: &mut World) {
     let again = world.call(B1.id(), Caller::Operator, world.clients.calls[call.0 as usize].call.clone());
     world.reach("the transfer is sent again, and settles", |world| world.is_answered(again));
     // Enough for its home to remember it only in the archive.
-    (0..2 * world.setup.tuning.recall).for_each(|_| world.pay_until_settled(B1));
+    (0..2 * world.setup.tuning.dedup_window).for_each(|_| world.pay_until_settled(B1));
     world.reach("a1 leads again", |world| world.member(A1).leads);
     world.wait(50..=60);
     let late = world.release(|_| true);
@@ -316,7 +316,7 @@ fn cursor_from_a_history_that_was_given_up_is_refused(world: &mut World) {
     world.settle();
     recover(world, A);
     world.pay_until_settled(B1);
-    let cutoff = world.clients.workload.operator.order(Action::CutOff);
+    let cutoff = world.clients.workload.operator.order(AdminAction::CutOff);
     world.clients.insist(world.now, Caller::Operator, cutoff);
     world.settle();
     let reply = turn_page(world, B1, page.next);

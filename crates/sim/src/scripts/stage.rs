@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use ledger::PartitionId;
-use node::{CallId, Message, Work};
+use node::{CallId, LeaderRequest, Message};
 use replication::Site;
-use replication::simulation::{Grant, Inspection, PacketKind};
+use replication::simulation::{Grant, PacketKind, ReplicaProbe};
 use service::{Call, Caller, Reply};
 
 use crate::dice::ms;
@@ -101,7 +101,7 @@ impl World<'_> {
 /// Looking at partition 0.
 impl World<'_> {
     /// Blank while the node is down.
-    pub(super) fn member(&self, node: Nodes) -> Inspection {
+    pub(super) fn member(&self, node: Nodes) -> ReplicaProbe {
         self.replica(node.id(), P0).cloned().unwrap_or_default()
     }
 
@@ -190,7 +190,7 @@ impl World<'_> {
 
 /// A packet of some group's, as opposed to the pings by which nodes know that others are alive.
 pub fn raft(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
-    packet.goes(from, to) && packet.kind().is_some_and(|kind| kind != PacketKind::Ping)
+    packet.goes(from, to) && packet.kind().is_some_and(|kind| kind != PacketKind::Heartbeat)
 }
 
 pub fn append(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
@@ -199,5 +199,5 @@ pub fn append(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
 
 /// Messages on the channel from one partition to another.
 pub fn delivery(packet: &Envelope, from: PartitionId, to: PartitionId) -> bool {
-    matches!(&packet.message, Message::Work(partition, Work::Deliver(it, _)) if (it.from(), *partition) == (from, to))
+    matches!(&packet.message, Message::LeaderRequest(partition, LeaderRequest::Deliver(it, _)) if (it.from(), *partition) == (from, to))
 }

@@ -111,7 +111,7 @@ fn stopping_leader_is_cut_off(world: &mut World) {
 }
 
 fn stopping_leaders_heir_dies(world: &mut World) {
-    world.hold(|packet| packet.kind() == Some(PacketKind::TakeOver));
+    world.hold(|packet| packet.kind() == Some(PacketKind::TimeoutNow));
     world.stop(A1);
     world.wait(5..=15);
     world.kill(A2);

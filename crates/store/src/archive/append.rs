@@ -12,7 +12,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use ledger::{ArchiveBatch, ArchivePosition, Record};
+use ledger::{ArchiveBatch, ArchiveOffset, Record};
 
 use super::{Archive, sound_records};
 
@@ -49,7 +49,7 @@ impl Archive {
     }
 
     /// Confirms what was copied from a peer, unless the archive has been truncated since.
-    pub fn confirm_copy(&self, through: ArchivePosition, compared: Generation) -> bool {
+    pub fn confirm_copy(&self, through: ArchiveOffset, compared: Generation) -> bool {
         let generation = self.appending.lock();
         let is_whole = *generation == compared;
         if is_whole {
@@ -80,7 +80,7 @@ impl Archive {
 
     /// Truncates the index first, so that a crash cannot leave it describing bytes that have been
     /// replaced.
-    fn truncate(&self, to: ArchivePosition) -> io::Result<()> {
+    fn truncate(&self, to: ArchiveOffset) -> io::Result<()> {
         let (partition, bytes) = (self.partition.0, self.end().0 - to.0);
         tracing::warn!(
             partition,
@@ -118,7 +118,7 @@ impl Archive {
         let held = self.segments.read_what_exists(batch.start.0..end).unwrap_or_default();
         let mut offset = 0;
         while offset < held.len().min(batch.bytes.len()) {
-            match Record::decode(&held[offset..], ArchivePosition(batch.start.0 + offset as u64)) {
+            match Record::decode(&held[offset..], ArchiveOffset(batch.start.0 + offset as u64)) {
                 Ok((_, len)) if batch.bytes[offset..].starts_with(&held[offset..offset + len]) => {
                     offset += len
                 }
@@ -130,7 +130,7 @@ impl Archive {
     }
 
     /// A hash of some bytes, by which two archives are compared without copying them.
-    pub fn fingerprint(&self, range: std::ops::Range<ArchivePosition>) -> Option<u128> {
+    pub fn fingerprint(&self, range: std::ops::Range<ArchiveOffset>) -> Option<u128> {
         let bytes = self.segments.read(range.start.0..range.end.0).ok()?;
         Some(xxhash_rust::xxh3::xxh3_128(&bytes))
     }
@@ -143,6 +143,6 @@ impl Archive {
     }
 }
 
-fn bytes_from(batch: &ArchiveBatch, position: ArchivePosition) -> &[u8] {
+fn bytes_from(batch: &ArchiveBatch, position: ArchiveOffset) -> &[u8] {
     &batch.bytes[(position.0 - batch.start.0) as usize..]
 }

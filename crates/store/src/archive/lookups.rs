@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::mpsc::{Receiver, Sender};
 
-use node::disk::{Done, Finding, Lookup};
+use node::disk::{Done, Lookup, LookupResult};
 
 use super::{Candidates, IndexResult};
 use crate::partitions::Storage;
@@ -45,7 +45,7 @@ fn check_filters(storage: &Storage, round: &[Lookup]) -> Vec<Lookup> {
     let (mut answered, mut remaining) = (Vec::with_capacity(round.len()), Vec::new());
     for &lookup in round {
         match storage.of(lookup.partition).archive.rule_out_reading_filters(lookup.id) {
-            Some(position) => answered.push((lookup, Finding::AbsentBelow(position))),
+            Some(position) => answered.push((lookup, LookupResult::AbsentBelow(position))),
             None => remaining.push(lookup),
         }
     }
@@ -59,8 +59,8 @@ fn find(storage: &Storage, lookups: Vec<Lookup>) -> DecisionReads {
     for lookup in lookups {
         match storage.of(lookup.partition).archive.find(lookup.id) {
             IndexResult::At(candidates) => found.push((lookup, candidates)),
-            IndexResult::NotBelow(position) => answered.push((lookup, Finding::AbsentBelow(position))),
-            IndexResult::Unknown => answered.push((lookup, Finding::Unreadable)),
+            IndexResult::NotBelow(position) => answered.push((lookup, LookupResult::AbsentBelow(position))),
+            IndexResult::Unknown => answered.push((lookup, LookupResult::Unreadable)),
         }
     }
     report(storage, answered);
@@ -77,7 +77,7 @@ pub fn read_decisions(storage: &Storage, jobs: Receiver<DecisionReads>) -> io::R
     Ok(())
 }
 
-fn report(storage: &Storage, findings: Vec<(Lookup, Finding)>) {
+fn report(storage: &Storage, findings: Vec<(Lookup, LookupResult)>) {
     if !findings.is_empty() {
         storage.control.done(Done::LookedUp(findings));
     }

@@ -23,8 +23,8 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use ledger::{ArchiveBatch, ArchivePosition, PartitionId, Record, TransferId};
-use node::disk::Finding;
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Record, TransferId};
+use node::disk::LookupResult;
 use parking_lot::Mutex;
 
 use crate::data_dir::DataDir;
@@ -45,7 +45,7 @@ const DAMAGE_NOTED_MAX: usize = 64;
 /// What the index says of an ID.
 pub enum IndexResult {
     At(Candidates),
-    NotBelow(ArchivePosition),
+    NotBelow(ArchiveOffset),
     Unknown,
 }
 
@@ -62,7 +62,7 @@ pub struct Archive {
     confirmed: AtomicU64,
     synced: AtomicU64,
     /// Where records begin that are in need of repair.
-    damage: Mutex<BTreeSet<ArchivePosition>>,
+    damage: Mutex<BTreeSet<ArchiveOffset>>,
 }
 
 impl Archive {
@@ -70,7 +70,7 @@ impl Archive {
     pub fn open(
         data_dir: &DataDir,
         partition: PartitionId,
-        checkpointed: ArchivePosition,
+        checkpointed: ArchiveOffset,
         runs: Runs,
     ) -> io::Result<Self> {
         let segments = Segments::open(data_dir.archive(partition))?;
@@ -82,7 +82,7 @@ impl Archive {
                 let place = data_dir.set_aside(&stranded)?;
                 tracing::warn!(place = %place.display(), "set aside the segments that follow a missing one");
             }
-            index.truncate(ArchivePosition(len))?;
+            index.truncate(ArchiveOffset(len))?;
         }
         require_len(partition, len, checkpointed)?;
         let trusted = checkpointed.max(index.through());
@@ -100,12 +100,12 @@ impl Archive {
     pub fn verify_len(
         data_dir: &DataDir,
         partition: PartitionId,
-        checkpointed: ArchivePosition,
+        checkpointed: ArchiveOffset,
     ) -> io::Result<()> {
         require_len(partition, Segments::at(data_dir.archive(partition)).unbroken_len()?, checkpointed)
     }
 
-    fn cut_torn_tail(&self, mut sound: ArchivePosition) -> io::Result<()> {
+    fn cut_torn_tail(&self, mut sound: ArchiveOffset) -> io::Result<()> {
         while let batch = self.read_valid(sound, self.end())?
             && !batch.bytes.is_empty()
         {
@@ -115,15 +115,15 @@ impl Archive {
         self.segments.truncate(sound.0)
     }
 
-    pub fn end(&self) -> ArchivePosition {
-        ArchivePosition(self.end.load(Ordering::SeqCst))
+    pub fn end(&self) -> ArchiveOffset {
+        ArchiveOffset(self.end.load(Ordering::SeqCst))
     }
 
-    pub fn confirmed(&self) -> ArchivePosition {
-        ArchivePosition(self.confirmed.load(Ordering::SeqCst))
+    pub fn confirmed(&self) -> ArchiveOffset {
+        ArchiveOffset(self.confirmed.load(Ordering::SeqCst))
     }
 
-    pub fn sync(&self, through: ArchivePosition) -> io::Result<()> {
+    pub fn sync(&self, through: ArchiveOffset) -> io::Result<()> {
         let synced = self.synced.load(Ordering::SeqCst);
         if synced < through.0 {
             self.segments.sync(synced..through.0)?;
@@ -152,27 +152,27 @@ impl Archive {
 
     /// Returns an offset below which the ID is certainly absent, if memory alone shows that. It
     /// does for nearly every new ID. This never reads the disk or waits.
-    pub fn rule_out(&self, id: TransferId) -> Option<ArchivePosition> {
+    pub fn rule_out(&self, id: TransferId) -> Option<ArchiveOffset> {
         let confirmed = self.confirmed();
         absent_below(self.index.rule_out(id, Runs::rules_out)?, confirmed)
     }
 
     /// Like `rule_out`, but it also reads the Bloom filters that are not in memory, and starts the
     /// reads that `find` will need.
-    pub fn rule_out_reading_filters(&self, id: TransferId) -> Option<ArchivePosition> {
+    pub fn rule_out_reading_filters(&self, id: TransferId) -> Option<ArchiveOffset> {
         let confirmed = self.confirmed();
         absent_below(self.index.rule_out(id, Runs::rules_out_reading_filters)?, confirmed)
     }
 
     /// Reads the records that the index pointed to, and returns the ID's decision if one of them is
     /// it.
-    pub fn read_decision(&self, id: TransferId, candidates: Candidates) -> Finding {
+    pub fn read_decision(&self, id: TransferId, candidates: Candidates) -> LookupResult {
         for at in candidates.positions {
             let end = self.end().0.min(at.0 + Record::LEN_MAX as u64);
             let bytes = self.segments.read(at.0..end).unwrap_or_default();
             match Record::decode(&bytes, at) {
                 Ok((Record::Decided(decision), _)) if decision.transfer.id == id => {
-                    return Finding::Decided(decision);
+                    return LookupResult::Decided(decision);
                 }
                 Ok((Record::Decided(other), _)) if self.index.collides(id, other.transfer.id) => continue,
                 // The index does not describe this archive, so its "absent" could let an ID settle
@@ -180,18 +180,18 @@ impl Archive {
                 Ok(_) => self.index.mark_corrupt(&damage("an ID leads to a record that is not its decision")),
                 Err(_) => self.note_damage(at),
             }
-            return Finding::Unreadable;
+            return LookupResult::Unreadable;
         }
-        Finding::AbsentBelow(candidates.through)
+        LookupResult::AbsentBelow(candidates.through)
     }
 
     /// Reads up to one step of whole, valid records. The batch is empty at the end of the confirmed
     /// part, and at a corrupt record, which is noted for repair.
-    pub fn read_confirmed(&self, from: ArchivePosition) -> io::Result<ArchiveBatch> {
+    pub fn read_confirmed(&self, from: ArchiveOffset) -> io::Result<ArchiveBatch> {
         self.read(from, self.confirmed())
     }
 
-    fn read(&self, from: ArchivePosition, end: ArchivePosition) -> io::Result<ArchiveBatch> {
+    fn read(&self, from: ArchiveOffset, end: ArchiveOffset) -> io::Result<ArchiveBatch> {
         let batch = self.read_valid(from, end)?;
         if batch.bytes.is_empty() && from < end {
             self.note_damage(from);
@@ -201,7 +201,7 @@ impl Archive {
     }
 
     /// Reads up to one step of the records below `end`, and stops at the first that is corrupt.
-    pub fn read_valid(&self, from: ArchivePosition, end: ArchivePosition) -> io::Result<ArchiveBatch> {
+    pub fn read_valid(&self, from: ArchiveOffset, end: ArchiveOffset) -> io::Result<ArchiveBatch> {
         let end = end.0.clamp(from.0, from.0.saturating_add(STEP_LEN as u64));
         match self.segments.read(from.0..end) {
             Err(error) if is_damage(&error) => Ok(ArchiveBatch::at(from)),
@@ -218,7 +218,7 @@ impl Archive {
     pub fn maintain_index(&self) -> io::Result<bool> {
         let _maintenance = self.index_maintenance.lock();
         if self.index.take_corrupt_mark() {
-            self.index.truncate(ArchivePosition(0))?;
+            self.index.truncate(ArchiveOffset(0))?;
         }
         self.index_from_segments()?;
         let flushes = self.index.is_flush_due();
@@ -240,7 +240,7 @@ impl Archive {
         Ok(())
     }
 
-    pub fn note_damage(&self, at: ArchivePosition) {
+    pub fn note_damage(&self, at: ArchiveOffset) {
         let mut damage = self.damage.lock();
         if damage.len() < DAMAGE_NOTED_MAX && damage.insert(at) {
             tracing::warn!(
@@ -256,7 +256,7 @@ impl Archive {
     }
 
     /// Damage that is not confirmed needs no repair: the next comparison cuts it off.
-    pub fn damage_to_repair(&self) -> Vec<ArchivePosition> {
+    pub fn damage_to_repair(&self) -> Vec<ArchiveOffset> {
         self.damage.lock().range(..self.confirmed()).copied().collect()
     }
 
@@ -274,14 +274,14 @@ impl Archive {
 
 /// The offset below which an index that reaches `through` can vouch that an ID is absent, or `None`
 /// if it lags too much.
-fn absent_below(through: ArchivePosition, confirmed: ArchivePosition) -> Option<ArchivePosition> {
+fn absent_below(through: ArchiveOffset, confirmed: ArchiveOffset) -> Option<ArchiveOffset> {
     (through.0 + INDEX_LAG_MAX >= confirmed.0).then(|| through.min(confirmed))
 }
 
 /// Keeps the whole records at the start of these bytes whose checksums hold.
-pub fn sound_records(start: ArchivePosition, mut bytes: Vec<u8>) -> ArchiveBatch {
+pub fn sound_records(start: ArchiveOffset, mut bytes: Vec<u8>) -> ArchiveBatch {
     let (mut len, mut decisions) = (0, Vec::new());
-    while let at = ArchivePosition(start.0 + len as u64)
+    while let at = ArchiveOffset(start.0 + len as u64)
         && let Ok((record, record_len)) = Record::decode(&bytes[len..], at)
     {
         if let Record::Decided(decision) = record {
@@ -293,7 +293,7 @@ pub fn sound_records(start: ArchivePosition, mut bytes: Vec<u8>) -> ArchiveBatch
     ArchiveBatch { start, bytes, decisions }
 }
 
-fn require_len(partition: PartitionId, len: u64, checkpointed: ArchivePosition) -> io::Result<()> {
+fn require_len(partition: PartitionId, len: u64, checkpointed: ArchiveOffset) -> io::Result<()> {
     if len < checkpointed.0 {
         return Err(damage(format!("the archive of partition {} breaks off at byte {len}", partition.0)));
     }

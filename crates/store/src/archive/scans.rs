@@ -7,7 +7,7 @@ use std::io;
 use std::sync::mpsc::Receiver;
 
 use foldhash::HashMap;
-use ledger::{ArchivePosition, PartitionId, Reading, Record};
+use ledger::{ArchiveOffset, PartitionId, Record, Scan};
 use node::disk::{ArchiveRead, Done};
 
 use super::Archive;
@@ -16,7 +16,7 @@ use crate::partitions::Storage;
 const BLOCK_LEN: u64 = 8 << 10;
 const BLOCKS_MAX: usize = 512;
 
-pub type Scans = Vec<(ArchiveRead, Reading)>;
+pub type Scans = Vec<(ArchiveRead, Scan)>;
 
 /// Runs scans until the queue closes. A scan must be submitted only after the batches that it
 /// covers have been appended.
@@ -47,7 +47,7 @@ pub fn serve(storage: &Storage, jobs: Receiver<Scans>) -> io::Result<()> {
 struct Blocks(HashMap<(PartitionId, u64), Vec<u8>>);
 
 impl Blocks {
-    fn record(&mut self, archive: &Archive, at: ArchivePosition) -> Option<Record> {
+    fn record(&mut self, archive: &Archive, at: ArchiveOffset) -> Option<Record> {
         let end = Some(archive.confirmed()).filter(|&end| at < end)?.0;
         if self.0.len() == BLOCKS_MAX {
             self.0.clear();

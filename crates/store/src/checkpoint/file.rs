@@ -6,7 +6,7 @@ use std::path::Path;
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
-use ledger::{ArchivePosition, Image};
+use ledger::{ArchiveOffset, CheckpointImage};
 use replication::Applied;
 use serde::{Deserialize, Serialize};
 
@@ -17,10 +17,10 @@ use crate::frame::{self, FrameReader, FrameWriter};
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Header {
     pub applied: Applied,
-    pub archive_end: ArchivePosition,
+    pub archive_end: ArchiveOffset,
     pub accounts: u64,
     /// How far the archive of the file before must reach. It is zero if the file stands alone.
-    pub since: ArchivePosition,
+    pub since: ArchiveOffset,
     /// How many sets of changes lie over the whole image, in this file and those before it.
     pub layers: u32,
 }
@@ -106,11 +106,11 @@ impl CheckpointFile {
         verified.map(drop).map_err(|error| in_file(self.file(), error))
     }
 
-    pub fn read_over(&self, mut image: Option<Image>) -> io::Result<Image> {
+    pub fn read_over(&self, mut image: Option<CheckpointImage>) -> io::Result<CheckpointImage> {
         let read = || {
             let mut images = self.images()?;
             loop {
-                let newer = Image::read_over(image, &mut images)?;
+                let newer = CheckpointImage::read_over(image, &mut images)?;
                 if images.is_at_end()? {
                     return Ok(newer);
                 }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fs_err::File;
-use ledger::{ArchivePosition, Image, Partition, PartitionId};
+use ledger::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
 use node::disk::Checkpoint;
 use parking_lot::Mutex;
 use replication::Applied;
@@ -138,10 +138,16 @@ impl Checkpoints {
     }
 
     /// Stores the node's own image, unless a later one is stored.
-    pub fn write(&self, applied: Applied, image: Image, archive: &Archive, pacer: Pacer) -> io::Result<()> {
+    pub fn write(
+        &self,
+        applied: Applied,
+        image: CheckpointImage,
+        archive: &Archive,
+        pacer: Pacer,
+    ) -> io::Result<()> {
         let (since, layers) = match self.newest() {
             Some(stack) if stack.has_room()? => (stack.header().archive_end, stack.header().layers + 1),
-            _ => (ArchivePosition(0), 0),
+            _ => (ArchiveOffset(0), 0),
         };
         let (archive_end, accounts) = (image.archive_end(), image.account_count() as u64);
         let header = Header { applied, archive_end, accounts, since, layers };

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use raft_engine::internals::{FileId, FileNameExt};
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use replication::disk::{Entry, LogRead, LogWrite, StoredGroup, StoredLog};
-use replication::{GroupId, Position};
+use replication::{GroupId, LogId};
 
 use crate::control::Control;
 use crate::error::{damage, is_damage};
@@ -201,7 +201,7 @@ impl Log {
         }
         groups.sort_by_key(|stored| stored.group);
         let founding = self.engine.get(NODE, BOOTSTRAP).is_some();
-        Ok(StoredLog { founding, node_state: self.engine.get(NODE, STATE), groups })
+        Ok(StoredLog { bootstrap: founding, node_state: self.engine.get(NODE, STATE), groups })
     }
 
     /// Whether the log takes up where this checkpoint leaves off. If not, a file has been lost.
@@ -209,7 +209,7 @@ impl Log {
         let compacted_below = self.engine.get(group.0.into(), COMPACTED_BELOW);
         let compacted_below = compacted_below.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes);
         let first = self.span(group).map(|span| span.start).max(compacted_below);
-        first <= Some(checkpoint_index.unwrap_or(Position::ORIGIN.index) + 1)
+        first <= Some(checkpoint_index.unwrap_or(LogId::ORIGIN.index) + 1)
     }
 
     /// Deletes the files that were waiting for reuse at a crash, if a gap has made the engine pass

@@ -8,7 +8,7 @@
 use std::io::{self, Read, Write};
 use std::time::{Duration, Instant};
 
-use ledger::{ArchivePosition, PartitionId, Record};
+use ledger::{ArchiveOffset, PartitionId, Record};
 use node::disk::{Checkpoint, Done};
 use replication::NodeId;
 
@@ -60,7 +60,7 @@ struct Fetch<'a> {
     progress: Progress<'a>,
     /// In this generation, our archive is the same as the source's up to `agreed`.
     generation: Generation,
-    agreed: ArchivePosition,
+    agreed: ArchiveOffset,
 }
 
 impl Fetch<'_> {
@@ -103,7 +103,7 @@ impl Fetch<'_> {
         Ok(offer)
     }
 
-    fn copy_archive(&mut self, to: ArchivePosition) -> Result<(), Failure> {
+    fn copy_archive(&mut self, to: ArchiveOffset) -> Result<(), Failure> {
         self.skip_matching_prefix(to)?;
         let archive = &self.partition_files.archive;
         let request = Request::Archive { partition: archive.partition, from: self.agreed, to };
@@ -119,7 +119,7 @@ impl Fetch<'_> {
     }
 
     /// Every step is compared, since two histories may differ in the middle and end alike.
-    fn skip_matching_prefix(&mut self, to: ArchivePosition) -> Result<(), Failure> {
+    fn skip_matching_prefix(&mut self, to: ArchiveOffset) -> Result<(), Failure> {
         let archive = &self.partition_files.archive;
         while let end = archive.read_valid(self.agreed, archive.end().min(to)).map_err(Disk)?.end()
             && end > self.agreed
@@ -134,13 +134,13 @@ impl Fetch<'_> {
 
     /// Fails if the source disagrees with the end of our confirmed records, which must never be
     /// replaced.
-    fn check_history(&mut self, offered: ArchivePosition) -> io::Result<()> {
+    fn check_history(&mut self, offered: ArchiveOffset) -> io::Result<()> {
         let to = self.agreed.min(offered);
-        let is_same = self.is_same(ArchivePosition(to.0.saturating_sub(Record::LEN_MAX as u64)), to)?;
+        let is_same = self.is_same(ArchiveOffset(to.0.saturating_sub(Record::LEN_MAX as u64)), to)?;
         if is_same { Ok(()) } else { Err(self.partition_files.archive.other_history()) }
     }
 
-    fn is_same(&mut self, from: ArchivePosition, to: ArchivePosition) -> io::Result<bool> {
+    fn is_same(&mut self, from: ArchiveOffset, to: ArchiveOffset) -> io::Result<bool> {
         let archive = &self.partition_files.archive;
         frame::write_value(
             &mut self.stream,

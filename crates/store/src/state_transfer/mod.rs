@@ -10,7 +10,7 @@ mod serve;
 
 use std::io::{self, Read, Write};
 
-use ledger::{ArchiveBatch, ArchivePosition, PartitionId};
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 use replication::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -44,9 +44,9 @@ enum Request {
     Checkpoint(PartitionId),
     /// Answered with steps of whole records until `to` is reached or passed, or with an empty step
     /// where the source can go no further.
-    Archive { partition: PartitionId, from: ArchivePosition, to: ArchivePosition },
+    Archive { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
     /// Answered with `Archive::fingerprint` of up to a step of bytes.
-    Fingerprint { partition: PartitionId, from: ArchivePosition, to: ArchivePosition },
+    Fingerprint { partition: PartitionId, from: ArchiveOffset, to: ArchiveOffset },
     /// Ends the connection.
     Close,
 }
@@ -59,7 +59,7 @@ struct Offer {
 }
 
 /// Reads one step of the answer to `Request::Archive`.
-fn receive_records(stream: &mut impl Read, start: ArchivePosition) -> io::Result<ArchiveBatch> {
+fn receive_records(stream: &mut impl Read, start: ArchiveOffset) -> io::Result<ArchiveBatch> {
     let bytes = frame::read_bytes(stream)?;
     let (len, batch) = (bytes.len(), sound_records(start, bytes));
     if len == 0 || batch.bytes.len() != len {

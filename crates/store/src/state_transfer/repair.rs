@@ -6,7 +6,7 @@
 
 use std::io;
 
-use ledger::{ArchiveBatch, ArchivePosition, PartitionId};
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 use replication::NodeId;
 
 use super::{Peers, Request, receive_records};
@@ -34,10 +34,10 @@ fn ask(
     peers: &dyn Peers,
     source: NodeId,
     partition: PartitionId,
-    from: ArchivePosition,
+    from: ArchiveOffset,
 ) -> io::Result<ArchiveBatch> {
     let mut stream = peers.connect(source)?;
-    frame::write_value(&mut stream, &Request::Archive { partition, from, to: ArchivePosition(from.0 + 1) })?;
+    frame::write_value(&mut stream, &Request::Archive { partition, from, to: ArchiveOffset(from.0 + 1) })?;
     let batch = receive_records(&mut stream, from)?;
     frame::write_value(&mut stream, &Request::Close).map(|()| batch)
 }

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 
-use ledger::ArchivePosition;
+use ledger::ArchiveOffset;
 
 use super::{BYTES_PER_SECOND, Offer, Request};
 use crate::archive::Archive;
@@ -44,7 +44,7 @@ pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()>
 /// The files' images are sent one after another, and make one file at the other end.
 fn send_offer(stream: &mut impl Write, newest: Option<&Stack>) -> io::Result<()> {
     let offer = |stack: &Stack| {
-        let header = Header { since: ArchivePosition(0), ..stack.header().clone() };
+        let header = Header { since: ArchiveOffset(0), ..stack.header().clone() };
         stack.len().map(|len| Offer { header, len })
     };
     frame::write_value(stream, &newest.map(offer).transpose()?)
@@ -65,7 +65,7 @@ fn send_images(stream: &mut impl Write, checkpoint: &Stack, pacer: &mut Pacer) -
 fn send_records(
     stream: &mut impl Write,
     archive: &Archive,
-    mut wanted: std::ops::Range<ArchivePosition>,
+    mut wanted: std::ops::Range<ArchiveOffset>,
     pacer: &mut Pacer,
 ) -> io::Result<()> {
     while !wanted.is_empty() {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use ledger::{Excerpt, FeedRequest, Origin, Reading};
-use node::disk::{ArchiveRead, Done, Finding, Job};
+use ledger::{CallRef, FeedRequest, Scan, ScanResult};
+use node::disk::{ArchiveRead, Done, Job, LookupResult};
 
 use crate::books::Settled;
 use crate::machine::{Machine, PARTITION, cut, files_in, flip, len_of, open_books, wait_until};
@@ -53,7 +53,7 @@ fn the_node_hears_how_far_the_archive_has_come() {
     let (batch, _) = books.settle(20_000);
     machine.submit(Job::Archive(PARTITION, batch.clone()));
     assert!(matches!(machine.next_or_progress(), Ok(Done::Archived(PARTITION, end)) if end == batch.end()));
-    assert_eq!(machine.look_up([books.fresh_id()]), [Finding::AbsentBelow(batch.end())]);
+    assert_eq!(machine.look_up([books.fresh_id()]), [LookupResult::AbsentBelow(batch.end())]);
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn a_torn_tail_is_cut_off_and_the_replay_makes_the_same_bytes_again() {
         tear(&machine.path(FIRST_SEGMENT), torn_at.0 + 7);
 
         machine.start();
-        assert_eq!(machine.look_up([torn.transfer.id]), [Finding::AbsentBelow(unsynced.start)]);
+        assert_eq!(machine.look_up([torn.transfer.id]), [LookupResult::AbsentBelow(unsynced.start)]);
         assert_eq!(len_of(&machine.path(FIRST_SEGMENT)), torn_at.0);
         machine.submit(Job::Archive(PARTITION, unsynced));
         machine.expect_to_recall(&[kept, replayed].concat());
@@ -132,9 +132,11 @@ fn an_index_that_leads_to_the_decisions_of_other_ids_is_rebuilt() {
     fs::rename(stranger.path("index"), machine.path("index")).unwrap();
 
     machine.start();
-    assert_eq!(machine.look_up([theirs[0].0.transfer.id]), [Finding::Unreadable]);
+    assert_eq!(machine.look_up([theirs[0].0.transfer.id]), [LookupResult::Unreadable]);
     let (first, _) = ours[0];
-    wait_until("the index is rebuilt", || machine.look_up([first.transfer.id]) == [Finding::Decided(first)]);
+    wait_until("the index is rebuilt", || {
+        machine.look_up([first.transfer.id]) == [LookupResult::Decided(first)]
+    });
     machine.expect_to_recall(&sample(&ours, 101));
 }
 
@@ -143,7 +145,7 @@ fn a_damaged_decision_is_unreadable_until_a_peer_repairs_it() {
     let ((machine, _, decisions), (peer, ..)) = (Machine::with_history(5_000), Machine::with_history(5_000));
     let (damaged, at) = decisions[4_000];
     flip(&machine.path(FIRST_SEGMENT), at.0 + 20);
-    assert_eq!(machine.look_up([damaged.transfer.id]), [Finding::Unreadable]);
+    assert_eq!(machine.look_up([damaged.transfer.id]), [LookupResult::Unreadable]);
 
     machine.connect_to(&peer);
     machine.expect_to_recall(&decisions);
@@ -157,10 +159,10 @@ fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
         let request =
             FeedRequest { member: 1.try_into().unwrap(), after: Default::default(), room: 1_000, share: 1 };
         let read =
-            ArchiveRead { partition: PARTITION, origin: Origin(0), member: request.member, live: true };
-        let job = Job::ReadArchive(vec![(read, Reading::Feed(books.ledger.plan_feed(request).unwrap()))]);
+            ArchiveRead { partition: PARTITION, origin: CallRef(0), member: request.member, live: true };
+        let job = Job::ReadArchive(vec![(read, Scan::Feed(books.ledger.plan_feed(request).unwrap()))]);
         let Done::ArchiveRead(mut done) = machine.run(job) else { panic!("another job was done") };
-        let Excerpt::Feed(excerpt) = done.remove(0).1? else { panic!("it is no feed") };
+        let ScanResult::Feed(excerpt) = done.remove(0).1? else { panic!("it is no feed") };
         Some(excerpt.movements.len())
     };
     assert_eq!(postings_read(), Some(800));
@@ -196,7 +198,7 @@ fn an_index_is_not_rebuilt_past_damage_that_may_hide_an_id() {
     fs::remove_dir_all(machine.path("index")).unwrap();
 
     machine.start();
-    assert_eq!(machine.look_up([hidden.transfer.id]), [Finding::AbsentBelow(at)]);
+    assert_eq!(machine.look_up([hidden.transfer.id]), [LookupResult::AbsentBelow(at)]);
     machine.connect_to(&peer);
     machine.expect_to_recall(&decisions);
 }
@@ -218,7 +220,7 @@ fn an_index_that_knows_more_than_its_archive_is_thrown_away() {
     machine.expect_archive_end(books.ledger.archive_end());
     assert_eq!(
         machine.look_up([decisions[0].0.transfer.id]),
-        [Finding::AbsentBelow(books.ledger.archive_end())]
+        [LookupResult::AbsentBelow(books.ledger.archive_end())]
     );
 }
 

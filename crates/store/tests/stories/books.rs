@@ -4,8 +4,8 @@
 use std::num::NonZeroU16;
 
 use ledger::{
-    AccountId, ArchiveBatch, ArchivePosition, Balance, Command, Decision, Opening, Origin, Outcome,
-    Partition, PartitionId, Placement, Prior, Request, Transfer, TransferId,
+    AccountId, ArchiveBatch, ArchiveLookup, ArchiveOffset, Balance, CallRef, Command, Decision, Opening,
+    Outcome, Partition, PartitionId, Placement, Request, Transfer, TransferId,
 };
 use node::disk::Job;
 use replication::Applied;
@@ -13,7 +13,7 @@ use replication::Applied;
 pub const PLACEMENT: Placement = Placement { key: [7; 16], partitions: NonZeroU16::new(6).unwrap() };
 
 /// A decision, and where the archive has it.
-pub type Settled = (Decision, ArchivePosition);
+pub type Settled = (Decision, ArchiveOffset);
 
 pub struct Books {
     pub ledger: Partition,
@@ -36,7 +36,7 @@ impl Books {
         let opened: Vec<_> = ours.take(count).collect();
         let (member, balance, limit) = (1.try_into().unwrap(), Balance(1 << 40), 0.try_into().unwrap());
         let openings = opened.iter().map(|&account| Opening::new(account, member, balance, limit).unwrap());
-        self.ledger.apply(Command::Open(Origin(0), openings.collect(), Default::default()), &mut Vec::new());
+        self.ledger.apply(Command::Open(CallRef(0), openings.collect(), Default::default()), &mut Vec::new());
         self.accounts.extend(opened);
         self.ledger.take_records().unwrap()
     }
@@ -65,8 +65,8 @@ impl Books {
         let first = (self.ids_tried * 7_919) as usize;
         let [debit, credit] = [first, first + 1].map(|place| self.accounts[place % self.accounts.len()]);
         let transfer = Transfer::new(id, debit, credit, 2_500.try_into().unwrap()).unwrap();
-        let request = Request { transfer, origin: Origin(0) };
-        let prior = Prior::AbsentBelow(self.ledger.archive_end());
+        let request = Request { transfer, origin: CallRef(0) };
+        let prior = ArchiveLookup::AbsentBelow(self.ledger.archive_end());
         self.ledger.apply(Command::Claim(request, prior), &mut Vec::new());
         self.ledger.apply(Command::Reserve(request), &mut Vec::new());
         Decision { transfer, outcome: Outcome::Settled }

@@ -59,7 +59,7 @@ fn a_node_that_has_lost_part_of_its_state_starts_as_from_an_empty_disk() {
 
         for stored in [machine.start(), machine.restart()] {
             let knows_nothing =
-                !stored.log.founding && stored.log.groups.is_empty() && stored.checkpoints.is_empty();
+                !stored.log.bootstrap && stored.log.groups.is_empty() && stored.checkpoints.is_empty();
             assert!(knows_nothing, "after mishap {number}");
         }
         assert!(machine.path("damaged/1/log").exists());

@@ -10,17 +10,17 @@ use crate::machine::{Machine, PARTITION, identity};
 fn an_empty_disk_never_founds_a_cluster() {
     let mut machine = Machine::blank();
     fs::remove_dir(machine.path("")).unwrap();
-    assert!(!machine.start().log.founding);
-    assert!(!machine.restart().log.founding);
+    assert!(!machine.start().log.bootstrap);
+    assert!(!machine.restart().log.bootstrap);
 }
 
 #[test]
 fn a_founder_stays_one_until_its_log_is_lost() {
     let mut machine = Machine::founder(&[PARTITION]);
-    assert!(machine.restart().log.founding);
+    assert!(machine.restart().log.bootstrap);
     machine.crash();
     fs::remove_dir_all(machine.path("log")).unwrap();
-    assert!(!machine.start().log.founding);
+    assert!(!machine.start().log.bootstrap);
 }
 
 #[test]
@@ -29,7 +29,7 @@ fn a_folder_that_has_been_used_cannot_be_made_a_founder() {
     machine.start();
     machine.crash();
     assert!(matches!(format(&machine.path(""), &identity("ours", "a1")), Err(Error::Occupied(_))));
-    assert!(!machine.start().log.founding);
+    assert!(!machine.start().log.bootstrap);
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn another_nodes_or_clusters_folder_is_refused() {
         let message = machine.try_start(&stranger).unwrap_err().to_string();
         assert!(message.contains(&format!("belongs to node a1 of cluster ours, but this is {stranger}")));
     }
-    assert!(machine.start().log.founding);
+    assert!(machine.start().log.bootstrap);
 }
 
 #[test]

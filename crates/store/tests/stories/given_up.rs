@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::sync::mpsc;
 
 use ledger::{ArchiveBatch, Record};
-use node::disk::{Done, Finding, Job};
+use node::disk::{Done, Job, LookupResult};
 use replication::NodeId;
 
 use crate::books::{Books, Settled};
@@ -35,7 +35,7 @@ fn expect_only(machine: &mut Machine, books: &Books, decisions: &[Settled], lost
         machine.expect_to_recall(decisions);
         machine.expect_archive_end(books.ledger.archive_end());
         let findings = machine.look_up(lost.iter().map(|(decision, _)| decision.transfer.id));
-        assert!(findings.iter().all(|finding| matches!(finding, Finding::AbsentBelow(_))));
+        assert!(findings.iter().all(|finding| matches!(finding, LookupResult::AbsentBelow(_))));
         assert_eq!(machine.archive_bytes().len() as u64, books.ledger.archive_end().0);
         machine.restart();
     }
@@ -105,7 +105,7 @@ fn it_is_not_quoted_while_nothing_confirms_it() {
     machine.crash();
     fs::remove_file(machine.path("checkpoints/0")).unwrap();
     machine.start();
-    assert!(matches!(machine.look_up([lost[0].0.transfer.id])[..], [Finding::AbsentBelow(_)]));
+    assert!(matches!(machine.look_up([lost[0].0.transfer.id])[..], [LookupResult::AbsentBelow(_)]));
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn expect_damage(mut machine: Machine, file: PathBuf) {
     assert!(matches!(reading, Err(Error::Damaged { .. })), "{reading:?}");
 
     let stored = machine.start();
-    assert!(!stored.log.founding && stored.log.groups.is_empty());
+    assert!(!stored.log.bootstrap && stored.log.groups.is_empty());
     assert!(std::fs::read(machine.path("damaged/1/log").join(file.file_name().unwrap())).unwrap() == damaged);
 }
 
@@ -113,7 +113,7 @@ fn a_damaged_log_is_set_aside_and_the_node_starts_as_from_an_empty_disk() {
     let damaged = std::fs::read(file).unwrap();
 
     let stored = machine.start();
-    assert!(!stored.log.founding && stored.log.groups.is_empty());
+    assert!(!stored.log.bootstrap && stored.log.groups.is_empty());
     assert_eq!(std::fs::read(&files_in(&machine.path("damaged/1/log"))[0]).unwrap(), damaged);
 }
 
@@ -178,7 +178,7 @@ fn a_torn_write_in_a_reused_file_is_not_taken_for_damage() {
 
         offline::read(&machine.path("")).unwrap();
         let stored = machine.start();
-        assert!(stored.log.founding);
+        assert!(stored.log.bootstrap);
         assert_eq!(found(&stored, 0).last(), Some(&(next - 1, 1)));
     }
 }
@@ -228,7 +228,7 @@ fn a_quiet_group_keeps_its_entries_but_does_not_keep_the_log_growing() {
     assert!(len < 10 << 20, "40 MB were logged, and {len} bytes are still there");
 
     let stored = machine.restart();
-    assert!(stored.log.founding);
+    assert!(stored.log.bootstrap);
     assert_eq!((found(&stored, 0).len(), found(&stored, 1).len()), (100, 100));
 }
 
@@ -250,7 +250,7 @@ fn the_log_of_a_partition_that_has_left_stays_cleared_though_it_had_been_copied_
 
     machine.partitions = vec![PartitionId(1)];
     let stored = machine.restart();
-    assert!(stored.log.founding && found(&stored, 1).is_empty());
+    assert!(stored.log.bootstrap && found(&stored, 1).is_empty());
 }
 
 #[test]

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use ledger::{ArchiveBatch, ArchivePosition, PartitionId, TransferId};
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, TransferId};
 use meridian_store::{Error, Identity, Store};
-use node::disk::{Checkpoint, Done, Finding, Job, Lookup, Stored};
+use node::disk::{Checkpoint, Done, Job, Lookup, LookupResult, Stored};
 use replication::disk::{Entry, GroupWrite, LogWrite};
 use replication::{GroupId, NodeId};
 use tempfile::TempDir;
@@ -157,7 +157,7 @@ impl Machine {
         }
     }
 
-    pub fn look_up(&self, ids: impl IntoIterator<Item = TransferId>) -> Vec<Finding> {
+    pub fn look_up(&self, ids: impl IntoIterator<Item = TransferId>) -> Vec<LookupResult> {
         let lookup = |(id, token)| Lookup { partition: PARTITION, id, token };
         let lookups: Vec<_> = ids.into_iter().zip(0..).map(lookup).collect();
         let (count, mut findings) = (lookups.len(), Vec::new());
@@ -181,23 +181,25 @@ impl Machine {
         wait_until("every decision is found", || {
             let findings = self.look_up(decisions.iter().map(|(decision, _)| decision.transfer.id));
             let found = findings.iter().zip(decisions).filter(|&(finding, (decision, at))| match *finding {
-                Finding::Decided(found) => {
+                LookupResult::Decided(found) => {
                     assert_eq!(found, *decision);
                     true
                 }
-                Finding::AbsentBelow(below) => {
+                LookupResult::AbsentBelow(below) => {
                     assert!(below <= *at, "{decision:?} was said to be absent");
                     false
                 }
-                Finding::Unreadable => false,
+                LookupResult::Unreadable => false,
             });
             found.count() == decisions.len()
         });
     }
 
     /// Waits until lookups speak for the whole of an archive that ends here.
-    pub fn expect_archive_end(&self, end: ArchivePosition) {
-        wait_until("lookups reach the end", || self.look_up([TransferId(0)]) == [Finding::AbsentBelow(end)]);
+    pub fn expect_archive_end(&self, end: ArchiveOffset) {
+        wait_until("lookups reach the end", || {
+            self.look_up([TransferId(0)]) == [LookupResult::AbsentBelow(end)]
+        });
     }
 
     pub fn archive_bytes(&self) -> Vec<u8> {

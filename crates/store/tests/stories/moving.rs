@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use ledger::{ArchivePosition, PartitionId, Proof};
+use ledger::{ArchiveOffset, PartitionId, Proof};
 use node::disk::{Done, Job};
 
 use crate::fetching::newcomer_at;
@@ -25,7 +25,7 @@ fn a_partition_that_returns_has_nothing_of_its_earlier_stay() {
     source.checkpoint(&books, 20);
 
     leave_and_return(&machine);
-    machine.expect_archive_end(ArchivePosition(0));
+    machine.expect_archive_end(ArchiveOffset(0));
     wait_until("its space is freed", || fs::read_dir(machine.path("discarded")).unwrap().count() == 0);
     assert!(machine.restart().checkpoints.is_empty() && machine.archive_bytes().is_empty());
     assert!(machine.fetch().is_some());

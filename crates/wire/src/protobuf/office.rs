@@ -1,21 +1,22 @@
 //! Operators' orders, cut-offs and the audit log as protocol buffers.
 
 use ledger::{
-    Action, AuditEntry, Change, Cutoff, Deed, Epoch, MemberId, Order, OrderId, Position, Refusal, Signature,
+    AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry, Change, Cutoff, CutoffNumber,
+    MemberId, Position, Refusal,
 };
 
 use super::{Numbered, decode_id, encode_id};
 use crate::Problem;
 use crate::proto::{self, audit_entry, call, change};
 
-pub(super) fn encode_order(order: &Order) -> call::Kind {
+pub(super) fn encode_order(order: &AdminOp) -> call::Kind {
     match order.action {
-        Action::CutOff => call::Kind::TakeCutoff(proto::CutoffOrder { id: encode_id(order.id) }),
-        Action::Change(change) => call::Kind::Change(encode_change(order.id, change)),
+        AdminAction::CutOff => call::Kind::TakeCutoff(proto::CutoffOrder { id: encode_id(order.id) }),
+        AdminAction::Change(change) => call::Kind::Change(encode_change(order.id, change)),
     }
 }
 
-fn encode_change(id: OrderId, change: Change) -> proto::Change {
+fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
     let action = match change {
         Change::Block(account) => change::Action::Block(account.get()),
         Change::Unblock(account) => change::Action::Unblock(account.get()),
@@ -34,7 +35,7 @@ fn encode_change(id: OrderId, change: Change) -> proto::Change {
 
 pub(super) fn decode_change(
     proto::Change { id, action }: proto::Change,
-) -> Result<(OrderId, Change), Problem> {
+) -> Result<(AdminOpId, Change), Problem> {
     let action =
         action.ok_or_else(|| Problem::invalid("unknown_action", "this node knows no such change"))?;
     let change = match action {
@@ -80,7 +81,7 @@ pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<Cutoff> {
         Some((u64::from(it.member).try_into().ok()?, position))
     };
     Some(Cutoff {
-        number: Epoch(cutoff.cutoff),
+        number: CutoffNumber(cutoff.cutoff),
         asked_at_unix_ms: cutoff.asked_at_unix_ms,
         total: cutoff.total.parse().ok()?,
         issuer: cutoff.issuer.map(|issuer| issuer.parse()).transpose().ok()?,
@@ -90,14 +91,14 @@ pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<Cutoff> {
 
 pub(super) fn encode_entry(AuditEntry { number, signature, deed }: AuditEntry) -> proto::AuditEntry {
     let deed = match deed {
-        Deed::Changed { id, change, refusal } => audit_entry::Deed::Changed(audit_entry::Changed {
+        AuditAction::Changed { id, change, refusal } => audit_entry::Deed::Changed(audit_entry::Changed {
             change: Some(encode_change(id, change)),
             refusal: refusal.map(Numbered::number),
         }),
-        Deed::CutOff { id, cutoff } => {
+        AuditAction::CutOff { id, cutoff } => {
             audit_entry::Deed::CutOff(audit_entry::CutOff { id: encode_id(id), cutoff: cutoff.0 })
         }
-        Deed::Opened { count, lowest, highest } => audit_entry::Deed::Opened(audit_entry::Opened {
+        AuditAction::Opened { count, lowest, highest } => audit_entry::Deed::Opened(audit_entry::Opened {
             count,
             lowest: lowest.get(),
             highest: highest.get(),
@@ -111,15 +112,16 @@ pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
     let deed = match entry.deed? {
         audit_entry::Deed::Changed(changed) => {
             let (id, change) = decode_change(changed.change?).ok()?;
-            Deed::Changed { id, change, refusal: decode_refusal(changed.refusal)? }
+            AuditAction::Changed { id, change, refusal: decode_refusal(changed.refusal)? }
         }
         audit_entry::Deed::CutOff(it) => {
-            Deed::CutOff { id: decode_id(&it.id).ok()?, cutoff: Epoch(it.cutoff) }
+            AuditAction::CutOff { id: decode_id(&it.id).ok()?, cutoff: CutoffNumber(it.cutoff) }
         }
         audit_entry::Deed::Opened(audit_entry::Opened { count, lowest, highest }) => {
-            Deed::Opened { count, lowest: lowest.try_into().ok()?, highest: highest.try_into().ok()? }
+            AuditAction::Opened { count, lowest: lowest.try_into().ok()?, highest: highest.try_into().ok()? }
         }
     };
-    let signature = Signature { operator: entry.operator.parse().ok()?, at_unix_ms: entry.asked_at_unix_ms };
+    let signature =
+        Attribution { operator: entry.operator.parse().ok()?, at_unix_ms: entry.asked_at_unix_ms };
     Some(AuditEntry { number: entry.number, signature, deed })
 }

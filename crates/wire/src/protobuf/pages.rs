@@ -1,7 +1,7 @@
 //! Lookups, feeds and statements as protocol buffers.
 
 use bytes::{BufMut, Bytes, BytesMut};
-use ledger::{AccountId, Balance, Decision, Epoch, MemberId, Movement, Outcome, Period, Rest};
+use ledger::{AccountId, Balance, CutoffNumber, Decision, MemberId, Movement, Outcome, Period, Rest};
 use service::{BadCursor, Call, Cursor, FeedPage, FeedQuery, PAGE_MAX, Reply, StatementPage, StatementQuery};
 
 use super::{Numbered, decode_id, decode_transfer, encode_transfer};
@@ -29,7 +29,8 @@ pub fn statement_query(
             "the period ends with an earlier cut-off than it begins",
         ));
     }
-    let period = Period { after: Epoch(after), through: (through > 0).then_some(Epoch(through)) };
+    let period =
+        Period { after: CutoffNumber(after), through: (through > 0).then_some(CutoffNumber(through)) };
     Ok(StatementQuery { account, period, cursor: cursor(from)?, limit: page_limit(limit) })
 }
 
@@ -95,7 +96,7 @@ pub(super) fn decode_feed(page: proto::FeedPage) -> Option<Reply> {
         postings: decode_postings(page.postings)?,
         next: Cursor(page.next),
         more: page.more,
-        complete_through: Epoch(page.complete_through),
+        complete_through: CutoffNumber(page.complete_through),
     })))
 }
 
@@ -141,7 +142,7 @@ fn decode_postings(postings: Vec<proto::Posting>) -> Option<Vec<Movement>> {
             account: posting.account.try_into().ok()?,
             change: posting.amount,
             balance: Balance(posting.balance),
-            cutoff: Epoch(posting.cutoff),
+            cutoff: CutoffNumber(posting.cutoff),
             counterparty: posting.counterparty.try_into().ok(),
         })
     };

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use client::Client;
 use cluster::Cluster;
-use console::Door;
+use console::Proxy;
 use lab::{Lab, Link, Plan, Target, Watch};
 use ledger::TransferId;
 use load::{Load, Pace, Population, Recording, Stream, Workload};
@@ -48,7 +48,7 @@ pub struct Args {
 struct Demo {
     lab: Lab,
     cluster: Cluster,
-    console: Door,
+    console: Proxy,
     watch: Watch,
     stream: Stream,
     end: Duration,
@@ -77,7 +77,7 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
     drop(progress);
 
     let end = seconds.map_or(Duration::MAX, Duration::from_secs);
-    let console = Door::open(&cluster, 0, Some(switches(lab.clone())))?;
+    let console = Proxy::open(&cluster, 0, Some(switches(lab.clone())))?;
     let demo = Demo {
         watch: Watch::start(&cluster)?,
         console,

@@ -1,6 +1,6 @@
 //! One thing that is wrong: where, in words and in fields, and what to do about it.
 
-use ledger::{ArchivePosition, Evidence, Flaw, Legs, PartitionId, Suspects};
+use ledger::{ArchiveOffset, Discrepancy, Evidence, Legs, PartitionId, Suspects};
 use serde::Serialize;
 use service::{Damage, StoredPart};
 
@@ -66,12 +66,12 @@ impl Finding {
         Self { file: Some(file), offset: Some(offset), ..Self::new(kind, message, advice) }
     }
 
-    pub fn of_flaw(flaw: &Flaw, advice: &'static str) -> Self {
+    pub fn of_flaw(flaw: &Discrepancy, advice: &'static str) -> Self {
         let finding = Self::new(Kind::Unproved, flaw.to_string(), advice);
         match flaw {
-            Flaw::Unexplained(suspects) => finding.naming(suspects),
-            Flaw::PastLimit(account) => Self { accounts: vec![account.to_string()], ..finding },
-            Flaw::Position(_) | Flaw::Issuer => finding,
+            Discrepancy::Unexplained(suspects) => finding.naming(suspects),
+            Discrepancy::PastLimit(account) => Self { accounts: vec![account.to_string()], ..finding },
+            Discrepancy::Position(_) | Discrepancy::Issuer => finding,
         }
     }
 
@@ -87,7 +87,7 @@ impl Finding {
                 .naming(&suspects)
         });
         let archive = ours.archive.first_difference(&theirs.archive).map(|range| {
-            let (file, offset) = store::place_in_archive(ours.partition, ArchivePosition(range.start));
+            let (file, offset) = store::place_in_archive(ours.partition, ArchiveOffset(range.start));
             let len = range.end - range.start;
             let message = format!(
                 "its checksums hold, but it differs from {others} within {len} bytes of byte {offset} of {file}"

@@ -6,21 +6,22 @@
 use std::mem;
 
 use ledger::{
-    Epoch, Excerpt, FeedExcerpt, FeedPlace, FeedRequest, MemberId, Movement, Origin, PartitionId, Placement,
+    CallRef, CutoffNumber, FeedCursor, FeedRequest, FeedScanResult, MemberId, Movement, PartitionId,
+    Placement, ScanResult,
 };
 use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply};
 
 use super::Query;
 use super::cursor::Seal;
-use crate::desk::Fact;
-use crate::mail::Mail;
-use crate::message::{Answer, Question};
+use crate::message::{ReplicaRequest, Response};
+use crate::outbox::Outbox;
+use crate::query_handler::QueryResult;
 
 pub(in crate::gateway) struct Feed {
     member: MemberId,
     seal: Seal,
     /// For each partition.
-    places: Vec<FeedPlace>,
+    places: Vec<FeedCursor>,
     stages: Vec<Stage>,
     postings: Vec<Movement>,
     room: u16,
@@ -30,7 +31,7 @@ pub(in crate::gateway) struct Feed {
 enum Stage {
     Asked,
     HasMore,
-    CompleteThrough(Epoch),
+    CompleteThrough(CutoffNumber),
 }
 
 impl Feed {
@@ -42,7 +43,7 @@ impl Feed {
         let seal = Seal::new(placement, "feed 1", member);
         let partitions = placement.all().count();
         let mut places: Vec<_> = seal.open(&after)?.unwrap_or_default();
-        places.resize(partitions, FeedPlace::default());
+        places.resize(partitions, FeedCursor::default());
         Ok(Self {
             member,
             seal,
@@ -53,7 +54,7 @@ impl Feed {
         })
     }
 
-    fn take(&mut self, FeedExcerpt { partition, after, movements, complete_through }: FeedExcerpt) {
+    fn take(&mut self, FeedScanResult { partition, after, movements, complete_through }: FeedScanResult) {
         let (place, stage) = (&mut self.places[partition.index()], &mut self.stages[partition.index()]);
         if (*place, *stage) != (after, Stage::Asked) {
             return;
@@ -67,8 +68,8 @@ impl Feed {
     }
 
     /// `None` unless every partition has been read to its end.
-    fn complete_through(&self) -> Option<Epoch> {
-        self.stages.iter().try_fold(Epoch(u64::MAX), |least, stage| match *stage {
+    fn complete_through(&self) -> Option<CutoffNumber> {
+        self.stages.iter().try_fold(CutoffNumber(u64::MAX), |least, stage| match *stage {
             Stage::CompleteThrough(cutoff) => Some(least.min(cutoff)),
             Stage::Asked | Stage::HasMore => None,
         })
@@ -80,21 +81,21 @@ impl Query for Feed {
         (0..self.stages.len() as u16).map(PartitionId).any(test)
     }
 
-    fn start(&self, origin: Origin, mail: &mut Mail) {
+    fn start(&self, origin: CallRef, mail: &mut Outbox) {
         let asked = || (0..).map(PartitionId).zip(&self.stages).filter(|&(_, &stage)| stage == Stage::Asked);
         let (member, room) = (self.member, self.room);
         let share = room.div_ceil(asked().count() as u16);
         for (partition, _) in asked() {
             let request = FeedRequest { member, after: self.places[partition.index()], room, share };
-            mail.ask(partition, origin, Question::Feed(request));
+            mail.ask(partition, origin, ReplicaRequest::Feed(request));
         }
     }
 
-    fn hear(&mut self, answer: Answer, origin: Origin, mail: &mut Mail) -> Option<Reply> {
-        let Answer::Fact(fact) = answer else { return None };
+    fn hear(&mut self, answer: Response, origin: CallRef, mail: &mut Outbox) -> Option<Reply> {
+        let Response::Fact(fact) = answer else { return None };
         match *fact {
-            Fact::Excerpt(Excerpt::Feed(excerpt)) => self.take(excerpt),
-            Fact::Excerpt(Excerpt::PlaceLost) => return Some(Reply::BadCursor(BadCursor::Lost)),
+            QueryResult::Excerpt(ScanResult::Feed(excerpt)) => self.take(excerpt),
+            QueryResult::Excerpt(ScanResult::CursorLost) => return Some(Reply::BadCursor(BadCursor::Lost)),
             _ => {}
         }
         if self.stages.contains(&Stage::Asked) {

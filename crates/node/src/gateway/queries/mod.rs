@@ -8,18 +8,18 @@ mod feed;
 mod lookup;
 mod statement;
 
-use ledger::{Origin, PartitionId};
+use ledger::{CallRef, PartitionId};
 use service::Reply;
 
 pub(super) use self::feed::Feed;
 pub(super) use self::lookup::Lookup;
 pub(super) use self::statement::Statement;
-use crate::mail::Mail;
-use crate::message::Answer;
+use crate::message::Response;
+use crate::outbox::Outbox;
 
 pub(super) trait Query: Send {
     fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool;
     /// Sends whatever is unanswered.
-    fn start(&self, origin: Origin, mail: &mut Mail);
-    fn hear(&mut self, answer: Answer, origin: Origin, mail: &mut Mail) -> Option<Reply>;
+    fn start(&self, origin: CallRef, mail: &mut Outbox);
+    fn hear(&mut self, answer: Response, origin: CallRef, mail: &mut Outbox) -> Option<Reply>;
 }

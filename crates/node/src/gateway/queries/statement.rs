@@ -6,15 +6,15 @@
 //! A cursor holds a position in the archive. After a recovery or a restore that position may hold another record,
 //! so a cursor is valid only under the ledger ID for which it was made.
 
-use ledger::{Excerpt, Origin, PartitionId, Rest, StatementExcerpt, StatementRequest};
+use ledger::{CallRef, PartitionId, Rest, ScanResult, StatementRequest, StatementScanResult};
 use service::{BadCursor, Caller, Reply, StatementPage, StatementQuery};
 
 use super::Query;
 use super::cursor::Seal;
 use crate::Config;
-use crate::desk::{Fact, Matter};
-use crate::mail::Mail;
-use crate::message::{Answer, Work};
+use crate::message::{LeaderRequest, Response};
+use crate::outbox::Outbox;
+use crate::query_handler::{LeaderQuery, QueryResult};
 
 pub(in crate::gateway) struct Statement {
     request: StatementRequest,
@@ -39,7 +39,7 @@ impl Statement {
         Ok(Self { request, ledger, partition: placement.of_account(account), caller, seal, permitted: false })
     }
 
-    fn page(&self, StatementExcerpt { movements, rest }: StatementExcerpt) -> Reply {
+    fn page(&self, StatementScanResult { movements, rest }: StatementScanResult) -> Reply {
         let rest = match rest {
             Rest::From(place) => Rest::From(self.seal.close(&(self.ledger, place))),
             Rest::OpeningBalance(balance) => Rest::OpeningBalance(balance),
@@ -53,28 +53,30 @@ impl Query for Statement {
         test(self.partition)
     }
 
-    fn start(&self, origin: Origin, mail: &mut Mail) {
+    fn start(&self, origin: CallRef, mail: &mut Outbox) {
         let work = if self.permitted {
-            Work::Consult(origin, Matter::Statement(Box::new(self.request)))
+            LeaderRequest::Query(origin, LeaderQuery::Statement(Box::new(self.request)))
         } else {
-            Work::Read(origin, self.request.account)
+            LeaderRequest::Read(origin, self.request.account)
         };
         mail.work(self.partition, work);
     }
 
-    fn hear(&mut self, answer: Answer, origin: Origin, mail: &mut Mail) -> Option<Reply> {
+    fn hear(&mut self, answer: Response, origin: CallRef, mail: &mut Outbox) -> Option<Reply> {
         match answer {
-            Answer::Account(_) if self.permitted => None,
-            Answer::Account(None) => Some(Reply::UnknownAccount),
-            Answer::Account(Some(account)) if !self.caller.acts_for(account.member) => Some(Reply::Forbidden),
-            Answer::Account(Some(_)) => {
+            Response::Account(_) if self.permitted => None,
+            Response::Account(None) => Some(Reply::UnknownAccount),
+            Response::Account(Some(account)) if !self.caller.acts_for(account.member) => {
+                Some(Reply::Forbidden)
+            }
+            Response::Account(Some(_)) => {
                 self.permitted = true;
                 self.start(origin, mail);
                 None
             }
-            Answer::Fact(fact) => match *fact {
-                Fact::Excerpt(Excerpt::Statement(excerpt)) => Some(self.page(excerpt)),
-                Fact::UnknownCutoff => Some(Reply::UnknownCutoff),
+            Response::Fact(fact) => match *fact {
+                QueryResult::Excerpt(ScanResult::Statement(excerpt)) => Some(self.page(excerpt)),
+                QueryResult::UnknownCutoff => Some(Reply::UnknownCutoff),
                 _ => None,
             },
             _ => None,
@@ -84,7 +86,7 @@ impl Query for Statement {
 
 #[cfg(test)]
 mod tests {
-    use ledger::{ArchivePosition, Placement, StatementPlace};
+    use ledger::{ArchiveOffset, Placement, StatementCursor};
     use replication::NodeId;
     use service::Cursor;
 
@@ -103,9 +105,9 @@ mod tests {
             };
             Statement::new(query, Caller::Operator, &config)
         };
-        let listing_from_zero = postcard::to_stdvec(&(ArchivePosition(0), 1_u8, 0_i64)).unwrap();
-        let place: StatementPlace = postcard::from_bytes(&listing_from_zero).unwrap();
-        let excerpt = StatementExcerpt { movements: Vec::new(), rest: Rest::From(place) };
+        let listing_from_zero = postcard::to_stdvec(&(ArchiveOffset(0), 1_u8, 0_i64)).unwrap();
+        let place: StatementCursor = postcard::from_bytes(&listing_from_zero).unwrap();
+        let excerpt = StatementScanResult { movements: Vec::new(), rest: Rest::From(place) };
         let Reply::Statement(page) = begin(1, Cursor::default()).unwrap().page(excerpt) else { panic!() };
         let Rest::From(cursor) = page.rest else { panic!() };
 

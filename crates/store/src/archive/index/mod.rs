@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::{HashMap, HashMapExt};
-use ledger::{ArchiveBatch, ArchivePosition, TransferId};
+use ledger::{ArchiveBatch, ArchiveOffset, TransferId};
 use parking_lot::{Mutex, RwLock};
 
 pub use runs::Runs;
@@ -39,15 +39,15 @@ const MEMTABLE_IDS_MAX: usize = 200_000;
 
 /// If the ID has a decision below `through`, it is at one of these offsets.
 pub struct Candidates {
-    pub positions: Vec<ArchivePosition>,
-    pub through: ArchivePosition,
+    pub positions: Vec<ArchiveOffset>,
+    pub through: ArchiveOffset,
 }
 
-type Positions = HashMap<TransferId, ArchivePosition>;
+type Positions = HashMap<TransferId, ArchiveOffset>;
 
 struct Memtable {
-    through: ArchivePosition,
-    flushed_through: ArchivePosition,
+    through: ArchiveOffset,
+    flushed_through: ArchiveOffset,
     flush_at_ids: usize,
     filling: Positions,
     flushing: Arc<Positions>,
@@ -56,13 +56,13 @@ struct Memtable {
 }
 
 impl Memtable {
-    fn after(through: ArchivePosition) -> Self {
+    fn after(through: ArchiveOffset) -> Self {
         let (filling, flushing, unmerged) = Default::default();
         let flush_at_ids = rand::random_range(FLUSH_AT_IDS);
         Self { through, flushed_through: through, flush_at_ids, filling, flushing, unmerged }
     }
 
-    fn get(&self, id: TransferId) -> Option<ArchivePosition> {
+    fn get(&self, id: TransferId) -> Option<ArchiveOffset> {
         self.filling.get(&id).or_else(|| self.flushing.get(&id)).copied()
     }
 }
@@ -80,7 +80,7 @@ impl Index {
         Self { memtable: Memtable::after(runs.through()).into(), runs: runs.into(), damaged: false.into() }
     }
 
-    pub fn through(&self) -> ArchivePosition {
+    pub fn through(&self) -> ArchiveOffset {
         self.memtable.lock().through
     }
 
@@ -114,7 +114,7 @@ impl Index {
         &self,
         id: TransferId,
         is_not_stored: fn(&Runs, TransferId) -> bool,
-    ) -> Option<ArchivePosition> {
+    ) -> Option<ArchiveOffset> {
         let runs = self.runs.try_read()?;
         let through = self.memtable.try_lock().filter(|memtable| memtable.get(id).is_none())?.through;
         is_not_stored(&runs, id).then_some(through)
@@ -140,7 +140,7 @@ impl Index {
 
     /// Flushes the memtable to a new run, after `sync` has made the archive durable as far as the
     /// memtable reaches.
-    pub fn flush(&self, sync: impl FnOnce(ArchivePosition) -> io::Result<()>) -> io::Result<()> {
+    pub fn flush(&self, sync: impl FnOnce(ArchiveOffset) -> io::Result<()>) -> io::Result<()> {
         // Room enough that the map does not grow while lookups wait for the lock.
         let filling = Positions::with_capacity(FLUSH_AT_IDS.end);
         let (flushing, through) = {
@@ -178,7 +178,7 @@ impl Index {
     }
 
     /// Forgets every decision from this offset onwards, and perhaps earlier ones too.
-    pub fn truncate(&self, to: ArchivePosition) -> io::Result<()> {
+    pub fn truncate(&self, to: ArchiveOffset) -> io::Result<()> {
         let mut runs = self.runs.write();
         let cut = runs.truncate(to);
         *self.memtable.lock() = Memtable::after(runs.through());

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use ledger::ArchivePosition;
+use ledger::ArchiveOffset;
 
 use super::run::Header;
 
@@ -21,7 +21,7 @@ const OLD_PACE: u64 = 4 * OLD_RATIO;
 const YOUNG_TOTAL: u64 = 8;
 
 /// A merge is named by the stretch of the archive that its inputs cover.
-pub type Span = Range<ArchivePosition>;
+pub type Span = Range<ArchiveOffset>;
 
 /// The merges that are under way, and those that can begin beside them. `runs` are oldest first,
 /// and memory holds the filters of `ids_in_memory`.

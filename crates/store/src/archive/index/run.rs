@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use fs_err::File;
-use ledger::ArchivePosition;
+use ledger::ArchiveOffset;
 
 use super::filter::{self, Probe};
 use super::pages::{PAGE_WORDS, Page, PageFile, PageWriter, spread};
@@ -34,7 +34,7 @@ pub type Entry = [u64; 2];
 pub struct Header {
     /// The key of the hash.
     pub key: [u64; 2],
-    pub span: Range<ArchivePosition>,
+    pub span: Range<ArchiveOffset>,
     pub ids: u64,
     /// How many merges lie behind it.
     pub level: u64,
@@ -75,7 +75,7 @@ impl Run {
             return Err(damage(format!("{} is of another version", path.display())));
         };
         pages.salt = salt;
-        let span = ArchivePosition(start)..ArchivePosition(end);
+        let span = ArchiveOffset(start)..ArchiveOffset(end);
         Ok(Self { header: Header { key: [key_low, key_high], span, ids, level }, path, pages, page_count })
     }
 
@@ -110,13 +110,13 @@ impl Run {
     }
 
     /// Adds the position of every decision whose ID has this hash.
-    pub fn search(&self, hash: u64, found: &mut Vec<ArchivePosition>) -> io::Result<()> {
+    pub fn search(&self, hash: u64, found: &mut Vec<ArchiveOffset>) -> io::Result<()> {
         for number in self.header.home_page(hash)..self.page_count {
             let page = self.pages.read(number)?;
             let entries = entries_of(&page);
             let rest = &entries[entries.partition_point(|entry| entry[0] < hash)..];
             found.extend(
-                rest.iter().take_while(|entry| entry[0] == hash).map(|entry| ArchivePosition(entry[1])),
+                rest.iter().take_while(|entry| entry[0] == hash).map(|entry| ArchiveOffset(entry[1])),
             );
             if entries.len() < PAGE_ENTRIES_MAX || rest.last().is_some_and(|last| last[0] > hash) {
                 break;
@@ -184,7 +184,7 @@ impl Draft {
         Ok(Self { header, pages: PageFile { file, salt: rand::random() }, filter, entries, ids: 0 })
     }
 
-    pub fn span(&self) -> &Range<ArchivePosition> {
+    pub fn span(&self) -> &Range<ArchiveOffset> {
         &self.header.span
     }
 

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::io;
 use std::path::PathBuf;
 
-use ledger::{ArchivePosition, TransferId};
+use ledger::{ArchiveOffset, TransferId};
 use parking_lot::{Mutex, RwLock};
 use siphasher::sip::SipHasher13;
 
@@ -70,12 +70,12 @@ impl Runs {
     }
 
     /// Every decision below this position is stored.
-    pub fn through(&self) -> ArchivePosition {
+    pub fn through(&self) -> ArchiveOffset {
         self.chain.read().last().map(|link| link.run.header.span.end).unwrap_or_default()
     }
 
     /// Where the ID's decision may be. Other IDs can have the same hash.
-    pub fn search(&self, id: TransferId) -> io::Result<Vec<ArchivePosition>> {
+    pub fn search(&self, id: TransferId) -> io::Result<Vec<ArchiveOffset>> {
         let (hash, mut found) = (self.hash(id), Vec::new());
         for OpenRun { run, filter } in self.chain.read().iter() {
             if run.may_hold(hash, filter.as_deref())? {
@@ -111,8 +111,8 @@ impl Runs {
     /// Stores all the decisions from the end of the chain up to `through`, atomically and durably.
     pub fn add(
         &self,
-        decisions: impl Iterator<Item = (TransferId, ArchivePosition)>,
-        through: ArchivePosition,
+        decisions: impl Iterator<Item = (TransferId, ArchiveOffset)>,
+        through: ArchiveOffset,
     ) -> io::Result<()> {
         let mut entries: Vec<_> = decisions.map(|(id, position)| [self.hash(id), position.0]).collect();
         entries.sort_unstable_by_key(|entry| entry[0]);
@@ -145,7 +145,7 @@ impl Runs {
     }
 
     /// Durably forgets every run that reaches beyond this position.
-    pub fn truncate(&mut self, to: ArchivePosition) -> io::Result<()> {
+    pub fn truncate(&mut self, to: ArchiveOffset) -> io::Result<()> {
         self.merges.get_mut().drain(..).try_for_each(|merge| merge.draft.abandon())?;
         let cut = self.chain.write().extract_if(.., |link| link.run.header.span.end > to).collect();
         self.discard(cut)

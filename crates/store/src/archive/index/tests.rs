@@ -3,7 +3,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use ledger::{ArchivePosition, TransferId};
+use ledger::{ArchiveOffset, TransferId};
 use tempfile::TempDir;
 
 use super::Runs;
@@ -19,15 +19,15 @@ fn open(dir: &TempDir, filter_bytes_max: u64) -> Runs {
 /// ID `n` is decided at position `n`.
 fn grow(runs: &Runs) {
     let numbers = runs.through().0..runs.through().0 + RUN_IDS;
-    let through = ArchivePosition(numbers.end);
-    runs.add(numbers.map(|number| (TransferId(number.into()), ArchivePosition(number))), through).unwrap();
+    let through = ArchiveOffset(numbers.end);
+    runs.add(numbers.map(|number| (TransferId(number.into()), ArchiveOffset(number))), through).unwrap();
     runs.merge(RUN_IDS).unwrap();
 }
 
 fn expect_exactly(runs: &Runs, ids: u64) {
     assert_eq!(runs.through().0, ids);
     for number in (0..ids + RUN_IDS).step_by(31) {
-        let (id, position) = (TransferId(number.into()), (number < ids).then_some(ArchivePosition(number)));
+        let (id, position) = (TransferId(number.into()), (number < ids).then_some(ArchiveOffset(number)));
         assert_eq!(runs.search(id).unwrap(), position.as_slice());
         assert!(position.is_none() || !runs.rules_out(id));
         assert!(position.is_none() || !runs.rules_out_reading_filters(id));
@@ -101,7 +101,7 @@ fn a_cut_keeps_the_runs_before_it_and_no_other() {
     let dir = TempDir::new().unwrap();
     let mut runs = open(&dir, 0);
     (0..4).for_each(|_| grow(&runs));
-    runs.truncate(ArchivePosition(3 * RUN_IDS - 1)).unwrap();
+    runs.truncate(ArchiveOffset(3 * RUN_IDS - 1)).unwrap();
     assert_eq!(files(&dir).len(), 2);
     (0..9).for_each(|_| grow(&runs));
     expect_exactly(&open(&dir, 0), 11 * RUN_IDS);
@@ -111,15 +111,14 @@ fn a_cut_keeps_the_runs_before_it_and_no_other() {
 fn hashes_that_are_equal_or_crowd_one_page_are_all_found() {
     for first in [0, u64::MAX / 2, u64::MAX - 9] {
         let dir = TempDir::new().unwrap();
-        let header =
-            Header { key: [0; 2], span: ArchivePosition(0)..ArchivePosition(1), ids: 1_020, level: 0 };
+        let header = Header { key: [0; 2], span: ArchiveOffset(0)..ArchiveOffset(1), ids: 1_020, level: 0 };
         let mut draft = Draft::begin(dir.path(), header).unwrap();
         (0..1_020).for_each(|number| draft.push([first + number / 170, number]).unwrap());
         let run = draft.finish(dir.path()).unwrap();
         for step in 0..8 {
             let mut found = Vec::new();
             run.search(first + step, &mut found).unwrap();
-            assert_eq!(found, Vec::from_iter((step * 170..1_020).take(170).map(ArchivePosition)));
+            assert_eq!(found, Vec::from_iter((step * 170..1_020).take(170).map(ArchiveOffset)));
         }
     }
 }

@@ -1,4 +1,4 @@
-use ledger::{Balance, Command, Opening, Origin, Partition, Placement, Proof};
+use ledger::{Balance, CallRef, Command, Opening, Partition, Placement, Proof};
 
 use super::super::finding::Kind;
 use super::*;
@@ -9,7 +9,7 @@ fn replica(limit: u64) -> Evidence {
         Partition::new(PartitionId(0), Placement { key: [1; 16], partitions: 1.try_into().unwrap() });
     let terms =
         Opening::new(12.try_into().unwrap(), 7.try_into().unwrap(), Balance(5), limit.try_into().unwrap());
-    ledger.apply(Command::Open(Origin(0), vec![terms.unwrap()], Default::default()), &mut Vec::new());
+    ledger.apply(Command::Open(CallRef(0), vec![terms.unwrap()], Default::default()), &mut Vec::new());
     let archive = ledger.take_records().unwrap().bytes;
     let mut proof = Proof::of_image(ledger.image());
     proof.read(&archive).unwrap();
@@ -50,7 +50,7 @@ fn only_a_sound_majority_condemns_a_replica() {
     let outvoted = judge(1, vec![replica(1), replica(0), replica(0)]);
     assert_eq!((advice(&outvoted), &outvoted.findings[0].nodes[..]), (vec![REBUILD], &["n1".into()][..]));
     assert_eq!(advice(&judge(1, vec![replica(1), replica(0)])), [ESCALATE]);
-    let flawed = Evidence { flaws: vec![ledger::Flaw::Issuer], ..replica(0) };
+    let flawed = Evidence { flaws: vec![ledger::Discrepancy::Issuer], ..replica(0) };
     assert_eq!(advice(&judge(1, vec![replica(0), flawed.clone(), flawed])), [ESCALATE]);
 }
 

@@ -1,4 +1,4 @@
-//! Committed entries, and the ledger that they are to be applied to.
+//! A batch of committed entries, together with the ledger state to which they are to be applied.
 //!
 //! A leader applies at once, since clients wait for it. But most of a node's partitions are led elsewhere,
 //! and applying those on the same thread would take half its time. So such a ledger is lent out with a few
@@ -11,13 +11,13 @@ use crate::entry;
 
 /// Call [`Self::run`] on any thread, and hand it back to the node.
 #[derive(Debug)]
-pub struct Replay {
+pub struct ApplyTask {
     pub(crate) ledger: Box<Partition>,
     pub(crate) entries: Vec<Bytes>,
     pub(crate) events: Vec<Event>,
 }
 
-impl Replay {
+impl ApplyTask {
     pub fn partition(&self) -> PartitionId {
         self.ledger.id()
     }
@@ -25,7 +25,7 @@ impl Replay {
     pub fn run(&mut self) {
         apply(&mut self.ledger, &std::mem::take(&mut self.entries), &mut self.events);
         // A gateway that the leader did not tell learns of a ruling from the ID's home.
-        self.events.retain(|event| matches!(event, Event::Ruled { tell: None, .. }));
+        self.events.retain(|event| matches!(event, Event::Decided { tell: None, .. }));
     }
 }
 

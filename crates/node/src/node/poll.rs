@@ -1,4 +1,4 @@
-//! One turn of a node: the order in which its parts run, once the inputs are in.
+//! One iteration of a node: the order in which its parts run, once the inputs are in.
 
 use std::mem;
 
@@ -114,13 +114,14 @@ impl Node {
         for partition in self.config.placement.all() {
             let replicas =
                 self.replicator.topology().replicas_by_distance(self.config.me, group(partition)).into_iter();
-            let level = replicas.filter(|&node| self.replicator.is_level(node, group(partition)));
-            self.mail.nearest[partition.index()] = level.min_by_key(|&node| self.replicator.duty(node));
+            let level = replicas.filter(|&node| self.replicator.is_caught_up(node, group(partition)));
+            self.mail.nearest[partition.index()] =
+                level.min_by_key(|&node| self.replicator.drain_state(node));
         }
     }
 
     fn sweep(&mut self) {
-        self.next_sweep = self.mail.now + self.config.tuning.sweep;
+        self.next_sweep = self.mail.now + self.config.tuning.tick;
         self.follow_departure();
         self.find_nearest();
         self.gateway.sweep(&self.config, &mut self.mail);

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use ledger::{AuditEntry, Change, Cutoff, Deed, OrderId, Refusal};
+use ledger::{AdminOpId, AuditAction, AuditEntry, Change, Cutoff, Refusal};
 use serde_json::{Value, json};
 use wire::text;
 
@@ -26,7 +26,7 @@ pub fn cutoff(cutoff: &Cutoff) -> Value {
     })
 }
 
-pub fn changed(id: OrderId, change: Change, refusal: Option<Refusal>, replayed: bool) -> Value {
+pub fn changed(id: AdminOpId, change: Change, refusal: Option<Refusal>, replayed: bool) -> Value {
     let mut json = change_and_outcome(id, change, refusal);
     json["replayed"] = replayed.into();
     json
@@ -45,11 +45,11 @@ pub fn time(unix_ms: u64) -> String {
 
 fn entry(&AuditEntry { number, signature, deed }: &AuditEntry) -> Value {
     let mut json = match deed {
-        Deed::Changed { id, change, refusal } => change_and_outcome(id, change, refusal),
-        Deed::CutOff { id, cutoff } => {
+        AuditAction::Changed { id, change, refusal } => change_and_outcome(id, change, refusal),
+        AuditAction::CutOff { id, cutoff } => {
             json!({ "action": "cutoff", "outcome": "done", "id": text::of_id(id), "cutoff": cutoff.to_string() })
         }
-        Deed::Opened { count, lowest, highest } => json!({
+        AuditAction::Opened { count, lowest, highest } => json!({
             "action": "open", "outcome": "done",
             "count": count, "lowest": lowest.to_string(), "highest": highest.to_string(),
         }),
@@ -60,7 +60,7 @@ fn entry(&AuditEntry { number, signature, deed }: &AuditEntry) -> Value {
     json
 }
 
-fn change_and_outcome(id: OrderId, change: Change, refusal: Option<Refusal>) -> Value {
+fn change_and_outcome(id: AdminOpId, change: Change, refusal: Option<Refusal>) -> Value {
     let mut json = match change {
         Change::Block(_) => json!({ "action": "block" }),
         Change::Unblock(_) => json!({ "action": "unblock" }),

@@ -1,4 +1,4 @@
-//! Whose call starts next.
+//! A fair queue that decides which member's call starts next, so that no member can starve the others.
 //!
 //! Each caller has a line for its transfers and one for all else, and the lines take turns. So a caller
 //! alone may use the whole window, and one that floods waits behind nobody's calls but its own.
@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 
-use ledger::Origin;
+use ledger::CallRef;
 use service::Caller;
 
 use crate::Map;
@@ -30,7 +30,7 @@ pub(super) enum Kind {
 pub(super) struct LineId(usize, Kind);
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct FairQueue {
     /// By kind. A caller is never removed, so it keeps its place.
     lines: Map<Caller, [Line; 2]>,
     /// The lines in which a call waits, each once.
@@ -42,11 +42,11 @@ pub(super) struct Turns {
 #[derive(Default)]
 struct Line {
     /// Oldest first. Some may have ended while they waited.
-    waiting: VecDeque<Origin>,
+    waiting: VecDeque<CallRef>,
     running: usize,
 }
 
-impl Turns {
+impl FairQueue {
     pub fn line(&mut self, caller: Caller, kind: Kind) -> LineId {
         let entry = self.lines.entry(caller);
         let id = LineId(entry.index(), kind);
@@ -54,7 +54,7 @@ impl Turns {
         id
     }
 
-    pub fn join(&mut self, line: LineId, call: Origin) {
+    pub fn join(&mut self, line: LineId, call: CallRef) {
         if self.get(line).waiting.is_empty() {
             self.rota.push_back(line);
         }
@@ -67,8 +67,8 @@ impl Turns {
         &mut self,
         window: usize,
         window_min: usize,
-        mut is_held: impl FnMut(Origin) -> bool,
-    ) -> Option<Origin> {
+        mut is_held: impl FnMut(CallRef) -> bool,
+    ) -> Option<CallRef> {
         while self.running.iter().sum::<usize>() < window {
             // Only a line that floods is at its bound, so this search is short.
             let place = self.rota.iter().position(|&line| self.has_room(line, window_min))?;
@@ -117,20 +117,20 @@ mod tests {
     const WINDOW: usize = 64;
 
     /// Puts calls with these numbers in a line.
-    fn queue(turns: &mut Turns, member: u64, kind: Kind, calls: std::ops::Range<u64>) -> LineId {
+    fn queue(turns: &mut FairQueue, member: u64, kind: Kind, calls: std::ops::Range<u64>) -> LineId {
         let line = turns.line(Caller::Member(member.try_into().unwrap()), kind);
-        calls.for_each(|number| turns.join(line, Origin(number)));
+        calls.for_each(|number| turns.join(line, CallRef(number)));
         line
     }
 
     /// Starts what may start, all of which must be from `line`.
-    fn fill(turns: &mut Turns, line: LineId) -> usize {
+    fn fill(turns: &mut FairQueue, line: LineId) -> usize {
         std::iter::from_fn(|| turns.next(WINDOW, WINDOW, |_| true).map(|_| turns.recount(line, 0, 1))).count()
     }
 
     #[test]
     fn a_newcomer_waits_for_one_call_of_a_flood_and_not_for_all() {
-        let mut turns = Turns::default();
+        let mut turns = FairQueue::default();
         queue(&mut turns, 1, Kind::Transfers, 0..4);
         queue(&mut turns, 2, Kind::Transfers, 10..12);
         let order: Vec<_> =
@@ -140,7 +140,7 @@ mod tests {
 
     #[test]
     fn calls_that_ended_while_they_waited_cost_their_caller_no_turn() {
-        let mut turns = Turns::default();
+        let mut turns = FairQueue::default();
         queue(&mut turns, 1, Kind::Transfers, 0..6);
         queue(&mut turns, 2, Kind::Transfers, 2..4);
         queue(&mut turns, 3, Kind::Transfers, 10..12);
@@ -150,7 +150,7 @@ mod tests {
 
     #[test]
     fn transfers_may_fill_the_window_and_one_members_reads_may_not() {
-        let mut turns = Turns::default();
+        let mut turns = FairQueue::default();
         let reads = queue(&mut turns, 1, Kind::Reads, 0..100);
         assert_eq!(fill(&mut turns, reads), WINDOW / READ_PARTS);
         let transfers = queue(&mut turns, 1, Kind::Transfers, 100..200);
@@ -159,7 +159,7 @@ mod tests {
 
     #[test]
     fn reads_give_way_while_others_pay_unless_they_go_with_payments_of_their_own() {
-        let mut turns = Turns::default();
+        let mut turns = FairQueue::default();
         let others = queue(&mut turns, 2, Kind::Transfers, 0..1);
         assert_eq!(fill(&mut turns, others), 1);
         let reads = queue(&mut turns, 1, Kind::Reads, 1..100);

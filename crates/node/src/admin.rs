@@ -1,25 +1,25 @@
-//! A gateway's part in operators' orders, and in reading the register.
+//! The gateway's part in admin operations, and in reading the audit log.
 //!
 //! An order must come after every transfer that was acknowledged before it was given. But a credit may be
 //! acknowledged a moment before its partition applies it. So an order starts with a confirmed read at every
 //! partition's leader, which waits for those, and only then goes to the register's keeper.
 
 use ledger::{
-    AuditEntry, Cutoff, Deed, Epoch, MemberId, Order, OrderId, Origin, Partition, PartitionId, Placement,
-    Register,
+    AdminOp, AdminOpId, AuditAction, AuditEntry, AuditLog, CallRef, Cutoff, CutoffNumber, MemberId,
+    Partition, PartitionId, Placement,
 };
 use serde::{Deserialize, Serialize};
 use service::{AUDIT_PAGE_MAX, Caller, Reply};
 
-use crate::mail::Mail;
-use crate::message::Work;
+use crate::message::LeaderRequest;
+use crate::outbox::Outbox;
 
 /// For a leader, once it is confirmed. All but the first are for the register's keeper.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-pub enum Inquiry {
+pub enum AdminQuery {
     Level,
     /// As it is shown to this member, if one asks.
-    Cutoff(Option<Epoch>, Option<MemberId>),
+    Cutoff(Option<CutoffNumber>, Option<MemberId>),
     Audit {
         after: u64,
         limit: u32,
@@ -33,12 +33,12 @@ pub enum Report {
     Cutoff(Option<Box<Cutoff>>),
     Audit(Vec<AuditEntry>),
     /// What was done under the order's ID, by which call, and the cut-off if it was one.
-    Done(Box<Deed>, Origin, Option<Box<Cutoff>>),
+    Done(Box<AuditAction>, CallRef, Option<Box<Cutoff>>),
 }
 
-impl Inquiry {
+impl AdminQuery {
     pub(crate) fn answer(self, ledger: &Partition) -> Report {
-        let register = ledger.register();
+        let register = ledger.audit_log();
         match self {
             Self::Level => Report::Level(ledger.id()),
             Self::Cutoff(number, member) => Report::Cutoff(register.cutoff(number).map(|cutoff| {
@@ -52,56 +52,59 @@ impl Inquiry {
 }
 
 impl Report {
-    pub(crate) fn on(id: OrderId, ledger: &Partition) -> Self {
-        let (deed, cause) = ledger.register().outcome(id).expect("the register said that it has it");
+    pub(crate) fn on(id: AdminOpId, ledger: &Partition) -> Self {
+        let (deed, cause) = ledger.audit_log().outcome(id).expect("the register said that it has it");
         let cutoff = match deed {
-            Deed::CutOff { cutoff, .. } => ledger.register().cutoff(Some(cutoff)).cloned(),
+            AuditAction::CutOff { cutoff, .. } => ledger.audit_log().cutoff(Some(cutoff)).cloned(),
             _ => None,
         };
         Self::Done(deed.into(), cause, cutoff.map(Box::new))
     }
 }
 
-pub(crate) enum Errand {
+pub(crate) enum AdminTask {
     /// With the partitions that have yet to report that they are level.
-    Order(Box<Order>, Vec<PartitionId>),
-    Inquiry(Inquiry),
+    Order(Box<AdminOp>, Vec<PartitionId>),
+    Inquiry(AdminQuery),
 }
 
-impl Errand {
-    pub fn order(order: Box<Order>, placement: &Placement) -> Self {
+impl AdminTask {
+    pub fn order(order: Box<AdminOp>, placement: &Placement) -> Self {
         Self::Order(order, placement.all().collect())
     }
 
-    pub fn cutoff(number: Option<Epoch>, caller: Caller) -> Self {
+    pub fn cutoff(number: Option<CutoffNumber>, caller: Caller) -> Self {
         let member = if let Caller::Member(member) = caller { Some(member) } else { None };
-        Self::Inquiry(Inquiry::Cutoff(number, member))
+        Self::Inquiry(AdminQuery::Cutoff(number, member))
     }
 
     pub fn audit(after: u64, limit: u32) -> Self {
         let limit = if (1..AUDIT_PAGE_MAX).contains(&limit) { limit } else { AUDIT_PAGE_MAX };
-        Self::Inquiry(Inquiry::Audit { after, limit })
+        Self::Inquiry(AdminQuery::Audit { after, limit })
     }
 
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
-        test(Register::KEEPER) || matches!(self, Self::Order(_, awaited) if awaited.iter().copied().any(test))
+        test(AuditLog::ADMIN_PARTITION)
+            || matches!(self, Self::Order(_, awaited) if awaited.iter().copied().any(test))
     }
 
-    pub fn start(&self, origin: Origin, mail: &mut Mail) {
+    pub fn start(&self, origin: CallRef, mail: &mut Outbox) {
         match self {
             Self::Order(order, awaited) if awaited.is_empty() => {
-                mail.work(Register::KEEPER, Work::Order(origin, order.clone()));
+                mail.work(AuditLog::ADMIN_PARTITION, LeaderRequest::AdminOp(origin, order.clone()));
             }
             Self::Order(_, awaited) => {
-                awaited
-                    .iter()
-                    .for_each(|&partition| mail.work(partition, Work::Inquire(origin, Inquiry::Level)));
+                awaited.iter().for_each(|&partition| {
+                    mail.work(partition, LeaderRequest::AdminQuery(origin, AdminQuery::Level))
+                });
             }
-            Self::Inquiry(inquiry) => mail.work(Register::KEEPER, Work::Inquire(origin, *inquiry)),
+            Self::Inquiry(inquiry) => {
+                mail.work(AuditLog::ADMIN_PARTITION, LeaderRequest::AdminQuery(origin, *inquiry))
+            }
         }
     }
 
-    pub fn hear(&mut self, report: Report, origin: Origin, mail: &mut Mail) -> Option<Reply> {
+    pub fn hear(&mut self, report: Report, origin: CallRef, mail: &mut Outbox) -> Option<Reply> {
         match (&mut *self, report) {
             (Self::Order(_, awaited), Report::Level(partition)) if awaited.contains(&partition) => {
                 awaited.retain(|&other| other != partition);
@@ -111,8 +114,10 @@ impl Errand {
                 None
             }
             (Self::Order(order, _), Report::Done(deed, cause, cutoff)) => match *deed {
-                _ if deed.order() != Some((order.id, order.action)) => Some(Reply::Conflict),
-                Deed::Changed { refusal, .. } => Some(Reply::Changed { refusal, replayed: cause != origin }),
+                _ if deed.admin_op() != Some((order.id, order.action)) => Some(Reply::Conflict),
+                AuditAction::Changed { refusal, .. } => {
+                    Some(Reply::Changed { refusal, replayed: cause != origin })
+                }
                 _ => cutoff.map(Reply::Cutoff),
             },
             (Self::Inquiry(_), Report::Cutoff(cutoff)) => {

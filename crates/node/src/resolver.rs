@@ -1,4 +1,4 @@
-//! Sends the missing half of a transfer whose vote stays lone.
+//! Resolves transfers that are stuck in two-phase commit: it sends the missing claim or reservation again when the other vote has waited too long.
 //!
 //! This is what finishes a transfer whose gateway died between its two halves, and what releases a
 //! reservation made by a late repeat. Chasing too early costs work and nothing else.
@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use ledger::{MissingHalf, Partition, Transfer};
 
-use crate::mail::Mail;
-use crate::message::Work;
+use crate::message::LeaderRequest;
+use crate::outbox::Outbox;
 use crate::{Config, Time};
 
 /// A vote is chased when it has been found lone once, twice, four times and so on, and at least this often.
@@ -18,13 +18,13 @@ use crate::{Config, Time};
 const LOOKS_BETWEEN_CHASES_MAX: u32 = 32;
 
 #[derive(Debug)]
-pub(crate) struct Chaser {
+pub(crate) struct Resolver {
     /// In the order in which they are due. Most have met their partner long before that.
     /// Each comes with the number of times that it has been found lone.
     watched: VecDeque<(Time, Transfer, u32)>,
 }
 
-impl Chaser {
+impl Resolver {
     /// After a change of leaders, any half may have been lost.
     pub fn at_once(ledger: &Partition, now: Time) -> Self {
         Self { watched: ledger.lone_votes().map(|transfer| (now, transfer, 0)).collect() }
@@ -34,7 +34,12 @@ impl Chaser {
         self.watched.push_back((due, transfer, 0));
     }
 
-    pub fn sweep(&mut self, ledger: &Partition, Config { placement, tuning, .. }: &Config, mail: &mut Mail) {
+    pub fn sweep(
+        &mut self,
+        ledger: &Partition,
+        Config { placement, tuning, .. }: &Config,
+        mail: &mut Outbox,
+    ) {
         let (now, mut chases) = (mail.now, 0);
         while chases < tuning.bounds.chases_a_sweep
             && let Some((_, transfer, looks)) = self.watched.pop_front_if(|(due, ..)| *due <= now)
@@ -42,10 +47,10 @@ impl Chaser {
             let (partition, work) = match ledger.missing_half(transfer) {
                 None => continue,
                 Some(MissingHalf::Claim(request)) => {
-                    (placement.of_id(transfer.id), Work::ClaimAgain(request))
+                    (placement.of_id(transfer.id), LeaderRequest::ClaimAgain(request))
                 }
                 Some(MissingHalf::Reserve(request)) => {
-                    (placement.of_account(transfer.debit), Work::ReserveAgain(request))
+                    (placement.of_account(transfer.debit), LeaderRequest::ReserveAgain(request))
                 }
             };
             let looks = looks + 1;

@@ -1,17 +1,17 @@
-//! Where a node's parts post their messages and effects, and the routes by which they address them.
+//! Collects the messages and effects that a node's parts produce, and finds the node to which each is addressed.
 //!
 //! A message to this node takes the same way as any other, so no part asks whether a replica is local.
 
 use std::collections::VecDeque;
 
-use ledger::{Origin, PartitionId, Reading};
+use ledger::{CallRef, PartitionId, Scan};
 use replication::{NodeId, Route};
 
 use crate::disk::{ArchiveRead, Job, Lookup};
-use crate::message::{Answer, Question, Work, gateway_of};
+use crate::message::{LeaderRequest, ReplicaRequest, Response, gateway_of};
 use crate::{Effect, Message, Time};
 
-pub(crate) struct Mail {
+pub(crate) struct Outbox {
     pub me: NodeId,
     pub now: Time,
     /// For each partition.
@@ -21,11 +21,11 @@ pub(crate) struct Mail {
     pub local: VecDeque<Message>,
     /// They go to the disk together, at the end of the turn.
     pub lookups: Vec<Lookup>,
-    pub readings: Vec<(ArchiveRead, Reading)>,
+    pub readings: Vec<(ArchiveRead, Scan)>,
     pub effects: Vec<Effect>,
 }
 
-impl Mail {
+impl Outbox {
     pub fn new(me: NodeId, partitions: usize, now: Time) -> Self {
         Self {
             me,
@@ -47,20 +47,20 @@ impl Mail {
     }
 
     /// Dropped if there is no leader. Every sender starts again when a route changes.
-    pub fn work(&mut self, partition: PartitionId, work: Work) {
+    pub fn work(&mut self, partition: PartitionId, work: LeaderRequest) {
         if let Some(leader) = self.leader(partition) {
-            self.send(leader, Message::Work(partition, work));
+            self.send(leader, Message::LeaderRequest(partition, work));
         }
     }
 
-    pub fn ask(&mut self, partition: PartitionId, origin: Origin, question: Question) {
+    pub fn ask(&mut self, partition: PartitionId, origin: CallRef, question: ReplicaRequest) {
         if let Some(replica) = self.nearest[partition.index()].or(self.leader(partition)) {
-            self.send(replica, Message::Ask(partition, origin, question));
+            self.send(replica, Message::ReplicaRequest(partition, origin, question));
         }
     }
 
-    pub fn answer(&mut self, origin: Origin, answer: Answer) {
-        self.send(gateway_of(origin), Message::Answer(origin, answer));
+    pub fn answer(&mut self, origin: CallRef, answer: Response) {
+        self.send(gateway_of(origin), Message::Response(origin, answer));
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

@@ -23,8 +23,8 @@ use tracing::{debug, warn};
 use wire::Problem;
 
 use crate::backend::Session;
-use crate::callers::{Callers, Seat};
-use crate::clerk::Staff;
+use crate::callers::{Callers, ConnectionSlot};
+use crate::fair_executor::Executors;
 use crate::{Backend, ServedLedger, connection, http};
 
 const HANDSHAKES_MAX: usize = 1_024;
@@ -45,7 +45,7 @@ pub async fn serve(
 ) -> Infallible {
     let router = http::router(policy.clone());
     let callers = Arc::new(Callers::new(policy.clone(), backend.calls_max()));
-    let (mut handshakes, mut staff) = (JoinSet::new(), Staff::default());
+    let (mut handshakes, mut staff) = (JoinSet::new(), Executors::default());
     let (mut latest, mut amendments) = (VecDeque::new(), policy.watch());
     loop {
         tokio::select! {
@@ -92,7 +92,7 @@ async fn greet(
     acceptor: TlsAcceptor,
     callers: Arc<Callers>,
     ledger: ServedLedger,
-) -> Option<(Seat, TlsStream<TcpStream>)> {
+) -> Option<(ConnectionSlot, TlsStream<TcpStream>)> {
     let mut stream = handshake(socket, acceptor, &ledger).await?;
     let certificate = Certificate::of_peer(stream.get_ref().1)?;
     match callers.seat(&certificate) {

@@ -4,7 +4,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, Request};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ledger::{Action, Change, Order, OrderId};
+use ledger::{AdminAction, AdminOp, AdminOpId, Change};
 use serde::Deserialize;
 use serde_json::Value;
 use service::{Call, Reply};
@@ -14,7 +14,7 @@ use wire::{Problem, text};
 use super::request::{self, Field, object, string};
 use super::response::refusal;
 use super::{Caller, ErrorResponse, SMALL_BYTES_MAX};
-use crate::office_json;
+use crate::admin_json;
 
 type Response = Result<Json<Value>, ErrorResponse>;
 
@@ -39,7 +39,7 @@ async fn take_cutoff(session: Caller, request: Request) -> Response {
         Some(_) => string("id", fields.id, text::id)?,
         None => ledger::TransferId(Uuid::new_v4().as_u128()),
     };
-    show_cutoff(session.call(Call::Order(Order::new(id, Action::CutOff).into())).await)
+    show_cutoff(session.call(Call::AdminOp(AdminOp::new(id, AdminAction::CutOff).into())).await)
 }
 
 async fn cutoff(session: Caller, path: Result<Path<String>, PathRejection>) -> Response {
@@ -49,20 +49,20 @@ async fn cutoff(session: Caller, path: Result<Path<String>, PathRejection>) -> R
 
 fn show_cutoff(reply: Reply) -> Response {
     match reply {
-        Reply::Cutoff(cutoff) => Ok(Json(office_json::cutoff(&cutoff))),
+        Reply::Cutoff(cutoff) => Ok(Json(admin_json::cutoff(&cutoff))),
         other => Err(refusal(other).into()),
     }
 }
 
 async fn make_change(session: Caller, request: Request) -> Response {
     let (id, change) = change(&request::body(request, SMALL_BYTES_MAX).await?)?;
-    match session.call(Call::Order(Order::new(id, Action::Change(change)).into())).await {
-        Reply::Changed { refusal, replayed } => Ok(Json(office_json::changed(id, change, refusal, replayed))),
+    match session.call(Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())).await {
+        Reply::Changed { refusal, replayed } => Ok(Json(admin_json::changed(id, change, refusal, replayed))),
         other => Err(refusal(other).into()),
     }
 }
 
-fn change(json: &[u8]) -> Result<(OrderId, Change), Problem> {
+fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Fields<'a> {
@@ -111,7 +111,7 @@ async fn audit(session: Caller, RawQuery(query): RawQuery) -> Response {
         }
     }
     match session.call(Call::Audit { after, limit }).await {
-        Reply::Audit(entries) => Ok(Json(office_json::audit_page(&entries, after))),
+        Reply::Audit(entries) => Ok(Json(admin_json::audit_page(&entries, after))),
         other => Err(refusal(other).into()),
     }
 }

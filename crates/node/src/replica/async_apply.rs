@@ -4,13 +4,13 @@
 
 use std::mem;
 
-use ledger::{Event, Origin, Partition, Ruling};
+use ledger::{CallRef, DecisionNotice, Event, Partition};
 use replication::Replicator;
 
 use super::Replica;
-use crate::mail::Mail;
-use crate::message::Question;
-use crate::{Config, Effect, Replay, Time};
+use crate::message::ReplicaRequest;
+use crate::outbox::Outbox;
+use crate::{ApplyTask, Config, Effect, Time};
 
 /// A loan lasts a turn or two however short it is, and a follower must be able to outrun its leader.
 /// So one replay takes this many times what a leader applies at a time.
@@ -19,7 +19,7 @@ const REPLAY_FACTOR: usize = 4;
 /// What waits for the ledger to come back, and when it may go again.
 #[derive(Debug, Default)]
 pub(super) struct Loan {
-    questions: Vec<(Origin, Question)>,
+    questions: Vec<(CallRef, ReplicaRequest)>,
     /// A peer's checkpoint that is to take its place.
     pub successor: Option<Box<Partition>>,
     pub missed_sweep: bool,
@@ -27,7 +27,7 @@ pub(super) struct Loan {
 }
 
 impl Loan {
-    pub fn keep(&mut self, origin: Origin, question: Question, questions_max: usize) {
+    pub fn keep(&mut self, origin: CallRef, question: ReplicaRequest, questions_max: usize) {
         if self.questions.len() < questions_max {
             self.questions.push((origin, question));
         }
@@ -36,24 +36,24 @@ impl Loan {
 
 impl Replica {
     /// As follower, lends the ledger out with what has committed.
-    pub fn lend(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Mail) {
+    pub fn lend(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Outbox) {
         let is_led_elsewhere = mail.leader(self.id).is_some_and(|leader| leader != mail.me);
         if self.leader.is_some() || is_led_elsewhere && mail.now < self.loan.next_at {
             return;
         }
         let (entries, more) = self.take_committed(replicator, REPLAY_FACTOR * self.bounds.apply_bytes);
         if let Some(ledger) = self.ledger.take_if(|_| !entries.is_empty()) {
-            self.loan.next_at = if more { mail.now } else { mail.now + config.tuning.replay_gap };
-            mail.effects.push(Effect::Replay(Replay { ledger, entries, events: Vec::new() }));
+            self.loan.next_at = if more { mail.now } else { mail.now + config.tuning.apply_gap };
+            mail.effects.push(Effect::Apply(ApplyTask { ledger, entries, events: Vec::new() }));
         }
     }
 
     /// Returns the rulings that the replay came upon.
     pub fn take_back(
         &mut self,
-        Replay { mut ledger, events, .. }: Replay,
-        mail: &mut Mail,
-    ) -> impl Iterator<Item = Ruling> + use<> {
+        ApplyTask { mut ledger, events, .. }: ApplyTask,
+        mail: &mut Outbox,
+    ) -> impl Iterator<Item = DecisionNotice> + use<> {
         if let Some(successor) = self.loan.successor.take() {
             mail.effects.push(Effect::Discard(mem::replace(&mut ledger, successor)));
         }
@@ -65,7 +65,7 @@ impl Replica {
             self.ask(origin, question, mail);
         }
         let ruling =
-            |event: &Event| if let Event::Ruled { ruling, .. } = *event { Some(ruling) } else { None };
+            |event: &Event| if let Event::Decided { ruling, .. } = *event { Some(ruling) } else { None };
         events.iter().filter_map(ruling).for_each(|ruling| self.latecomers.tell(ruling, mail));
         events.into_iter().filter_map(move |event| ruling(&event))
     }

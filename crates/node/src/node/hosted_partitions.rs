@@ -32,7 +32,11 @@ impl Node {
 
     pub(super) fn take_on(&mut self, partition: PartitionId) {
         if self.replicator.held(group(partition)) {
-            let ledger = Partition::with_recall(partition, self.config.placement, self.config.tuning.recall);
+            let ledger = Partition::with_dedup_window(
+                partition,
+                self.config.placement,
+                self.config.tuning.dedup_window,
+            );
             self.replicas.insert(partition, Replica::new(ledger, self.config.tuning.bounds));
         }
     }

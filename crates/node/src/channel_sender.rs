@@ -1,24 +1,24 @@
-//! Carries a leader's channels to the other partitions' leaders, and filters what comes back.
+//! Sends the messages in a leader's channels to the other partitions' leaders, and filters the deliveries that come back.
 //!
 //! All of this is a leader's memory, and may be wrong: the channels themselves drop repeats and gaps.
 //! It starts again from the last acknowledgement when the other leader changes or stays silent.
 
 use ledger::{Delivery, Partition, PartitionId};
-use replication::Cause;
+use replication::CommitDependency;
 
-use crate::mail::Mail;
-use crate::message::Work;
+use crate::message::LeaderRequest;
+use crate::outbox::Outbox;
 use crate::{Config, Time, Tuning};
 
 /// How many full deliveries a channel may have unacknowledged.
 const DELIVERIES_IN_FLIGHT_MAX: u64 = 16;
 
 #[derive(Debug)]
-pub(crate) struct Courier {
+pub(crate) struct ChannelSender {
     lanes: Vec<Lane>,
     delivery_messages: u64,
     /// The state of the log from which the channels come.
-    pub cause: Cause,
+    pub cause: CommitDependency,
 }
 
 #[derive(Debug)]
@@ -35,8 +35,8 @@ struct Lane {
     told: Option<u64>,
 }
 
-impl Courier {
-    pub fn new(ledger: &Partition, config: &Config, cause: Cause, now: Time) -> Self {
+impl ChannelSender {
+    pub fn new(ledger: &Partition, config: &Config, cause: CommitDependency, now: Time) -> Self {
         let lane = |other| {
             let channel = ledger.channel(other);
             let acknowledged = channel.acknowledged();
@@ -54,7 +54,7 @@ impl Courier {
     }
 
     /// Sends the messages that have been posted since the last call.
-    pub fn send(&mut self, ledger: &Partition, mail: &mut Mail) {
+    pub fn send(&mut self, ledger: &Partition, mail: &mut Outbox) {
         for lane in &mut self.lanes {
             let channel = ledger.channel(lane.other);
             let end = channel
@@ -84,7 +84,7 @@ impl Courier {
     }
 
     /// Sends again what has long gone unacknowledged, and the acknowledgements that found no ride.
-    pub fn sweep(&mut self, ledger: &Partition, tuning: &Tuning, mail: &mut Mail) {
+    pub fn sweep(&mut self, ledger: &Partition, tuning: &Tuning, mail: &mut Outbox) {
         for lane in &mut self.lanes {
             let acknowledged = ledger.channel(lane.other).acknowledged();
             if acknowledged != lane.acknowledged || lane.sent <= acknowledged {
@@ -103,9 +103,9 @@ impl Courier {
 }
 
 impl Lane {
-    fn deliver(&mut self, end: u64, cause: Cause, ledger: &Partition, mail: &mut Mail) {
+    fn deliver(&mut self, end: u64, cause: CommitDependency, ledger: &Partition, mail: &mut Outbox) {
         let channel = ledger.channel(self.other);
-        mail.work(self.other, Work::Deliver(ledger.delivery(self.other, self.sent..end), cause));
+        mail.work(self.other, LeaderRequest::Deliver(ledger.delivery(self.other, self.sent..end), cause));
         (self.sent, self.told) = (end, Some(channel.received()));
     }
 }

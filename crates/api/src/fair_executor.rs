@@ -1,4 +1,4 @@
-//! Shares the port's threads among callers, and not among tasks.
+//! Shares the API's threads fairly among callers, however many tasks each caller has.
 //!
 //! Tokio takes tasks in turn, and each HTTP/2 request is one. A member with 6,000 requests in hand would
 //! get 6,000 turns to another's one, even if all were refused. So a caller's connections and requests are
@@ -22,19 +22,19 @@ const TURN: Duration = Duration::from_micros(200);
 
 /// Every caller's clerks. Dropping it ends them, and all their jobs.
 #[derive(Default)]
-pub(crate) struct Staff {
-    by_caller: BTreeMap<Caller, VecDeque<Clerk>>,
+pub(crate) struct Executors {
+    by_caller: BTreeMap<Caller, VecDeque<FairExecutor>>,
     at_work: JoinSet<()>,
 }
 
-impl Staff {
+impl Executors {
     /// A caller has up to one for each thread, so that it can use them all when nobody else does.
-    pub fn next_for(&mut self, caller: Caller) -> Clerk {
+    pub fn next_for(&mut self, caller: Caller) -> FairExecutor {
         let own = self.by_caller.entry(caller).or_default();
         if own.len() < Handle::current().metrics().num_workers() {
             let (sender, notes) = mpsc::unbounded_channel();
-            self.at_work.spawn(Clerk(sender.clone()).work(notes));
-            own.push_front(Clerk(sender));
+            self.at_work.spawn(FairExecutor(sender.clone()).work(notes));
+            own.push_front(FairExecutor(sender));
         }
         let next = own[0].clone();
         own.rotate_left(1);
@@ -44,20 +44,20 @@ impl Staff {
 
 /// Its queue holds each job at most once, and the limits on connections and requests bound the jobs.
 #[derive(Clone)]
-pub(crate) struct Clerk(UnboundedSender<Note>);
+pub(crate) struct FairExecutor(UnboundedSender<Note>);
 
 enum Note {
     New(BoxFuture<'static, ()>),
     Woken(usize),
 }
 
-struct Bell {
+struct TaskWaker {
     job: usize,
     has_rung: AtomicBool,
-    clerk: Clerk,
+    clerk: FairExecutor,
 }
 
-impl Clerk {
+impl FairExecutor {
     async fn work(self, mut notes: UnboundedReceiver<Note>) {
         let (mut jobs, mut worked) = (Slab::new(), Duration::ZERO);
         while let Some(note) = notes.recv().await {
@@ -66,7 +66,7 @@ impl Clerk {
                 Note::Woken(job) => job,
                 Note::New(future) => {
                     let (job, clerk) = (jobs.vacant_key(), self.clone());
-                    let bell = Arc::new(Bell { job, has_rung: false.into(), clerk });
+                    let bell = Arc::new(TaskWaker { job, has_rung: false.into(), clerk });
                     jobs.insert((future, Waker::from(bell.clone()), bell))
                 }
             };
@@ -85,13 +85,13 @@ impl Clerk {
     }
 }
 
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Clerk {
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for FairExecutor {
     fn execute(&self, job: F) {
         let _ = self.0.send(Note::New(Box::pin(job)));
     }
 }
 
-impl Wake for Bell {
+impl Wake for TaskWaker {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
@@ -113,7 +113,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_caller_with_one_job_does_not_wait_for_all_of_anothers() {
-        let mut staff = Staff::default();
+        let mut staff = Executors::default();
         let [flood, modest] = [7, 8].map(|it| staff.next_for(Caller::Member(it.try_into().unwrap())));
         let done = Arc::new(AtomicUsize::new(0));
         for done in std::iter::repeat_n(done.clone(), 10_000) {

@@ -1,10 +1,10 @@
-//! How a node stops without being missed.
+//! Graceful shutdown: how a node hands over its work, so that it can stop without a pause in service.
 //!
 //! It turns callers away, finishes the calls that it holds, and waits for others to lead and vote in its
 //! place. Then it says goodbye, so that nobody waits for its silence. None of this is needed for a right
 //! answer: at whatever step the process ends, that is one more crash.
 
-use replication::Duty;
+use replication::DrainState;
 
 use super::Node;
 use crate::Time;
@@ -31,7 +31,7 @@ impl Node {
         if matches!(self.departure, Departure::NotPlanned) {
             tracing::info!(event = "stopping", "handing over, and turning callers away");
             self.departure = Departure::HandingOver { since: self.mail.now };
-            self.replicator.announce(Duty::Stopping);
+            self.replicator.announce_shutdown(DrainState::Stopping);
         }
     }
 
@@ -41,7 +41,7 @@ impl Node {
         // A leader that has not heard yet may still choose this node as its heir.
         if now < since + tuning.notice {
             return;
-        } else if self.gateway.is_idle() && !self.replicator.awaits_relief() {
+        } else if self.gateway.is_idle() && !self.replicator.has_role_to_hand_over() {
             tracing::info!("nothing is left to hand over");
         } else if now >= since + tuning.hand_over_within {
             tracing::warn!("nobody has taken over in {:?}; stopping even so", tuning.hand_over_within);
@@ -49,6 +49,6 @@ impl Node {
             return;
         }
         self.departure = Departure::Lingering { until: now + tuning.notice };
-        self.replicator.announce(Duty::Stopped);
+        self.replicator.announce_shutdown(DrainState::Stopped);
     }
 }

@@ -1,4 +1,4 @@
-//! Shares a node among its callers, and refuses a flood before the node has spent anything on it.
+//! Admission control and backpressure: shares a node's capacity among its callers, and sheds a flood before the node has spent anything on it.
 //!
 //! Members differ in size a thousandfold, so there is no fixed quota. A caller may have calls in the node
 //! in proportion to the room that is still free: most of it when alone, and less the more others need.
@@ -40,13 +40,13 @@ impl Kind {
 
 /// The node's room for calls.
 #[derive(Debug)]
-pub(crate) struct Room {
+pub(crate) struct Capacity {
     size: usize,
     held: AtomicUsize,
     opened: Instant,
 }
 
-impl Room {
+impl Capacity {
     pub fn new(size: usize) -> Arc<Self> {
         Arc::new(Self { size, held: 0.into(), opened: Instant::now() })
     }
@@ -55,14 +55,14 @@ impl Room {
 /// One caller's use of the room, over all its connections.
 #[derive(Debug)]
 pub(crate) struct Share {
-    room: Arc<Room>,
+    room: Arc<Capacity>,
     /// By kind.
     held: [AtomicUsize; 2],
     rates: [Rate; 2],
 }
 
 impl Share {
-    pub fn new(room: Arc<Room>) -> Self {
+    pub fn new(room: Arc<Capacity>) -> Self {
         Self { room, held: Default::default(), rates: Default::default() }
     }
 
@@ -131,26 +131,26 @@ impl Allowance {
         Arc::new(Self { share, uncollected: 0.into() })
     }
 
-    pub fn admit(self: &Arc<Self>, kind: Kind, weight: usize) -> Result<Ticket, RetryReason> {
+    pub fn admit(self: &Arc<Self>, kind: Kind, weight: usize) -> Result<Permit, RetryReason> {
         if self.uncollected.load(Relaxed) >= IN_FLIGHT_MAX {
             return Err(RetryReason::RateLimited);
         }
         self.share.enter(kind, weight)?;
         self.uncollected.fetch_add(weight, Relaxed);
-        Ok(Ticket { allowance: self.clone(), weight, in_node: Some(kind) })
+        Ok(Permit { allowance: self.clone(), weight, in_node: Some(kind) })
     }
 }
 
 /// A call counts against its caller until it is answered, and against its connection until this is
 /// dropped. So a client that stops reading holds up only that connection.
 #[derive(Debug)]
-pub(crate) struct Ticket {
+pub(crate) struct Permit {
     allowance: Arc<Allowance>,
     weight: usize,
     in_node: Option<Kind>,
 }
 
-impl Ticket {
+impl Permit {
     pub fn answered(&mut self) {
         if let Some(kind) = self.in_node.take() {
             self.allowance.share.leave(kind, self.weight);
@@ -158,7 +158,7 @@ impl Ticket {
     }
 }
 
-impl Drop for Ticket {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.answered();
         self.allowance.uncollected.fetch_sub(self.weight, Relaxed);
@@ -169,13 +169,13 @@ impl Drop for Ticket {
 mod tests {
     use super::*;
 
-    fn newcomer(room: &Arc<Room>) -> Arc<Allowance> {
+    fn newcomer(room: &Arc<Capacity>) -> Arc<Allowance> {
         Allowance::new(Share::new(room.clone()).into())
     }
 
     #[test]
     fn ten_floods_at_once_leave_room_for_a_modest_member() {
-        let room = Room::new(16_384);
+        let room = Capacity::new(16_384);
         let floods: Vec<_> = (0..10).map(|_| newcomer(&room)).collect();
         let turns = floods.iter().cycle().take(100_000);
         let tickets: Vec<_> = turns.filter_map(|flood| flood.admit(Kind::Transfer, 1).ok()).collect();

@@ -1,4 +1,4 @@
-//! How many calls a gateway lets into the cluster at a time.
+//! Backpressure: limits how many calls a gateway has in the cluster at a time.
 //!
 //! No one number will do. A fast cluster needs thousands to be kept busy, and on a slow one that many
 //! would each take so long as to look lost. So the window is as many as the gateway has lately finished,
@@ -8,12 +8,12 @@
 const SWEEPS: usize = 5;
 
 #[derive(Default)]
-pub(super) struct Window {
+pub(super) struct ConcurrencyLimit {
     /// Calls that ran to their answer at the first try. Each sweep forgets a share of them.
     finished: usize,
 }
 
-impl Window {
+impl ConcurrencyLimit {
     pub fn len(&self, least: usize) -> usize {
         self.finished.max(least)
     }
@@ -31,7 +31,7 @@ impl Window {
 mod tests {
     use super::*;
 
-    fn len_after_sweeps_of(window: &mut Window, finished: usize) -> usize {
+    fn len_after_sweeps_of(window: &mut ConcurrencyLimit, finished: usize) -> usize {
         for _ in 0..10 * SWEEPS {
             window.sweep();
             (0..finished).for_each(|_| window.note_finished());
@@ -41,7 +41,7 @@ mod tests {
 
     #[test]
     fn the_window_follows_the_pace_of_the_cluster_up_and_down() {
-        let mut window = Window::default();
+        let mut window = ConcurrencyLimit::default();
         assert!((4_900..=5_000).contains(&len_after_sweeps_of(&mut window, 1_000)));
         assert_eq!(len_after_sweeps_of(&mut window, 10), 100);
     }
