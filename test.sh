@@ -42,7 +42,7 @@ test_python() {
   python -m ruff check .
   python -m ruff format --check .
   python -m pytest clients/python/tests
-  python -m pytest tests/test_examples.py -k python
+  python -m pytest testing/e2e/test_examples.py -k python
 }
 
 needs_java() {
@@ -54,7 +54,7 @@ needs_java() {
 test_java() {
   prepare_lab
   mvn --batch-mode --no-transfer-progress -Dmaven.repo.local="$TOOLS/maven" -f clients/java clean install
-  python -m pytest tests/test_examples.py -k java
+  python -m pytest testing/e2e/test_examples.py -k java
 }
 
 needs_guide() {
@@ -65,7 +65,7 @@ needs_guide() {
 
 test_guide() {
   prepare_lab
-  python -m pytest tests/test_guide.py
+  python -m pytest testing/e2e/test_guide.py
 }
 
 needs_alerts() {
@@ -89,7 +89,7 @@ needs_console() {
 test_console() {
   prepare_lab
   prepare_chromium
-  python -m pytest tests/test_console.py
+  python -m pytest testing/e2e/test_console.py
 }
 
 needs_audit() {
@@ -98,14 +98,14 @@ needs_audit() {
 }
 
 # The Go checker records every call to a lab under faults, restores a backup, and checks the record
-# against the promises. This is a short run; audit/README.md describes the full one.
+# against the promises. This is a short run; testing/blackbox/README.md describes the full one.
 test_audit() {
-  go -C audit vet .
-  gofmt -d audit | (! grep .)
+  go -C testing/blackbox vet .
+  gofmt -d testing/blackbox | (! grep .)
   build_meridian
   local record
   record=$(mktemp -d -t meridian-audit-XXXXXX)
-  go -C audit run . accidents -meridian "$(realpath "$MERIDIAN")" -dir "$record" \
+  go -C testing/blackbox run . accidents -meridian "$(realpath "$MERIDIAN")" -dir "$record" \
     -seed 1 -seconds 45 -restores 1
   rm -r "$record" # A failed run does not get here, so its record is kept.
 }
@@ -118,7 +118,7 @@ need() {
 }
 
 needs_go() {
-  need "Go 1.25 or later, from go.dev" go -C audit list -m
+  need "Go 1.25 or later, from go.dev" go -C testing/blackbox list -m
 }
 
 # Sets MERIDIAN to the program under test, unless the caller has. A plain `cargo build` leaves out
@@ -137,12 +137,12 @@ needs_lab() {
     python3 -c 'import ensurepip, sys; assert sys.version_info >= (3, 11)'
 }
 
-# For the tests in tests/, which drive a lab from outside: the program, and a `python` that has pytest.
+# For the tests in testing/e2e/, which drive a lab from outside: the program, and a `python` that has pytest.
 prepare_lab() {
   build_meridian
   [ -e "$TOOLS/python/bin/pip" ] || python3 -m venv "$TOOLS/python"
   export PATH=$TOOLS/python/bin:$PATH PIP_CACHE_DIR=$TOOLS/pip PIP_DISABLE_PIP_VERSION_CHECK=1
-  python -m pip install --quiet -r tests/requirements.txt
+  python -m pip install --quiet -r testing/e2e/requirements.txt
 }
 
 # Sets PROMTOOL, unless the caller has. `go install` does not accept Prometheus, whose go.mod has

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use client::{Client, Options};
-use cluster::{Cluster, Site};
+use config::{Cluster, Site};
 use ledger::MemberId;
 use service::Caller;
 use wire::text;
@@ -22,7 +22,7 @@ pub struct ClusterArgs {
 }
 
 impl ClusterArgs {
-    pub fn load(&self) -> Result<Cluster, cluster::Error> {
+    pub fn load(&self) -> Result<Cluster, config::Error> {
         Ok(Cluster::load(&self.cluster)?.acting_as(self.acting_as.unwrap_or_default()))
     }
 }
@@ -59,8 +59,9 @@ impl ClientArgs {
         self.caller.member
     }
 
-    pub fn client(&self) -> Result<Client, cluster::Error> {
-        let options = Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };
+    pub fn client(&self) -> Result<Client, config::Error> {
+        let options =
+            Options { site: self.site, deadline: Duration::from_secs(self.timeout.into()) };
         Client::new(&self.cluster.load()?, self.caller.caller(), options)
     }
 }

@@ -1,14 +1,16 @@
 //! Keeping off the core that serves the disk.
 //!
-//! A disk with one queue completes every request on one core. On a virtual machine that can take half of the
-//! core, and Linux still leaves a busy thread there for seconds. If that is an engine, its node falls behind.
+//! A disk with one queue completes every request on one core. On a virtual machine that can take
+//! half of the core, and Linux still leaves a busy thread there for seconds. If that is an engine,
+//! its node falls behind.
 
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 /// With fewer, a core is too much to give up.
 const CORES_MIN: u32 = 16;
 
-/// Call it before any thread starts, since they inherit it. If it cannot be done, the program is only slower.
+/// Call it before any thread starts, since they inherit it. If it cannot be done, the program is
+/// only slower.
 pub fn leave_the_disk_its_core() {
     let counts = std::fs::read_to_string("/proc/softirqs").unwrap_or_default();
     if let (Some(core), Ok(mut allowed)) = (core_of_the_disk(&counts), sched_getaffinity(None))
@@ -22,7 +24,8 @@ pub fn leave_the_disk_its_core() {
 /// The one that has completed most of all requests, if there is such a one.
 fn core_of_the_disk(counts: &str) -> Option<usize> {
     let row = counts.lines().find_map(|line| line.trim_start().strip_prefix("BLOCK:"))?;
-    let completions: Vec<u64> = row.split_whitespace().map(str::parse).collect::<Result<_, _>>().ok()?;
+    let completions: Vec<u64> =
+        row.split_whitespace().map(str::parse).collect::<Result<_, _>>().ok()?;
     let all: u64 = completions.iter().sum();
     completions.iter().take(rustix::thread::CpuSet::MAX_CPU).position(|&own| own > all / 2)
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use clap::{Command, CommandFactory};
-use cluster::{Cluster, Node};
+use config::{Cluster, Node};
 use serde_aux::serde_introspection::serde_introspect;
 
 use crate::CommandLine;
@@ -17,7 +17,8 @@ fn document(name: &str) -> String {
 fn listed(heading: &str) -> BTreeSet<String> {
     let reference = document("configuration");
     let section = reference.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
-    let first_word = |row: &str| Some(row.strip_prefix("| `")?.split(['`', ' ']).next()?.to_owned());
+    let first_word =
+        |row: &str| Some(row.strip_prefix("| `")?.split(['`', ' ']).next()?.to_owned());
     section.lines().filter_map(first_word).collect()
 }
 
@@ -28,12 +29,17 @@ fn program() -> Command {
 }
 
 fn variables(command: &Command) -> BTreeSet<String> {
-    let own = command.get_arguments().filter_map(|argument| Some(argument.get_env()?.to_str()?.to_owned()));
+    let own = command
+        .get_arguments()
+        .filter_map(|argument| Some(argument.get_env()?.to_str()?.to_owned()));
     own.chain(command.get_subcommands().flat_map(variables)).collect()
 }
 
 fn options(command: &Command) -> BTreeSet<String> {
-    command.get_arguments().filter_map(|argument| Some(format!("--{}", argument.get_long()?))).collect()
+    command
+        .get_arguments()
+        .filter_map(|argument| Some(format!("--{}", argument.get_long()?)))
+        .collect()
 }
 
 #[test]
@@ -55,7 +61,7 @@ fn the_reference_lists_exactly_the_options_of_a_node_and_the_witness() {
 #[test]
 fn the_reference_lists_exactly_the_environment_variables() {
     let mut variables = variables(&program());
-    variables.insert(monitor::LOG_FILTER_VARIABLE.to_owned());
+    variables.insert(telemetry::LOG_FILTER_VARIABLE.to_owned());
     assert_eq!(listed("Environment"), variables);
 }
 
@@ -70,8 +76,9 @@ fn commands(text: &str) -> Vec<String> {
             false => code.extend(line.split('`').skip(1).step_by(2)),
         }
     }
-    let command =
-        |code: &str| Some(code.trim().trim_start_matches("sudo ").strip_prefix("meridian ")?.into());
+    let command = |code: &str| {
+        Some(code.trim().trim_start_matches("sudo ").strip_prefix("meridian ")?.into())
+    };
     code.into_iter().filter_map(command).collect()
 }
 
@@ -85,11 +92,15 @@ fn every_command_and_option_in_the_guides_exists() {
                 if word.starts_with("--") {
                     assert!(options(command).contains(word), "{name}.md: meridian {line}");
                 } else if command.has_subcommands() {
-                    command =
-                        command.find_subcommand(word).unwrap_or_else(|| panic!("{name}.md: meridian {line}"));
+                    command = command
+                        .find_subcommand(word)
+                        .unwrap_or_else(|| panic!("{name}.md: meridian {line}"));
                 }
             }
         }
     }
-    assert!(commands(&document("deployment")).len() > 10, "the guide's commands are no longer found");
+    assert!(
+        commands(&document("deployment")).len() > 10,
+        "the guide's commands are no longer found"
+    );
 }

@@ -29,7 +29,8 @@ pub fn template() -> StyledStr {
     for (heading, names) in GROUPS {
         text += &format!("\n{header}{heading}:{header:#}\n");
         for command in names.split(' ').filter_map(|name| commands.find_subcommand(name)) {
-            let (name, about) = (command.get_name(), command.get_about().cloned().unwrap_or_default());
+            let (name, about) =
+                (command.get_name(), command.get_about().cloned().unwrap_or_default());
             text += &format!("  {literal}{name:<width$}{literal:#}  {about}\n");
         }
     }

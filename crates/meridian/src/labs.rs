@@ -16,7 +16,8 @@ const DELAY_MAX_MS: f64 = 10_000.0;
 #[derive(clap::Args, Default)]
 #[group(id = "shape")]
 pub struct Shape {
-    /// How many machines a new lab has in each site; with over three, each holds only some partitions [default: 3]
+    /// How many machines a new lab has in each site; with over three, each holds only some
+    /// partitions [default: 3]
     #[arg(long, value_name = "N")]
     machines: Option<Roster>,
     /// How many partitions a new lab has [default: one for each machine of the sites]
@@ -39,8 +40,15 @@ fn delay(text: &str) -> Result<Duration, String> {
 impl Shape {
     /// The workload's banks get certificates in every lab, so that any lab can be put under load.
     pub fn plan(&self) -> Plan {
-        let Self { machines: roster, partitions, link_ms: link_delay, witness_ms: witness_delay } = *self;
-        Plan { roster, partitions, link_delay, witness_delay, members: Population::members().collect() }
+        let Self { machines: roster, partitions, link_ms: link_delay, witness_ms: witness_delay } =
+            *self;
+        Plan {
+            roster,
+            partitions,
+            link_delay,
+            witness_delay,
+            members: Population::members().collect(),
+        }
     }
 }
 
@@ -53,7 +61,8 @@ pub fn bring_up(
 ) -> Result<Watchdog> {
     let keeper = match folder {
         Some(folder) => {
-            // A plan that does not fit a running lab must be refused before there is a keeper to end it.
+            // A plan that does not fit a running lab must be refused before there is a keeper to
+            // end it.
             if let Ok(lab) = Lab::open(folder, &current_exe()?) {
                 lab.prepare(plan)?;
             }
@@ -63,6 +72,8 @@ pub fn bring_up(
     };
     keeper.clean_up_on_signal(farewell)?;
     keeper.lab().prepare(plan)?;
-    keeper.lab().up(|trouble| progress.show(&format!("starting the lab: waiting for {trouble}")))?;
+    keeper
+        .lab()
+        .up(|trouble| progress.show(&format!("starting the lab: waiting for {trouble}")))?;
     Ok(keeper)
 }

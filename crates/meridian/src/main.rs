@@ -43,11 +43,13 @@ fn main() {
     memory::keep_what_is_freed();
     cores::leave_the_disk_its_core();
     match CommandLine::try_parse() {
-        Ok(CommandLine { json: true, command: Command::Feed(args) }) if args.follow => Report::failure(
-            "usage",
-            "--json prints one value; without it, --follow prints a line of JSON for each page",
-        )
-        .print_and_exit(true),
+        Ok(CommandLine { json: true, command: Command::Feed(args) }) if args.follow => {
+            Report::failure(
+                "usage",
+                "--json prints one value; without it, --follow prints a line of JSON for each page",
+            )
+            .print_and_exit(true)
+        }
         Ok(CommandLine { json, command }) => {
             let report = command.run();
             report.unwrap_or_else(Report::of_error).print_and_exit(json)

@@ -23,13 +23,15 @@ impl OrderArgs {
         self,
         order: impl AsyncFnOnce(Client, AdminOpId) -> Result<Report, AdminError>,
     ) -> anyhow::Result<Report> {
-        let (client, id) = (self.client.client()?, self.id.unwrap_or_else(|| TransferId(rand::random())));
+        let (client, id) =
+            (self.client.client()?, self.id.unwrap_or_else(|| TransferId(rand::random())));
         if self.id.is_none() {
             eprintln!("If this is interrupted, repeat it with --id {}", text::of_id(id));
         }
         Ok(block_on(order(client, id))?.unwrap_or_else(|error| match error {
             AdminError::NoAnswer(no_answer) => {
-                let message = format!("{no_answer}\nRepeat the command with --id {}", text::of_id(id));
+                let message =
+                    format!("{no_answer}\nRepeat the command with --id {}", text::of_id(id));
                 Report::failure("outcome_unknown", message)
             }
             other => came_to_nothing(&other),
@@ -57,7 +59,10 @@ pub fn came_to_nothing(error: &AdminError) -> Report {
         AdminError::LedgerChanged(change) => return Report::ledger_changed(*change),
         AdminError::Conflict => Problem::conflict(),
         AdminError::NoAnswer(no_answer) => {
-            return Report::failure("unavailable", format!("no node could answer ({})", no_answer.last));
+            return Report::failure(
+                "unavailable",
+                format!("no node could answer ({})", no_answer.last),
+            );
         }
     };
     Report::new(&problem, error.to_string()).answer(false)

@@ -12,7 +12,7 @@ use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use cluster::{Cluster, Node, Site};
+use config::{Cluster, Node, Site};
 use tempfile::{NamedTempFile, TempDir};
 
 const DATA: &str = "data";

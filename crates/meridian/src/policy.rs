@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use client::{Broken, NodePolicy};
-use cluster::{Amendment, Cluster, Policy};
+use config::{Amendment, Cluster, Policy};
 use serde_json::{Map, json};
 
 use crate::commands::block_on;

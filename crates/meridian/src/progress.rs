@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
-/// On a terminal, one line that is rewritten, and cleared at the end. In a log, a line now and then.
+/// On a terminal, one line that is rewritten, and cleared at the end. In a log, a line now and
+/// then.
 pub struct Progress {
     is_terminal: bool,
     last_shown: Cell<Instant>,
@@ -26,8 +27,11 @@ impl Progress {
 
     fn write(&self, line: &str) {
         // Wrapping is turned off meanwhile, so that a long line can be erased like a short one.
-        let text =
-            if self.is_terminal { format!("\r\x1b[K\x1b[?7l{line}\x1b[?7h") } else { format!("{line}\n") };
+        let text = if self.is_terminal {
+            format!("\r\x1b[K\x1b[?7l{line}\x1b[?7h")
+        } else {
+            format!("{line}\n")
+        };
         let _ = io::stderr().write_all(text.as_bytes());
     }
 }

@@ -6,7 +6,7 @@
 use std::any::Any;
 use std::io::{self, Write};
 
-use cluster::LedgerChanged;
+use config::LedgerChanged;
 use serde::Serialize;
 use serde_json::json;
 
@@ -53,8 +53,9 @@ impl Report {
 
     /// The cluster file names a ledger that has been replaced.
     pub fn ledger_changed(change: LedgerChanged) -> Self {
-        let message = cluster::Error::LedgerChanged(change).to_string();
-        let (ledger, loss, resend_since) = (change.new, change.loss.name(), change.loss.resend_since());
+        let message = config::Error::LedgerChanged(change).to_string();
+        let (ledger, loss, resend_since) =
+            (change.new, change.loss.name(), change.loss.resend_since());
         let json = json!({
             "reason": "ledger_changed", "message": message, "ledger": ledger, "loss": loss, "resend_since": resend_since,
         });
@@ -64,7 +65,7 @@ impl Report {
     /// For the error with which a command ended.
     pub fn of_error(error: anyhow::Error) -> Self {
         match error.downcast_ref() {
-            Some(&cluster::Error::LedgerChanged(change)) => Self::ledger_changed(change),
+            Some(&config::Error::LedgerChanged(change)) => Self::ledger_changed(change),
             _ => Self::failure("could_not_run", format!("{error:#}")),
         }
     }
@@ -84,6 +85,6 @@ impl Report {
                 std::thread::park();
             }
         }
-        cluster::exit(self.exit as i32)
+        config::exit(self.exit as i32)
     }
 }

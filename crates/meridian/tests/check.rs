@@ -15,14 +15,18 @@ const HONEST: &str = r#"{"event":"opening","account":"1","member":7,"balance":"9
 fn check(folder: &Path, history: impl AsRef<[u8]>, flags: &[&str]) -> (i32, Value) {
     fs::write(folder.join("history"), history).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
-    let output =
-        command.current_dir(folder).args(["check", "history", "--json"]).args(flags).output().unwrap();
+    let output = command
+        .current_dir(folder)
+        .args(["check", "history", "--json"])
+        .args(flags)
+        .output()
+        .unwrap();
     (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
 }
 
 fn binary(lines: &str) -> Vec<u8> {
-    let mut writer = history::Writer::new(Vec::new()).unwrap();
-    history::read_lines(lines.as_bytes()).for_each(|event| writer.record(&event.unwrap()).unwrap());
+    let mut writer = checker::Writer::new(Vec::new()).unwrap();
+    checker::read_lines(lines.as_bytes()).for_each(|event| writer.record(&event.unwrap()).unwrap());
     writer.finish().unwrap()
 }
 
@@ -30,7 +34,10 @@ fn binary(lines: &str) -> Vec<u8> {
 fn an_honest_history_passes_and_can_be_exported_but_over_no_other_file() {
     let folder = tempfile::tempdir().unwrap();
     let (status, report) = check(folder.path(), binary(HONEST), &["--export", "lines"]);
-    assert_eq!((status, &report["violations"], &report["checked"]["reads"]), (0, &0.into(), &1.into()));
+    assert_eq!(
+        (status, &report["violations"], &report["checked"]["reads"]),
+        (0, &0.into(), &1.into())
+    );
     assert_eq!(fs::read_to_string(folder.path().join("lines")).unwrap(), HONEST);
     assert_eq!(check(folder.path(), binary(HONEST), &["--export", "history"]).0, 2);
 }
@@ -44,7 +51,9 @@ fn a_stale_read_fails() {
 
 #[test]
 fn a_partial_or_empty_history_is_not_a_pass() {
-    for (history, complaint) in [(&binary(HONEST)[..40], "cut short"), (&binary(""), "nothing to judge")] {
+    for (history, complaint) in
+        [(&binary(HONEST)[..40], "cut short"), (&binary(""), "nothing to judge")]
+    {
         let (status, report) = check(tempfile::tempdir().unwrap().path(), history, &[]);
         assert_eq!(status, 2);
         assert!(report["message"].as_str().unwrap().contains(complaint), "{report}");

@@ -20,10 +20,14 @@ fn built_with_simulation(packages: &[&str]) -> Vec<String> {
 
 #[test]
 fn the_shipped_program_is_built_without_the_simulation_feature() {
-    // `cargo build` and `cargo run` select the default members. `cargo install` selects one package.
+    // `cargo build` and `cargo run` select the default members. `cargo install` selects one
+    // package.
     for packages in [&[][..], &["--package=meridian"]] {
         let crates = built_with_simulation(packages);
-        assert!(crates.is_empty(), "`cargo build` with {packages:?} turns the feature on in {crates:?}");
+        assert!(
+            crates.is_empty(),
+            "`cargo build` with {packages:?} turns the feature on in {crates:?}"
+        );
     }
     let simulator = built_with_simulation(&["--package=meridian-sim"]);
     assert!(!simulator.is_empty(), "this test no longer detects the feature");

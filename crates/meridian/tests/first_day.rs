@@ -1,4 +1,5 @@
-//! An operator's first day: `meridian init`, a parcel installed on each machine, and the everyday commands.
+//! An operator's first day: `meridian init`, a parcel installed on each machine, and the everyday
+//! commands.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -21,10 +22,16 @@ struct Desk {
 
 impl Desk {
     fn init() -> Self {
-        // All of 127/8 is loopback, so a random corner of it is as good as seven machines of our own.
+        // All of 127/8 is loopback, so a random corner of it is as good as seven machines of our
+        // own.
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
-        let site = |first: u8| [0, 1, 2].map(|step| format!("{network}.{}", first + step)).join(",");
-        let init = format!("init --dir prod --site-a {} --site-b {} --witness {network}.7", site(1), site(4));
+        let site =
+            |first: u8| [0, 1, 2].map(|step| format!("{network}.{}", first + step)).join(",");
+        let init = format!(
+            "init --dir prod --site-a {} --site-b {} --witness {network}.7",
+            site(1),
+            site(4)
+        );
         let desk = Self { folder: TempDir::new().unwrap(), init, processes: Vec::new() };
         assert_eq!(desk.run(&desk.init).0, 0);
         desk
@@ -37,7 +44,8 @@ impl Desk {
     /// The exit status, and the one JSON value that must be all there is on stdout.
     fn run(&self, words: &str) -> (i32, Value) {
         let mut command = meridian(self.folder.path(), words);
-        let output = command.env("MERIDIAN_CLUSTER", "prod/cluster.json").arg("--json").output().unwrap();
+        let output =
+            command.env("MERIDIAN_CLUSTER", "prod/cluster.json").arg("--json").output().unwrap();
         (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
     }
 
@@ -51,13 +59,19 @@ impl Desk {
     fn start(&mut self, name: &str) {
         let setting = |file: &str, key: &str| {
             let text = fs::read_to_string(self.path(name).join(file)).unwrap();
-            text.lines().find_map(|line| line.strip_prefix(key)).unwrap().trim_matches('"').to_owned()
+            text.lines()
+                .find_map(|line| line.strip_prefix(key))
+                .unwrap()
+                .trim_matches('"')
+                .to_owned()
         };
-        let words = setting("etc/systemd/system/meridian.service", "ExecStart=/usr/local/bin/meridian ")
-            .replace("$ROLE", &setting("etc/meridian/node.env", "ROLE="))
-            .replace(" $OPTIONS", "")
-            .replace(" /", " ");
-        self.processes.push(meridian(&self.path(name), &words).stderr(Stdio::null()).spawn().unwrap());
+        let words =
+            setting("etc/systemd/system/meridian.service", "ExecStart=/usr/local/bin/meridian ")
+                .replace("$ROLE", &setting("etc/meridian/node.env", "ROLE="))
+                .replace(" $OPTIONS", "")
+                .replace(" /", " ");
+        self.processes
+            .push(meridian(&self.path(name), &words).stderr(Stdio::null()).spawn().unwrap());
     }
 
     fn install(&self, name: &str) {
@@ -112,7 +126,8 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
     let (status, tally) = import("12,7,9999,0");
     assert_eq!((status, &tally["conflicting"]), (1, &json!(["12"])));
 
-    // Members are let in while the nodes run, and one keeps its key to itself and asks for too much.
+    // Members are let in while the nodes run, and one keeps its key to itself and asks for too
+    // much.
     let key = rcgen::KeyPair::generate().unwrap();
     let mut terms = rcgen::CertificateParams::default();
     terms.distinguished_name.push(rcgen::DnType::CommonName, "operator mallory");
@@ -123,7 +138,8 @@ fn a_cluster_set_up_as_init_says_settles_a_transfer_once() {
     assert_eq!((desk.run("balance 34 --member 8").0, desk.run("balance 12 --member 8").0), (0, 1));
     desk.refuses("balance 12 --member 7", "meridian certs issue --member 7");
     assert_eq!(desk.run("certs issue --member 7").0, 0);
-    let (status, first) = desk.run("transfer --member 7 --site a --debit 12 --credit 34 --amount 500");
+    let (status, first) =
+        desk.run("transfer --member 7 --site a --debit 12 --credit 34 --amount 500");
     assert_eq!((status, &first["outcome"]), (0, &json!("settled")));
 
     let id = first["id"].as_str().unwrap();
@@ -147,7 +163,11 @@ fn secrets(folder: &Path) -> Vec<String> {
         if path.is_dir() {
             found.extend(secrets(&path).into_iter().map(|inner| format!("{name}/{inner}")));
         } else if name.ends_with(".key") || name.ends_with(".tar") {
-            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "others can read {name}");
+            assert_eq!(
+                path.metadata().unwrap().permissions().mode() & 0o077,
+                0,
+                "others can read {name}"
+            );
             found.push(name.to_owned());
         }
     }
@@ -175,7 +195,8 @@ fn a_parcel_fits_only_its_own_machine_and_never_replaces_data() {
         fs::write(desk.path("copy.tar"), &parcel[..len]).unwrap();
         desk.refuses("install copy.tar --root a1", "not a whole parcel");
     }
-    fs::create_dir_all(desk.path("a1/var/lib/meridian/unpacking/by/an/interrupted/install")).unwrap();
+    fs::create_dir_all(desk.path("a1/var/lib/meridian/unpacking/by/an/interrupted/install"))
+        .unwrap();
     desk.install("a1");
     fs::write(desk.path("copy.tar"), &parcel).unwrap();
     desk.refuses("install copy.tar --root a1", "never replaces data");
@@ -184,7 +205,10 @@ fn a_parcel_fits_only_its_own_machine_and_never_replaces_data() {
         "pack --cluster a1/etc/meridian/cluster.json",
         "where the cluster's certificates are issued",
     );
-    desk.refuses("status --cluster a1/etc/meridian/cluster.json", "run this on a machine that has one");
+    desk.refuses(
+        "status --cluster a1/etc/meridian/cluster.json",
+        "run this on a machine that has one",
+    );
 
     // A later parcel brings a new certificate, and no data.
     let cert = || fs::read(desk.path("a1/etc/meridian/nodes/a1/node.pem")).unwrap();
@@ -196,7 +220,10 @@ fn a_parcel_fits_only_its_own_machine_and_never_replaces_data() {
     desk.run("init --dir far --site-a 203.0.113.1,h2,h3 --site-b h4,h5,h6 --witness h7");
     desk.run("pack --cluster far/cluster.json");
     desk.refuses("install far/parcels/a1.tar --root new", "is not this machine");
-    desk.refuses("install far/parcels/a1.tar --root a1 --listen 0.0.0.0", "this machine is a1 of cluster");
+    desk.refuses(
+        "install far/parcels/a1.tar --root a1 --listen 0.0.0.0",
+        "this machine is a1 of cluster",
+    );
     assert_eq!(desk.run("install far/parcels/a1.tar --root new --listen 0.0.0.0").0, 0);
 }
 
@@ -208,7 +235,8 @@ fn status_says_why_a_node_cannot_be_reached() {
     let says = |cluster: &str, cause: &str| {
         let deadline = Instant::now() + Duration::from_secs(60);
         loop {
-            let awaited = desk.run(&format!("status --cluster {cluster}")).1["waiting_for"].to_string();
+            let awaited =
+                desk.run(&format!("status --cluster {cluster}")).1["waiting_for"].to_string();
             if awaited.contains(cause) {
                 return;
             }
@@ -256,7 +284,10 @@ fn with_no_node_running_nothing_hangs_and_no_outcome_is_invented() {
 fn a_mistake_gets_a_clear_error() {
     let desk = Desk::init();
     desk.refuses(&desk.init, "already exists");
-    desk.refuses("init --dir x --site-a h1,h2 --site-b h3,h4,h5 --witness h6", "site a needs at least 3");
+    desk.refuses(
+        "init --dir x --site-a h1,h2 --site-b h3,h4,h5 --witness h6",
+        "site a needs at least 3",
+    );
     desk.refuses("transfer --debit 1 --credit 2 --amount 1.5", "whole number of minor units");
     desk.refuses("transfer --debit 1 --credit 1 --amount 5", "the same account");
     desk.refuses("transfer --debit 1", "--credit");
@@ -264,10 +295,14 @@ fn a_mistake_gets_a_clear_error() {
     desk.refuses("accounts import missing.csv", "missing.csv");
     desk.refuses("node --name c1", "its nodes are a1, a2");
     desk.refuses("node --name a1 --data prod/ca.pem/data", "cannot use the data folder");
-    desk.refuses("certs issue --member 7 --request prod/ca.pem", "cannot read the certificate request");
+    desk.refuses(
+        "certs issue --member 7 --request prod/ca.pem",
+        "cannot read the certificate request",
+    );
 }
 
-/// No relay stands between these machines, so they find each other only by what the cluster tells them.
+/// No relay stands between these machines, so they find each other only by what the cluster tells
+/// them.
 #[test]
 fn machines_are_replaced_added_and_removed_as_the_guide_says() {
     let mut desk = Desk::init();
@@ -280,7 +315,8 @@ fn machines_are_replaced_added_and_removed_as_the_guide_says() {
             std::thread::sleep(Duration::from_millis(100));
         }
     };
-    let is_whole = |status: &Value| status["mode"] == "normal" && status["waiting_for"] == json!([]);
+    let is_whole =
+        |status: &Value| status["mode"] == "normal" && status["waiting_for"] == json!([]);
     let bring_in = |desk: &mut Desk, name: &str, words: &str| {
         let (status, report) = desk.run(&format!("machines {words}"));
         assert_eq!(status, 0, "{report}");

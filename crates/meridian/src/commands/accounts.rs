@@ -114,11 +114,14 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
         Action::Import { file, client } => import(&file, &client.client()?),
         Action::Open { account, owner, balance, limit, client } => {
-            let (opening, client) = (Opening::new(account, owner, balance, limit)?, client.client()?);
+            let (opening, client) =
+                (Opening::new(account, owner, balance, limit)?, client.client()?);
             open(&client, client::import(&client, [opening], |_| {}))
         }
         Action::Fund { amount, target } => target.make(|account| Change::Fund(account, amount)),
-        Action::SetLimit { limit, target } => target.make(|account| Change::SetLimit(account, limit)),
+        Action::SetLimit { limit, target } => {
+            target.make(|account| Change::SetLimit(account, limit))
+        }
         Action::Block(target) => target.make(Change::Block),
         Action::Unblock(target) => target.make(Change::Unblock),
         Action::Close(target) => target.make(Change::Close),
@@ -133,17 +136,23 @@ fn import(file: &Path, client: &Client) -> anyhow::Result<Report> {
     let show = |tally: &Tally| {
         let (done, all) = (tally.done(), file.rows().max(tally.done()));
         let left = started.elapsed().as_secs_f64() * (all - done) as f64 / done as f64;
-        progress.show(&format!("{done} of {all} accounts ({}%), about {left:.0} s left", done * 100 / all));
+        progress.show(&format!(
+            "{done} of {all} accounts ({}%), about {left:.0} s left",
+            done * 100 / all
+        ));
     };
     open(client, file.import(client, show))
 }
 
-fn open(client: &Client, import: impl Future<Output = Result<Tally, ImportError>>) -> anyhow::Result<Report> {
+fn open(
+    client: &Client,
+    import: impl Future<Output = Result<Tally, ImportError>>,
+) -> anyhow::Result<Report> {
     let tally = block_on(async {
         // An import is patient with a failover. It need not be with a cluster that is not there.
         client.call(Call::Status).await.map_err(|error| match error {
             CallError::NoAnswer(no_answer) => anyhow!("no node answers ({})", no_answer.last),
-            CallError::LedgerChanged(change) => cluster::Error::LedgerChanged(change).into(),
+            CallError::LedgerChanged(change) => config::Error::LedgerChanged(change).into(),
         })?;
         anyhow::Ok(import.await?)
     })??;
@@ -152,7 +161,8 @@ fn open(client: &Client, import: impl Future<Output = Result<Tally, ImportError>
 
 fn report(Tally { opened, already_open, conflicts, conflicting }: &Tally) -> Report {
     let conflicting: Vec<_> = conflicting.iter().map(ToString::to_string).collect();
-    let mut text = format!("{opened} accounts opened, {already_open} already open on the same terms");
+    let mut text =
+        format!("{opened} accounts opened, {already_open} already open on the same terms");
     if *conflicts > 0 {
         let more = if *conflicts > conflicting.len() as u64 { " and more" } else { "" };
         text += &format!(

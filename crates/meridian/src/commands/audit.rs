@@ -49,12 +49,18 @@ async fn read(client: &Client, after: u64, limit: usize) -> Result<Vec<AuditEntr
 fn line(&AuditEntry { number, signature, deed }: &AuditEntry) -> String {
     let what = match deed {
         AuditAction::Changed { change, refusal: None, .. } => change.to_string(),
-        AuditAction::Changed { change, refusal: Some(reason), .. } => format!("{change} (refused: {reason})"),
+        AuditAction::Changed { change, refusal: Some(reason), .. } => {
+            format!("{change} (refused: {reason})")
+        }
         AuditAction::CutOff { cutoff, .. } => format!("take cut-off {cutoff}"),
         AuditAction::Opened { count: 1, lowest, .. } => format!("open account {lowest}"),
         AuditAction::Opened { count, lowest, highest } => {
             format!("open {count} accounts between {lowest} and {highest}")
         }
     };
-    format!("{number:>6}  {}  {:<12}  {what}\n", admin_json::time(signature.at_unix_ms), signature.operator)
+    format!(
+        "{number:>6}  {}  {:<12}  {what}\n",
+        admin_json::time(signature.at_unix_ms),
+        signature.operator
+    )
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use backup::{Checked, Contents, Defect, Folder, Manifest, Options, Taken};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use cluster::Site;
+use config::Site;
 use serde_json::{Value, json};
 
 use crate::arguments::ClusterArgs;
@@ -32,7 +32,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Add a backup to a folder, copying only what is new since its last; if interrupted, run it again
+    /// Add a backup to a folder, copying only what is new since its last; if interrupted, run it
+    /// again
     #[command(after_help = AFTER_HELP)]
     Take(Take),
     /// Name the backups in a folder
@@ -41,7 +42,8 @@ enum Action {
         #[arg(value_name = "DIR")]
         folder: PathBuf,
     },
-    /// Read a backup through, with no cluster, and prove that a sound ledger can be restored from it
+    /// Read a backup through, with no cluster, and prove that a sound ledger can be restored from
+    /// it
     #[command(after_help = AFTER_HELP)]
     Check {
         #[arg(value_name = "DIR")]
@@ -92,7 +94,8 @@ impl Which {
             Ok(checked) => then(checked, &show),
             Err(error) => {
                 let defect @ Defect { path, what } = &error.downcast()?;
-                let json = json!({ "backup": number, "sound": false, "file": path, "defect": what });
+                let json =
+                    json!({ "backup": number, "sound": false, "file": path, "defect": what });
                 Ok(Report::new(&json, format!("Backup {number} cannot be restored.\n  {defect}"))
                     .answer(false))
             }
@@ -113,9 +116,10 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 
 fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Report> {
     let million = 1_000_000.try_into()?;
-    let bytes_per_second =
-        mb_per_s.map_or(backup::BYTES_PER_SECOND, |it| NonZeroU64::from(it).saturating_mul(million));
-    let options = Options { full, bytes_per_second, site, patience: Duration::from_secs(timeout.into()) };
+    let bytes_per_second = mb_per_s
+        .map_or(backup::BYTES_PER_SECOND, |it| NonZeroU64::from(it).saturating_mul(million));
+    let options =
+        Options { full, bytes_per_second, site, patience: Duration::from_secs(timeout.into()) };
     let (started, progress) = (Instant::now(), Progress::start());
     let Taken { manifest, began_afresh } =
         backup::take(&cluster.load()?, &Folder::new(&to), options, &|line| progress.show(line))?;
@@ -126,16 +130,19 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
         size(&manifest),
         manifest.begun_at
     );
-    text.extend(began_afresh.iter().map(|why| format!("It could not build on the last one: {why}\n")));
+    text.extend(
+        began_afresh.iter().map(|why| format!("It could not build on the last one: {why}\n")),
+    );
     (json["seconds"], json["began_afresh"]) = (seconds.into(), began_afresh.into());
     Ok(Report::new(&json, text))
 }
 
 fn list(folder: &Folder) -> Result<Report> {
     let row = |number| match folder.manifest(number) {
-        Ok(manifest) => {
-            (summary(&manifest), format!("{number:>6}  {}  {}\n", manifest.begun_at, size(&manifest)))
-        }
+        Ok(manifest) => (
+            summary(&manifest),
+            format!("{number:>6}  {}  {}\n", manifest.begun_at, size(&manifest)),
+        ),
         Err(defect) => {
             (json!({ "backup": number, "defect": defect.what }), format!("{number:>6}  {defect}\n"))
         }

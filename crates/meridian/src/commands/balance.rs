@@ -21,15 +21,20 @@ pub struct Args {
 }
 
 pub fn run(Args { account, client }: Args) -> anyhow::Result<Report> {
-    let no = |problem: Problem| Report::new(&problem, format!("account {account}: {problem}")).answer(false);
+    let no = |problem: Problem| {
+        Report::new(&problem, format!("account {account}: {problem}")).answer(false)
+    };
     Ok(match block_on(client.client()?.balance(account))? {
-        Ok(BalanceAnswer::Account(account)) => Report::new(&AccountJson::from(account), describe(account)),
+        Ok(BalanceAnswer::Account(account)) => {
+            Report::new(&AccountJson::from(account), describe(account))
+        }
         Ok(BalanceAnswer::UnknownAccount) => no(Problem::unknown_account()),
         Ok(BalanceAnswer::Forbidden) => no(Problem::forbidden()),
         Err(CallError::LedgerChanged(change)) => Report::ledger_changed(change),
-        Err(CallError::NoAnswer(no_answer)) => {
-            Report::failure("unavailable", format!("no node could give the balance ({})", no_answer.last))
-        }
+        Err(CallError::NoAnswer(no_answer)) => Report::failure(
+            "unavailable",
+            format!("no node could give the balance ({})", no_answer.last),
+        ),
     })
 }
 

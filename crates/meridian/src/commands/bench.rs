@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use cluster::Cluster;
+use config::Cluster;
 use drill::{Figures, Settings, Stage};
 use lab::Lab;
 
@@ -70,7 +70,8 @@ pub struct Run {
     /// Repeats an earlier run's payments and faults [default: a fresh one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// Follow every member's feed and look transfers up, check those too, and time credits to their feeds
+    /// Follow every member's feed and look transfers up, check those too, and time credits to their
+    /// feeds
     #[arg(long)]
     feeds: bool,
     /// Take a cut-off every so many seconds, and report how long they took
@@ -85,7 +86,8 @@ pub struct Run {
     /// Draw latency over time
     #[arg(long, value_name = "FILE.svg")]
     plot: Option<PathBuf>,
-    /// Use this cluster, not a lab of its own. The run opens new accounts there, which stay for ever
+    /// Use this cluster, not a lab of its own. The run opens new accounts there, which stay for
+    /// ever
     // Never taken from the environment: that may name a production cluster.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["shape", "keep"])]
     cluster: Option<PathBuf>,
@@ -124,10 +126,13 @@ pub fn run(Args { run, flood, generators, listen, join }: Args) -> Result<Report
     if let (Some(first), Some(file)) = (join, &run.cluster) {
         let progress = Progress::start();
         let attempts = load::join(&Cluster::load(file)?, &first, &|line| progress.show(line))?;
-        let text = format!("Handed in {attempts} attempts. The generator at {first} has the verdict.");
+        let text =
+            format!("Handed in {attempts} attempts. The generator at {first} has the verdict.");
         return Ok(Report::new(&serde_json::json!({ "attempts": attempts }), text));
     }
-    let bind = |address| TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"));
+    let bind = |address| {
+        TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))
+    };
     let crew = listen.map(bind).transpose()?.zip(generators);
     run.perform(false, |mut stage| {
         crew.map(|(port, generators)| stage.gather_crew(&port, generators)).transpose()?;
@@ -136,7 +141,11 @@ pub fn run(Args { run, flood, generators, listen, join }: Args) -> Result<Report
 }
 
 impl Run {
-    pub fn perform(self, needs_lab: bool, play: impl FnOnce(Stage) -> Result<Figures>) -> Result<Report> {
+    pub fn perform(
+        self,
+        needs_lab: bool,
+        play: impl FnOnce(Stage) -> Result<Figures>,
+    ) -> Result<Report> {
         // A long run must not end by finding that it has nowhere to write.
         let (history, plot) = (create(self.history.as_deref())?, create(self.plot.as_deref())?);
         let progress = Progress::start();
@@ -144,19 +153,36 @@ impl Run {
             Some(file) => {
                 let cluster = Cluster::load(file)?;
                 let lab = Lab::open(cluster.folder(), &current_exe()?).ok();
-                ensure!(lab.is_some() || !needs_lab, "this drill strikes its cluster, so that must be a lab");
+                ensure!(
+                    lab.is_some() || !needs_lab,
+                    "this drill strikes its cluster, so that must be a lab"
+                );
                 living_status(&cluster)?;
                 (cluster, lab, None)
             }
             None => {
-                let is_used = self.keep.as_ref().is_some_and(|folder| folder.join("lab.json").exists());
-                ensure!(!is_used, "there is a lab in that folder already; use --cluster, or another folder");
-                let keeper = bring_up(self.keep.as_deref(), &self.shape.plan(), &progress, lab::interrupted)?;
+                let is_used =
+                    self.keep.as_ref().is_some_and(|folder| folder.join("lab.json").exists());
+                ensure!(
+                    !is_used,
+                    "there is a lab in that folder already; use --cluster, or another folder"
+                );
+                let keeper = bring_up(
+                    self.keep.as_deref(),
+                    &self.shape.plan(),
+                    &progress,
+                    lab::interrupted,
+                )?;
                 (keeper.lab().cluster()?, Some(keeper.lab().clone()), Some(keeper))
             }
         };
-        let stage =
-            Stage::set(&cluster, lab, self.settings(), history, Box::new(move |line| progress.show(line)))?;
+        let stage = Stage::set(
+            &cluster,
+            lab,
+            self.settings(),
+            history,
+            Box::new(move |line| progress.show(line)),
+        )?;
         let figures = play(stage)?;
         if let Some(mut file) = plot {
             file.write_all(figures.plot.svg().as_bytes()).context("cannot write the plot")?;
@@ -165,10 +191,17 @@ impl Run {
     }
 
     fn settings(&self) -> Settings {
-        let Traffic { hot_debits: hot_debit_percent, hot_credits: hot_credit_percent, .. } = self.traffic;
+        let Traffic { hot_debits: hot_debit_percent, hot_credits: hot_credit_percent, .. } =
+            self.traffic;
         let Traffic { burst, near_limits, structured, .. } = self.traffic;
         Settings {
-            shape: load::Shape { hot_debit_percent, hot_credit_percent, burst, near_limits, structured },
+            shape: load::Shape {
+                hot_debit_percent,
+                hot_credit_percent,
+                burst,
+                near_limits,
+                structured,
+            },
             feeds: self.feeds,
             rate: self.rate,
             span: Duration::from_secs(self.seconds),

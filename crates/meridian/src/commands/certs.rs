@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, value_parser};
-use cluster::{Amendment, CERTIFICATE_DAYS, Certificate, Cluster, Identity, Serial};
+use config::{Amendment, CERTIFICATE_DAYS, Certificate, Cluster, Identity, Serial};
 use ledger::{MemberId, OperatorName};
 use serde_json::json;
 
@@ -39,8 +39,8 @@ enum Action {
     Issue(Issuing),
     /// Put a new key and certificate in a holder's files
     ///
-    /// This needs the authority's key. The old certificate stays good until it is revoked. A node uses
-    /// its new one as soon as the two files are on its machine.
+    /// This needs the authority's key. The old certificate stays good until it is revoked. A node
+    /// uses its new one as soon as the two files are on its machine.
     #[command(after_help = EXAMPLE)]
     Rotate(Issuing),
     /// Shut certificates out of every node for good, and end their open connections
@@ -113,7 +113,10 @@ impl Holders {
     }
 }
 
-fn issue(Issuing { holders, request, days, cluster }: Issuing, is_rotation: bool) -> Result<Report> {
+fn issue(
+    Issuing { holders, request, days, cluster }: Issuing,
+    is_rotation: bool,
+) -> Result<Report> {
     let (mut cluster, holders) = (cluster.load()?, holders.identities());
     let lacking: BTreeSet<_> =
         holders.iter().filter(|holder| !cluster.has_issued_to(holder)).cloned().collect();
@@ -145,20 +148,32 @@ fn issue(Issuing { holders, request, days, cluster }: Issuing, is_rotation: bool
     Ok(Report::new(&json, text))
 }
 
-fn grant(cluster: &mut Cluster, holders: BTreeSet<Identity>, request: &Path, days: u16) -> Result<Report> {
+fn grant(
+    cluster: &mut Cluster,
+    holders: BTreeSet<Identity>,
+    request: &Path,
+    days: u16,
+) -> Result<Report> {
     let [Identity::Member(member)] = Vec::from_iter(holders)[..] else {
         bail!("a request is for one member");
     };
     let cert = cluster.grant(member, request, days)?.cert;
-    let text =
-        format!("Give member {member} {} and {}. Neither is secret.", cluster.ca.display(), cert.display());
-    Ok(Report::new(&json!({ "ca": cluster.ca, "members": { member.to_string(): { "cert": cert } } }), text))
+    let text = format!(
+        "Give member {member} {} and {}. Neither is secret.",
+        cluster.ca.display(),
+        cert.display()
+    );
+    Ok(Report::new(
+        &json!({ "ca": cluster.ca, "members": { member.to_string(): { "cert": cert } } }),
+        text,
+    ))
 }
 
 fn revoke(Revoking { holders, mut serials, superseded, cluster }: Revoking) -> Result<Report> {
     let cluster = cluster.load()?;
     for holder in holders.identities() {
-        let newest = superseded.then(|| Certificate::load(&cluster.files_of(&holder)?.cert)).transpose()?;
+        let newest =
+            superseded.then(|| Certificate::load(&cluster.files_of(&holder)?.cert)).transpose()?;
         let mut doomed = cluster.issued()?;
         doomed.retain(|it| it.identity == holder && Some(it) != newest.as_ref());
         ensure!(!doomed.is_empty(), "{holder} has no such certificate; see `meridian certs list`");
@@ -172,7 +187,10 @@ fn revoke(Revoking { holders, mut serials, superseded, cluster }: Revoking) -> R
             );
         }
     }
-    let done = format!("Revoked {}.", serials.iter().map(Serial::to_string).collect::<Vec<_>>().join(", "));
+    let done = format!(
+        "Revoked {}.",
+        serials.iter().map(Serial::to_string).collect::<Vec<_>>().join(", ")
+    );
     amend(&cluster, &Amendment { revoke: serials, ..Amendment::default() }, &done)
 }
 
@@ -184,7 +202,9 @@ fn list(cluster: &Cluster) -> Result<Report> {
             (identity.to_string(), expires.date().to_string(), revoked.get(&serial));
         let state = stamp.map_or(String::new(), |stamp| format!("  revoked by {}", stamp.by));
         text += &format!("{holder:20} {serial}  {expires}{state}\n");
-        json.push(json!({ "holder": holder, "serial": serial, "expires": expires, "revoked": stamp }));
+        json.push(
+            json!({ "holder": holder, "serial": serial, "expires": expires, "revoked": stamp }),
+        );
     }
     Ok(Report::new(&json!({ "certificates": json }), text))
 }

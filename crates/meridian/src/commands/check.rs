@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
-use history::{Checker, Event, ReadError, Reader, Verdict};
+use checker::{Checker, Event, ReadError, Reader, Verdict};
 use serde::Serialize;
 
 use crate::report::Report;
@@ -49,7 +49,7 @@ pub fn run(Args { file, export }: Args) -> anyhow::Result<Report> {
         let event = event.with_context(cannot_read)?;
         checker.record(&event);
         if let Some(export) = &mut export {
-            history::write_line(&event, export).context("cannot write the export")?;
+            checker::write_line(&event, export).context("cannot write the export")?;
         }
         count += 1;
         if count % PROGRESS_EVERY == 0 {
@@ -64,15 +64,18 @@ pub fn run(Args { file, export }: Args) -> anyhow::Result<Report> {
     if violations == 0 && verdict.checked.attempts == verdict.checked.inconclusive {
         bail!("{} holds no final answer, so there is nothing to judge", file.display());
     }
-    Ok(Report::new(&Summary { violations, verdict: &verdict }, verdict.to_string()).answer(violations == 0))
+    Ok(Report::new(&Summary { violations, verdict: &verdict }, verdict.to_string())
+        .answer(violations == 0))
 }
 
 fn open(file: &Path) -> Result<Box<dyn Iterator<Item = Result<Event, ReadError>>>, ReadError> {
     let mut input = BufReader::new(File::open(file)?);
     let is_json = input.fill_buf()?.starts_with(b"{");
-    Ok(if is_json { Box::new(history::read_lines(input)) } else { Box::new(Reader::new(input)?) })
+    Ok(if is_json { Box::new(checker::read_lines(input)) } else { Box::new(Reader::new(input)?) })
 }
 
 fn create(file: &Path) -> anyhow::Result<BufWriter<File>> {
-    File::create_new(file).map(BufWriter::new).with_context(|| format!("cannot create {}", file.display()))
+    File::create_new(file)
+        .map(BufWriter::new)
+        .with_context(|| format!("cannot create {}", file.display()))
 }

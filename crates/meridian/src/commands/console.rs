@@ -19,8 +19,9 @@ From another machine:  ssh -L 7480:127.0.0.1:7480 HOST meridian console --port 7
 
 /// Open the console in a browser: print a link that works until this command ends
 ///
-/// The operator's certificate stays with this command, which listens on this machine only and passes on
-/// nothing but reads. Keep the link to yourself. A lab's console also has buttons to break it.
+/// The operator's certificate stays with this command, which listens on this machine only and
+/// passes on nothing but reads. Keep the link to yourself. A lab's console also has buttons to
+/// break it.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {

@@ -32,7 +32,8 @@ enum Action {
     Show {
         /// Its number, or `latest`
         #[arg(default_value = "latest", value_parser = text::cutoff_or_latest)]
-        // Spelt out, or clap would take the argument for optional and expect a bare number of the parser.
+        // Spelt out, or clap would take the argument for optional and expect a bare number of the
+        // parser.
         cutoff: std::option::Option<CutoffNumber>,
         #[command(flatten)]
         client: ClientArgs,
@@ -41,20 +42,24 @@ enum Action {
 
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
-        Action::Take(order) => order.give(async |client, id| Ok(report(&client.take_cutoff(id).await?))),
+        Action::Take(order) => {
+            order.give(async |client, id| Ok(report(&client.take_cutoff(id).await?)))
+        }
         Action::Show { cutoff, client } => Ok(match block_on(client.client()?.cutoff(cutoff))? {
             Ok(Some(cutoff)) => report(&cutoff),
-            Ok(None) => {
-                Report::new(&Problem::unknown_cutoff(), Problem::unknown_cutoff().message).answer(false)
-            }
+            Ok(None) => Report::new(&Problem::unknown_cutoff(), Problem::unknown_cutoff().message)
+                .answer(false),
             Err(no_answer) => came_to_nothing(&no_answer.into()),
         }),
     }
 }
 
 fn report(cutoff: &Cutoff) -> Report {
-    let mut text =
-        format!("cut-off {}, asked for at {}\n", cutoff.number, admin_json::time(cutoff.asked_at_unix_ms));
+    let mut text = format!(
+        "cut-off {}, asked for at {}\n",
+        cutoff.number,
+        admin_json::time(cutoff.asked_at_unix_ms)
+    );
     let mut line = |name: &str, sum: i128| text += &format!("{name:<12} {sum:>24}\n");
     cutoff
         .positions

@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use cluster::{Amendment, Cluster, Eviction, Site};
+use config::{Amendment, Cluster, Eviction, Site};
 use serde_json::json;
 use service::{Caller, DrainState, Mode, Status};
 
@@ -33,9 +33,9 @@ const GLANCE: Duration = Duration::from_millis(100);
 
 /// Move the work off a node or a site, until that is undone
 ///
-/// A drained node leads nothing, sends callers elsewhere, and gives its vote to a spare if its site has one.
-/// It keeps up with the logs, so transfers are still saved in both sites, and it stands in if the others
-/// fail. The order outlasts restarts.
+/// A drained node leads nothing, sends callers elsewhere, and gives its vote to a spare if its site
+/// has one. It keeps up with the logs, so transfers are still saved in both sites, and it stands in
+/// if the others fail. The order outlasts restarts.
 #[derive(clap::Args)]
 #[command(after_help = DRAIN_HELP)]
 pub struct DrainArgs {
@@ -47,9 +47,9 @@ pub struct DrainArgs {
 
 /// Have the other site serve alone, until that is undone
 ///
-/// For a site that is slow or comes and goes, and so is never taken for dead. The witness grants service to
-/// the other, and NEW TRANSFERS ARE THEN ACKNOWLEDGED BY ONE SITE ONLY. The evicted site sends callers away,
-/// keeps up as well as it can, and has no vote. The order outlasts restarts.
+/// For a site that is slow or comes and goes, and so is never taken for dead. The witness grants
+/// service to the other, and NEW TRANSFERS ARE THEN ACKNOWLEDGED BY ONE SITE ONLY. The evicted site
+/// sends callers away, keeps up as well as it can, and has no vote. The order outlasts restarts.
 #[derive(clap::Args)]
 #[command(after_help = EVICT_HELP)]
 pub struct EvictArgs {
@@ -85,13 +85,19 @@ pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
         let own_views = || views.iter().filter(|view| nodes.contains(&view.seen_by));
         if !drains {
             let is_drained = |view: &&Status| {
-                view.nodes.iter().any(|node| node.name == view.seen_by && node.duty == DrainState::Drained)
+                view.nodes
+                    .iter()
+                    .any(|node| node.name == view.seen_by && node.duty == DrainState::Drained)
             };
-            return own_views().find(is_drained).map(|view| format!("{} to hear the order", view.seen_by));
+            return own_views()
+                .find(is_drained)
+                .map(|view| format!("{} to hear the order", view.seen_by));
         }
-        let mut leaders = views[0].partitions.iter().filter_map(|partition| partition.leader.as_ref());
+        let mut leaders =
+            views[0].partitions.iter().filter_map(|partition| partition.leader.as_ref());
         let leading = leaders.find(|leader| nodes.contains(leader));
-        still_serving(own_views()).or_else(|| Some(format!("another node to lead for {}", leading?)))
+        still_serving(own_views())
+            .or_else(|| Some(format!("another node to lead for {}", leading?)))
     };
     let done = if drains {
         format!("{what} is drained. `meridian drain {target} --undo` puts it back in service.")
@@ -105,11 +111,14 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
     let cluster = common.cluster.load()?;
     let eviction = Eviction::of(site).context("only site a or site b can be evicted")?;
     if common.undo {
-        if let Some(other) = living_status(&cluster)?.evicted.filter(|evicted| evicted != site.name()) {
+        if let Some(other) =
+            living_status(&cluster)?.evicted.filter(|evicted| evicted != site.name())
+        {
             bail!("it is site {other} that is evicted, and not site {site}");
         }
         let awaited = |views: &[Status]| {
-            let unsettled = views.iter().find(|view| view.evicted.is_some() || view.mode != Mode::Normal);
+            let unsettled =
+                views.iter().find(|view| view.evicted.is_some() || view.mode != Mode::Normal);
             unsettled.map(|view| view.waiting_for.join("; "))
         };
         let amendment = Amendment { evict: Some(Eviction::None), ..Amendment::default() };
@@ -127,21 +136,32 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
             return Some(format!("site {site} to lose its votes"));
         }
         // One that is cut off may not have heard, and refuses calls for that reason.
-        still_serving(views.iter().filter(|it| is_there(&it.seen_by) && it.mode != Mode::Unavailable))
+        still_serving(
+            views.iter().filter(|it| is_there(&it.seen_by) && it.mode != Mode::Unavailable),
+        )
     };
     let done = format!(
         "Site {site} is evicted. New transfers are acknowledged by one site only, until \
          `meridian evict {site} --undo`."
     );
-    give(&cluster, Amendment { evict: Some(eviction), ..Amendment::default() }, &common, awaited, done)
+    give(
+        &cluster,
+        Amendment { evict: Some(eviction), ..Amendment::default() },
+        &common,
+        awaited,
+        done,
+    )
 }
 
 /// Only a node itself knows whether it turns callers away.
 fn still_serving<'a>(mut views: impl Iterator<Item = &'a Status>) -> Option<String> {
-    views.find(|view| !view.draining).map(|view| format!("{} to send its callers elsewhere", view.seen_by))
+    views
+        .find(|view| !view.draining)
+        .map(|view| format!("{} to send its callers elsewhere", view.seen_by))
 }
 
-/// `awaited` gets the nodes' views, the best-informed first, and says what has yet to happen, if anything.
+/// `awaited` gets the nodes' views, the best-informed first, and says what has yet to happen, if
+/// anything.
 fn give(
     cluster: &Cluster,
     amendment: Amendment,
@@ -155,17 +175,20 @@ fn give(
     }
     let answers = Answers::gather(cluster, Some(&amendment))?;
     let saved_at: Vec<_> = answers.heard.iter().map(|(name, _)| name).collect();
-    let (progress, end) = (Progress::start(), Instant::now() + Duration::from_secs(common.wait.into()));
+    let (progress, end) =
+        (Progress::start(), Instant::now() + Duration::from_secs(common.wait.into()));
     let waiting_for = loop {
         let views = block_on(client::views(cluster, Caller::Operator))??;
-        match if views.is_empty() { Some("any node to answer".to_owned()) } else { awaited(&views) } {
+        match if views.is_empty() { Some("any node to answer".to_owned()) } else { awaited(&views) }
+        {
             Some(what) if Instant::now() < end => progress.show(&format!("waiting for {what}")),
             last => break last,
         }
         sleep(GLANCE);
     };
     let json = json!({ "amendment": amendment, "saved_at": saved_at, "waiting_for": waiting_for });
-    let pending =
-        |what| format!("The order is given and stands, but the cluster is still waiting for {what}.");
+    let pending = |what| {
+        format!("The order is given and stands, but the cluster is still waiting for {what}.")
+    };
     Ok(Report::new(&json, waiting_for.as_ref().map_or(done, pending)).answer(waiting_for.is_none()))
 }

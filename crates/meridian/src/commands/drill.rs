@@ -36,14 +36,17 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
     highest: u64,
-    /// The one disaster that the drill `recover` strikes [default: power-loss, and then lost-holder]
+    /// The one disaster that the drill `recover` strikes [default: power-loss, and then
+    /// lost-holder]
     #[arg(long)]
     disaster: Option<Disaster>,
     #[command(flatten)]
     run: Run,
 }
 
-pub fn run(Args { name, site, behind, highest, disaster, run, .. }: Args) -> anyhow::Result<Report> {
+pub fn run(
+    Args { name, site, behind, highest, disaster, run, .. }: Args,
+) -> anyhow::Result<Report> {
     match name {
         Some(drill) => run.perform(drill.needs_lab(), |stage| {
             drill.run(stage, DrillOptions { site, behind, highest, disaster })
@@ -54,10 +57,12 @@ pub fn run(Args { name, site, behind, highest, disaster, run, .. }: Args) -> any
 
 fn list() -> Report {
     let (mut json, mut text) = (Vec::new(), String::new());
-    let drills: Vec<_> = Drill::value_variants().iter().filter_map(Drill::to_possible_value).collect();
+    let drills: Vec<_> =
+        Drill::value_variants().iter().filter_map(Drill::to_possible_value).collect();
     let width = drills.iter().map(|drill| drill.get_name().len()).max().unwrap_or_default();
     for drill in drills {
-        let (name, about) = (drill.get_name(), drill.get_help().map(ToString::to_string).unwrap_or_default());
+        let (name, about) =
+            (drill.get_name(), drill.get_help().map(ToString::to_string).unwrap_or_default());
         text += &format!("{name:<width$}  {about}\n");
         json.push(json!({ "name": name, "about": about }));
     }

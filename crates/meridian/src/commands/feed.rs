@@ -58,10 +58,12 @@ async fn print_live(mut follower: Follower) -> Report {
     let mut complete_through = None;
     loop {
         match follower.next().await {
-            Ok(page) if page.postings.is_empty() && Some(page.complete_through) <= complete_through => {}
+            Ok(page)
+                if page.postings.is_empty() && Some(page.complete_through) <= complete_through => {}
             Ok(page) => {
                 complete_through = complete_through.max(Some(page.complete_through));
-                let line = serde_json::to_string(&FeedJson::from(&page)).expect("a page is plain data");
+                let line =
+                    serde_json::to_string(&FeedJson::from(&page)).expect("a page is plain data");
                 if writeln!(io::stdout(), "{line}").is_err() {
                     return Report::new(&(), "");
                 }
@@ -83,13 +85,23 @@ fn describe(FeedPage { postings, next, more, complete_through }: &FeedPage) -> S
 
 pub(super) fn table(postings: &[Movement]) -> String {
     let line = |[transfer, account, amount, other, balance, cutoff]: [&str; 6]| {
-        format!("{transfer:36}  {account:>12}  {amount:>12}  {other:>12}  {balance:>14}  {cutoff:>7}\n")
+        format!(
+            "{transfer:36}  {account:>12}  {amount:>12}  {other:>12}  {balance:>14}  {cutoff:>7}\n"
+        )
     };
-    let row = |&Movement { transfer, account, counterparty, change, balance, cutoff }: &Movement| {
-        let (change, balance) = (format!("{change:+}"), balance.0.to_string());
-        let other = counterparty.map_or("the issuer".into(), |account| account.to_string());
-        line([&text::of_id(transfer), &account.to_string(), &change, &other, &balance, &cutoff.to_string()])
-    };
+    let row =
+        |&Movement { transfer, account, counterparty, change, balance, cutoff }: &Movement| {
+            let (change, balance) = (format!("{change:+}"), balance.0.to_string());
+            let other = counterparty.map_or("the issuer".into(), |account| account.to_string());
+            line([
+                &text::of_id(transfer),
+                &account.to_string(),
+                &change,
+                &other,
+                &balance,
+                &cutoff.to_string(),
+            ])
+        };
     line(["transfer", "account", "amount", "counterparty", "balance", "cut-off"])
         + &postings.iter().map(row).collect::<String>()
 }

@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
-use cluster::{Cluster, NodePlan, Site};
+use config::{Cluster, NodePlan, Site};
 use ledger::MemberId;
 use serde_json::json;
 
@@ -23,7 +23,8 @@ Example:
 
 /// Create a cluster: its file, its certificates, and each node's first data folder
 ///
-/// This is done once, and overwrites nothing. The machines are named a1, a2, ... b1, b2, ... and witness.
+/// This is done once, and overwrites nothing. The machines are named a1, a2, ... b1, b2, ... and
+/// witness.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
@@ -32,7 +33,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     machines: Machines,
-    /// How many partitions hold the accounts; it can never be changed [default: one for each machine of the sites]
+    /// How many partitions hold the accounts; it can never be changed [default: one for each
+    /// machine of the sites]
     #[arg(long, value_name = "N")]
     partitions: Option<NonZeroU16>,
     /// Issue this member's certificate too; repeat it for several
@@ -78,7 +80,9 @@ impl Machines {
         let mut nodes = Vec::new();
         for (site, machines) in [(Site::A, self.site_a), (Site::B, self.site_b)] {
             nodes.extend(
-                (1..).zip(machines).map(|(number, machine)| plan(format!("{site}{number}"), site, machine)),
+                (1..)
+                    .zip(machines)
+                    .map(|(number, machine)| plan(format!("{site}{number}"), site, machine)),
             );
         }
         nodes.push(plan("witness".into(), Site::Witness, self.witness));
@@ -88,7 +92,8 @@ impl Machines {
 
 pub fn run(args: Args) -> anyhow::Result<Report> {
     let nodes = args.machines.plans();
-    let partitions = args.partitions.map_or_else(|| u16::try_from(nodes.len() - 1)?.try_into(), Ok)?;
+    let partitions =
+        args.partitions.map_or_else(|| u16::try_from(nodes.len() - 1)?.try_into(), Ok)?;
     let mut cluster = Cluster::create(&args.dir.join("cluster.json"), partitions, nodes)?;
     server::bootstrap(&cluster)?;
     cluster.issue_members(args.members)?;

@@ -1,6 +1,7 @@
 //! `meridian install`
 //!
-//! Invariant: every check comes before the first change to the machine's files, and data is never replaced.
+//! Invariant: every check comes before the first change to the machine's files, and data is never
+//! replaced.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Cluster, Node, Site};
+use config::{Cluster, Node, Site};
 use serde_json::json;
 use tempfile::{NamedTempFile, TempDir};
 
@@ -35,15 +36,16 @@ Example:
 
 /// Set this machine up from its parcel, and delete the parcel
 ///
-/// It refuses another machine's parcel, never replaces data, and starts nothing. A running node takes
-/// a new certificate from a later parcel with no restart.
+/// It refuses another machine's parcel, never replaces data, and starts nothing. A running node
+/// takes a new certificate from a later parcel with no restart.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
     /// What `meridian pack` made for this machine
     #[arg(value_name = "NAME.tar")]
     parcel: PathBuf,
-    /// Have the node listen on this address, such as 0.0.0.0, where the cluster file's is translated on the way here
+    /// Have the node listen on this address, such as 0.0.0.0, where the cluster file's is
+    /// translated on the way here
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
     /// Put all of it under this folder, as for an image, and leave users and owners alone
@@ -52,7 +54,10 @@ pub struct Args {
 }
 
 pub fn run(Args { parcel, listen, root }: Args) -> Result<Report> {
-    ensure!(root.is_some() || rustix::process::geteuid().is_root(), "this needs root; run it with sudo");
+    ensure!(
+        root.is_some() || rustix::process::geteuid().is_root(),
+        "this needs root; run it with sudo"
+    );
     let top = std::path::absolute(root.as_deref().unwrap_or("/".as_ref()))?;
     let (files, data) = (top.join("etc/meridian"), top.join("var/lib/meridian"));
     let opened = open(&parcel, &data)?;
@@ -76,7 +81,8 @@ pub fn run(Args { parcel, listen, root }: Args) -> Result<Report> {
     if let Some(first) = opened.data() {
         move_in(&first, &data, owner).with_context(|| format!("cannot fill {}", data.display()))?;
     }
-    fs::remove_file(&parcel).with_context(|| format!("installed, but cannot delete {}", parcel.display()))?;
+    fs::remove_file(&parcel)
+        .with_context(|| format!("installed, but cannot delete {}", parcel.display()))?;
 
     let json = json!({ "node": node.name, "cluster": cluster.id, "files": files, "data": data });
     let text = format!(
@@ -101,10 +107,15 @@ fn open(parcel: &Path, data: &Path) -> Result<Opened> {
 }
 
 /// The machine must be new, or be this same node already.
-fn check_vacancy(opened @ Opened { cluster, node, .. }: &Opened, files: &Path, data: &Path) -> Result<()> {
+fn check_vacancy(
+    opened @ Opened { cluster, node, .. }: &Opened,
+    files: &Path,
+    data: &Path,
+) -> Result<()> {
     if files.join(CLUSTER_FILE).exists() {
         let present = Cluster::load(&files.join(CLUSTER_FILE))?;
-        let resident = present.nodes.iter().find(|node| node.key.exists()).map_or("part", |node| &node.name);
+        let resident =
+            present.nodes.iter().find(|node| node.key.exists()).map_or("part", |node| &node.name);
         ensure!(
             present.id == cluster.id && resident == node.name,
             "this machine is {resident} of cluster {}, and the parcel is for {} of cluster {}. \
@@ -116,7 +127,8 @@ fn check_vacancy(opened @ Opened { cluster, node, .. }: &Opened, files: &Path, d
             data.display()
         );
     }
-    let names = fs::read_dir(data)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    let names =
+        fs::read_dir(data)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
     let is_empty = names.iter().all(|name| name == "lost+found" || name == UNPACKING);
     ensure!(
         is_empty || opened.data().is_none(),
@@ -129,7 +141,9 @@ fn check_vacancy(opened @ Opened { cluster, node, .. }: &Opened, files: &Path, d
 fn check_address(Node { name, .. }: &Node, address: &str) -> Result<()> {
     const OR_LISTEN: &str = "if the address is right, add --listen 0.0.0.0";
     let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
-    let ip = found.with_context(|| format!("{name}'s address {address} is unknown here; {OR_LISTEN}"))?.ip();
+    let ip = found
+        .with_context(|| format!("{name}'s address {address} is unknown here; {OR_LISTEN}"))?
+        .ip();
     ensure!(
         TcpListener::bind((ip, 0)).is_ok(),
         "this parcel is for {name} at {address}, which is not this machine; {OR_LISTEN}"
@@ -152,8 +166,14 @@ fn settings(node: &Node, listen: Option<IpAddr>) -> String {
 /// Creates the user if need be.
 fn service_user() -> Result<&'static str> {
     if obey(Command::new("id").arg(USER)).is_err() {
-        let terms =
-            ["--system", "--user-group", "--home-dir", "/nonexistent", "--shell", "/usr/sbin/nologin"];
+        let terms = [
+            "--system",
+            "--user-group",
+            "--home-dir",
+            "/nonexistent",
+            "--shell",
+            "/usr/sbin/nologin",
+        ];
         obey(Command::new("useradd").args(terms).arg(USER))?;
     }
     Ok(USER)
@@ -191,16 +211,23 @@ fn move_in(first: &Path, data: &Path, owner: Option<&str>) -> Result<()> {
 fn create_folders(path: &Path) -> io::Result<()> {
     let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
     missing.into_iter().rev().try_for_each(|folder| {
-        fs::create_dir(folder).and_then(|()| fs::set_permissions(folder, Permissions::from_mode(0o755)))
+        fs::create_dir(folder)
+            .and_then(|()| fs::set_permissions(folder, Permissions::from_mode(0o755)))
     })
 }
 
 fn hand_to(owner: Option<&str>, path: &Path) -> Result<()> {
-    owner.map_or(Ok(()), |user| obey(Command::new("chown").arg("-R").arg(format!("{user}:")).arg(path)))
+    owner.map_or(Ok(()), |user| {
+        obey(Command::new("chown").arg("-R").arg(format!("{user}:")).arg(path))
+    })
 }
 
 pub(super) fn obey(command: &mut Command) -> Result<()> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr).trim());
+    ensure!(
+        output.status.success(),
+        "{command:?}: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
     Ok(())
 }

@@ -86,7 +86,8 @@ enum Action {
         #[command(flatten)]
         folder: Folder,
     },
-    /// Make the lab a new cluster, restored from a backup of its own; or make a new lab from any backup
+    /// Make the lab a new cluster, restored from a backup of its own; or make a new lab from any
+    /// backup
     #[command(after_help = "Example:\n  meridian lab restore --from backups --dir lab")]
     Restore {
         /// The folder of backups
@@ -161,9 +162,11 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Pause(aim) => strike(aim, Lab::pause, "paused"),
         Action::Resume(aim) => strike(aim, Lab::resume, "resumed"),
         Action::Wipe(aim) => strike(aim, Lab::wipe, "wiped"),
-        Action::Replace(OneMachine { machine, folder }) => {
-            folder.apply(&[Target::One(machine)], |lab| lab.replace(machine), format!("replaced {machine}"))
-        }
+        Action::Replace(OneMachine { machine, folder }) => folder.apply(
+            &[Target::One(machine)],
+            |lab| lab.replace(machine),
+            format!("replaced {machine}"),
+        ),
         Action::Add(OneMachine { machine, folder }) => {
             folder.apply(&[], |lab| lab.add(machine), format!("added {machine}"))
         }
@@ -181,9 +184,11 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Cut { link, one_way: false, folder } => {
             folder.apply(&[link.0, link.1], |lab| lab.cut(link), format!("cut {link}"))
         }
-        Action::Cut { link, folder, .. } => {
-            folder.apply(&[link.0, link.1], |lab| lab.cut_one_way(link), format!("cut {link} one way"))
-        }
+        Action::Cut { link, folder, .. } => folder.apply(
+            &[link.0, link.1],
+            |lab| lab.cut_one_way(link),
+            format!("cut {link} one way"),
+        ),
         Action::Heal { link, folder } => {
             folder.apply(&[link.0, link.1], |lab| lab.heal(link), format!("healed {link}"))
         }
@@ -220,8 +225,9 @@ fn restore(from: &Path, which: &Which, folder: Folder) -> Result<Report> {
 
 fn up(Up { folder, accounts, sample, shape }: Up) -> Result<Report> {
     let progress = Progress::start();
-    let check =
-        |path: PathBuf| AccountsFile::check(&path, |rows| progress.show(&format!("checked {rows} rows")));
+    let check = |path: PathBuf| {
+        AccountsFile::check(&path, |rows| progress.show(&format!("checked {rows} rows")))
+    };
     let file = accounts.map(check).transpose()?;
     let mut plan = shape.plan();
     plan.members.extend(file.iter().flat_map(AccountsFile::members));
@@ -239,8 +245,11 @@ fn up(Up { folder, accounts, sample, shape }: Up) -> Result<Report> {
 
     let dir = folder.dir.display();
     let mut text = format!("The lab in {dir} is up, and both sites serve.\n");
-    text.extend(cluster.nodes.iter().map(|node| format!("  {:<8} https://{}\n", node.name, node.api)));
-    text += &format!("Next:  export MERIDIAN_CLUSTER={}; meridian status\n", cluster.file.display());
+    text.extend(
+        cluster.nodes.iter().map(|node| format!("  {:<8} https://{}\n", node.name, node.api)),
+    );
+    text +=
+        &format!("Next:  export MERIDIAN_CLUSTER={}; meridian status\n", cluster.file.display());
     text += &format!("Stop:  meridian lab down --dir {dir}");
     Ok(Report::new(&json!({ "cluster": cluster.file, "nodes": cluster.nodes }), text))
 }

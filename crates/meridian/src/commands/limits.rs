@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use anyhow::Result;
-use cluster::{Amendment, Limit, LimitSet, Limited};
+use config::{Amendment, Limit, LimitSet, Limited};
 
 use crate::arguments::ClusterArgs;
 use crate::policy::{Answers, amend};
@@ -17,8 +17,9 @@ Example:
 
 /// Limit how many calls a second a member may make
 ///
-/// Without a limit, a member may use whatever the others leave, and is refused only when a node is short
-/// of room. With one, it gets 429 past that rate even on an idle node. Each node counts by itself.
+/// Without a limit, a member may use whatever the others leave, and is refused only when a node is
+/// short of room. With one, it gets 429 past that rate even on an idle node. Each node counts by
+/// itself.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -75,8 +76,11 @@ fn set(Whose { whom, cluster }: Whose, limit: Limit) -> Result<Report> {
 fn show(cluster: &ClusterArgs) -> Result<Report> {
     let mut limits = Answers::gather(&cluster.load()?, None)?.merged().limits;
     limits.retain(|_, set| set.limit != Limit::default());
-    let mut text =
-        if limits.is_empty() { "No limits are set.".into() } else { format!("{HEADING}  set by\n") };
+    let mut text = if limits.is_empty() {
+        "No limits are set.".into()
+    } else {
+        format!("{HEADING}  set by\n")
+    };
     for (&whom, LimitSet { set, limit }) in &limits {
         text += &format!("{}  {}\n", row(whom, *limit), set.by);
     }

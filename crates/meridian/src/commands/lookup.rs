@@ -43,6 +43,7 @@ pub(super) fn unread(error: ReadError) -> Report {
 }
 
 fn describe(DecisionJson { debit, credit, amount, outcome, reason, .. }: &DecisionJson) -> String {
-    let reason = reason.map(|reason| format!(" ({})", reason.replace('_', " "))).unwrap_or_default();
+    let reason =
+        reason.map(|reason| format!(" ({})", reason.replace('_', " "))).unwrap_or_default();
     format!("{outcome}{reason}: {amount} from account {debit} to account {credit}")
 }

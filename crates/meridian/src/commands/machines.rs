@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use client::machines::{self, MachinesError};
-use cluster::{Cluster, Node, NodePlan, Site};
+use config::{Cluster, Node, NodePlan, Site};
 use serde_json::json;
 use service::{NodeStatus, Status};
 
@@ -39,8 +39,8 @@ enum Action {
     List(Asker),
     /// Give a dead node's or witness's name and partitions to a new machine
     ///
-    /// This needs the authority's key. The old machine is refused from now on, whatever is on its disk. The
-    /// new one starts with an empty folder, and catches up before it votes.
+    /// This needs the authority's key. The old machine is refused from now on, whatever is on its
+    /// disk. The new one starts with an empty folder, and catches up before it votes.
     #[command(after_help = EXAMPLE)]
     Replace(Newcomer),
     /// Add a machine to a site; once it runs, partitions move to it one at a time
@@ -56,15 +56,16 @@ enum Action {
     },
     /// Move a machine's partitions to the others of its site, and then shut it out
     ///
-    /// It may be running or dead, and its site must keep three machines. The moves go on if this command is
-    /// interrupted: run it again to see them through.
+    /// It may be running or dead, and its site must keep three machines. The moves go on if this
+    /// command is interrupted: run it again to see them through.
     #[command(after_help = EXAMPLE)]
     Remove {
         name: String,
         #[command(flatten)]
         cluster: ClusterArgs,
     },
-    /// Rewrite the cluster file with the machines that the cluster has now; a member may do this too
+    /// Rewrite the cluster file with the machines that the cluster has now; a member may do this
+    /// too
     ///
     /// If the ledger has been recovered or restored, the file gets the new ledger's ID as well.
     #[command(after_help = EXAMPLE)]
@@ -105,23 +106,43 @@ async fn act(action: Action) -> Result<Report, MachinesError> {
         Action::Replace(Newcomer { name, at, cluster }) => {
             let mut cluster = cluster.load()?;
             machines::replace(&mut cluster, &name, at.api, at.peer).await?;
-            Ok(next_steps(&cluster, cluster.node(&name)?, "is replaced, and the old machine is shut out"))
+            Ok(next_steps(
+                &cluster,
+                cluster.node(&name)?,
+                "is replaced, and the old machine is shut out",
+            ))
         }
         Action::Add { newcomer: Newcomer { name, at, cluster }, site } => {
             let mut cluster = cluster.load()?;
-            machines::add(&mut cluster, NodePlan { name: name.clone(), site, api: at.api, peer: at.peer })
-                .await?;
-            Ok(next_steps(&cluster, cluster.node(&name)?, "is added, and gets its partitions once it runs"))
+            machines::add(
+                &mut cluster,
+                NodePlan { name: name.clone(), site, api: at.api, peer: at.peer },
+            )
+            .await?;
+            Ok(next_steps(
+                &cluster,
+                cluster.node(&name)?,
+                "is added, and gets its partitions once it runs",
+            ))
         }
         Action::Remove { name, cluster } => {
             let (mut cluster, progress) = (cluster.load()?, Progress::start());
             let show = |status: &Status| {
                 let left = held_by(status, &name).len();
-                progress.show(&format!("{name} holds {left}; waiting for {}", status.waiting_for.join("; ")));
+                progress.show(&format!(
+                    "{name} holds {left}; waiting for {}",
+                    status.waiting_for.join("; ")
+                ));
             };
             machines::remove(&mut cluster, &name, show).await?;
-            let text = format!("{name} is removed, and its process ends by itself. {}", rewritten(&cluster));
-            Ok(Report::new(&json!({ "removed": name, "topology_version": cluster.topology_version }), text))
+            let text = format!(
+                "{name} is removed, and its process ends by itself. {}",
+                rewritten(&cluster)
+            );
+            Ok(Report::new(
+                &json!({ "removed": name, "topology_version": cluster.topology_version }),
+                text,
+            ))
         }
         Action::Refresh(Asker { caller, cluster }) => {
             let mut cluster = cluster.load()?;
@@ -130,7 +151,8 @@ async fn act(action: Action) -> Result<Report, MachinesError> {
             let mut json = json!({
                 "ledger": cluster.id, "topology_version": cluster.topology_version, "nodes": cluster.nodes,
             });
-            let mut text = format!("{} lists the cluster's present machines.", cluster.file.display());
+            let mut text =
+                format!("{} lists the cluster's present machines.", cluster.file.display());
             if let Some(change) = change {
                 json["loss"] = change.loss.name().into();
                 json["resend_since"] = change.loss.resend_since().into();
@@ -171,10 +193,14 @@ fn rewritten(cluster: &Cluster) -> String {
 async fn list(mut cluster: Cluster, caller: &CallerArgs) -> Result<Report, MachinesError> {
     let in_file = cluster.nodes.clone();
     let status = machines::survey(&mut cluster, caller.caller()).await?;
-    let (mut json, mut text) =
-        (Vec::new(), format!("{:8} {:8} {:22} {:12} partitions\n", "name", "site", "address", "state"));
+    let (mut json, mut text) = (
+        Vec::new(),
+        format!("{:8} {:8} {:22} {:12} partitions\n", "name", "site", "address", "state"),
+    );
     for node in &status.nodes {
-        let Ok(Node { name, site, api, peer, since, .. }) = cluster.node(&node.name) else { continue };
+        let Ok(Node { name, site, api, peer, since, .. }) = cluster.node(&node.name) else {
+            continue;
+        };
         let (state, partitions) = (state(node), held_by(&status, name));
         let numbers = partitions.iter().map(u16::to_string).collect::<Vec<_>>().join(" ");
         text += &format!("{name:8} {site:8} {api:22} {state:12} {numbers}\n");
@@ -203,6 +229,7 @@ fn state(node: &NodeStatus) -> &'static str {
 }
 
 fn held_by(status: &Status, name: &str) -> Vec<u16> {
-    let held = status.partitions.iter().filter(|partition| partition.replicas.iter().any(|it| it == name));
+    let held =
+        status.partitions.iter().filter(|partition| partition.replicas.iter().any(|it| it == name));
     held.map(|partition| partition.id).collect()
 }

@@ -30,7 +30,7 @@ mod status;
 mod transfer;
 mod verify;
 
-use cluster::Cluster;
+use config::Cluster;
 use service::{Caller, Status};
 
 use crate::report::Report;
@@ -113,7 +113,8 @@ impl Command {
 
 /// Runs a command's calls to the cluster.
 pub fn block_on<T>(calls: impl Future<Output = T>) -> std::io::Result<T> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let answer = runtime.block_on(calls);
     // A lookup of some host's name may still be stuck, and nobody needs it now.
     runtime.shutdown_background();
@@ -123,6 +124,10 @@ pub fn block_on<T>(calls: impl Future<Output = T>) -> std::io::Result<T> {
 /// Fails if no node answers.
 fn living_status(cluster: &Cluster) -> anyhow::Result<Status> {
     let status = block_on(client::status(cluster, Caller::Operator))??;
-    anyhow::ensure!(!status.seen_by.is_empty(), "no node answers:\n  {}", status.waiting_for.join("\n  "));
+    anyhow::ensure!(
+        !status.seen_by.is_empty(),
+        "no node answers:\n  {}",
+        status.waiting_for.join("\n  ")
+    );
     Ok(status)
 }

@@ -4,15 +4,15 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use cluster::Site;
+use config::Site;
 
 use crate::arguments::ClusterArgs;
 use crate::report::Report;
 
 /// Run one node of a site
 ///
-/// It logs to stderr; MERIDIAN_LOG=debug says more. SIGTERM has it hand its work over and exit, within
-/// four seconds; a second signal ends it at once. It is safe to kill at any moment.
+/// It logs to stderr; MERIDIAN_LOG=debug says more. SIGTERM has it hand its work over and exit,
+/// within four seconds; a second signal ends it at once. It is safe to kill at any moment.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian node --cluster /etc/meridian/cluster.json --name a1")]
 pub struct NodeArgs {
@@ -43,13 +43,15 @@ struct Common {
     /// The folder for all its durable state [default: the cluster file's]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// Listen on this address, such as 0.0.0.0, where the cluster file's is translated on the way here
+    /// Listen on this address, such as 0.0.0.0, where the cluster file's is translated on the way
+    /// here
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
     /// Reach this peer at another address than the cluster file's, such as a tunnel's
     #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
     via: Vec<(String, String)>,
-    /// Likewise for a peer that need not be in the cluster file: one that may yet be added, or removed
+    /// Likewise for a peer that need not be in the cluster file: one that may yet be added, or
+    /// removed
     #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
     via_if_present: Vec<(String, String)>,
     /// Log one JSON object a line, for a collector
@@ -86,10 +88,12 @@ fn run(name: Option<String>, as_witness: bool, common: Common) -> Result<Report>
         _ => {}
     }
     for (peer, _) in &via {
-        cluster.node(peer).with_context(|| format!("correct --via {peer}, or make it --via-if-present"))?;
+        cluster
+            .node(peer)
+            .with_context(|| format!("correct --via {peer}, or make it --via-if-present"))?;
     }
     let via = via_if_present.into_iter().chain(via).collect();
-    let _flush_on_return = monitor::log_to_stderr(log_json);
+    let _flush_on_return = telemetry::log_to_stderr(log_json);
     server::run(&cluster, &server::Options { name, data, listen, via })?;
     Ok(Report::new(&serde_json::json!({ "stopped": true }), ""))
 }

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use cluster::{Cluster, Node};
+use config::{Cluster, Node};
 use serde_json::json;
 
 use crate::arguments::ClusterArgs;
@@ -15,8 +15,8 @@ use crate::report::Report;
 
 /// Make a parcel for each machine, with all that it needs and no other key
 ///
-/// The machine's key and first data folder are moved into `parcels/NAME.tar`, beside the cluster file.
-/// Move that to the machine, and give it to `meridian install`.
+/// The machine's key and first data folder are moved into `parcels/NAME.tar`, beside the cluster
+/// file. Move that to the machine, and give it to `meridian install`.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian pack --cluster prod/cluster.json")]
 pub struct Args {
@@ -57,7 +57,8 @@ pub fn run(Args { names, cluster }: Args) -> Result<Report> {
 fn pack(cluster: &Cluster, node: &Node, path: &Path) -> Result<()> {
     ensure!(!path.exists(), "an earlier parcel is still there; deliver or delete it first");
     let data = File::open(&node.data).ok();
-    let is_idle = node.pid.is_none() && data.as_ref().is_none_or(|folder| folder.try_lock().is_ok());
+    let is_idle =
+        node.pid.is_none() && data.as_ref().is_none_or(|folder| folder.try_lock().is_ok());
     ensure!(is_idle, "{} runs from this folder", node.name);
     parcel::write(cluster, node, path)?;
     fs::remove_file(&node.key)?;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use backup::{Destination, Folder};
-use cluster::Cluster;
+use config::Cluster;
 use serde_json::json;
 
 use super::backup::{Which, describe};
@@ -30,7 +30,8 @@ pub struct Args {
     from: PathBuf,
     #[command(flatten)]
     which: Which,
-    /// The old cluster's file, with its `ca.pem` and `authority` beside it. Members keep their certificates
+    /// The old cluster's file, with its `ca.pem` and `authority` beside it. Members keep their
+    /// certificates
     #[arg(long, value_name = "FILE", required_unless_present = "new_authority")]
     succeeds: Option<PathBuf>,
     /// The old authority is lost or stolen. Every member and operator needs a new certificate
@@ -41,7 +42,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     machines: Machines,
-    /// Write the data for these nodes only; the others start empty, and copy it from them [default: all]
+    /// Write the data for these nodes only; the others start empty, and copy it from them [default:
+    /// all]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     fill: Vec<String>,
 }

@@ -45,7 +45,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<Report> {
     let cutoffs = [args.after_cutoff, args.through_cutoff].map(Option::unwrap_or_default);
-    let query = wire::statement_query(args.account, cutoffs, args.cursor.unwrap_or_default(), args.limit)?;
+    let query =
+        wire::statement_query(args.account, cutoffs, args.cursor.unwrap_or_default(), args.limit)?;
     let statement = match block_on(gather(args.client.client()?, query, args.limit))? {
         Ok(statement) => statement,
         // Words on stdout would end up in somebody's file.
@@ -66,7 +67,11 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
 }
 
 /// Joins pages into one of up to `limit` postings.
-async fn gather(client: Client, mut query: StatementQuery, limit: u64) -> Result<StatementPage, ReadError> {
+async fn gather(
+    client: Client,
+    mut query: StatementQuery,
+    limit: u64,
+) -> Result<StatementPage, ReadError> {
     let mut postings = Vec::new();
     loop {
         let page = client.statement(query.clone()).await?;

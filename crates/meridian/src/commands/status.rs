@@ -48,13 +48,14 @@ pub(super) fn headline(status: &Status) -> String {
 }
 
 fn table(status: &Status) -> Vec<String> {
-    let heading =
-        ["NODE", "SITE", "STATE", "RELEASE", "ENTRIES BEHIND", "LEADS PARTITIONS"].map(String::from);
+    let heading = ["NODE", "SITE", "STATE", "RELEASE", "ENTRIES BEHIND", "LEADS PARTITIONS"]
+        .map(String::from);
     let rows: Vec<_> =
         [heading].into_iter().chain(status.nodes.iter().map(|node| row(status, node))).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
     let line = |row: &[String; 6]| {
-        let cells = row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}  ", width(column)));
+        let cells =
+            row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}  ", width(column)));
         cells.collect::<String>().trim_end().to_owned()
     };
     rows.iter().map(line).collect()
@@ -62,12 +63,21 @@ fn table(status: &Status) -> Vec<String> {
 
 fn row(status: &Status, node: &NodeStatus) -> [String; 6] {
     let evicted = if status.evicted.as_ref() == Some(&node.site) { ", evicted" } else { "" };
-    let (release, behind) = (node.release.clone().unwrap_or("?".into()), node.entries_behind.to_string());
-    [node.name.clone(), node.site.clone(), state(node) + evicted, release, behind, led_by(status, node)]
+    let (release, behind) =
+        (node.release.clone().unwrap_or("?".into()), node.entries_behind.to_string());
+    [
+        node.name.clone(),
+        node.site.clone(),
+        state(node) + evicted,
+        release,
+        behind,
+        led_by(status, node),
+    ]
 }
 
 pub(super) fn led_by(status: &Status, node: &NodeStatus) -> String {
-    let led = status.partitions.iter().filter(|partition| partition.leader.as_ref() == Some(&node.name));
+    let led =
+        status.partitions.iter().filter(|partition| partition.leader.as_ref() == Some(&node.name));
     led.map(|partition| partition.id.to_string()).collect::<Vec<_>>().join(" ")
 }
 
@@ -86,7 +96,8 @@ fn health(node: &NodeStatus) -> String {
         (true, true, _) => "ready".into(),
         (true, false, None) => "joining".into(),
         (true, false, Some(CatchUp { percent, seconds_left })) => {
-            let left = seconds_left.map(|seconds| format!(", {seconds} s left")).unwrap_or_default();
+            let left =
+                seconds_left.map(|seconds| format!(", {seconds} s left")).unwrap_or_default();
             format!("catching up: {percent}%{left}")
         }
     }

@@ -52,14 +52,18 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         Err(CallError::LedgerChanged(change)) => Report::ledger_changed(change),
         Err(CallError::NoAnswer(no_answer)) => {
             let message = format!("{no_answer}\nRepeat the command with --id {id}");
-            let mut result = TransferResult::new(Some(id), Reply::Retry(RetryReason::OutcomeUnknown));
+            let mut result =
+                TransferResult::new(Some(id), Reply::Retry(RetryReason::OutcomeUnknown));
             result.message = Some(message.clone());
             Report::new(&result, message).could_not_run()
         }
     })
 }
 
-fn describe(result: &TransferResult, Transfer { id, debit, credit, amount, .. }: Transfer) -> String {
+fn describe(
+    result: &TransferResult,
+    Transfer { id, debit, credit, amount, .. }: Transfer,
+) -> String {
     let detail = match (&result.message, result.reason) {
         (Some(message), _) => message.clone(),
         (None, Some(reason)) => format!("{}; nothing moved", reason.replace('_', " ")),

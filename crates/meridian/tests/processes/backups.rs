@@ -33,18 +33,27 @@ fn pay(room: &Room, id: u8, amount: u64) -> Value {
 #[test]
 fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after() {
     let room = three_banks();
-    assert_eq!([&pay(&room, 1, 30)["outcome"], &pay(&room, 2, 90)["outcome"]], ["settled", "declined"]);
+    assert_eq!(
+        [&pay(&room, 1, 30)["outcome"], &pay(&room, 2, 90)["outcome"]],
+        ["settled", "declined"]
+    );
     ask(&room, "cutoff take");
     assert_eq!(room.succeed(TAKE)["builds_on"], json!([]));
-    for change in ["accounts fund 1 --amount 500", "accounts set-limit 2 --limit 40", "accounts block 3"] {
+    for change in
+        ["accounts fund 1 --amount 500", "accounts set-limit 2 --limit 40", "accounts block 3"]
+    {
         room.succeed(&format!("{change} --cluster lab.json --timeout 60"));
     }
     room.succeed("certs revoke --member 9 --cluster lab.json");
     room.succeed("limits set 8 --reads 5000 --cluster lab.json");
     let pasts = ["audit", "cutoff show 1", "statement 1", "balance 2", "balance 3"];
-    let (before, within) = (pasts.map(|it| ask(&room, it)), ask(&room, "feed --member 8")["next"].clone());
+    let (before, within) =
+        (pasts.map(|it| ask(&room, it)), ask(&room, "feed --member 8")["next"].clone());
     let second = room.succeed(TAKE);
-    assert!(second["builds_on"] == json!([1]) && second["new_bytes"].as_u64() < second["bytes"].as_u64());
+    assert!(
+        second["builds_on"] == json!([1])
+            && second["new_bytes"].as_u64() < second["bytes"].as_u64()
+    );
     pay(&room, 3, 5);
     let beyond = ask(&room, "feed --member 8")["next"].clone();
 
@@ -52,7 +61,9 @@ fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after
     room.succeed("lab restore --from backups --dir .");
     assert_eq!(pasts.map(|it| ask(&room, it)), before);
     assert_eq!(ask(&room, &format!("lookup {}3", &ID[5..]))["reason"], "unknown_transfer");
-    let feed = |cursor: &Value| ask(&room, &format!("feed --member 8 --after {}", cursor.as_str().unwrap()));
+    let feed = |cursor: &Value| {
+        ask(&room, &format!("feed --member 8 --after {}", cursor.as_str().unwrap()))
+    };
     assert_eq!(feed(&beyond)["reason"], "cursor_lost");
     for (again, outcome) in [(pay(&room, 1, 30), "settled"), (pay(&room, 2, 90), "declined")] {
         assert_eq!((&again["outcome"], &again["replayed"]), (&json!(outcome), &json!(true)));
@@ -60,17 +71,25 @@ fn a_restored_ledger_remembers_all_that_came_before_its_backup_and_nothing_after
     assert_eq!(pay(&room, 4, 7)["replayed"], false);
     until(|| feed(&within)["postings"][0]["balance"] == "37");
     assert_eq!(feed(&beyond)["reason"], "cursor_lost");
-    let at_a1 = |caller, request| https(&room.cluster(), caller, "a1", request, &Value::Null).unwrap().1;
+    let at_a1 =
+        |caller, request| https(&room.cluster(), caller, "a1", request, &Value::Null).unwrap().1;
     assert_eq!(at_a1(member(9), "GET /livez")["reason"], "certificate_revoked");
-    assert_eq!(at_a1(Caller::Operator, "GET /v1/policy")["limits"]["8"]["limit"]["reads_per_s"], 5000);
-    assert_eq!(room.succeed(TAKE)["builds_on"], json!([1, 2]), "its history goes on from the backup's");
+    assert_eq!(
+        at_a1(Caller::Operator, "GET /v1/policy")["limits"]["8"]["limit"]["reads_per_s"],
+        5000
+    );
+    assert_eq!(
+        room.succeed(TAKE)["builds_on"],
+        json!([1, 2]),
+        "its history goes on from the backup's"
+    );
 }
 
 #[test]
 fn a_desk_with_the_old_cluster_file_is_told_of_the_restore_and_can_adopt_the_new_ledger() {
     let room = three_banks();
     let backup = room.succeed(TAKE);
-    cluster::Cluster { file: room.folder().join("desk.json"), ..room.cluster() }.save().unwrap();
+    config::Cluster { file: room.folder().join("desk.json"), ..room.cluster() }.save().unwrap();
     room.succeed("lab restore --from backups --dir .");
     let since = json!(format!("{}Z", &backup["begun_at"].as_str().unwrap()[..19]));
 
@@ -78,8 +97,15 @@ fn a_desk_with_the_old_cluster_file_is_told_of_the_restore_and_can_adopt_the_new
     let others = ["status", "balance 1", "feed 7", "cutoff take", "machines list", "limits show"];
     for command in others.into_iter().chain([payment]) {
         let (status, report) = room.spawn(&format!("{command} --cluster desk.json")).finish();
-        assert_eq!((status, &report["reason"]), (Some(2), &json!("ledger_changed")), "{command}: {report}");
-        assert_eq!((&report["ledger"], &report["resend_since"]), (&json!(room.cluster().id), &since));
+        assert_eq!(
+            (status, &report["reason"]),
+            (Some(2), &json!("ledger_changed")),
+            "{command}: {report}"
+        );
+        assert_eq!(
+            (&report["ledger"], &report["resend_since"]),
+            (&json!(room.cluster().id), &since)
+        );
         assert!(report["message"].as_str().unwrap().contains("meridian machines refresh"));
     }
     for command in ["verify", "backup take --to backups"] {
@@ -87,8 +113,12 @@ fn a_desk_with_the_old_cluster_file_is_told_of_the_restore_and_can_adopt_the_new
     }
     assert_eq!(ask(&room, "balance 2")["balance"], "0");
 
-    assert_eq!(room.succeed("machines refresh --member 7 --cluster desk.json")["resend_since"], since);
-    let (desk, lab) = (cluster::Cluster::load(&room.folder().join("desk.json")).unwrap(), room.cluster());
+    assert_eq!(
+        room.succeed("machines refresh --member 7 --cluster desk.json")["resend_since"],
+        since
+    );
+    let (desk, lab) =
+        (config::Cluster::load(&room.folder().join("desk.json")).unwrap(), room.cluster());
     assert_eq!((desk.id, desk.predecessor), (lab.id, lab.predecessor));
     room.succeed(&format!("{payment} --cluster desk.json --timeout 60"));
 }
@@ -134,8 +164,10 @@ fn an_old_node_cannot_join_the_restored_cluster_and_an_empty_one_gets_the_restor
     until(|| said("another cluster"));
     assert!(!is_up());
     drop(old_node);
-    let old_certificate = cluster::Certificate::load(&room.folder().join("former/1/nodes/b1/node.pem"));
-    let policy = https(&room.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null).unwrap().1;
+    let old_certificate =
+        config::Certificate::load(&room.folder().join("former/1/nodes/b1/node.pem"));
+    let policy =
+        https(&room.cluster(), Caller::Operator, "a2", "GET /v1/policy", &Value::Null).unwrap().1;
     assert!(policy["revoked"][old_certificate.unwrap().serial.to_string()].is_object());
 
     room.succeed("lab up --dir .");
@@ -184,9 +216,12 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
     };
     let truncate = |file: &Path| fs::write(file, &fs::read(file).unwrap()[2..]).unwrap();
     let remove = |file: &Path| fs::remove_file(file).unwrap();
-    let [first, second] = ["000001", "000002"].map(|it| fs::read_dir(room.folder().join("backups").join(it)));
-    let records =
-        first.unwrap().map(|it| it.unwrap().path()).filter(|it| it.extension().unwrap() == "records");
+    let [first, second] =
+        ["000001", "000002"].map(|it| fs::read_dir(room.folder().join("backups").join(it)));
+    let records = first
+        .unwrap()
+        .map(|it| it.unwrap().path())
+        .filter(|it| it.extension().unwrap() == "records");
     for file in records.chain(second.unwrap().map(|it| it.unwrap().path())) {
         let sound = fs::read(&file).unwrap();
         for spoil in [flip, truncate, remove].iter().skip(if sound.is_empty() { 2 } else { 0 }) {
@@ -205,7 +240,8 @@ fn whatever_is_wrong_with_a_backup_is_named_and_nothing_is_restored_from_it() {
     assert_eq!(room.spawn(restore).finish().0, Some(1));
     assert!(!room.folder().join("new").exists());
     room.succeed(&format!("{restore} --backup 1 --fill a1"));
-    let has_data = |node| room.folder().join(format!("new/nodes/{node}/data/checkpoints/0")).exists();
+    let has_data =
+        |node| room.folder().join(format!("new/nodes/{node}/data/checkpoints/0")).exists();
     assert_eq!(["a1", "a2"].map(has_data), [true, false]);
 }
 
@@ -221,11 +257,17 @@ fn the_vault_and_a_backup_are_enough_to_restore_and_its_key_stays_there() {
     std::os::unix::fs::symlink(old.join("authority"), vault.join("authority")).unwrap();
     room.succeed(&format!("restore --from backups --succeeds vault/lab.json {ELSEWHERE}"));
 
-    let new = cluster::Cluster::load(&old.join("new/cluster.json")).unwrap();
-    assert!(new.folder().join("authority").is_symlink() && new.api_client_tls(Caller::Operator).is_ok());
-    let policy = cluster::PolicyFile::open(&new.node("witness").unwrap().data).unwrap().current();
+    let new = config::Cluster::load(&old.join("new/cluster.json")).unwrap();
+    assert!(
+        new.folder().join("authority").is_symlink() && new.api_client_tls(Caller::Operator).is_ok()
+    );
+    let policy = config::PolicyFile::open(&new.node("witness").unwrap().data).unwrap().current();
     for node in room.cluster().nodes {
-        assert!(policy.is_revoked(cluster::Certificate::load(&node.cert).unwrap().serial), "{}", node.name);
+        assert!(
+            policy.is_revoked(config::Certificate::load(&node.cert).unwrap().serial),
+            "{}",
+            node.name
+        );
     }
 }
 
@@ -234,7 +276,8 @@ fn a_backup_outlasts_its_nodes_and_one_that_is_interrupted_spoils_nothing() {
     let room = Room::new();
     room.succeed("lab up --dir . --sample 200000");
     room.succeed(TAKE);
-    let load = room.spawn(&format!("bench --cluster lab.json --seconds 5 {LIGHT_LOAD}")).under_way();
+    let load =
+        room.spawn(&format!("bench --cluster lab.json --seconds 5 {LIGHT_LOAD}")).under_way();
     let slowly = format!("{TAKE} --full --mb-per-s 1");
     let copied = || {
         let files = fs::read_dir(room.folder().join("backups/partial")).into_iter().flatten();

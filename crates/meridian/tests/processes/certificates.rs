@@ -3,7 +3,7 @@
 use std::{fs, thread};
 
 use client::Endpoint;
-use cluster::Cluster;
+use config::Cluster;
 use serde_json::{Value, json};
 use service::Caller;
 
@@ -37,13 +37,19 @@ fn a_rotation_overlaps_and_a_revocation_told_to_one_node_ends_connections_to_ano
     let (thief, runtime) = (steal(&room), tokio::runtime::Runtime::new().unwrap());
     let b2 = Endpoint::new(&thief, thief.node("b2").unwrap(), bank()).unwrap();
     let (_calls, mut replies) = runtime.block_on(b2.connect()).unwrap();
-    let old = cluster::Certificate::load(&thief.credentials(bank()).unwrap().cert).unwrap().serial;
+    let old = config::Certificate::load(&thief.credentials(bank()).unwrap().cert).unwrap().serial;
 
     room.succeed("certs rotate --member 1 --cluster lab.json");
-    assert_eq!([reason_at(&thief, "a1"), reason_at(&room.cluster(), "a1")], [Value::Null, Value::Null]);
+    assert_eq!(
+        [reason_at(&thief, "a1"), reason_at(&room.cluster(), "a1")],
+        [Value::Null, Value::Null]
+    );
 
     let revocation = json!({ "revoke": [old] });
-    assert_eq!(https(&thief, Caller::Operator, "a1", "POST /v1/policy", &revocation).unwrap().0, 200);
+    assert_eq!(
+        https(&thief, Caller::Operator, "a1", "POST /v1/policy", &revocation).unwrap().0,
+        200
+    );
     let heard = runtime.block_on(async { tokio::time::timeout(PATIENCE, replies.next()).await });
     assert!(heard.expect("the stream is still open").is_err());
     let refusal = runtime.block_on(b2.connect()).err().unwrap().to_string();
@@ -71,18 +77,22 @@ fn a_node_that_missed_a_revocation_or_forgot_it_never_serves_the_thief() {
     room.lab().restore_disk(a2).unwrap();
     room.succeed("lab wipe a3 --dir .");
     room.succeed("lab start all --dir .");
-    // The thief is at each door as it opens. A `forbidden` for the account itself would mean that it had been read.
+    // The thief is at each door as it opens. A `forbidden` for the account itself would mean that
+    // it had been read.
     thread::scope(|scope| {
         for node in ["b1", "a2", "a3", "b2"] {
             let read = || https(&thief, bank(), node, "GET /v1/accounts/1", &Value::Null);
             scope.spawn(move || {
                 until(|| {
-                    read().map(|(_, answer)| assert_eq!(answer["reason"], "certificate_revoked")).is_ok()
+                    read()
+                        .map(|(_, answer)| assert_eq!(answer["reason"], "certificate_revoked"))
+                        .is_ok()
                 })
             });
         }
     });
-    let (_, policy) = https(&thief, Caller::Operator, "a3", "GET /v1/policy", &Value::Null).unwrap();
+    let (_, policy) =
+        https(&thief, Caller::Operator, "a3", "GET /v1/policy", &Value::Null).unwrap();
     assert_eq!(policy["limits"]["2"]["limit"]["reads_per_s"], 9);
     assert_eq!(policy["revoked"].as_object().unwrap().values().next().unwrap()["by"], "alice");
 }
@@ -91,13 +101,15 @@ fn a_node_that_missed_a_revocation_or_forgot_it_never_serves_the_thief() {
 fn every_nodes_certificate_is_replaced_under_load_and_a_revoked_node_is_shut_out() {
     let room = Room::with_lab();
     let all: String = NODES.iter().map(|node| format!(" --node {node}")).collect();
-    let bench = room.spawn(&format!("bench --cluster lab.json --seconds 6 {LIGHT_LOAD}")).under_way();
+    let bench =
+        room.spawn(&format!("bench --cluster lab.json --seconds 6 {LIGHT_LOAD}")).under_way();
     room.succeed(&format!("certs rotate {all} --cluster lab.json"));
     room.succeed(&format!("certs revoke {all} --superseded --cluster lab.json"));
     bench.keeps_the_promises();
 
     let b3_is_up = || {
-        let (_, status) = https(&room.cluster(), bank(), "a1", "GET /v1/status", &Value::Null).unwrap();
+        let (_, status) =
+            https(&room.cluster(), bank(), "a1", "GET /v1/status", &Value::Null).unwrap();
         status["nodes"][5]["up"] == true
     };
     until(b3_is_up);

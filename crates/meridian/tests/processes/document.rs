@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use boon::{Compiler, SchemaIndex, Schemas};
-use cluster::Cluster;
+use config::Cluster;
 use serde_json::{Value, json};
 use service::Caller;
 
@@ -25,7 +25,9 @@ impl Example {
         let (mut url, mut query) = (self.path.clone(), Vec::new());
         for (name, value) in &self.parameters {
             let escape = |byte: u8| match byte {
-                b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'-' | b'_' | b'%' => char::from(byte).to_string(),
+                b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'-' | b'_' | b'%' => {
+                    char::from(byte).to_string()
+                }
                 _ => format!("%{byte:02x}"),
             };
             let (value, hole): (String, _) =
@@ -55,7 +57,8 @@ pub struct Document {
 impl Document {
     /// As a node serves it.
     pub fn fetch(cluster: &Cluster) -> Self {
-        let mut json = Line::open(cluster, Caller::Operator, "a1").send("get", "/openapi.json", []).json();
+        let mut json =
+            Line::open(cluster, Caller::Operator, "a1").send("get", "/openapi.json", []).json();
         forbid_other_fields(&mut json);
         let mut compiler = Compiler::new();
         compiler.enable_format_assertions();
@@ -67,7 +70,11 @@ impl Document {
     pub fn examples(&self) -> Vec<Example> {
         let paths = self.json["paths"].as_object().unwrap();
         let operations = paths.iter().flat_map(|(path, methods)| {
-            methods.as_object().unwrap().iter().map(move |(method, operation)| (path, method, operation))
+            methods
+                .as_object()
+                .unwrap()
+                .iter()
+                .map(move |(method, operation)| (path, method, operation))
         });
         let mut examples: Vec<_> =
             operations.map(|(path, method, it)| self.example(path, method, it)).collect();
@@ -77,16 +84,22 @@ impl Document {
 
     fn example(&self, path: &str, method: &str, operation: &Value) -> Example {
         let parameter = |parameter: &Value| {
-            let text = parameter.get("example").filter(|_| parameter["in"] != "header")?.to_string();
+            let text =
+                parameter.get("example").filter(|_| parameter["in"] != "header")?.to_string();
             Some((parameter["name"].as_str()?.to_owned(), text.trim_matches('"').to_owned()))
         };
-        let parameters =
-            operation["parameters"].as_array().into_iter().flatten().filter_map(parameter).collect();
+        let parameters = operation["parameters"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .filter_map(parameter)
+            .collect();
         let body = operation.pointer("/requestBody/content/application~1json/example").cloned();
         let example = Example { method: method.into(), path: path.into(), parameters, body };
         assert!(!example.url().contains('{'), "{path} lacks an example of a parameter");
         if operation.get("requestBody").is_some() {
-            let schema = format!("{}/requestBody/content/application~1json/schema", example.pointer());
+            let schema =
+                format!("{}/requestBody/content/application~1json/schema", example.pointer());
             self.validate(&schema, example.body.as_ref().expect("every body has an example"));
         }
         example
@@ -94,8 +107,10 @@ impl Document {
 
     /// The names of all that the operation takes in its URL, with an example or without.
     pub fn parameters(&self, example: &Example) -> impl Iterator<Item = String> {
-        let listed =
-            self.json.pointer(&example.pointer()).unwrap()["parameters"].as_array().into_iter().flatten();
+        let listed = self.json.pointer(&example.pointer()).unwrap()["parameters"]
+            .as_array()
+            .into_iter()
+            .flatten();
         listed.filter(|it| it["in"] != "header").map(|it| it["name"].as_str().unwrap().to_owned())
     }
 
@@ -107,15 +122,23 @@ impl Document {
     pub fn judge(&self, example: &Example, answer: Answer) -> Answer {
         let context = format!("{} {} got {answer:?}", example.method, example.url());
         let listed = format!("{}/responses/{}", example.pointer(), answer.status);
-        let response = self.json.pointer(&listed).unwrap_or_else(|| panic!("not in the document: {context}"));
+        let response =
+            self.json.pointer(&listed).unwrap_or_else(|| panic!("not in the document: {context}"));
         let pointer = response["$ref"].as_str().map_or(listed, |target| target[1..].to_owned());
         let response = self.json.pointer(&pointer).unwrap();
         for (name, header) in response["headers"].as_object().into_iter().flatten() {
-            assert!(header["required"] != true || answer.headers.contains_key(name), "no {name}: {context}");
+            assert!(
+                header["required"] != true || answer.headers.contains_key(name),
+                "no {name}: {context}"
+            );
         }
         assert!(answer.headers.contains_key("meridian-ledger"), "it names no ledger: {context}");
-        let media_type = answer.headers["content-type"].to_str().unwrap().split(';').next().unwrap();
-        assert!(response["content"].get(media_type).is_some(), "an unlisted content type: {context}");
+        let media_type =
+            answer.headers["content-type"].to_str().unwrap().split(';').next().unwrap();
+        assert!(
+            response["content"].get(media_type).is_some(),
+            "an unlisted content type: {context}"
+        );
         if media_type == "application/json" {
             self.validate(&format!("{pointer}/content/application~1json/schema"), &answer.json());
         }
@@ -129,15 +152,17 @@ impl Document {
     fn validate(&self, pointer: &str, value: &Value) {
         let (compiler, schemas, compiled) = &mut *self.schemas.borrow_mut();
         let location = format!("urn:openapi#{}", pointer.replace('{', "%7B").replace('}', "%7D"));
-        let index =
-            *compiled.entry(pointer.into()).or_insert_with(|| compiler.compile(&location, schemas).unwrap());
+        let index = *compiled
+            .entry(pointer.into())
+            .or_insert_with(|| compiler.compile(&location, schemas).unwrap());
         if let Err(error) = schemas.validate(value, index) {
             panic!("{pointer}: {error:#}\n{value}");
         }
     }
 }
 
-/// Clients must allow for new fields, so the document does. But a field that we serve must be in it.
+/// Clients must allow for new fields, so the document does. But a field that we serve must be in
+/// it.
 fn forbid_other_fields(json: &mut Value) {
     if json["type"] == "object" && json["properties"].is_object() {
         json["unevaluatedProperties"] = json!(false);

@@ -1,4 +1,5 @@
-//! Each drill in a small form. A drill itself fails unless its fault showed and normal service returned.
+//! Each drill in a small form. A drill itself fails unless its fault showed and normal service
+//! returned.
 
 use serde_json::Value;
 
@@ -41,13 +42,15 @@ fn a_storm_of_retries_moves_no_money_twice() {
     assert!(drill("retry-storm --seconds 1")["resubmissions"].as_u64().unwrap() > 1_500);
 }
 
-/// A limit on every bank stands in for a full cluster, which would take a large machine to fill. Whatever
-/// the seed, the bank with the hot debtor sends 225 a second or more to each of its two nodes.
+/// A limit on every bank stands in for a full cluster, which would take a large machine to fill.
+/// Whatever the seed, the bank with the hot debtor sends 225 a second or more to each of its two
+/// nodes.
 #[test]
 fn what_a_surge_has_refused_is_decided_once_when_it_is_sent_again() {
     let room = Room::with_lab();
     room.succeed("limits set default --transfers 150 --cluster lab.json");
-    let drill = format!("drill overload --highest 1500 --seconds 1 --cluster lab.json {LIGHT_LOAD}");
+    let drill =
+        format!("drill overload --highest 1500 --seconds 1 --cluster lab.json {LIGHT_LOAD}");
     let report = room.spawn(&drill).keeps_the_promises();
     assert!(report["surge_offered_per_s"].as_u64().unwrap() > 2_500);
     assert_ne!(report["surge_put_off"], 0);
@@ -65,7 +68,10 @@ fn old_and_empty_disks_cost_no_right_answer() {
 
 #[test]
 fn service_returns_by_itself_after_a_power_loss() {
-    assert!(drill("power-loss --seconds 1")["outage_ms"].as_u64().unwrap() > 1_000, "the outage went unseen");
+    assert!(
+        drill("power-loss --seconds 1")["outage_ms"].as_u64().unwrap() > 1_000,
+        "the outage went unseen"
+    );
 }
 
 #[test]
@@ -73,7 +79,10 @@ fn every_process_can_be_restarted_in_turn() {
     let report = drill("rolling-restart --seconds 1");
     let events = report["events"].as_array().unwrap();
     assert_eq!(
-        events.iter().filter(|event| event["what"].as_str().unwrap().starts_with("stopped")).count(),
+        events
+            .iter()
+            .filter(|event| event["what"].as_str().unwrap().starts_with("stopped"))
+            .count(),
         7
     );
 }
@@ -114,5 +123,8 @@ fn service_returns_by_itself_after_chaos() {
         checked["lookups"] != 0 && checked["postings"] != 0 && checked["feeds_ended"] == 140,
         "{checked}"
     );
-    assert!(["changes", "positions", "cutoffs_fetched"].iter().all(|kind| checked[kind] != 0), "{checked:#}");
+    assert!(
+        ["changes", "positions", "cutoffs_fetched"].iter().all(|kind| checked[kind] != 0),
+        "{checked:#}"
+    );
 }

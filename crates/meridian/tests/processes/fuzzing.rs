@@ -1,12 +1,14 @@
-//! Spoiled requests, sent to a real cluster, so that what a decoder lets through meets all that is behind it.
+//! Spoiled requests, sent to a real cluster, so that what a decoder lets through meets all that is
+//! behind it.
 //!
-//! Each must get a well-formed answer. Afterwards every process must be alive, and the books must balance.
+//! Each must get a well-formed answer. Afterwards every process must be alive, and the books must
+//! balance.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
-use fuzz::{Dice, kinds_in, spoil_bytes, spoil_json, spoil_protobuf, spoil_text};
 use ledger::{AdminAction, AdminOp, Balance, Change, Opening, Transfer, TransferId};
+use mutate::{Dice, kinds_in, spoil_bytes, spoil_json, spoil_protobuf, spoil_text};
 use prost::Message;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -34,7 +36,8 @@ fn fuzz_a_running_cluster() {
 }
 
 fn json(room: &Room, document: &Document) {
-    let lines = [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "a1"));
+    let lines =
+        [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "a1"));
     let spoil = |example: &mut Example, dice: &mut Dice| match &mut example.body {
         Some(body) => {
             if let Some(id) = body.get_mut("id").filter(|_| dice.random_bool(0.9)) {
@@ -48,35 +51,44 @@ fn json(room: &Room, document: &Document) {
         }
     };
     let mut examples = document.examples();
-    examples.retain(|example| example.body.is_some() || document.parameters(example).next().is_some());
+    examples
+        .retain(|example| example.body.is_some() || document.parameters(example).next().is_some());
     let send = |example: &Example| {
         let answers = lines.each_ref().map(|line| document.send(line, example));
-        let reason =
-            serde_json::from_slice::<serde_json::Value>(&answers[0].body).unwrap_or_default()["reason"]
-                .take();
+        let reason = serde_json::from_slice::<serde_json::Value>(&answers[0].body)
+            .unwrap_or_default()["reason"]
+            .take();
         format!("{} {} {reason}", example.path, answers[0].status)
     };
-    // Among so many operations, an input whose only fault is its amount is too rare to leave to chance.
+    // Among so many operations, an input whose only fault is its amount is too rare to leave to
+    // chance.
     let spoil_amount = |example: &mut Example, dice: &mut Dice| {
         let body = example.body.as_mut().expect("a transfer has one");
         body["id"] = wire::text::of_id(TransferId(dice.random())).into();
         spoil_json(&mut body["amount"], dice);
     };
-    let transfers = examples.iter().filter(|example| example.path == "/v1/transfers").cloned().collect();
-    let kinds = fuzz::run(500, transfers, spoil_amount, send);
-    assert!(kinds.contains(r#"/v1/transfers 200 "insufficient_funds""#), "it never got deep: {kinds:#?}");
-    let kinds = fuzz::run(3_000, examples, spoil, send);
-    assert!(kinds.iter().any(|it| it.starts_with(r#"/v1/transfers 200 ""#)), "it met no decline: {kinds:#?}");
+    let transfers =
+        examples.iter().filter(|example| example.path == "/v1/transfers").cloned().collect();
+    let kinds = mutate::run(500, transfers, spoil_amount, send);
+    assert!(
+        kinds.contains(r#"/v1/transfers 200 "insufficient_funds""#),
+        "it never got deep: {kinds:#?}"
+    );
+    let kinds = mutate::run(3_000, examples, spoil, send);
+    assert!(
+        kinds.iter().any(|it| it.starts_with(r#"/v1/transfers 200 ""#)),
+        "it met no decline: {kinds:#?}"
+    );
 
     let mut bodies: Vec<_> = document.examples().into_iter().map(|it| (it.body(), it)).collect();
     bodies.retain(|(body, _)| !body.is_empty());
-    fuzz::run(
+    mutate::run(
         2_000,
         bodies,
         |(body, _), dice| spoil_bytes(body, dice),
         |(body, example)| {
-            let answer =
-                document.judge(example, lines[0].send(&example.method, &example.url(), body.clone()));
+            let answer = document
+                .judge(example, lines[0].send(&example.method, &example.url(), body.clone()));
             format!("{} {}", example.path, answer.json()["reason"])
         },
     );
@@ -85,9 +97,12 @@ fn json(room: &Room, document: &Document) {
 /// A cursor that is not exactly as it was given out is refused, and so can never skip a posting.
 fn cursors(room: &Room) {
     let bank = Line::open(&room.cluster(), member(7), "b1");
-    for (path, parameter) in [("/v1/members/7/feed", "after"), ("/v1/accounts/12/statement", "cursor")] {
+    for (path, parameter) in
+        [("/v1/members/7/feed", "after"), ("/v1/accounts/12/statement", "cursor")]
+    {
         let page = |cursor: &String| {
-            let parameters = [(parameter.into(), cursor.clone()), ("limit".into(), "1".into())].into();
+            let parameters =
+                [(parameter.into(), cursor.clone()), ("limit".into(), "1".into())].into();
             bank.send(
                 "get",
                 &Example { method: "get".into(), path: path.into(), parameters, body: None }.url(),
@@ -95,39 +110,48 @@ fn cursors(room: &Room) {
             )
         };
         let good = page(&String::new()).json()["next"].as_str().unwrap().to_owned();
-        fuzz::run(1_000, vec![good.clone()], spoil_text, |cursor| {
+        mutate::run(1_000, vec![good.clone()], spoil_text, |cursor| {
             let status = page(cursor).status;
-            assert!(status == 400 || status == 503 || *cursor == good || cursor.is_empty(), "{status}");
+            assert!(
+                status == 400 || status == 503 || *cursor == good || cursor.is_empty(),
+                "{status}"
+            );
             status.to_string()
         });
     }
 }
 
 fn grpc(room: &Room) {
-    let lines = [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "b2"));
+    let lines =
+        [Caller::Operator, member(7)].map(|caller| Line::open(&room.cluster(), caller, "b2"));
     let corpus = calls()
         .iter()
         .map(|call| proto::Call { tag: 1, kind: Some(wire::encode_call(call)) }.encode_to_vec())
         .collect();
     let mut replies = Vec::new();
     let spoil = |call: &mut Vec<u8>, dice: &mut Dice| {
-        if let Some(id) = call.windows(4).position(|it| it == ID_PREFIX).filter(|_| dice.random_bool(0.9)) {
+        if let Some(id) =
+            call.windows(4).position(|it| it == ID_PREFIX).filter(|_| dice.random_bool(0.9))
+        {
             call.iter_mut().skip(id + 4).take(4).for_each(|byte| *byte = dice.random());
         }
         spoil_protobuf(call, dice);
     };
-    let kinds = fuzz::run(4_000, corpus, spoil, |call| {
+    let kinds = mutate::run(4_000, corpus, spoil, |call| {
         let [reply, _] = lines.each_ref().map(|line| exchange(line, call));
-        replies.extend(reply.as_ref().filter(|_| replies.len() < 4_000).map(Message::encode_to_vec));
+        replies
+            .extend(reply.as_ref().filter(|_| replies.len() < 4_000).map(Message::encode_to_vec));
         kinds_in(&reply)
     });
     assert!(
-        ["Settled", "Feed", "Cutoff"].iter().all(|name| kinds.iter().any(|kind| kind.contains(name))),
+        ["Settled", "Feed", "Cutoff"]
+            .iter()
+            .all(|name| kinds.iter().any(|kind| kind.contains(name))),
         "{kinds:#?}"
     );
 
     // What a client reads comes from the network too.
-    fuzz::run(50_000, replies, spoil_protobuf, |reply| {
+    mutate::run(50_000, replies, spoil_protobuf, |reply| {
         kinds_in(&proto::Reply::decode(&reply[..]).map(|reply| wire::decode_reply(reply.kind)).ok())
     });
 }
@@ -157,7 +181,9 @@ fn calls() -> Vec<Call> {
         Call::Lookup(id(1)),
         Call::Feed(FeedQuery { member: bank, after: Cursor(String::new()), limit: 5 }),
         Call::Statement(wire::statement_query(payer, [1, 2], String::new(), 5).unwrap().into()),
-        Call::open_accounts(vec![Opening::new(new, bank, Balance(9), 3.try_into().unwrap()).unwrap()]),
+        Call::open_accounts(vec![
+            Opening::new(new, bank, Balance(9), 3.try_into().unwrap()).unwrap(),
+        ]),
         Call::Status,
         order(2, AdminAction::CutOff),
         order(3, AdminAction::Change(Change::Fund(payer, amount))),
@@ -186,7 +212,7 @@ fn raw_connections(room: &Room, document: &Document) {
 
     let mut greeting = Vec::new();
     client(b"h2").write_tls(&mut greeting).unwrap();
-    fuzz::run(300, vec![greeting], spoil_bytes, |bytes| {
+    mutate::run(300, vec![greeting], spoil_bytes, |bytes| {
         let heard = [&node.api, &node.peer].map(|address| {
             let mut socket = connect(address);
             let _ = socket.write_all(bytes);
@@ -197,20 +223,32 @@ fn raw_connections(room: &Room, document: &Document) {
 
     let request = |it: &Example| {
         let (method, body) = (it.method.to_uppercase(), it.body());
-        let head = format!("{method} {} HTTP/1.1\r\ncontent-length: {}\r\n\r\n", it.url(), body.len());
+        let head =
+            format!("{method} {} HTTP/1.1\r\ncontent-length: {}\r\n\r\n", it.url(), body.len());
         [head.into_bytes(), body].concat()
     };
-    let kinds = fuzz::run(1_000, document.examples().iter().map(request).collect(), spoil_bytes, |bytes| {
-        let heard = String::from_utf8_lossy(&say_inside(b"http/1.1", bytes)).into_owned();
-        let is_error = heard.get(9..10).is_some_and(|class| class >= "4") && !bytes.starts_with(b"HEAD");
-        assert!(!is_error || (heard.contains(r#""reason":"#) && heard.contains(r#""message":"#)), "{heard}");
-        heard.chars().take(12).collect()
-    });
+    let kinds = mutate::run(
+        1_000,
+        document.examples().iter().map(request).collect(),
+        spoil_bytes,
+        |bytes| {
+            let heard = String::from_utf8_lossy(&say_inside(b"http/1.1", bytes)).into_owned();
+            let is_error =
+                heard.get(9..10).is_some_and(|class| class >= "4") && !bytes.starts_with(b"HEAD");
+            assert!(
+                !is_error || (heard.contains(r#""reason":"#) && heard.contains(r#""message":"#)),
+                "{heard}"
+            );
+            heard.chars().take(12).collect()
+        },
+    );
     assert!(kinds.contains("HTTP/1.1 400"), "{kinds:?}");
 
     // The preface, empty settings, and the headers of `GET https://a/livez`.
     let frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\0\0\x0d\x01\x05\0\0\0\x01\x82\x87\x04\x06/livez\x01\x01a";
-    fuzz::run(500, vec![frames.to_vec()], spoil_bytes, |bytes| say_inside(b"h2", bytes).len().to_string());
+    mutate::run(500, vec![frames.to_vec()], spoil_bytes, |bytes| {
+        say_inside(b"h2", bytes).len().to_string()
+    });
 }
 
 fn connect(address: &str) -> TcpStream {

@@ -8,7 +8,7 @@ use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use cluster::Cluster;
+use config::Cluster;
 use lab::{Lab, Roster, Watchdog};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::Value;
@@ -75,7 +75,14 @@ impl Room {
         let mut command = Command::new(PROGRAM);
         command.args(words.split_whitespace()).arg("--json").current_dir(self.folder());
         command.env("TMPDIR", self.folder()).env_remove("MERIDIAN_CLUSTER");
-        Running(command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+        Running(
+            command
+                .stdin(Stdio::null())
+                .stdout(Stdio::piped())
+                .stderr(Stdio::piped())
+                .spawn()
+                .unwrap(),
+        )
     }
 
     #[track_caller]
@@ -95,7 +102,9 @@ impl Room {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        for machine in self.lab().roster().into_iter().flat_map(Roster::all).filter(|_| thread::panicking()) {
+        for machine in
+            self.lab().roster().into_iter().flat_map(Roster::all).filter(|_| thread::panicking())
+        {
             let log = fs::read_to_string(self.lab().log_file(&machine.name())).unwrap_or_default();
             println!("---- {machine} ----\n{log}");
         }
@@ -120,7 +129,8 @@ impl Running {
         let progress = thread::spawn(|| io::read_to_string(progress).unwrap());
         let report = io::read_to_string(report).unwrap();
         print!("{}", progress.join().unwrap());
-        let report = if report.is_empty() { Value::Null } else { serde_json::from_str(&report).unwrap() };
+        let report =
+            if report.is_empty() { Value::Null } else { serde_json::from_str(&report).unwrap() };
         (self.0.wait().unwrap().code(), report)
     }
 
@@ -204,11 +214,16 @@ pub fn https_stream(
     let address: SocketAddr = cluster.node(node).unwrap().api.parse().unwrap();
     let mut config = (*cluster.api_client_tls(caller).unwrap()).clone();
     config.alpn_protocols.clear();
-    let headers =
-        format!("{more_headers}host: {address}\r\nconnection: close\r\ncontent-type: application/json");
+    let headers = format!(
+        "{more_headers}host: {address}\r\nconnection: close\r\ncontent-type: application/json"
+    );
     let tls = ClientConnection::new(config.into(), address.ip().into()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(address)?);
     stream.sock.set_read_timeout(Some(PATIENCE))?;
-    write!(stream, "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
+    write!(
+        stream,
+        "{request} HTTP/1.1\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )?;
     Ok(stream)
 }

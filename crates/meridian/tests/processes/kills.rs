@@ -33,9 +33,11 @@ fn killing_all_seven_under_load_loses_and_doubles_nothing() {
 #[test]
 fn money_that_moves_behind_the_clients_backs_fails_the_run_and_its_history() {
     let room = Room::new();
-    let load =
-        room.spawn(&format!("bench --keep . --seed 5 --seconds 5 --history seen {LIGHT_LOAD}")).under_way();
-    let busiest: Vec<_> = Population::new(5, 1000).openings().take(2).map(|terms| terms.account).collect();
+    let load = room
+        .spawn(&format!("bench --keep . --seed 5 --seconds 5 --history seen {LIGHT_LOAD}"))
+        .under_way();
+    let busiest: Vec<_> =
+        Population::new(5, 1000).openings().take(2).map(|terms| terms.account).collect();
     room.succeed(&format!(
         "transfer --cluster lab.json --debit {} --credit {} --amount 1",
         busiest[0], busiest[1]

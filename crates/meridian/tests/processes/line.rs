@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use cluster::Cluster;
+use config::Cluster;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Bytes;
 use hyper::client::conn::http2::{self, SendRequest};
@@ -56,9 +56,12 @@ impl Line {
 
     /// A path under `/meridian.` is sent as gRPC.
     pub fn send(&self, method: &str, url: &str, body: impl Into<Vec<u8>>) -> Answer {
-        let media_type = if url.starts_with("/meridian.") { "application/grpc" } else { "application/json" };
-        let request = Request::builder().method(&*method.to_uppercase()).uri(format!("https://node{url}"));
-        let request = self.1.iter().fold(request, |request, id| request.header("meridian-ledger", id));
+        let media_type =
+            if url.starts_with("/meridian.") { "application/grpc" } else { "application/json" };
+        let request =
+            Request::builder().method(&*method.to_uppercase()).uri(format!("https://node{url}"));
+        let request =
+            self.1.iter().fold(request, |request, id| request.header("meridian-ledger", id));
         let request = request.header("content-type", media_type).body(body.into().into()).unwrap();
         let exchange = async {
             let (head, body) = self.0.clone().send_request(request).await.unwrap().into_parts();
@@ -66,6 +69,8 @@ impl Line {
             headers.extend(body.trailers().cloned().unwrap_or_default());
             Answer { status: head.status.as_u16(), headers, body: body.to_bytes() }
         };
-        RUNTIME.block_on(async { tokio::time::timeout(PATIENCE, exchange).await.expect("it never answered") })
+        RUNTIME.block_on(async {
+            tokio::time::timeout(PATIENCE, exchange).await.expect("it never answered")
+        })
     }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use client::{Client, Options};
-use cluster::{Cluster, Site};
+use config::{Cluster, Site};
 use serde_json::{Value, json};
 use service::Caller;
 
@@ -15,13 +15,16 @@ fn ask(room: &Room, words: &str) -> Value {
 
 fn held_by(room: &Room, name: &str) -> Vec<u64> {
     let list = ask(room, "machines list");
-    let machine = list["machines"].as_array().unwrap().iter().find(|it| it["name"] == name).unwrap();
+    let machine =
+        list["machines"].as_array().unwrap().iter().find(|it| it["name"] == name).unwrap();
     serde_json::from_value(machine["partitions"].clone()).unwrap()
 }
 
 fn folders(room: &Room, name: &str, kind: &str) -> Vec<u64> {
-    let entries = fs::read_dir(room.folder().join(format!("nodes/{name}/data/{kind}"))).into_iter().flatten();
-    let mut numbers: Vec<_> = entries.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok()).collect();
+    let entries =
+        fs::read_dir(room.folder().join(format!("nodes/{name}/data/{kind}"))).into_iter().flatten();
+    let mut numbers: Vec<_> =
+        entries.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok()).collect();
     numbers.sort_unstable();
     numbers
 }
@@ -33,7 +36,10 @@ fn copy_of_the_file(room: &Room, name: &str) {
 #[track_caller]
 fn is_refused(room: &Room, words: &str, why: &str) {
     let (status, report) = room.spawn(words).finish();
-    assert!(status == Some(1) && report["refused"].as_str().unwrap().contains(why), "{words}: {report}");
+    assert!(
+        status == Some(1) && report["refused"].as_str().unwrap().contains(why),
+        "{words}: {report}"
+    );
 }
 
 #[test]
@@ -46,7 +52,9 @@ fn a_replacement_knows_the_outcomes_the_cursors_and_the_policy() {
 
     room.succeed("lab replace a1 --dir .");
     room.succeed("lab up --dir .");
-    let at_a1 = |caller, request: &str, body| https(&room.cluster(), caller, "a1", request, &body).unwrap().1;
+    let at_a1 = |caller, request: &str, body| {
+        https(&room.cluster(), caller, "a1", request, &body).unwrap().1
+    };
     let again = json!({ "id": id, "debit": "1", "credit": "2", "amount": "5" });
     assert_eq!(at_a1(member(owner), "POST /v1/transfers", again)["replayed"], true);
     let page = format!("GET /v1/members/{owner}/feed?after={cursor}");
@@ -62,8 +70,14 @@ fn p7_the_old_disk_is_refused_even_with_the_new_files() {
     let room = Room::with_lab();
     room.succeed("lab replace b2 --dir .");
     room.succeed("lab kill b2 --dir .");
-    room.refuse("node --cluster lab.json --name b2 --data replaced/b2/data", "belongs to node b2 of");
-    room.refuse("node --cluster replaced/b2/lab.json --name b2 --data emptied", "has been replaced");
+    room.refuse(
+        "node --cluster lab.json --name b2 --data replaced/b2/data",
+        "belongs to node b2 of",
+    );
+    room.refuse(
+        "node --cluster replaced/b2/lab.json --name b2 --data emptied",
+        "has been replaced",
+    );
 }
 
 #[test]
@@ -76,9 +90,16 @@ fn old_cluster_files_and_running_clients_learn_the_new_address() {
     let address = room.cluster().node("a2").unwrap().api.clone();
     assert!(!client.addresses().contains(&address));
 
-    is_refused(&room, "machines replace a2 --at 127.9.9.9 --cluster old.json", "has been replaced since");
+    is_refused(
+        &room,
+        "machines replace a2 --at 127.9.9.9 --cluster old.json",
+        "has been replaced since",
+    );
     room.succeed("machines refresh --member 7 --cluster old.json");
-    assert_eq!(Cluster::load(&room.folder().join("old.json")).unwrap().node("a2").unwrap().api, address);
+    assert_eq!(
+        Cluster::load(&room.folder().join("old.json")).unwrap().node("a2").unwrap().api,
+        address
+    );
 
     room.succeed("lab up --dir .");
     room.succeed("lab kill a --dir .");
@@ -96,19 +117,28 @@ fn a_change_that_would_do_harm_is_refused_and_leaves_no_trace() {
     is_refused(&room, "machines remove a1 --cluster lab.json", "fewer than 3");
     is_refused(&room, "machines remove witness --cluster lab.json", "one witness");
     is_refused(&room, "machines replace b1 --at 127.9.9.9 --cluster lab.json", "still answers");
-    is_refused(&room, "machines add b1 --site b --at 127.9.9.9 --cluster lab.json", "already a machine");
+    is_refused(
+        &room,
+        "machines add b1 --site b --at 127.9.9.9 --cluster lab.json",
+        "already a machine",
+    );
     let taken = room.cluster().node("a1").unwrap().api.clone();
     room.refuse(&format!("machines add a4 --site a --at {taken} --cluster lab.json"), "used twice");
     let operator = Caller::Operator;
     for (caller, peer, status) in
         [(operator, &*taken, 409), (member(7), &*taken, 403), (operator, "127.9.9.9:1", 400)]
     {
-        let addition =
-            json!({ "action": "add", "name": "a4", "site": "a", "api": "127.9.9.9:1", "peer": peer });
-        assert_eq!(https(&room.cluster(), caller, "b1", "POST /v1/machines", &addition).unwrap().0, status);
+        let addition = json!({ "action": "add", "name": "a4", "site": "a", "api": "127.9.9.9:1", "peer": peer });
+        assert_eq!(
+            https(&room.cluster(), caller, "b1", "POST /v1/machines", &addition).unwrap().0,
+            status
+        );
     }
     let removal = json!({ "action": "remove", "name": "a1", "since": 0 });
-    assert_eq!(https(&room.cluster(), member(7), "a1", "POST /v1/machines", &removal).unwrap().0, 403);
+    assert_eq!(
+        https(&room.cluster(), member(7), "a1", "POST /v1/machines", &removal).unwrap().0,
+        403
+    );
     assert_eq!(ask(&room, "status")["topology_version"], 0);
     assert_eq!(fs::read(room.folder().join("lab.json")).unwrap(), before);
 }
@@ -122,7 +152,9 @@ fn partitions_spread_over_a_new_machine_and_leave_nothing_behind() {
     for name in ["a1", "a2", "a3", "a4"] {
         let held = held_by(&room, name);
         assert!((4..=5).contains(&held.len()), "{name} holds {held:?}");
-        until(|| folders(&room, name, "archive") == held && folders(&room, name, "discarded").is_empty());
+        until(|| {
+            folders(&room, name, "archive") == held && folders(&room, name, "discarded").is_empty()
+        });
     }
 
     // The topology is on the disks, and a2 is removed though it is dead.

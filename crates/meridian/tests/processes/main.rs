@@ -1,6 +1,7 @@
 //! The real program: seven processes, with sockets, TLS and synced disks, driven from outside.
 //!
-//! These tests judge answers and the return of service, never speed, so they hold on a small machine.
+//! These tests judge answers and the return of service, never speed, so they hold on a small
+//! machine.
 
 mod backups;
 mod certificates;

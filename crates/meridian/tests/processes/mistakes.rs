@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 
-use cluster::Cluster;
+use config::Cluster;
 use serde_json::Value;
 use service::Caller;
 
@@ -37,7 +37,8 @@ fn a_second_process_cannot_share_a_data_folder() {
     let room = Room::with_lab();
     edit(&room, |cluster| {
         let a1 = &mut cluster.nodes[0];
-        [a1.api, a1.peer] = [&a1.api, &a1.peer].map(|address| address.replace("127.0.0.1", "127.0.0.2"));
+        [a1.api, a1.peer] =
+            [&a1.api, &a1.peer].map(|address| address.replace("127.0.0.1", "127.0.0.2"));
     });
     room.refuse("node --cluster edited.json --name a1", "another process is using the data folder");
     room.succeed(PAYMENT);
@@ -47,7 +48,10 @@ fn a_second_process_cannot_share_a_data_folder() {
 fn a_tunnel_to_a_misspelt_peer_is_refused() {
     let room = Room::new();
     room.succeed("init --dir . --site-a a1,a2,a3 --site-b b1,b2,b3 --witness w");
-    room.refuse("node --cluster cluster.json --name a1 --via witnes=127.0.0.1:7501", "no node named");
+    room.refuse(
+        "node --cluster cluster.json --name a1 --via witnes=127.0.0.1:7501",
+        "no node named",
+    );
 }
 
 #[test]
@@ -87,8 +91,11 @@ fn p2_a_folder_is_not_read_under_another_layout() {
 #[test]
 fn a_bad_command_leaves_a_running_lab_alone() {
     let room = Room::with_lab();
-    fs::write(room.folder().join("bad.csv"), "account,member,opening_balance,overdraft_limit\n1,0,0,0\n")
-        .unwrap();
+    fs::write(
+        room.folder().join("bad.csv"),
+        "account,member,opening_balance,overdraft_limit\n1,0,0,0\n",
+    )
+    .unwrap();
     room.refuse("lab up --dir . --accounts bad.csv", "line 2");
     room.refuse("lab up --dir . --partitions 3", "cannot change");
     room.refuse("lab kill c1 --dir .", "not in a lab");

@@ -9,7 +9,8 @@ use service::Caller;
 use crate::harness::{PATIENCE, Room, https, https_once};
 
 fn get(room: &Room, node: &str, path: &str) -> (u16, String) {
-    https_once(&room.cluster(), Caller::Operator, node, &format!("GET {path}"), "").unwrap_or_default()
+    https_once(&room.cluster(), Caller::Operator, node, &format!("GET {path}"), "")
+        .unwrap_or_default()
 }
 
 fn metric(room: &Room, node: &str, series: &str) -> f64 {
@@ -78,7 +79,8 @@ fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
     room.succeed("lab start b --dir .");
 
     // The grant can arrive before this node has noticed the loss for itself.
-    let stories = [["contact_lost", "resumed", "contact_made"], ["grant_held", "degraded", "recovering"]];
+    let stories =
+        [["contact_lost", "resumed", "contact_made"], ["grant_held", "degraded", "recovering"]];
     let is_told = |story: [&str; 3]| {
         let log = log();
         let mut lines = log[before..].lines();
@@ -91,8 +93,10 @@ fn the_metrics_and_the_log_tell_of_a_lost_site_and_its_return() {
 /// An alert on a metric that does not exist would never fire, and nobody would know.
 #[test]
 fn every_alert_uses_metrics_that_exist_and_links_to_its_section_of_the_runbook() {
-    let (rules, runbook) =
-        (include_str!("../../../../monitoring/alerts.yml"), include_str!("../../../../docs/runbook.md"));
+    let (rules, runbook) = (
+        include_str!("../../../../monitoring/alerts.yml"),
+        include_str!("../../../../docs/runbook.md"),
+    );
     let (_, metrics) = get(&Room::with_lab(), "a1", "/metrics");
     let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for name in words.filter(|word| word.starts_with("meridian_")) {
@@ -100,7 +104,10 @@ fn every_alert_uses_metrics_that_exist_and_links_to_its_section_of_the_runbook()
     }
     for rule in rules.split("- alert: ").skip(1) {
         let name = rule.lines().next().unwrap();
-        assert!(rule.contains(&format!("runbook: docs/runbook.md#{}\n", name.to_lowercase())), "{name}");
+        assert!(
+            rule.contains(&format!("runbook: docs/runbook.md#{}\n", name.to_lowercase())),
+            "{name}"
+        );
         assert!(runbook.contains(&format!("\n### {name}\n")), "{name}");
     }
 }

@@ -20,9 +20,12 @@ fn two_banks() -> Room {
 #[test]
 fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     let room = two_banks();
-    let run = |words: &str| room.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
+    let run =
+        |words: &str| room.spawn(&format!("{words} --cluster lab.json --timeout 60")).finish();
     let yes = |words: &str| room.succeed(&format!("{words} --cluster lab.json --timeout 60"));
-    let no = |words: &str| Some(run(words)).filter(|it| it.0 == Some(1)).expect(words).1["reason"].clone();
+    let no = |words: &str| {
+        Some(run(words)).filter(|it| it.0 == Some(1)).expect(words).1["reason"].clone()
+    };
 
     yes(BLOCK);
     assert_eq!(no("transfer --debit 1 --credit 2 --amount 1"), "account_blocked");
@@ -32,7 +35,8 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     assert_eq!(no("accounts close 1"), "not_empty");
     assert_eq!(no("accounts fund 1 --amount 30 --member 7"), "forbidden");
     let first = yes(CUTOFF);
-    let balances = |cutoff: &Value| [0, 1].map(|place| cutoff["positions"][place]["balance"].clone());
+    let balances =
+        |cutoff: &Value| [0, 1].map(|place| cutoff["positions"][place]["balance"].clone());
     assert_eq!([&first["cutoff"], &first["issuer"], &first["total"]], ["1", "-100", "0"]);
     assert_eq!(balances(&first), ["-30", "130"]);
 
@@ -57,10 +61,16 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
     let entries = log["entries"].as_array().unwrap();
     let orders = entries.iter().filter(|entry| entry["action"] != "open");
     let orders: Vec<_> = orders.map(|entry| entry["action"].as_str().unwrap()).collect();
-    assert_eq!(orders.join(" "), "block unblock set_limit close cutoff fund close suspend reinstate cutoff");
+    assert_eq!(
+        orders.join(" "),
+        "block unblock set_limit close cutoff fund close suspend reinstate cutoff"
+    );
     assert_eq!(entries.iter().filter_map(|entry| entry["count"].as_u64()).sum::<u64>(), 3);
     for entry in entries {
-        assert_eq!(entry["operator"], if entry["action"] == "suspend" { "alice" } else { "operator" });
+        assert_eq!(
+            entry["operator"],
+            if entry["action"] == "suspend" { "alice" } else { "operator" }
+        );
         assert!(entry["asked_at"].as_str() > Some("2"), "{entry}");
     }
 }
@@ -69,17 +79,22 @@ fn changes_and_cutoffs_take_effect_once_and_are_remembered_after_a_power_cut() {
 fn over_http_a_member_sees_its_own_position_and_only_operators_give_orders() {
     let room = two_banks();
     let cluster = room.cluster();
-    let operator = |request, body: Value| https(&cluster, Caller::Operator, "a1", request, &body).unwrap();
+    let operator =
+        |request, body: Value| https(&cluster, Caller::Operator, "a1", request, &body).unwrap();
     let member = |request, body: Value| {
         https(&cluster, Caller::Member(8.try_into().unwrap()), "b2", request, &body).unwrap()
     };
     let id = "0c0ffee0-0000-4000-8000-000000000003";
-    let funding = json!({ "id": id, "action": "fund", "account": "2", "amount": "9223372036854775807" });
+    let funding =
+        json!({ "id": id, "action": "fund", "account": "2", "amount": "9223372036854775807" });
 
     assert_eq!(member("GET /v1/cutoffs/latest", Value::Null).0, 404);
     assert_eq!(member("POST /v1/changes", funding.clone()).0, 403);
     assert_eq!(operator("POST /v1/changes", funding).1["outcome"], "done");
-    assert_eq!(operator("POST /v1/changes", json!({ "id": id, "action": "block", "account": "2" })).0, 409);
+    assert_eq!(
+        operator("POST /v1/changes", json!({ "id": id, "action": "block", "account": "2" })).0,
+        409
+    );
     assert_eq!(operator("POST /v1/cutoffs", json!({ "id": id })).0, 409);
     let ambiguous = json!({ "id": id, "action": "suspend", "member": 8, "account": "2" });
     assert_eq!(operator("POST /v1/changes", ambiguous).1["reason"], "unexpected_field");
@@ -89,7 +104,10 @@ fn over_http_a_member_sees_its_own_position_and_only_operators_give_orders() {
     let (_, own) = member("GET /v1/cutoffs/1", Value::Null);
     let position = json!({ "member": 8, "balance": "9223372036854775807", "opening_balance": "0" });
     assert_eq!((&own["positions"], &own["issuer"]), (&json!([position]), &Value::Null));
-    assert_eq!([member("POST /v1/cutoffs", Value::Null).0, member("GET /v1/audit", Value::Null).0], [403; 2]);
+    assert_eq!(
+        [member("POST /v1/cutoffs", Value::Null).0, member("GET /v1/audit", Value::Null).0],
+        [403; 2]
+    );
     let (_, page) = operator("GET /v1/audit?after=1&limit=1", Value::Null);
     assert_eq!([&page["entries"][0]["number"], &page["next"]], ["2", "2"]);
 }

@@ -10,7 +10,8 @@ use crate::document::{Document, Example};
 use crate::harness::{Room, member, until};
 use crate::line::Line;
 
-/// A lab with the accounts that the document's examples speak of, in which each example has been carried out.
+/// A lab with the accounts that the document's examples speak of, in which each example has been
+/// carried out.
 pub fn furnished_room() -> (Room, Document) {
     let room = Room::new();
     let accounts = "account,member,opening_balance,overdraft_limit\n12,7,100000,1000\n34,8,0,0\n";
@@ -48,7 +49,9 @@ fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
     expect(&owner, 200, |_| ());
     expect(&stranger, 403, |_| ());
     expect(&operator, 400, |example| example.body = None);
-    expect(&operator, 400, |example| example.parameters.values_mut().for_each(|value| *value = "x".into()));
+    expect(&operator, 400, |example| {
+        example.parameters.values_mut().for_each(|value| *value = "x".into())
+    });
     expect(&operator, 404, |example| {
         example.parameters.values_mut().for_each(|value| *value = value.replace('1', "9"))
     });
@@ -61,7 +64,8 @@ fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
     });
     expect(&open(Caller::Operator, "witness"), 503, |_| ());
 
-    let (older, newer) = ("00000000-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff");
+    let (older, newer) =
+        ("00000000-0000-0000-0000-000000000000", "ffffffff-ffff-ffff-ffff-ffffffffffff");
     for (ledger, status) in [(older, 412), (newer, 412), ("latest", 400)] {
         assert_eq!(
             statuses(&document, &open(Caller::Operator, "b1").naming_ledger(ledger), |_| ()),
@@ -77,8 +81,9 @@ fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
     }
 
     for (path, methods) in document.json["paths"].as_object().unwrap() {
-        for method in
-            ["get", "post", "put", "patch", "delete"].into_iter().filter(|it| methods.get(it).is_none())
+        for method in ["get", "post", "put", "patch", "delete"]
+            .into_iter()
+            .filter(|it| methods.get(it).is_none())
         {
             let answer = operator.send(method, &path.replace(['{', '}'], ""), []);
             assert_eq!(
@@ -95,9 +100,11 @@ fn every_operation_answers_as_documented_whoever_asks_and_whatever_is_wrong() {
 fn every_route_is_in_the_document() {
     let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
     let mut routes = BTreeSet::new();
-    for file in fs::read_dir(format!("{root}/crates/api/src/http")).unwrap() {
+    for file in fs::read_dir(format!("{root}/crates/runtime/api/src/http")).unwrap() {
         let source = fs::read_to_string(file.unwrap().path()).unwrap();
-        routes.extend(source.split(".route(").skip(1).map(|rest| rest.split('"').nth(1).unwrap().to_owned()));
+        routes.extend(
+            source.split(".route(").skip(1).map(|rest| rest.split('"').nth(1).unwrap().to_owned()),
+        );
     }
     let document = fs::read(format!("{root}/proto/openapi.json")).unwrap();
     let document: serde_json::Value = serde_json::from_slice(&document).unwrap();

@@ -22,7 +22,8 @@ fn a_transfer_settles_once_at_one_site_is_read_at_the_other_and_outlives_the_lab
     let [payer, payee] = [7, 60_000].map(|number| Caller::Member(number.try_into().unwrap()));
     let pay = |caller, node, id: u8, amount: &str| {
         let id = format!("975835de-1c97-46ce-8000-0a00000000{id:02}");
-        let body = json!({ "id": id, "debit": "12", "credit": "18446744073709551615", "amount": amount });
+        let body =
+            json!({ "id": id, "debit": "12", "credit": "18446744073709551615", "amount": amount });
         let (status, answer) = https(&cluster, caller, node, "POST /v1/transfers", &body).unwrap();
         (status, answer["outcome"].as_str().unwrap().to_owned(), answer["replayed"] == true)
     };

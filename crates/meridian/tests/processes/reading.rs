@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 
 use client::{Client, Options};
-use cluster::{Cluster, Site};
+use config::{Cluster, Site};
 use serde_json::{Value, json};
 use service::{Caller, Cursor, FeedQuery};
 
@@ -32,7 +32,12 @@ fn id(number: u64) -> String {
 }
 
 fn column(page: &Value, name: &str) -> Vec<String> {
-    page["postings"].as_array().unwrap().iter().map(|it| it[name].as_str().unwrap().to_owned()).collect()
+    page["postings"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it[name].as_str().unwrap().to_owned())
+        .collect()
 }
 
 impl Banks {
@@ -51,11 +56,15 @@ impl Banks {
     fn pay(&self, debit: u64, credit: u64, amount: u64) {
         let [debit, credit, units] = [debit, credit, amount].map(|number| number.to_string());
         let body = json!({ "id": id(amount), "debit": debit, "credit": credit, "amount": units });
-        assert_eq!(https(&self.cluster, Caller::Operator, "b1", "POST /v1/transfers", &body).unwrap().0, 200);
+        assert_eq!(
+            https(&self.cluster, Caller::Operator, "b1", "POST /v1/transfers", &body).unwrap().0,
+            200
+        );
     }
 
     fn get(&self, caller: u64, node: &str, path: &str) -> (u16, Value) {
-        https(&self.cluster, member(caller), node, &format!("GET /v1/{path}"), &Value::Null).unwrap()
+        https(&self.cluster, member(caller), node, &format!("GET /v1/{path}"), &Value::Null)
+            .unwrap()
     }
 
     fn refusal(&self, caller: u64, path: &str) -> String {
@@ -78,7 +87,10 @@ fn a_lookup_shows_a_transfer_to_its_two_members_and_executes_nothing() {
     assert_eq!(banks.get(7, "a2", &path(5_000)).1["reason"], "insufficient_funds");
     assert_eq!(banks.refusal(9, &path(30)), "403 forbidden");
     assert_eq!(banks.refusal(7, "transfers/30"), "400 invalid_id");
-    assert_eq!(banks.room.spawn(&format!("lookup {} --cluster lab.json", id(31))).finish().0, Some(1));
+    assert_eq!(
+        banks.room.spawn(&format!("lookup {} --cluster lab.json", id(31))).finish().0,
+        Some(1)
+    );
     assert_eq!(banks.get(7, "a1", "accounts/1").1["balance"], "970");
 }
 
@@ -103,15 +115,22 @@ fn a_cursor_goes_on_at_the_other_site_and_after_a_restart_and_for_nobody_else() 
     }
     amounts.sort_unstable();
     assert_eq!(amounts, Vec::from_iter(1..=20));
-    let position = cutoff["positions"].as_array().unwrap().iter().find(|it| it["member"] == 8).unwrap();
+    let position =
+        cutoff["positions"].as_array().unwrap().iter().find(|it| it["member"] == 8).unwrap();
     assert_eq!(position["balance"], (50 + amounts.iter().sum::<i64>()).to_string());
     assert_eq!(banks.run(&format!("feed --member 8 --after {cursor}"))["postings"], json!([]));
 
     assert_eq!(banks.refusal(7, "members/8/feed"), "403 forbidden");
     assert_eq!(banks.refusal(7, &format!("members/7/feed?after={cursor}")), "400 invalid_cursor");
-    assert_eq!(banks.refusal(8, &format!("accounts/2/statement?cursor={cursor}")), "400 invalid_cursor");
+    assert_eq!(
+        banks.refusal(8, &format!("accounts/2/statement?cursor={cursor}")),
+        "400 invalid_cursor"
+    );
     for hostile in [&cursor[1..], &cursor[..8], "%00", "%FF%FF", &"A".repeat(20_000)] {
-        assert_eq!(banks.refusal(8, &format!("members/8/feed?after={hostile}")), "400 invalid_cursor");
+        assert_eq!(
+            banks.refusal(8, &format!("members/8/feed?after={hostile}")),
+            "400 invalid_cursor"
+        );
     }
     assert_eq!(banks.refusal(8, &format!("members/8/feed?afer={cursor}")), "400 invalid_parameter");
 }
@@ -138,9 +157,11 @@ fn a_live_feed_misses_nothing_when_its_site_is_lost() {
     // The same over HTTP, as events. A reader that reconnects names the last one that it had.
     let events = |last: &str| {
         let headers = format!("accept: text/event-stream\r\nlast-event-id: {last}\r\n");
-        let stream = https_stream(&banks.cluster, member(8), "b2", "GET /v1/members/8/feed", &headers, "");
+        let stream =
+            https_stream(&banks.cluster, member(8), "b2", "GET /v1/members/8/feed", &headers, "");
         let lines = BufReader::new(stream.unwrap()).lines().map(Result::unwrap);
-        let pages = lines.filter_map(|line| serde_json::from_str::<Value>(line.strip_prefix("data: ")?).ok());
+        let pages = lines
+            .filter_map(|line| serde_json::from_str::<Value>(line.strip_prefix("data: ")?).ok());
         pages.filter(|page| page["postings"] != json!([]))
     };
     let mut live = events("");
@@ -174,7 +195,10 @@ fn a_statement_is_current_and_adds_up_between_any_two_cutoffs() {
 
     let day = banks.run("statement 2 --member 8 --after-cutoff 1 --through-cutoff 2");
     assert_eq!(column(&day, "balance"), ["175", "75", "80"]);
-    assert_eq!((&day["opening_balance"], &day["postings"][0]["funding"]), (&json!("60"), &json!(true)));
+    assert_eq!(
+        (&day["opening_balance"], &day["postings"][0]["funding"]),
+        (&json!("60"), &json!(true))
+    );
     let request = "GET /v1/accounts/2/statement?through_cutoff=1&format=csv";
     let csv = format!(
         "transfer,account,amount,balance,cutoff,funding,counterparty\n{},2,10,60,1,false,1\n",
@@ -183,7 +207,10 @@ fn a_statement_is_current_and_adds_up_between_any_two_cutoffs() {
     assert_eq!(https_once(&banks.cluster, member(8), "b1", request, "").unwrap(), (200, csv));
 
     assert_eq!(banks.refusal(7, "accounts/2/statement"), "403 forbidden");
-    assert_eq!(banks.refusal(7, &format!("accounts/1/statement?cursor={cursor}")), "400 invalid_cursor");
+    assert_eq!(
+        banks.refusal(7, &format!("accounts/1/statement?cursor={cursor}")),
+        "400 invalid_cursor"
+    );
     assert_eq!(banks.refusal(8, "accounts/99/statement"), "404 unknown_account");
     assert_eq!(banks.refusal(8, "accounts/2/statement?through_cutoff=3"), "404 unknown_cutoff");
     assert_eq!(

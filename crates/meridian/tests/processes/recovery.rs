@@ -1,4 +1,5 @@
-//! `meridian recover` in a lab: what it refuses, what it keeps, and what the machines that it gave up can still do.
+//! `meridian recover` in a lab: what it refuses, what it keeps, and what the machines that it gave
+//! up can still do.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use client::{BackupLine, Endpoint};
-use cluster::{Cluster, Loss};
+use config::{Cluster, Loss};
 use ledger::{PartitionId, Transfer, TransferId};
 use serde_json::{Value, json};
 use service::{Call, Caller, Reply};
@@ -16,14 +17,17 @@ use crate::harness::{LIGHT_LOAD, PATIENCE, Room, https, until};
 const ACCOUNTS: u64 = 12;
 const OPENING_BALANCE: i64 = 1_000;
 const SITE_A: [&str; 3] = ["a1", "a2", "a3"];
-const POWER_LOSS_WITHOUT_A1: [&str; 5] = ["kill all", "start a2", "start a3", "start b", "start witness"];
-/// Old machines are questioned for this long. A site that may serve after a restart does so well within it.
+const POWER_LOSS_WITHOUT_A1: [&str; 5] =
+    ["kill all", "start a2", "start a3", "start b", "start witness"];
+/// Old machines are questioned for this long. A site that may serve after a restart does so well
+/// within it.
 const QUESTIONING: Duration = Duration::from_secs(4);
 
 /// Every account belongs to member 7, and has no overdraft.
 fn room(partitions: u16) -> Room {
     let room = Room::new();
-    let rows: String = (1..=ACCOUNTS).map(|account| format!("{account},7,{OPENING_BALANCE},0\n")).collect();
+    let rows: String =
+        (1..=ACCOUNTS).map(|account| format!("{account},7,{OPENING_BALANCE},0\n")).collect();
     let accounts = format!("account,member,opening_balance,overdraft_limit\n{rows}");
     fs::write(room.folder().join("accounts.csv"), accounts).unwrap();
     lab(&room, &[&format!("up --accounts accounts.csv --partitions {partitions}")]);
@@ -43,10 +47,16 @@ fn ask(room: &Room, words: &str) -> Value {
 
 fn pay(room: &Room, id: u128, [debit, credit]: [u64; 2], amount: i64) -> Value {
     let id = wire::text::of_id(TransferId(id));
-    ask(room, &format!("transfer --timeout 60 --debit {debit} --credit {credit} --amount {amount} --id {id}"))
+    ask(
+        room,
+        &format!(
+            "transfer --timeout 60 --debit {debit} --credit {credit} --amount {amount} --id {id}"
+        ),
+    )
 }
 
-/// Moves 10 from account 1 to account 2, and says whether the transfer with this ID had been settled before.
+/// Moves 10 from account 1 to account 2, and says whether the transfer with this ID had been
+/// settled before.
 #[track_caller]
 fn was_settled(room: &Room, id: u128) -> bool {
     let before = balance(room, 1);
@@ -58,7 +68,11 @@ fn was_settled(room: &Room, id: u128) -> bool {
 }
 
 fn balance(room: &Room, account: u64) -> i64 {
-    ask(room, &format!("balance {account} --timeout 60"))["balance"].as_str().unwrap().parse().unwrap()
+    ask(room, &format!("balance {account} --timeout 60"))["balance"]
+        .as_str()
+        .unwrap()
+        .parse()
+        .unwrap()
 }
 
 #[track_caller]
@@ -81,16 +95,22 @@ fn await_site_a_serving_alone(room: &Room) {
 #[track_caller]
 fn recover(room: &Room, lost: &str) -> Value {
     let old = room.cluster().id;
-    let report = room.succeed(&format!("recover --lost {lost} --yes --timeout 60 --cluster lab.json"));
+    let report =
+        room.succeed(&format!("recover --lost {lost} --yes --timeout 60 --cluster lab.json"));
     let new = room.cluster();
-    assert_eq!((&report["recovered"], &report["ledger"]), (&json!(true), &json!(new.id)), "{report}");
+    assert_eq!(
+        (&report["recovered"], &report["ledger"]),
+        (&json!(true), &json!(new.id)),
+        "{report}"
+    );
     assert!(new.id > old && new.predecessor.unwrap().ledger == old, "{report}");
     report
 }
 
 #[track_caller]
 fn is_refused(room: &Room, lost: &str, why: &str) {
-    let (status, report) = room.spawn(&format!("recover --lost {lost} --yes --cluster lab.json")).finish();
+    let (status, report) =
+        room.spawn(&format!("recover --lost {lost} --yes --cluster lab.json")).finish();
     assert_eq!((status, &report["sealed"]), (Some(1), &json!(false)), "{report}");
     assert!(report["message"].as_str().unwrap().contains(why), "{report}");
 }
@@ -109,7 +129,11 @@ fn rejoin(room: &Room, lost: &[&str]) {
     lost.iter().for_each(|target| lab(room, &[&format!("wipe {target}")]));
     lab(room, &["up"]);
     let report = room.succeed("verify --cluster lab.json --wait 60");
-    assert_eq!((&report["verdict"], &report["total"]), (&json!("sound"), &json!("0")), "{report:#}");
+    assert_eq!(
+        (&report["verdict"], &report["total"]),
+        (&json!("sound"), &json!("0")),
+        "{report:#}"
+    );
 }
 
 fn block_on<T>(work: impl Future<Output = T>) -> T {
@@ -120,22 +144,28 @@ fn endpoint(cluster: &Cluster, node: &str) -> Endpoint {
     Endpoint::new(cluster, cluster.node(node).unwrap(), Caller::Operator).unwrap()
 }
 
-/// Asks as a member would that has not heard of the recovery, and so still has the `old` cluster file.
+/// Asks as a member would that has not heard of the recovery, and so still has the `old` cluster
+/// file.
 #[track_caller]
 fn give_no_final_answer(old: &Cluster, nodes: &[&str]) {
     let ask = |node, call| block_on(endpoint(old, node).ask(call, PATIENCE));
     until(|| nodes.iter().all(|node| matches!(ask(node, Call::Status), Ok(Reply::Status(_)))));
     let [debit, credit] = [1, 2].map(|number| number.try_into().unwrap());
-    let transfer = |id| Transfer::new(TransferId(id), debit, credit, 10.try_into().unwrap()).unwrap();
+    let transfer =
+        |id| Transfer::new(TransferId(id), debit, credit, 10.try_into().unwrap()).unwrap();
     let calls = [1, 2, 99].map(|id| Call::Transfer(transfer(id)));
     let calls = [&calls[..], &[Call::Balance(debit), Call::Lookup(TransferId(2))]].concat();
     let began = Instant::now();
     std::thread::scope(|scope| {
-        for (node, call) in nodes.iter().flat_map(|node| calls.iter().map(move |call| (node, call))) {
+        for (node, call) in nodes.iter().flat_map(|node| calls.iter().map(move |call| (node, call)))
+        {
             scope.spawn(move || {
                 while began.elapsed() < QUESTIONING {
                     let reply = ask(node, call.clone());
-                    assert!(matches!(reply, Ok(Reply::Retry(_))), "{node} answered {call:?} with {reply:?}");
+                    assert!(
+                        matches!(reply, Ok(Reply::Retry(_))),
+                        "{node} answered {call:?} with {reply:?}"
+                    );
                     std::thread::sleep(QUESTIONING / 20);
                 }
             });
@@ -148,7 +178,10 @@ pub fn contents(path: &Path) -> BTreeMap<PathBuf, Option<u32>> {
     let Ok(entries) = fs::read_dir(path) else {
         return [(path.to_owned(), Some(crc32fast::hash(&fs::read(path).unwrap())))].into();
     };
-    entries.flat_map(|entry| contents(&entry.unwrap().path())).chain([(path.to_owned(), None)]).collect()
+    entries
+        .flat_map(|entry| contents(&entry.unwrap().path()))
+        .chain([(path.to_owned(), None)])
+        .collect()
 }
 
 #[test]
@@ -195,7 +228,8 @@ fn a_dry_run_and_a_declined_confirmation_change_nothing() {
 }
 
 #[test]
-fn a_voter_that_stays_down_after_a_power_loss_is_given_up_with_no_loss_and_so_it_is_a_second_time() {
+fn a_voter_that_stays_down_after_a_power_loss_is_given_up_with_no_loss_and_so_it_is_a_second_time()
+{
     let room = room(6);
     finds_nothing_to_recover(&room, "a1");
     for id in [1, 2] {
@@ -208,7 +242,10 @@ fn a_voter_that_stays_down_after_a_power_loss_is_given_up_with_no_loss_and_so_it
         assert_eq!(room.cluster().id, old.id);
 
         let report = recover(&room, "a1");
-        assert_eq!((&report["lost"], &report["may_lose_transfers"]), (&json!(["a1"]), &json!(false)));
+        assert_eq!(
+            (&report["lost"], &report["may_lose_transfers"]),
+            (&json!(["a1"]), &json!(false))
+        );
         assert_eq!(balances(&room), before);
         assert!((1..=id).all(|id| was_settled(&room, id)));
         finds_nothing_to_recover(&room, "a1");
@@ -266,11 +303,15 @@ fn a_lost_holder_takes_its_own_transfers_with_it_and_its_machines_never_serve_ag
     let report = recover(&room, "a");
     assert!(report["verdict"].as_str().unwrap().contains("LOST"), "{report}");
     let loss = room.cluster().predecessor.unwrap().loss;
-    assert!(matches!(loss, Loss::Since(time) if time <= paid_at), "{loss}, and one was lost at {paid_at}");
+    assert!(
+        matches!(loss, Loss::Since(time) if time <= paid_at),
+        "{loss}, and one was lost at {paid_at}"
+    );
     assert_eq!(report["resend_since"], json!(loss.resend_since()));
     assert_eq!(balances(&room), in_both_sites);
 
-    // Its power returns before its links do. Account 1 is then emptied at site B, and must not pay at site A too.
+    // Its power returns before its links do. Account 1 is then emptied at site B, and must not pay
+    // at site A too.
     lab(&room, &["start a"]);
     assert_eq!(pay(&room, 3, [1, 3], in_both_sites[0])["outcome"], "settled");
     let emptied = balances(&room);
@@ -324,7 +365,8 @@ fn an_old_cluster_file_gets_the_verdict_on_the_present_disaster() {
 fn a_cursor_is_refused_or_goes_on_correctly_after_a_recovery_that_lost_transfers() {
     let room = room(6);
     let get = |path: String| {
-        https(&room.cluster(), Caller::Operator, "b1", &format!("GET /v1/{path}"), &Value::Null).unwrap()
+        https(&room.cluster(), Caller::Operator, "b1", &format!("GET /v1/{path}"), &Value::Null)
+            .unwrap()
     };
     let statement = |cursor: &str| get(format!("accounts/1/statement?limit=1&cursor={cursor}"));
     let feed = |cursor: &str| get(format!("members/7/feed?after={cursor}"));
@@ -375,9 +417,12 @@ fn a_backup_takes_nothing_from_machines_that_were_given_up() {
     recover(&room, "a");
     (21..=40).for_each(|id| assert!(!was_settled(&room, id)));
 
-    // Their snapshots have the numbers that the survivors' cuts will have, and their records the same places.
+    // Their snapshots have the numbers that the survivors' cuts will have, and their records the
+    // same places.
     lab(&room, &["start a"]);
-    until(|| SITE_A.iter().all(|node| block_on(endpoint(&old, node).ask(Call::Status, PATIENCE)).is_ok()));
+    until(|| {
+        SITE_A.iter().all(|node| block_on(endpoint(&old, node).ask(Call::Status, PATIENCE)).is_ok())
+    });
     room.succeed("backup take --to backups --cluster lab.json");
     for node in SITE_A {
         let mut line = BackupLine::new(endpoint(&room.cluster(), node));
@@ -394,7 +439,8 @@ fn a_backup_takes_nothing_from_machines_that_were_given_up() {
 fn an_evicted_site_that_kept_up_takes_over_when_the_holder_is_lost_under_load() {
     let room = room(6);
     assert!(!was_settled(&room, 1));
-    let load = room.spawn(&format!("bench --cluster lab.json --seconds 600 {LIGHT_LOAD}")).under_way();
+    let load =
+        room.spawn(&format!("bench --cluster lab.json --seconds 600 {LIGHT_LOAD}")).under_way();
     room.succeed("evict b --cluster lab.json");
     await_site_a_serving_alone(&room);
     room.succeed("verify --cluster lab.json --wait 60");
@@ -410,7 +456,8 @@ fn an_evicted_site_that_kept_up_takes_over_when_the_holder_is_lost_under_load() 
     rejoin(&room, &[]);
 }
 
-/// b1's volume holds committed transfers that b2 and b3 never saw. It is not mounted during the recovery.
+/// b1's volume holds committed transfers that b2 and b3 never saw. It is not mounted during the
+/// recovery.
 fn mount_a_survivors_volume_late(partitions: u16) {
     let room = room(partitions);
     let (old, half) = (room.cluster(), ACCOUNTS / 2);
@@ -428,7 +475,11 @@ fn mount_a_survivors_volume_late(partitions: u16) {
     }
     until(|| {
         let status = ask(&room, "status");
-        status["nodes"].as_array().unwrap().iter().any(|it| it["name"] == "b1" && it["entries_behind"] == 0)
+        status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["name"] == "b1" && it["entries_behind"] == 0)
     });
     lab(&room, &["kill a", "kill witness", "kill b1"]);
     fs::rename(data, volume).unwrap();
@@ -443,7 +494,8 @@ fn mount_a_survivors_volume_late(partitions: u16) {
     lab(&room, &["kill b1"]);
     fs::remove_dir_all(data).unwrap();
     fs::rename(volume, data).unwrap();
-    // The node does not start with the new cluster file. With the old one it starts, and finds no peers.
+    // The node does not start with the new cluster file. With the old one it starts, and finds no
+    // peers.
     room.refuse("node --cluster lab.json --name b1", &old.id.to_string());
     lab(&room, &["start b1"]);
     give_no_final_answer(&old, &["b1"]);

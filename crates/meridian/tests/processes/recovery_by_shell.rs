@@ -1,11 +1,12 @@
-//! `meridian recover --shell`, on machines that were installed from parcels and each have their own cluster file.
+//! `meridian recover --shell`, on machines that were installed from parcels and each have their own
+//! cluster file.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use cluster::Cluster;
+use config::Cluster;
 use ledger::TransferId;
 use serde_json::{Value, json};
 
@@ -17,7 +18,8 @@ const SITE_B: [&str; 3] = ["b1", "b2", "b3"];
 const SURVIVORS: [&str; 4] = ["b1", "b2", "b3", "witness"];
 const RECOVER: &str = "recover --lost a --yes --timeout 60 --shell=./{name}/ssh";
 
-/// It runs in the machine's root folder. The node's parent holds the lock on `running` until the node has ended.
+/// It runs in the machine's root folder. The node's parent holds the lock on `running` until the
+/// node has ended.
 const SYSTEMCTL: &str = r#"#!/bin/sh
 exec 9>running
 case $1 in
@@ -37,7 +39,8 @@ stop)
 esac
 "#;
 
-/// The connection fails before or after a step if the machine has a file such as `fail-before-Seal`.
+/// The connection fails before or after a step if the machine has a file such as
+/// `fail-before-Seal`.
 const SSH: &str = r#"#!/bin/sh
 cd "$(dirname "$0")"
 request=$(cat)
@@ -60,17 +63,19 @@ impl Installation {
     fn after_the_loss_of_the_holder() -> Self {
         let this = Self(Room::new());
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
-        let [a, b] =
-            [1, 4].map(|first| [0, 1, 2].map(|step| format!("{network}.{}", first + step)).join(","));
+        let [a, b] = [1, 4]
+            .map(|first| [0, 1, 2].map(|step| format!("{network}.{}", first + step)).join(","));
         this.0.succeed(&format!("init --dir prod --site-a {a} --site-b {b} --witness {network}.7"));
         this.succeed("pack");
         for name in SITE_A.into_iter().chain(SURVIVORS) {
             this.0.succeed(&format!("install prod/parcels/{name}.tar --root {name}"));
             for (file, script) in [("systemctl", SYSTEMCTL), ("ssh", SSH)] {
                 let (draft, file) = (this.path(name, "draft"), this.path(name, file));
-                fs::write(&draft, script.replace("PROGRAM", env!("CARGO_BIN_EXE_meridian"))).unwrap();
+                fs::write(&draft, script.replace("PROGRAM", env!("CARGO_BIN_EXE_meridian")))
+                    .unwrap();
                 fs::set_permissions(&draft, Permissions::from_mode(0o755)).unwrap();
-                // A file that this process has had open for writing may be "busy" in a child of another test.
+                // A file that this process has had open for writing may be "busy" in a child of
+                // another test.
                 assert!(Command::new("cp").arg(draft).arg(file).status().unwrap().success());
             }
             this.systemctl("start", &[name]);
@@ -94,8 +99,10 @@ impl Installation {
 
     fn systemctl(&self, action: &str, machines: &[&str]) {
         for machine in machines {
-            let _ =
-                Command::new("sh").args(["systemctl", action]).current_dir(self.path(machine, "")).status();
+            let _ = Command::new("sh")
+                .args(["systemctl", action])
+                .current_dir(self.path(machine, ""))
+                .status();
         }
     }
 
@@ -121,19 +128,25 @@ impl Installation {
         Cluster::load(&self.path("prod", "cluster.json")).unwrap()
     }
 
-    /// Interrupts one recovery at `step` for each survivor, and one more just after that step. Each recovery is
-    /// finished by running the command again, and its ledger is the one that the next recovery begins with.
+    /// Interrupts one recovery at `step` for each survivor, and one more just after that step. Each
+    /// recovery is finished by running the command again, and its ledger is the one that the next
+    /// recovery begins with.
     fn survives_failures_at(&self, step: &str) {
         self.systemctl("start", &SITE_B);
-        let failures = SURVIVORS.map(|machine| (machine, "before")).into_iter().chain([("b2", "after")]);
+        let failures =
+            SURVIVORS.map(|machine| (machine, "before")).into_iter().chain([("b2", "after")]);
         for (round, (machine, when)) in (0..).zip(failures) {
             let (old, case) = (self.operators_file().id, format!("{machine} failed {when} {step}"));
             fs::write(self.path(machine, &format!("fail-{when}-{step}")), "").unwrap();
             let (status, report) = self.run(RECOVER);
             let message = report["message"].as_str().unwrap_or_default();
             assert!(status == Some(2) && message.contains("connection lost"), "{case}: {report}");
-            assert!(message.contains(machine) && message.contains("run the command again"), "{message}");
-            // An operator is slower than the nodes that did start, so these have done what they can by the next run.
+            assert!(
+                message.contains(machine) && message.contains("run the command again"),
+                "{message}"
+            );
+            // An operator is slower than the nodes that did start, so these have done what they can
+            // by the next run.
             if step == "Start" {
                 self.run(&format!("balance 1 --timeout {}", if when == "after" { 60 } else { 2 }));
             }
@@ -141,15 +154,27 @@ impl Installation {
             let report = self.succeed(RECOVER);
             let new = self.operators_file();
             assert_eq!(report["ledger"], json!(new.id), "{case}: {report}");
-            assert_eq!(new.predecessor.map(|it| it.ledger), Some(old), "{case}: one ledger is founded");
+            assert_eq!(
+                new.predecessor.map(|it| it.ledger),
+                Some(old),
+                "{case}: one ledger is founded"
+            );
             for survivor in SURVIVORS {
                 let own = Cluster::load(&self.path(survivor, "etc/meridian/cluster.json")).unwrap();
-                assert_eq!((own.id, own.predecessor), (new.id, new.predecessor), "{case}: {survivor}");
+                assert_eq!(
+                    (own.id, own.predecessor),
+                    (new.id, new.predecessor),
+                    "{case}: {survivor}"
+                );
                 assert!(self.is_running(survivor), "{case}: {survivor} was left stopped: {report}");
             }
             // The first recovery gives up transfer 0, and no later one may give up anything.
             assert_eq!(self.pay(round)["replayed"], false, "{case}");
-            assert_eq!(self.succeed("balance 2 --timeout 60")["balance"], (round + 1).to_string(), "{case}");
+            assert_eq!(
+                self.succeed("balance 2 --timeout 60")["balance"],
+                (round + 1).to_string(),
+                "{case}"
+            );
             self.systemctl("stop", &SITE_B);
         }
     }
@@ -188,17 +213,22 @@ fn a_recovery_that_cannot_read_every_survivor_changes_nothing() {
     assert_eq!(dry_run["may_lose_transfers"], true);
     assert_eq!(everything(), before);
 
-    // Another operator's copy of the cluster file is still the old one, and must not lead to a second recovery.
+    // Another operator's copy of the cluster file is still the old one, and must not lead to a
+    // second recovery.
     let stale = Cluster { file: machines.path("prod", "stale.json"), ..machines.operators_file() };
     stale.save().unwrap();
     let ledger = machines.succeed(RECOVER)["ledger"].clone();
     assert_eq!(machines.pay(0)["replayed"], false);
-    assert_eq!(machines.0.succeed(&format!("{RECOVER} --cluster prod/stale.json"))["ledger"], ledger);
+    assert_eq!(
+        machines.0.succeed(&format!("{RECOVER} --cluster prod/stale.json"))["ledger"],
+        ledger
+    );
     assert_eq!(machines.pay(0)["replayed"], true);
 
     // A lost machine rejoins with an empty folder and the new cluster file.
     for machine in SITE_A {
-        let (data, file) = (machines.path(machine, "var/lib/meridian"), "etc/meridian/cluster.json");
+        let (data, file) =
+            (machines.path(machine, "var/lib/meridian"), "etc/meridian/cluster.json");
         fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
         fs::copy(machines.path("b1", file), machines.path(machine, file)).unwrap();
     }
@@ -236,7 +266,9 @@ fn of_two_recoveries_at_once_the_one_with_the_earlier_id_converts_nothing() {
         status == Some(2) && report["message"].as_str().unwrap().contains("another recovery"),
         "{report}"
     );
-    assert!(SURVIVORS.iter().all(|name| !machines.path(name, "var/lib/meridian/recovery").exists()));
+    assert!(
+        SURVIVORS.iter().all(|name| !machines.path(name, "var/lib/meridian/recovery").exists())
+    );
 }
 
 #[test]

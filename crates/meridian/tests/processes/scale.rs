@@ -12,13 +12,14 @@ fn ten_machines_that_each_hold_some_partitions_outlast_the_loss_of_a_site() {
     assert_eq!(room.cluster().partitions.get(), 10);
 }
 
-/// The first of three generators on a lab of eight machines, once all are under way; and the others.
+/// The first of three generators on a lab of eight machines, once all are under way; and the
+/// others.
 fn three_generators(room: &Room) -> (Running, [Running; 2]) {
     room.succeed("lab up --dir . --machines 4");
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let others = [(); 2].map(|()| room.spawn(&format!("bench --cluster lab.json --join {address}")));
-    let words =
-        "bench --cluster lab.json --rate 900 --accounts 1000 --seconds 6 --history seen --generators 3";
+    let others =
+        [(); 2].map(|()| room.spawn(&format!("bench --cluster lab.json --join {address}")));
+    let words = "bench --cluster lab.json --rate 900 --accounts 1000 --seconds 6 --history seen --generators 3";
     (room.spawn(&format!("{words} --listen {address}")).under_way(), others)
 }
 
@@ -29,7 +30,10 @@ fn the_histories_of_three_generators_are_checked_as_one_through_a_failover() {
     room.succeed("lab kill a4 --dir .");
     let report = first.keeps_the_promises();
     assert!((4_900..5_900).contains(&report["transfers"].as_u64().unwrap()), "{report:#}");
-    assert!(report["hot_credit_share"].as_f64().unwrap() > 0.15, "the generators share no hot account");
+    assert!(
+        report["hot_credit_share"].as_f64().unwrap() > 0.15,
+        "the generators share no hot account"
+    );
     assert!(others.into_iter().all(|other| other.finish().0 == Some(0)));
     assert_eq!(room.succeed("check seen")["checked"], report["verdict"]["checked"]);
 }

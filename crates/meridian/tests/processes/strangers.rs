@@ -14,7 +14,8 @@ use crate::harness::{PATIENCE, Room};
 fn may_copy(room: &Room, name: &str) -> bool {
     const COPY: u8 = 2;
     let cluster = room.cluster();
-    let (a1, tls) = (cluster.node("a1").unwrap(), cluster.peer_client_tls(cluster.node(name).unwrap()));
+    let (a1, tls) =
+        (cluster.node("a1").unwrap(), cluster.peer_client_tls(cluster.node(name).unwrap()));
     let tls = ClientConnection::new(tls.unwrap(), a1.server_name()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(&a1.peer).unwrap());
     let mut hello = [0; 29 + service::RELEASE.len()];

@@ -11,8 +11,8 @@ use crate::harness::{LIGHT_LOAD, PATIENCE, Room};
 fn leftovers(room: &Room) -> Vec<String> {
     let inside = format!("{}/", room.folder().display());
     let entries = |folder| fs::read_dir(folder).unwrap().flatten().map(|entry| entry.path());
-    let commands =
-        entries("/proc".as_ref()).filter_map(|process| fs::read_to_string(process.join("cmdline")).ok());
+    let commands = entries("/proc".as_ref())
+        .filter_map(|process| fs::read_to_string(process.join("cmdline")).ok());
     let files = entries(room.folder()).map(|path| path.display().to_string());
     commands.filter(|command| command.contains(&inside)).chain(files).collect()
 }

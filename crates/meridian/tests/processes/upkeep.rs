@@ -22,11 +22,17 @@ fn entry<'a>(status: &'a Value, name: &str) -> &'a Value {
 }
 
 fn leaders(status: &Value) -> Vec<&str> {
-    status["partitions"].as_array().into_iter().flatten().filter_map(|it| it["leader"].as_str()).collect()
+    status["partitions"]
+        .as_array()
+        .into_iter()
+        .flatten()
+        .filter_map(|it| it["leader"].as_str())
+        .collect()
 }
 
 fn is_ready(room: &Room, node: &str) -> bool {
-    https_once(&room.cluster(), Caller::Operator, node, "GET /readyz", "").is_ok_and(|(code, _)| code == 200)
+    https_once(&room.cluster(), Caller::Operator, node, "GET /readyz", "")
+        .is_ok_and(|(code, _)| code == 200)
 }
 
 fn log(room: &Room, node: &str) -> String {
@@ -94,15 +100,24 @@ fn a_drain_outlasts_restarts_and_empty_disks_and_never_takes_both_sites() {
     is_refused(&room, "drain b", "no site with two nodes");
     is_refused(&room, "evict b", "site a could not serve alone");
     is_refused(&room, "drain witness", "no work to give up");
-    assert_eq!(https_once(&cluster, Caller::Operator, "a1", "POST /v1/policy", order).unwrap().0, 409);
+    assert_eq!(
+        https_once(&cluster, Caller::Operator, "a1", "POST /v1/policy", order).unwrap().0,
+        409
+    );
 
     for step in ["lab stop all", "lab up", "lab wipe a1", "lab up"] {
         room.succeed(&format!("{step} --dir ."));
     }
-    until(|| leaders(&status_at(&room, "a1")).iter().filter(|leader| leader.starts_with('b')).count() == 6);
+    until(|| {
+        leaders(&status_at(&room, "a1")).iter().filter(|leader| leader.starts_with('b')).count()
+            == 6
+    });
     until(|| !is_ready(&room, "a1") && is_ready(&room, "b1"));
     until(|| {
-        https_once(&cluster, Caller::Operator, "a1", "GET /v1/accounts/1", "").unwrap().1.contains("draining")
+        https_once(&cluster, Caller::Operator, "a1", "GET /v1/accounts/1", "")
+            .unwrap()
+            .1
+            .contains("draining")
     });
     assert_eq!(entry(&status_at(&room, "a1"), "a1")["duty"], "drained");
 
@@ -113,7 +128,8 @@ fn a_drain_outlasts_restarts_and_empty_disks_and_never_takes_both_sites() {
 #[test]
 fn an_evicted_site_stays_out_through_a_restart_until_that_is_undone() {
     let room = Room::with_lab();
-    let load = room.spawn(&format!("bench --seconds 8 --cluster lab.json {LIGHT_LOAD}")).under_way();
+    let load =
+        room.spawn(&format!("bench --seconds 8 --cluster lab.json {LIGHT_LOAD}")).under_way();
     room.succeed("evict a --cluster lab.json");
     is_refused(&room, "evict b", "site a is evicted");
     is_refused(&room, "drain b", "no site with two nodes");
@@ -134,13 +150,15 @@ fn an_evicted_site_stays_out_through_a_restart_until_that_is_undone() {
 fn greet_as_release(room: &Room, name: &str, versions: impl Fn(u8) -> [u8; 3]) -> bool {
     const GOSSIP: u8 = 3;
     let cluster = room.cluster();
-    let (b3, tls) = (cluster.node("b3").unwrap(), cluster.peer_client_tls(cluster.node("a1").unwrap()));
+    let (b3, tls) =
+        (cluster.node("b3").unwrap(), cluster.peer_client_tls(cluster.node("a1").unwrap()));
     let tls = ClientConnection::new(tls.unwrap(), b3.server_name()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(&b3.peer).unwrap());
     let mut hello = [0; 1024];
     let len = stream.read(&mut hello).unwrap();
     let (release, rest) = hello[..len].split_at(4 + usize::from(hello[3]) + 1);
-    let head = [&versions(release[0])[..], &[name.len() as u8], name.as_bytes(), &[GOSSIP]].concat();
+    let head =
+        [&versions(release[0])[..], &[name.len() as u8], name.as_bytes(), &[GOSSIP]].concat();
     let empty_policy = b"\x02\0\0\0{}";
     stream.write_all(&[&head, rest, empty_policy].concat()).and_then(|()| stream.flush()).unwrap();
     stream.read_exact(&mut [0; 4]).is_ok()
@@ -166,7 +184,8 @@ fn a_disk_of_a_later_release_is_refused_and_left_as_it_was() {
     let room = Room::with_lab();
     room.succeed("lab stop a1 --dir .");
     let path = room.cluster().node("a1").unwrap().data.join("identity");
-    let later = fs::read_to_string(&path).unwrap().replacen("meridian-format ", "meridian-format 1", 1);
+    let later =
+        fs::read_to_string(&path).unwrap().replacen("meridian-format ", "meridian-format 1", 1);
     fs::write(&path, &later).unwrap();
     room.refuse("node --name a1 --cluster lab.json", "run the release that wrote it");
     assert_eq!(fs::read_to_string(&path).unwrap(), later);

@@ -1,4 +1,5 @@
-//! `meridian verify`, on healthy clusters and on ones whose files have been tampered with from outside.
+//! `meridian verify`, on healthy clusters and on ones whose files have been tampered with from
+//! outside.
 
 use std::fmt::Write;
 use std::fs;
@@ -19,7 +20,8 @@ const SEGMENT: &str = "archive/0/000000000000.segment";
 fn findings(room: &Room, words: &str, status: i32) -> Vec<Value> {
     let (exit, report) = room.spawn(words).finish();
     assert_eq!(exit, Some(status), "{report:#}");
-    let brief = |it: &Value| json!([it["kind"], it["nodes"], it["partition"], it["file"], it["accounts"]]);
+    let brief =
+        |it: &Value| json!([it["kind"], it["nodes"], it["partition"], it["file"], it["accounts"]]);
     report["findings"].as_array().unwrap().iter().map(brief).collect()
 }
 
@@ -49,18 +51,24 @@ fn flip(path: &Path, offset: u64) {
 #[test]
 fn a_healthy_cluster_is_sound_under_load_and_a_node_that_is_down_is_never_called_so() {
     let room = Room::with_lab();
-    let load = room.spawn(&format!("bench --cluster lab.json --seconds 10 {LIGHT_LOAD}")).under_way();
+    let load =
+        room.spawn(&format!("bench --cluster lab.json --seconds 10 {LIGHT_LOAD}")).under_way();
     assert_sound(&room);
     room.succeed("lab kill a --dir .");
     let (status, report) = room.spawn(VERIFY).finish();
-    assert_eq!((status, &report["verdict"], &report["total"]), (Some(2), &json!("incomplete"), &json!("0")));
-    let missing: Vec<_> = report["not_checked"].as_array().unwrap().iter().map(|it| &it["node"]).collect();
+    assert_eq!(
+        (status, &report["verdict"], &report["total"]),
+        (Some(2), &json!("incomplete"), &json!("0"))
+    );
+    let missing: Vec<_> =
+        report["not_checked"].as_array().unwrap().iter().map(|it| &it["node"]).collect();
     assert_eq!(missing, NODES[..3], "{report:#}");
     room.succeed("lab up --dir .");
     assert_sound(&room);
     let settled = load.keeps_the_promises()["verdict"]["checked"]["settled"].as_u64().unwrap();
     let report = assert_sound(&room);
-    let postings = report["partitions"].as_array().unwrap().iter().map(|it| it["postings"].as_u64().unwrap());
+    let postings =
+        report["partitions"].as_array().unwrap().iter().map(|it| it["postings"].as_u64().unwrap());
     assert!(postings.sum::<u64>() >= 2 * settled, "{report:#}");
     assert_eq!(room.spawn("cutoff show --cluster lab.json").finish().1["reason"], "unknown_cutoff");
 }
@@ -105,7 +113,8 @@ fn a_flipped_byte_and_a_forged_record_in_an_archive_are_named() {
     assert!(found.iter().all(|it| it[1] == json!(["b2"])), "{found:?}");
 }
 
-/// Seven bytes in a checkpoint that nothing else is likely to be: a balance, as `postcard` writes it.
+/// Seven bytes in a checkpoint that nothing else is likely to be: a balance, as `postcard` writes
+/// it.
 const MARKED_BALANCE: u64 = 0x5a5a_1234_5678;
 
 fn marked_bytes() -> Vec<u8> {
@@ -123,7 +132,9 @@ fn forge_balance(path: &Path) {
     while at < bytes.len() {
         let len = u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) as usize;
         let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
-        [&bytes[at..at + 4], &bytes[at + 8..at + 8 + len]].iter().for_each(|part| hasher.update(part));
+        [&bytes[at..at + 4], &bytes[at + 8..at + 8 + len]]
+            .iter()
+            .for_each(|part| hasher.update(part));
         checksum = hasher.finalize();
         bytes[at + 4..at + 8].copy_from_slice(&checksum.to_le_bytes());
         // An empty frame ends a stream, and the next begins with a tag.
@@ -136,7 +147,8 @@ fn forge_balance(path: &Path) {
 #[test]
 fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
     let room = Room::new();
-    let mut accounts = format!("account,member,opening_balance,overdraft_limit\n1,1,{MARKED_BALANCE},0\n");
+    let mut accounts =
+        format!("account,member,opening_balance,overdraft_limit\n1,1,{MARKED_BALANCE},0\n");
     (2..=2_000_000).for_each(|account| writeln!(accounts, "{account},1,5,0").unwrap());
     fs::write(room.folder().join("accounts.csv"), accounts).unwrap();
     room.succeed("lab up --dir . --accounts accounts.csv --partitions 1");
@@ -166,7 +178,10 @@ fn a_flipped_byte_in_a_checkpoint_and_a_replica_that_has_diverged_are_named() {
 
     room.succeed("lab up --dir .");
     let found = findings(&room, VERIFY, 1);
-    assert!(found.contains(&unproved) && found.contains(&json!(["accounts_differ", ["a3"], 0, null, ["1"]])));
+    assert!(
+        found.contains(&unproved)
+            && found.contains(&json!(["accounts_differ", ["a3"], 0, null, ["1"]]))
+    );
     assert!(found.iter().all(|it| it[1] == json!(["a3"])), "{found:?}");
 
     room.succeed("lab kill a3 --dir .");

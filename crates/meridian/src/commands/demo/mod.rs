@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::Client;
-use cluster::Cluster;
+use config::Cluster;
 use console::Proxy;
 use lab::{Lab, Link, Plan, Target, Watch};
 use ledger::TransferId;
@@ -67,12 +67,15 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
     let (lab, cluster) = (keeper.lab().clone(), keeper.lab().cluster()?);
     let population = Population::new(rand::random(), ACCOUNTS_UNDER_LOAD);
     let openings = Population::sample().take(ACCOUNTS_TO_TRY).chain(population.openings());
-    drill::open_accounts(&cluster, openings, ACCOUNTS_TO_TRY as u64 + ACCOUNTS_UNDER_LOAD, &|line| {
-        progress.show(line)
-    })?;
+    drill::open_accounts(
+        &cluster,
+        openings,
+        ACCOUNTS_TO_TRY as u64 + ACCOUNTS_UNDER_LOAD,
+        &|line| progress.show(line),
+    )?;
     let workload = Workload::new(population.clone(), rand::random(), rate);
-    let stream =
-        Load::new(&cluster, population, Recording::Off)?.offer(workload, Pace::open_loop(rate).for_ever())?;
+    let stream = Load::new(&cluster, population, Recording::Off)?
+        .offer(workload, Pace::open_loop(rate).for_ever())?;
     take_cutoffs(Client::new(&cluster, Caller::Operator, client::Options::default())?);
     drop(progress);
 
@@ -135,7 +138,11 @@ impl Demo {
     }
 
     fn toggle(&self, target: Target) -> Result<()> {
-        if self.lab.ensure_running(target).is_ok() { self.lab.kill(target) } else { self.lab.start(target) }
+        if self.lab.ensure_running(target).is_ok() {
+            self.lab.kill(target)
+        } else {
+            self.lab.start(target)
+        }
     }
 
     /// For a pipe or a log file. It ends when nobody reads it any more.

@@ -27,7 +27,8 @@ pub struct Picture<'a> {
 
 impl Picture<'_> {
     pub fn one_line(&self) -> String {
-        let (stream, waiting) = (&self.demo.stream, self.waiting_for().map(|what| format!("; {what}")));
+        let (stream, waiting) =
+            (&self.demo.stream, self.waiting_for().map(|what| format!("; {what}")));
         format!(
             "{:>4} s {}  {}{}",
             stream.elapsed().as_secs(),
@@ -43,7 +44,10 @@ impl Picture<'_> {
             Some(Mode::Degraded | Mode::Recovering) => Color::Yellow,
             Some(Mode::Unavailable) | None => Color::Red,
         };
-        let note = complaint.and_then(|words| words.lines().next()).map(str::to_owned).or(self.waiting_for());
+        let note = complaint
+            .and_then(|words| words.lines().next())
+            .map(str::to_owned)
+            .or(self.waiting_for());
         let mut lines = vec![
             format!(" {}  {}", " MERIDIAN ".bold().reverse(), self.headline().with(colour).bold()),
             format!(" {}", note.unwrap_or_default().with(colour)),
@@ -53,8 +57,11 @@ impl Picture<'_> {
         lines.extend(self.chart());
         let console = format!(" Console: {}", self.demo.console.link().underlined());
         lines.extend([String::new(), self.keys(), console]);
-        lines
-            .push(" Paste this in another terminal. Paste it twice: the money moves once.".dim().to_string());
+        lines.push(
+            " Paste this in another terminal. Paste it twice: the money moves once."
+                .dim()
+                .to_string(),
+        );
         lines.push(format!(" D='{}'", self.demo.lab.folder().display()));
         let [command @ .., body_start, body_end] = self.curl("$D");
         lines.extend(command.map(|part| format!(" {part} \\")));
@@ -65,12 +72,17 @@ impl Picture<'_> {
     /// In parts that fit a line each, with the lab's folder written as `folder`.
     pub fn curl(&self, folder: &str) -> [String; 5] {
         let cluster = &self.demo.cluster;
-        let path = |path: &Path| Path::new(folder).join(path.strip_prefix(cluster.folder()).unwrap_or(path));
+        let path = |path: &Path| {
+            Path::new(folder).join(path.strip_prefix(cluster.folder()).unwrap_or(path))
+        };
         let [ca, cert, key] =
             [&cluster.ca, &cluster.operator.cert, &cluster.operator.key].map(|each| path(each));
         let grant = self.status.as_ref().and_then(|status| status.grant.as_deref());
-        let serving =
-            cluster.nodes.iter().find(|node| grant == Some(node.site.name())).unwrap_or(&cluster.nodes[0]);
+        let serving = cluster
+            .nodes
+            .iter()
+            .find(|node| grant == Some(node.site.name()))
+            .unwrap_or(&cluster.nodes[0]);
         [
             format!("curl https://{}/v1/transfers", serving.api),
             format!("--cacert {} --cert {}", ca.display(), cert.display()),
@@ -95,7 +107,8 @@ impl Picture<'_> {
             "═══ 1 ms ═══".cyan()
         };
         let (gap, rule) = (" ".repeat(12), "─".repeat(SITE_WIDTH / 2 - 1));
-        let mut lines = vec![format!(" {}{gap}{}", self.roof(Target::SiteA), self.roof(Target::SiteB))];
+        let mut lines =
+            vec![format!(" {}{gap}{}", self.roof(Target::SiteA), self.roof(Target::SiteB))];
         for (row, (left, right)) in
             Roster::USUAL.of(Target::SiteA).zip(Roster::USUAL.of(Target::SiteB)).enumerate()
         {
@@ -135,13 +148,16 @@ impl Picture<'_> {
     fn chart(&self) -> Vec<String> {
         let steps = self.demo.stream.elapsed().div_duration_f64(CHART_STEP) as u32;
         let timeline = self.demo.stream.timeline();
-        let p99 = |step| timeline.transfers(CHART_STEP * step..CHART_STEP * (step + 1)).quantile(0.99);
+        let p99 =
+            |step| timeline.transfers(CHART_STEP * step..CHART_STEP * (step + 1)).quantile(0.99);
         let columns: Vec<_> = (steps.saturating_sub(CHART_COLUMNS)..steps).map(p99).collect();
         let bar = |row: usize, p99: Option<Duration>| {
             // Transfers with no answer yet are off the top of the chart.
             let millis = p99.map_or(f64::INFINITY, |time| time.as_secs_f64() * 1e3);
             let eighths = ((millis.log10() - row as f64) * 8.0).round().clamp(0.0, 8.0);
-            BARS[eighths as usize].with(if millis < 20.0 { Color::Green } else { Color::Red }).to_string()
+            BARS[eighths as usize]
+                .with(if millis < 20.0 { Color::Green } else { Color::Red })
+                .to_string()
         };
         let line = |(row, label): (usize, &&str)| {
             format!(
@@ -161,7 +177,11 @@ impl Picture<'_> {
 
     fn keys(&self) -> String {
         let verb = |target: Target| {
-            if Roster::USUAL.of(target).all(|each| self.running.contains(&each)) { "kill" } else { "start" }
+            if Roster::USUAL.of(target).all(|each| self.running.contains(&each)) {
+                "kill"
+            } else {
+                "start"
+            }
         };
         let keys = [
             ("a", format!("{} site a", verb(Target::SiteA))),

@@ -1,6 +1,8 @@
-//! How `meridian recover` reaches the survivors' data folders: directly in a lab, and through a shell elsewhere.
+//! How `meridian recover` reaches the survivors' data folders: directly in a lab, and through a
+//! shell elsewhere.
 //!
-//! No step goes through a node's own ports, so no message to a node can change which ledger it belongs to.
+//! No step goes through a node's own ports, so no message to a node can change which ledger it
+//! belongs to.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -8,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use cluster::{Cluster, Node};
+use config::{Cluster, Node};
 use lab::{Lab, Target};
 use recovery::{Folder, Folders, Step};
 use serde::{Deserialize, Serialize};
@@ -30,7 +32,8 @@ enum Way {
 #[derive(Deserialize, Serialize)]
 struct Request {
     release: String,
-    /// The machine that the step is meant for, and the authority of its cluster, which tells it from another's.
+    /// The machine that the step is meant for, and the authority of its cluster, which tells it
+    /// from another's.
     name: String,
     authority: String,
     step: Step,
@@ -69,7 +72,10 @@ impl Access {
         };
         thread::scope(|scope| {
             let workers: Vec<_> = names.iter().map(|name| scope.spawn(|| perform(name))).collect();
-            workers.into_iter().map(|worker| worker.join().expect("a step does not panic")).collect()
+            workers
+                .into_iter()
+                .map(|worker| worker.join().expect("a step does not panic"))
+                .collect()
         })
     }
 }
@@ -86,7 +92,8 @@ fn describe(step: &Step) -> &'static str {
 
 fn in_lab(lab: &Lab, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
     let service = &LabProcess(lab, node.name.parse()?);
-    Survivor { cluster, owns_cluster_file: false, name: &node.name, data: &node.data, service }.perform(step)
+    Survivor { cluster, owns_cluster_file: false, name: &node.name, data: &node.data, service }
+        .perform(step)
 }
 
 struct LabProcess<'a>(&'a Lab, Target);
@@ -103,13 +110,15 @@ impl Service for LabProcess<'_> {
 
 fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Result<Folder> {
     let host = node.api.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
-    let line = shell.replace("{name}", &node.name).replace("{host}", host) + " meridian recover-step --json";
+    let line = shell.replace("{name}", &node.name).replace("{host}", host)
+        + " meridian recover-step --json";
     let (name, release) = (node.name.clone(), service::RELEASE.to_owned());
     let request = Request { release, name, authority: authority(cluster)?, step: step.clone() };
     let mut command = Command::new("sh");
     command.args(["-c", &line]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot run `{line}`"))?;
-    // If the other end fails before it has read this, its own message says more than a broken pipe would.
+    // If the other end fails before it has read this, its own message says more than a broken pipe
+    // would.
     let _ = child.stdin.take().expect("it is piped").write_all(&serde_json::to_vec(&request)?);
     let output = child.wait_with_output()?;
     if !output.status.success() {
@@ -117,15 +126,19 @@ fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Re
         bail!("`{line}` failed: {}", message.trim().trim_start_matches("error: "));
     }
     // A login script may print lines of its own first.
-    let answer = output.stdout.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
-    serde_json::from_slice(answer).with_context(|| format!("`{line}` did not describe a data folder"))
+    let answer =
+        output.stdout.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+    serde_json::from_slice(answer)
+        .with_context(|| format!("`{line}` did not describe a data folder"))
 }
 
 fn authority(cluster: &Cluster) -> Result<String> {
-    std::fs::read_to_string(&cluster.ca).with_context(|| format!("cannot read {}", cluster.ca.display()))
+    std::fs::read_to_string(&cluster.ca)
+        .with_context(|| format!("cannot read {}", cluster.ca.display()))
 }
 
-/// Carry out one step of a recovery on this machine. `meridian recover` runs this, and gives it the step
+/// Carry out one step of a recovery on this machine. `meridian recover` runs this, and gives it the
+/// step
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian recover --lost a --shell 'ssh {name} sudo'")]
 pub struct StepArgs {
@@ -141,8 +154,9 @@ pub struct StepArgs {
 }
 
 pub fn run_step(args: StepArgs) -> Result<Report> {
-    let request: Request = serde_json::from_reader(io::stdin().lock())
-        .context("the request is incomplete, or is of another release; run the same release everywhere")?;
+    let request: Request = serde_json::from_reader(io::stdin().lock()).context(
+        "the request is incomplete, or is of another release; run the same release everywhere",
+    )?;
     let (cluster, name) = (&Cluster::load(&args.cluster)?, &request.name);
     ensure!(
         request.release == service::RELEASE,
@@ -151,8 +165,12 @@ pub fn run_step(args: StepArgs) -> Result<Report> {
         request.release
     );
     ensure!(authority(cluster)? == request.authority, "this machine belongs to another cluster");
-    ensure!(cluster.node(name)?.key.exists(), "this machine is not {name}; check the --shell command");
-    let survivor = Survivor { cluster, owns_cluster_file: true, name, data: &args.data, service: &args };
+    ensure!(
+        cluster.node(name)?.key.exists(),
+        "this machine is not {name}; check the --shell command"
+    );
+    let survivor =
+        Survivor { cluster, owns_cluster_file: true, name, data: &args.data, service: &args };
     Ok(Report::new(&survivor.perform(&request.step)?, ""))
 }
 

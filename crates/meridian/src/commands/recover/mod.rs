@@ -1,4 +1,5 @@
-//! `meridian recover`: the checks before a recovery, the dialogue with the operator, and the wait for service.
+//! `meridian recover`: the checks before a recovery, the dialogue with the operator, and the wait
+//! for service.
 
 mod access;
 
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use client::Endpoint;
-use cluster::{Cluster, Loss, Node, Predecessor, Site};
+use config::{Cluster, Loss, Node, Predecessor, Site};
 use futures_util::future::join_all;
 use recovery::{Folders, Machines, Outcome, Plan, Refusal, Step, Stop};
 use serde_json::{Value, json};
@@ -24,8 +25,8 @@ use crate::progress::Progress;
 use crate::report::Report;
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
-/// One status proves little. A node reports service until it has missed the heartbeats of a machine that has
-/// died, and it reports none during an election. Both take less than this.
+/// One status proves little. A node reports service until it has missed the heartbeats of a machine
+/// that has died, and it reports none during an election. Both take less than this.
 const STEADY_FOR: Duration = Duration::from_secs(2);
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
@@ -38,23 +39,27 @@ Examples:
 Exit status: 0 the ledger serves, or a dry run found a plan; 1 refused or not confirmed; 2 could not finish.
 docs/recovery.md has the whole procedure.";
 
-/// Disaster recovery: found a new ledger on the surviving machines, without those that will never come back
+/// Disaster recovery: found a new ledger on the surviving machines, without those that will never
+/// come back
 ///
-/// The cluster survives the loss of a machine, a site or the witness by itself. It waits only where absent nodes
-/// may know something that the others do not, and `meridian status` then names them. Bringing them back loses
-/// nothing. This command gives them up instead. It first says whether an acknowledged transfer can be lost, and
-/// asks. It then stops the survivors, converts their data folders to a new ledger ID, and starts them.
+/// The cluster survives the loss of a machine, a site or the witness by itself. It waits only where
+/// absent nodes may know something that the others do not, and `meridian status` then names them.
+/// Bringing them back loses nothing. This command gives them up instead. It first says whether an
+/// acknowledged transfer can be lost, and asks. It then stops the survivors, converts their data
+/// folders to a new ledger ID, and starts them.
 ///
 /// If it is interrupted, run it again. The lost machines can never rejoin with their present data.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
-    /// The machines that will not come back; a or b stands for a whole site. All others must be reachable
+    /// The machines that will not come back; a or b stands for a whole site. All others must be
+    /// reachable
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     lost: Vec<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// How to run a program as root on a survivor, with {name} or {host} for the machine. A lab needs none
+    /// How to run a program as root on a survivor, with {name} or {host} for the machine. A lab
+    /// needs none
     #[arg(long, value_name = "COMMAND", env = "MERIDIAN_SHELL")]
     shell: Option<String>,
     /// Only say what would be lost, and change nothing
@@ -95,7 +100,9 @@ pub fn run(args: Args) -> Result<Report> {
         Err(Stop::Failed(error)) if operator.access.is_untouched() => {
             Err(error.context("nothing has changed"))
         }
-        Err(Stop::Failed(error)) => Err(error.context("the recovery is not finished; run the command again")),
+        Err(Stop::Failed(error)) => {
+            Err(error.context("the recovery is not finished; run the command again"))
+        }
     }
 }
 
@@ -111,7 +118,8 @@ fn split(cluster: &Cluster, targets: &[String]) -> Result<(Vec<String>, Vec<Stri
     for name in targets.iter().filter(|target| target.parse::<Site>().is_err()) {
         cluster.node(name)?;
     }
-    let is_lost = |node: &&Node| targets.iter().any(|it| *it == node.name || it == node.site.name());
+    let is_lost =
+        |node: &&Node| targets.iter().any(|it| *it == node.name || it == node.site.name());
     let (lost, survivors): (Vec<_>, Vec<_>) = cluster.nodes.iter().partition(is_lost);
     let names = |nodes: Vec<&Node>| nodes.iter().map(|node| node.name.clone()).collect();
     Ok((names(lost), names(survivors)))
@@ -121,7 +129,8 @@ fn split(cluster: &Cluster, targets: &[String]) -> Result<(Vec<String>, Vec<Stri
 struct Views {
     /// Of those that belong to the cluster file's ledger.
     statuses: Vec<(String, Status)>,
-    /// The newest ledger that any of them belongs to, and that node's name, if it is not the cluster file's.
+    /// The newest ledger that any of them belongs to, and that node's name, if it is not the
+    /// cluster file's.
     successor: Option<(Uuid, String)>,
 }
 
@@ -133,7 +142,8 @@ async fn views(cluster: &Cluster) -> Result<Views> {
         _ => None,
     };
     let statuses = join_all(endpoints.iter().map(view)).await.into_iter().flatten().collect();
-    let successor = endpoints.iter().filter_map(|it| Some((it.ledger.change()?.new, it.name.clone()))).max();
+    let successor =
+        endpoints.iter().filter_map(|it| Some((it.ledger.change()?.new, it.name.clone()))).max();
     Ok(Views { statuses, successor })
 }
 
@@ -163,7 +173,7 @@ impl Machines for Operator<'_> {
     }
 
     fn new_ledger_id(&mut self, after: Uuid) -> Uuid {
-        cluster::new_ledger_id(Some(after))
+        config::new_ledger_id(Some(after))
     }
 
     fn confirm(&mut self, plan: &Plan) -> Result<bool> {
@@ -175,14 +185,20 @@ impl Machines for Operator<'_> {
         Ok(self.args.yes || asked_to_go_on())
     }
 
-    /// The operator has confirmed this plan before and it cannot be withdrawn, so only a change is asked about.
+    /// The operator has confirmed this plan before and it cannot be withdrawn, so only a change is
+    /// asked about.
     fn confirm_resuming(&mut self, plan: &Plan, survivors: &[String]) -> Result<bool> {
         self.objection = self.danger(&block_on(views(&self.cluster))??, plan.ledger);
-        self.second_follows = survivors.iter().collect::<BTreeSet<_>>() != plan.survivors.keys().collect();
+        self.second_follows =
+            survivors.iter().collect::<BTreeSet<_>>() != plan.survivors.keys().collect();
         if self.objection.is_some() || self.args.dry_run {
             return Ok(false);
         }
-        eprintln!("Finishing the interrupted recovery to ledger {}.\n{}", plan.ledger, self.verdict(plan));
+        eprintln!(
+            "Finishing the interrupted recovery to ledger {}.\n{}",
+            plan.ledger,
+            self.verdict(plan)
+        );
         Ok(!std::mem::take(&mut self.second_follows) || self.args.yes || asked_to_go_on())
     }
 
@@ -202,8 +218,9 @@ impl Machines for Operator<'_> {
 }
 
 impl Operator<'_> {
-    /// What the nodes say, and whether the survivors serve, once that has not changed for a while. A ledger that
-    /// keeps going in and out of service is taken to serve, since it does not wait for any lost machine.
+    /// What the nodes say, and whether the survivors serve, once that has not changed for a while.
+    /// A ledger that keeps going in and out of service is taken to serve, since it does not wait
+    /// for any lost machine.
     fn steady_views(&self) -> Result<(Views, bool)> {
         let (began, mut last) = (Instant::now(), None);
         loop {
@@ -232,8 +249,9 @@ impl Operator<'_> {
         Ok(self.danger(&views, self.cluster.id))
     }
 
-    /// A refusal, if going on from `ledger` could leave two ledgers serving. The survivors cannot tell a dead
-    /// machine from one that is cut off and still serves, but the operator's machine may reach it.
+    /// A refusal, if going on from `ledger` could leave two ledgers serving. The survivors cannot
+    /// tell a dead machine from one that is cut off and still serves, but the operator's machine
+    /// may reach it.
     fn danger(&self, views: &Views, ledger: Uuid) -> Option<Report> {
         if let Some((found, name)) = views.successor.clone().filter(|&(found, _)| found > ledger) {
             return Some(self.refused(&Refusal::NewerLedger { name, found }.to_string()));
@@ -262,7 +280,8 @@ impl Operator<'_> {
         )
     }
 
-    /// A reminder of what the ledger's last recovery or restore lost, in case nobody saw that command finish.
+    /// A reminder of what the ledger's last recovery or restore lost, in case nobody saw that
+    /// command finish.
     fn earlier_loss(&self) -> String {
         match self.cluster.predecessor.filter(|it| it.loss != Loss::Nothing) {
             Some(Predecessor { ledger, loss }) => format!(
@@ -311,7 +330,8 @@ impl Operator<'_> {
     }
 
     fn refused(&self, why: &str) -> Report {
-        let json = json!({ "reason": "recovery_refused", "message": why, "sealed": self.any_sealed });
+        let json =
+            json!({ "reason": "recovery_refused", "message": why, "sealed": self.any_sealed });
         Report::new(&json, format!("Refused: {why}.\n{}", self.state())).answer(false)
     }
 
@@ -333,12 +353,16 @@ impl Operator<'_> {
         );
         let answers = |name: &String| views.statuses.iter().any(|(answered, _)| answered == name);
         let names = self.cluster.nodes.iter().map(|node| node.name.clone());
-        let silent: Vec<_> = names.filter(|name| !self.lost.contains(name) && !answers(name)).collect();
+        let silent: Vec<_> =
+            names.filter(|name| !self.lost.contains(name) && !answers(name)).collect();
         if !silent.is_empty() {
             text += &format!("\nStart these machines, which do not answer: {}.", silent.join(", "));
         }
         text += &self.earlier_loss();
-        Report::new(&json!({ "recovered": false, "ledger": self.cluster.id, "message": text }), text)
+        Report::new(
+            &json!({ "recovered": false, "ledger": self.cluster.id, "message": text }),
+            text,
+        )
     }
 
     fn summary(&self, plan: &Plan) -> Value {
@@ -376,7 +400,8 @@ impl Operator<'_> {
             std::thread::sleep(POLL_EVERY);
         };
         let mut json = self.summary(plan);
-        (json["recovered"], json["ledger"], json["mode"]) = (true.into(), json!(plan.ledger), json!(mode));
+        (json["recovered"], json["ledger"], json["mode"]) =
+            (true.into(), json!(plan.ledger), json!(mode));
         let text = format!(
             "The ledger serves again, with the new ID {}.\n{}\n\n\
              1. Tell every member the new ID and the line above. docs/integration.md says what they must do.\n\

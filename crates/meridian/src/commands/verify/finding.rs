@@ -70,7 +70,9 @@ impl Finding {
         let finding = Self::new(Kind::Unproved, flaw.to_string(), advice);
         match flaw {
             Discrepancy::Unexplained(suspects) => finding.naming(suspects),
-            Discrepancy::PastLimit(account) => Self { accounts: vec![account.to_string()], ..finding },
+            Discrepancy::PastLimit(account) => {
+                Self { accounts: vec![account.to_string()], ..finding }
+            }
             Discrepancy::Position(_) | Discrepancy::Issuer => finding,
         }
     }
@@ -83,8 +85,12 @@ impl Finding {
         advice: &'static str,
     ) -> Vec<Self> {
         let accounts = ours.rows.differences_from(&theirs.rows).map(|suspects| {
-            Self::new(Kind::AccountsDiffer, format!("it differs from {others} on {suspects}"), advice)
-                .naming(&suspects)
+            Self::new(
+                Kind::AccountsDiffer,
+                format!("it differs from {others} on {suspects}"),
+                advice,
+            )
+            .naming(&suspects)
         });
         let archive = ours.archive.first_difference(&theirs.archive).map(|range| {
             let (file, offset) = store::place_in_archive(ours.partition, ArchiveOffset(range.start));
@@ -96,8 +102,9 @@ impl Finding {
         });
         let mut findings: Vec<_> = accounts.into_iter().chain(archive).collect();
         if ours.state != theirs.state || findings.is_empty() {
-            let message =
-                format!("it differs from {others} in its sums, recent IDs, work in flight or register");
+            let message = format!(
+                "it differs from {others} in its sums, recent IDs, work in flight or register"
+            );
             findings.push(Self::new(Kind::StatesDiffer, message, advice));
         }
         findings
@@ -106,15 +113,18 @@ impl Finding {
     /// What is wrong with the legs of all partitions together.
     pub fn of_legs(legs: &Legs) -> impl Iterator<Item = Self> {
         let unbalanced = |message| Self::new(Kind::Unbalanced, message, ESCALATE);
-        let total =
-            (legs.net != 0).then(|| unbalanced(format!("all balances sum to {}, not to zero", legs.net)));
-        let strays = [(&legs.unmatched, "debits"), (&legs.undecided, "decisions")].map(|(sketch, what)| {
-            let payers = sketch.remainder()?;
-            Some(
-                unbalanced(format!("credits and {what} do not match, in transfers from {payers}"))
+        let total = (legs.net != 0)
+            .then(|| unbalanced(format!("all balances sum to {}, not to zero", legs.net)));
+        let strays =
+            [(&legs.unmatched, "debits"), (&legs.undecided, "decisions")].map(|(sketch, what)| {
+                let payers = sketch.remainder()?;
+                Some(
+                    unbalanced(format!(
+                        "credits and {what} do not match, in transfers from {payers}"
+                    ))
                     .naming(&payers),
-            )
-        });
+                )
+            });
         total.into_iter().chain(strays.into_iter().flatten())
     }
 }

@@ -23,11 +23,13 @@ const MB: u64 = 1_000_000;
 /// Prove that the replicas agree, that the disks are sound, and that the books add up
 ///
 /// Every replica is checked at one point in its log, while transfers flow. Each node reads back its
-/// checkpoints and all of its archive, and proves that every balance follows from its postings. Then the
-/// replicas are compared, every credit is matched with its debit and its decision, and all is added up.
-/// It changes nothing that a member can see. Stop it at any time, and the nodes stop within a minute.
+/// checkpoints and all of its archive, and proves that every balance follows from its postings.
+/// Then the replicas are compared, every credit is matched with its debit and its decision, and all
+/// is added up. It changes nothing that a member can see. Stop it at any time, and the nodes stop
+/// within a minute.
 ///
-/// Exit status: 0 all is sound, 1 something is wrong, 2 nothing is known to be wrong but not all was checked.
+/// Exit status: 0 all is sound, 1 something is wrong, 2 nothing is known to be wrong but not all
+/// was checked.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  meridian verify --cluster lab/lab.json\n  meridian verify --data /var/lib/meridian",
@@ -48,7 +50,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Report> {
-    let options = VerifyOptions { mb_per_s: args.mb_per_s, patience: Duration::from_secs(args.wait.into()) };
+    let options =
+        VerifyOptions { mb_per_s: args.mb_per_s, patience: Duration::from_secs(args.wait.into()) };
     let verdict = match (args.data, args.cluster) {
         (Some(dir), _) => verify_folder(&dir)?,
         (None, Some(cluster)) => verify_cluster(&cluster.load()?, options)?,
@@ -62,16 +65,21 @@ pub fn run(args: Args) -> Result<Report> {
     })
 }
 
-fn verify_cluster(cluster: &cluster::Cluster, options: VerifyOptions) -> Result<Verdict> {
+fn verify_cluster(cluster: &config::Cluster, options: VerifyOptions) -> Result<Verdict> {
     let progress = Progress::start();
     let show = |read: u64, all: u64| match (read, all) {
         (_, 0) => progress.show("waiting for the replicas to reach the same point in their logs"),
         (0, _) => progress.show("the nodes are visiting their accounts"),
-        _ => progress.show(&format!("the nodes have read {} of {} MB of archives", read / MB, all / MB)),
+        _ => progress.show(&format!(
+            "the nodes have read {} of {} MB of archives",
+            read / MB,
+            all / MB
+        )),
     };
     let status = living_status(cluster)?;
     let answers = block_on(client::verify(cluster, options, show))??;
-    let answers = answers.into_iter().map(|(name, answer)| (name, answer.map_err(|why| why.to_string())));
+    let answers =
+        answers.into_iter().map(|(name, answer)| (name, answer.map_err(|why| why.to_string())));
     Ok(Verdict::of_cluster(&status.partitions, answers.collect()))
 }
 
@@ -84,7 +92,9 @@ fn verify_folder(dir: &Path) -> Result<Verdict> {
         Ok(())
     });
     let (node, checks) = match checked {
-        Err(store::Error::InUse(_)) => bail!("its node is running; stop it, or check it with --cluster"),
+        Err(store::Error::InUse(_)) => {
+            bail!("its node is running; stop it, or check it with --cluster")
+        }
         Err(store::Error::Foreign(_)) => bail!("{} is not a node's data folder", dir.display()),
         checked => checked?,
     };

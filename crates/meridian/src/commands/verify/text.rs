@@ -1,4 +1,5 @@
-//! A verdict, for people: the conclusion first, then what is wrong and what to do, then the figures.
+//! A verdict, for people: the conclusion first, then what is wrong and what to do, then the
+//! figures.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -22,7 +23,12 @@ impl Display for Verdict {
         for alike in self.findings.chunk_by(|one, next| one.advice == next.advice) {
             writeln!(out)?;
             for finding in alike {
-                writeln!(out, "  {}: {}", place(&finding.nodes, finding.partition), finding.message)?;
+                writeln!(
+                    out,
+                    "  {}: {}",
+                    place(&finding.nodes, finding.partition),
+                    finding.message
+                )?;
             }
             writeln!(out, "What to do: {}", alike[0].advice)?;
         }
@@ -37,11 +43,15 @@ impl Display for Verdict {
         }
         for it in &self.partitions {
             let (megabytes, nodes) = (it.archive_bytes / super::MB, it.agreeing.join(" "));
-            writeln!(out, "{:>9} {:>11} {:>13} {megabytes:>11}  {nodes}", it.id.0, it.accounts, it.postings)?;
+            writeln!(
+                out,
+                "{:>9} {:>11} {:>13} {megabytes:>11}  {nodes}",
+                it.id.0, it.accounts, it.postings
+            )?;
         }
-        self.total
-            .iter()
-            .try_for_each(|total| writeln!(out, "\nAll balances, the issuer's included, sum to {total}."))
+        self.total.iter().try_for_each(|total| {
+            writeln!(out, "\nAll balances, the issuer's included, sum to {total}.")
+        })
     }
 }
 

@@ -1,7 +1,8 @@
 //! Judges what the nodes found.
 //!
-//! Invariant: the verdict is `sound` only if every replica was checked to the end. And an operator is told
-//! to discard a replica only if most of the others agree with each other and have proved their balances.
+//! Invariant: the verdict is `sound` only if every replica was checked to the end. And an operator
+//! is told to discard a replica only if most of the others agree with each other and have proved
+//! their balances.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -63,7 +64,8 @@ type Camps = BTreeMap<PartitionId, Vec<Camp>>;
 
 impl Verdict {
     pub fn of_cluster(partitions: &[PartitionStatus], answers: Vec<Answer>) -> Self {
-        let checks = answers.iter().flat_map(|(_, answer)| answer).flat_map(|answer| &answer.replicas);
+        let checks =
+            answers.iter().flat_map(|(_, answer)| answer).flat_map(|answer| &answer.replicas);
         let round = checks.filter_map(|check| Some(check.evidence.as_ref()?.round)).max();
         let (mut verdict, mut camps) = (Self { round, ..Self::default() }, Camps::new());
         verdict.note_unasked_replicas(partitions, &answers);
@@ -99,10 +101,12 @@ impl Verdict {
         verdict.conclude()
     }
 
-    /// The cluster knows best where its replicas are. The operator's file, or a node, may be out of date.
+    /// The cluster knows best where its replicas are. The operator's file, or a node, may be out of
+    /// date.
     fn note_unasked_replicas(&mut self, partitions: &[PartitionStatus], answers: &[Answer]) {
-        for (id, node) in
-            partitions.iter().flat_map(|it| it.replicas.iter().map(|node| (PartitionId(it.id), node)))
+        for (id, node) in partitions
+            .iter()
+            .flat_map(|it| it.replicas.iter().map(|node| (PartitionId(it.id), node)))
         {
             let covers = |it: &Verification| {
                 it.awaited.contains(&id) || it.replicas.iter().any(|it| it.partition == id)
@@ -132,14 +136,20 @@ impl Verdict {
     }
 
     fn take_check(&mut self, node: &str, check: ReplicaCheck, camps: &mut Camps) {
-        let (ReplicaCheck { partition, damage, evidence, trouble }, name) = (check, [node.to_owned()]);
-        self.findings.extend(damage.into_iter().map(|it| Finding::of_damage(it).at(&name, partition)));
+        let (ReplicaCheck { partition, damage, evidence, trouble }, name) =
+            (check, [node.to_owned()]);
+        self.findings
+            .extend(damage.into_iter().map(|it| Finding::of_damage(it).at(&name, partition)));
         let Some(evidence) = evidence else {
             let why = trouble.unwrap_or_else(|| "nothing beyond the damage was read".into());
             return self.gap(Some(node), Some(partition), why);
         };
         if self.round.is_some_and(|round| round != evidence.round) {
-            return self.gap(Some(node), Some(partition), "another verification got in the way; try again");
+            return self.gap(
+                Some(node),
+                Some(partition),
+                "another verification got in the way; try again",
+            );
         }
         let camps = camps.entry(partition).or_default();
         match camps.iter_mut().find(|camp| camp.evidence == evidence) {
@@ -149,16 +159,27 @@ impl Verdict {
     }
 
     /// Returns the legs of the camp that is most to be believed.
-    fn compare(&mut self, id: PartitionId, mut camps: Vec<Camp>, advice_in_doubt: &'static str) -> Legs {
+    fn compare(
+        &mut self,
+        id: PartitionId,
+        mut camps: Vec<Camp>,
+        advice_in_doubt: &'static str,
+    ) -> Legs {
         let replicas: usize = camps.iter().map(|camp| camp.nodes.len()).sum();
         camps.sort_by_key(|camp| (Reverse(camp.nodes.len()), camp.evidence.flaws.len()));
         let Camp { evidence: usual, nodes: agreeing } = &camps[0];
         let is_trusted = usual.flaws.is_empty() && 2 * agreeing.len() > replicas;
         let advice = if is_trusted { REBUILD } else { advice_in_doubt };
         for Camp { evidence, nodes } in &camps {
-            let mut findings: Vec<_> = evidence.flaws.iter().map(|it| Finding::of_flaw(it, advice)).collect();
+            let mut findings: Vec<_> =
+                evidence.flaws.iter().map(|it| Finding::of_flaw(it, advice)).collect();
             if evidence != usual {
-                findings.extend(Finding::of_differences(evidence, usual, &agreeing.join(", "), advice));
+                findings.extend(Finding::of_differences(
+                    evidence,
+                    usual,
+                    &agreeing.join(", "),
+                    advice,
+                ));
             }
             self.findings.extend(findings.into_iter().map(|it| it.at(nodes, id)));
         }

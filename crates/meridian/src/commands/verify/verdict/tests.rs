@@ -5,11 +5,20 @@ use super::*;
 
 /// A sound replica of the only partition, whose one account has this limit.
 fn replica(limit: u64) -> Evidence {
-    let mut ledger =
-        Partition::new(PartitionId(0), Placement { key: [1; 16], partitions: 1.try_into().unwrap() });
-    let terms =
-        Opening::new(12.try_into().unwrap(), 7.try_into().unwrap(), Balance(5), limit.try_into().unwrap());
-    ledger.apply(Command::Open(CallRef(0), vec![terms.unwrap()], Default::default()), &mut Vec::new());
+    let mut ledger = Partition::new(
+        PartitionId(0),
+        Placement { key: [1; 16], partitions: 1.try_into().unwrap() },
+    );
+    let terms = Opening::new(
+        12.try_into().unwrap(),
+        7.try_into().unwrap(),
+        Balance(5),
+        limit.try_into().unwrap(),
+    );
+    ledger.apply(
+        Command::Open(CallRef(0), vec![terms.unwrap()], Default::default()),
+        &mut Vec::new(),
+    );
     let archive = ledger.take_records().unwrap().bytes;
     let mut proof = Proof::of_image(ledger.image());
     proof.read(&archive).unwrap();
@@ -24,7 +33,10 @@ fn judge(partitions: u16, replicas: Vec<Evidence>) -> Verdict {
             evidence: Some(evidence),
             trouble: None,
         };
-        (format!("n{number}"), Ok(Verification { replicas: vec![check], ..Verification::default() }))
+        (
+            format!("n{number}"),
+            Ok(Verification { replicas: vec![check], ..Verification::default() }),
+        )
     };
     let replicas_of = |id| PartitionStatus {
         id,
@@ -48,7 +60,10 @@ fn advice(verdict: &Verdict) -> Vec<&str> {
 #[test]
 fn only_a_sound_majority_condemns_a_replica() {
     let outvoted = judge(1, vec![replica(1), replica(0), replica(0)]);
-    assert_eq!((advice(&outvoted), &outvoted.findings[0].nodes[..]), (vec![REBUILD], &["n1".into()][..]));
+    assert_eq!(
+        (advice(&outvoted), &outvoted.findings[0].nodes[..]),
+        (vec![REBUILD], &["n1".into()][..])
+    );
     assert_eq!(advice(&judge(1, vec![replica(1), replica(0)])), [ESCALATE]);
     let flawed = Evidence { flaws: vec![ledger::Discrepancy::Issuer], ..replica(0) };
     assert_eq!(advice(&judge(1, vec![replica(0), flawed.clone(), flawed])), [ESCALATE]);

@@ -1,0 +1,77 @@
+//! One call in JSON to one node, on a connection of its own. It is for what concerns that node
+//! alone.
+
+use std::time::Duration;
+
+use config::Serial;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Bytes;
+use hyper::client::conn::http2::SendRequest;
+use hyper::{Method, Request, StatusCode};
+use serde::de::DeserializeOwned;
+
+use crate::link::silent;
+use crate::stream::{REPLIES_BYTES_MAX, send_in_ledger};
+use crate::{Broken, Endpoint, KnownLedger};
+
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) type Requests = SendRequest<Full<Bytes>>;
+
+pub(crate) struct Failure {
+    /// `None` unless the node answered, and refused.
+    pub status: Option<StatusCode>,
+    pub why: Broken,
+}
+
+impl From<Broken> for Failure {
+    fn from(why: Broken) -> Self {
+        Self { status: None, why }
+    }
+}
+
+impl Endpoint {
+    /// Also returns the serial number of the certificate that the node presented.
+    pub(crate) async fn call_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<(T, Serial), Failure> {
+        let call = async {
+            let (mut requests, serial) = self.speak_http2().await?;
+            let json = exchange(
+                &mut requests,
+                &self.ledger,
+                method,
+                format!("https://{}{path}", self.address),
+                body,
+            )
+            .await?;
+            Ok((serde_json::from_slice(&json).map_err(Broken::because)?, serial))
+        };
+        tokio::time::timeout(TIMEOUT, call).await.map_err(|_| silent())?
+    }
+}
+
+/// One request on an open connection, and the body of its answer.
+pub(crate) async fn exchange(
+    requests: &mut Requests,
+    ledger: &KnownLedger,
+    method: Method,
+    url: String,
+    body: Vec<u8>,
+) -> Result<Bytes, Failure> {
+    let request = Request::builder().method(method).uri(url).body(Full::new(Bytes::from(body)));
+    let answer =
+        send_in_ledger(requests, request.map_err(Broken::because)?, ledger.id(), ledger).await;
+    let (head, body) = answer?.into_parts();
+    let body = Limited::new(body, REPLIES_BYTES_MAX).collect().await;
+    let body = body.map_err(|error| Broken(error.to_string()))?.to_bytes();
+    if !head.status.is_success() {
+        let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        let why = Broken(problem["message"].as_str().unwrap_or(head.status.as_str()).to_owned());
+        return Err(Failure { status: Some(head.status), why });
+    }
+    Ok(body)
+}

@@ -1,0 +1,317 @@
+//! One stream to one node: tagged calls in, tagged replies out. It never retries.
+
+use std::collections::VecDeque;
+use std::error::Error;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use config::{Certificate, Cluster, LEDGER_HEADER, Node, Serial, Site};
+use futures_util::stream::BoxStream;
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use hyper::Uri;
+use hyper::body::Incoming;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
+use service::{Call, Caller, FeedQuery, OPENINGS_MAX, Reply};
+use tokio::io::AsyncBufReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio_rustls::TlsConnector;
+use tonic::Streaming;
+use tonic::body::Body;
+use tonic::client::GrpcService;
+use uuid::Uuid;
+use wire::proto::ledger_client::LedgerClient;
+use wire::{BATCH_MAX, proto};
+
+use crate::KnownLedger;
+use crate::link::silent;
+
+/// How many calls may wait to be written.
+const UNSENT_MAX: usize = 65_536;
+pub(crate) const REPLIES_BYTES_MAX: usize = 64 * 1024 * 1024;
+
+/// A node, and the certificate with which to call it.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    pub name: String,
+    pub site: Site,
+    pub address: String,
+    /// Every request names this ledger, and no answer is taken from any other.
+    pub ledger: KnownLedger,
+    server_name: ServerName<'static>,
+    tls: Arc<ClientConfig>,
+}
+
+/// The sending half of a stream. Once it is dropped, the stream ends after its last reply.
+#[derive(Clone, Debug)]
+pub struct Calls(mpsc::Sender<Outgoing>);
+
+/// The receiving half of a stream.
+pub struct Replies {
+    batches: BoxStream<'static, Result<proto::Replies, Broken>>,
+    /// The ledger that was named when the stream was opened.
+    named: Uuid,
+    known: KnownLedger,
+}
+
+/// The stream is gone, and the outcome of its unanswered calls is unknown.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Broken(pub(crate) String);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum NotSent {
+    #[error("too many calls are waiting to be sent")]
+    Full,
+    #[error("the stream is broken")]
+    Broken,
+    #[error("one call opens at most {OPENINGS_MAX} accounts")]
+    TooLarge,
+}
+
+#[derive(Debug)]
+enum Outgoing {
+    Call(proto::Call),
+    Ping,
+}
+
+impl Endpoint {
+    pub fn new(cluster: &Cluster, node: &Node, caller: Caller) -> Result<Self, config::Error> {
+        Ok(Self::with_tls(node, cluster.api_client_tls(caller)?, KnownLedger::new(cluster.id)))
+    }
+
+    /// One for each node of the two sites, in the cluster's order. They share one [`KnownLedger`].
+    pub fn all(cluster: &Cluster, caller: Caller) -> Result<Vec<Self>, config::Error> {
+        Self::all_with_ledger(cluster, caller, &KnownLedger::new(cluster.id))
+    }
+
+    pub fn all_with_ledger(
+        cluster: &Cluster,
+        caller: Caller,
+        ledger: &KnownLedger,
+    ) -> Result<Vec<Self>, config::Error> {
+        ledger.learn_from_file(cluster);
+        let tls = cluster.api_client_tls(caller)?;
+        Ok(cluster
+            .data_nodes()
+            .map(|node| Self::with_tls(node, tls.clone(), ledger.clone()))
+            .collect())
+    }
+
+    fn with_tls(node: &Node, tls: Arc<ClientConfig>, ledger: KnownLedger) -> Self {
+        let (name, address) = (node.name.clone(), node.api.clone());
+        Self { name, site: node.site, address, ledger, server_name: node.server_name(), tls }
+    }
+
+    /// Returns once the node has accepted the stream. A paused node keeps it waiting.
+    pub async fn connect(&self) -> Result<(Calls, Replies), Broken> {
+        let (calls, mut replies) = self.open();
+        calls.ping();
+        replies.next().await?;
+        Ok((calls, replies))
+    }
+
+    /// One call on a connection of its own, sent once.
+    pub async fn ask(&self, call: Call, patience: Duration) -> Result<Reply, Broken> {
+        let (calls, mut replies) = self.open();
+        calls.send(0, call)?;
+        let mut heard =
+            tokio::time::timeout(patience, replies.next()).await.map_err(|_| silent())??;
+        heard.pop().map(|(_, reply)| reply).ok_or_else(silent)
+    }
+
+    /// Returns at once. The connection is made while the first replies are awaited.
+    pub(crate) fn open(&self) -> (Calls, Replies) {
+        let (sender, outgoing) = mpsc::channel(UNSENT_MAX);
+        let (named, known) = (self.ledger.id(), self.ledger.clone());
+        let replies =
+            self.clone().dial(named, outgoing).map_ok(|replies| replies.map_err(Broken::because));
+        (Calls(sender), Replies { batches: replies.try_flatten_stream().boxed(), named, known })
+    }
+
+    /// A new connection, and the serial number of the node's certificate.
+    pub(crate) async fn speak_http2<B>(&self) -> Result<(http2::SendRequest<B>, Serial), Broken>
+    where
+        B: hyper::body::Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>>
+            + Send
+            + Unpin
+            + 'static,
+    {
+        let explained = |error| Broken(config::explain(&error));
+        let socket = TcpStream::connect(&self.address).await.map_err(explained)?;
+        socket.set_nodelay(true).map_err(Broken::because)?;
+        let mut secured = TlsConnector::from(self.tls.clone())
+            .connect(self.server_name.clone(), socket)
+            .await
+            .map_err(explained)?;
+        // In TLS 1.3, only the first read tells a client that its certificate was refused.
+        secured.fill_buf().await.map_err(explained)?;
+        let node = Certificate::of_peer(secured.get_ref().1)
+            .ok_or_else(|| Broken("it is not a node".into()))?;
+        let mut http = http2::Builder::new(TokioExecutor::new());
+        let handshake = http
+            .initial_connection_window_size(wire::CONNECTION_WINDOW)
+            .handshake(TokioIo::new(secured));
+        let (requests, connection) = handshake.await.map_err(Broken::because)?;
+        tokio::spawn(connection);
+        Ok((requests, node.serial))
+    }
+
+    async fn dial(
+        self,
+        ledger: Uuid,
+        outgoing: mpsc::Receiver<Outgoing>,
+    ) -> Result<Streaming<proto::Replies>, Broken> {
+        let messages = Messages { outgoing, due: Vec::new(), packed: VecDeque::new() };
+        Ok(self.stub(ledger).await?.exchange(messages).await.map_err(Broken::because)?.into_inner())
+    }
+
+    /// A live feed, on a connection of its own.
+    pub(crate) async fn follow(
+        &self,
+        ledger: Uuid,
+        query: &FeedQuery,
+    ) -> Result<Streaming<proto::Reply>, Broken> {
+        let pages =
+            self.clone().stub(ledger).await?.follow_feed(proto::FeedQuery::from(query)).await;
+        Ok(pages.map_err(Broken::because)?.into_inner())
+    }
+
+    async fn stub(
+        self,
+        ledger: Uuid,
+    ) -> Result<
+        LedgerClient<impl GrpcService<Body, ResponseBody = Incoming, Error = Broken, Future: Send>>,
+        Broken,
+    > {
+        let (requests, _) = self.speak_http2().await?;
+        let known = self.ledger;
+        let transport = tower::service_fn(move |request| {
+            let (mut requests, known) = (requests.clone(), known.clone());
+            async move { send_in_ledger(&mut requests, request, ledger, &known).await }
+        });
+        let origin = Uri::try_from(format!("https://{}", self.address)).map_err(Broken::because)?;
+        Ok(LedgerClient::with_origin(transport, origin)
+            .max_decoding_message_size(REPLIES_BYTES_MAX))
+    }
+}
+
+/// Every request goes through here. It names `ledger`, and fails if the answer is from another or
+/// is obsolete.
+pub(crate) async fn send_in_ledger<B: hyper::body::Body + 'static>(
+    requests: &mut http2::SendRequest<B>,
+    mut request: hyper::Request<B>,
+    ledger: Uuid,
+    known: &KnownLedger,
+) -> Result<hyper::Response<Incoming>, Broken> {
+    request
+        .headers_mut()
+        .insert(LEDGER_HEADER, ledger.to_string().try_into().expect("a UUID is ASCII"));
+    let answer = requests.send_request(request).await.map_err(Broken::because)?;
+    known.judge(ledger, answer.headers()).map(|()| answer)
+}
+
+/// Sends whatever is due, and never lingers for more.
+struct Messages {
+    outgoing: mpsc::Receiver<Outgoing>,
+    due: Vec<Outgoing>,
+    packed: VecDeque<Vec<proto::Call>>,
+}
+
+impl Messages {
+    /// Small calls share a message, and go first. Openings fill one alone, and a ping is an empty
+    /// one.
+    fn pack(&mut self) {
+        let mut small = Vec::with_capacity(self.due.len());
+        for outgoing in self.due.drain(..) {
+            match outgoing {
+                Outgoing::Ping => self.packed.push_back(Vec::new()),
+                Outgoing::Call(call)
+                    if matches!(call.kind, Some(proto::call::Kind::Openings(_))) =>
+                {
+                    self.packed.push_back(vec![call]);
+                }
+                Outgoing::Call(call) => small.push(call),
+            }
+        }
+        if !small.is_empty() {
+            self.packed.push_front(small);
+        }
+    }
+}
+
+impl Stream for Messages {
+    type Item = proto::Calls;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<proto::Calls>> {
+        let this = self.get_mut();
+        if this.packed.is_empty() {
+            ready!(this.outgoing.poll_recv_many(context, &mut this.due, BATCH_MAX));
+            this.pack();
+        }
+        Poll::Ready(this.packed.pop_front().map(|calls| proto::Calls { calls }))
+    }
+}
+
+impl Calls {
+    /// Never blocks, and works on any thread. The reply will carry `tag`.
+    pub fn send(&self, tag: u64, call: Call) -> Result<(), NotSent> {
+        if matches!(&call, Call::OpenAccounts(openings, _) if openings.len() > OPENINGS_MAX) {
+            return Err(NotSent::TooLarge);
+        }
+        let call = proto::Call { tag, kind: Some(wire::encode_call(&call)) };
+        self.0.try_send(Outgoing::Call(call)).map_err(|error| match error {
+            TrySendError::Full(_) => NotSent::Full,
+            TrySendError::Closed(_) => NotSent::Broken,
+        })
+    }
+
+    /// Asks for an empty batch of replies, which tells a node that is slow from one that is gone.
+    pub fn ping(&self) {
+        let _ = self.0.try_send(Outgoing::Ping);
+    }
+}
+
+impl Replies {
+    /// The next replies, in any order. Cancelling the wait loses none.
+    ///
+    /// It fails once a newer ledger is known, since an old machine goes on answering on a stream
+    /// that is open.
+    pub async fn next(&mut self) -> Result<Vec<(u64, Reply)>, Broken> {
+        let batch = self
+            .batches
+            .next()
+            .await
+            .unwrap_or_else(|| Err(Broken("the stream has ended".into())))?;
+        self.check_ledger()?;
+        let decode = |reply: proto::Reply| Some((reply.tag, wire::decode_reply(reply.kind)?));
+        let replies = batch.replies.into_iter().map(decode).collect::<Option<_>>();
+        replies.ok_or_else(|| Broken("the node sent a reply that this version cannot read".into()))
+    }
+
+    pub(crate) fn ledger(&self) -> Uuid {
+        self.named
+    }
+
+    pub(crate) fn check_ledger(&self) -> Result<(), Broken> {
+        Ok(self.known.check(self.named)?)
+    }
+}
+
+impl Broken {
+    /// The innermost cause is the one that tells people something.
+    pub(crate) fn because(error: impl Error + 'static) -> Self {
+        let error: &dyn Error = &error;
+        let cause =
+            std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+        let words = cause
+            .downcast_ref()
+            .map_or_else(|| cause.to_string(), |status: &tonic::Status| status.message().into());
+        Self(words)
+    }
+}

@@ -1,0 +1,195 @@
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use ledger::DeclineReason;
+use meridian_client::{BalanceAnswer, Client, Endpoint, Options, TransferAnswer, status};
+use service::{Call, Caller, Mode, Reply, RetryReason};
+
+use crate::client;
+use crate::fake::{Behaviour, FakeNode, World, account, member, opening, transfer, until};
+
+fn received(nodes: &[FakeNode]) -> usize {
+    nodes.iter().map(FakeNode::received).sum()
+}
+
+fn behave(nodes: &[FakeNode], behaviour: Behaviour) {
+    nodes.iter().for_each(|node| node.behave(behaviour));
+}
+
+#[tokio::test]
+async fn each_of_many_calls_at_once_gets_its_own_answer() {
+    let world = World::start();
+    let bank = client(&world, member(7));
+    let affordable = |id: u128| id.is_multiple_of(5);
+    let calls = (0..5_000)
+        .map(|id| bank.transfer(transfer(id, 1, 2, if affordable(id) { 1 } else { 5_000 })));
+    for (id, answer) in (0..).zip(join_all(calls).await) {
+        match answer.unwrap() {
+            TransferAnswer::Settled { .. } => assert!(affordable(id)),
+            TransferAnswer::Declined { reason: DeclineReason::InsufficientFunds, .. } => {
+                assert!(!affordable(id))
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+    assert_eq!(bank.transfer(transfer(0, 1, 3, 1)).await.unwrap(), TransferAnswer::Conflict);
+    assert_eq!(bank.transfer(transfer(9_999, 2, 1, 1)).await.unwrap(), TransferAnswer::Forbidden);
+    assert_eq!(bank.balance(account(404)).await.unwrap(), BalanceAnswer::UnknownAccount);
+    let emptied = world.book.lock().unwrap().accounts[&account(1)];
+    assert_eq!(
+        (bank.balance(account(1)).await.unwrap(), emptied.balance.0),
+        (BalanceAnswer::Account(emptied), 0)
+    );
+}
+
+#[tokio::test]
+async fn a_transfer_whose_reply_is_lost_moves_money_once() {
+    let world = World::start();
+    behave(&world.nodes, Behaviour::LoseReplies);
+    let bank = client(&world, member(7));
+    let answer = tokio::spawn(async move { bank.transfer(transfer(1, 1, 2, 300)).await });
+    until(async || world.balance(2) > 0).await;
+    behave(&world.nodes[3..], Behaviour::Serve);
+    assert_eq!(answer.await.unwrap().unwrap(), TransferAnswer::Settled { replayed: true });
+    assert_eq!(world.balance(2), 300);
+}
+
+#[tokio::test]
+async fn it_leaves_a_site_that_refuses_and_comes_back_later() {
+    let world = World::start();
+    let bank = client(&world, member(7));
+    behave(&world.nodes[..3], Behaviour::Refuse(RetryReason::OtherSiteServes));
+    assert!(matches!(bank.balance(account(1)).await, Ok(BalanceAnswer::Account(_))));
+
+    behave(&world.nodes[..3], Behaviour::Serve);
+    let before = received(&world.nodes[..3]);
+    until(async || {
+        bank.balance(account(1)).await.is_ok() && received(&world.nodes[..3]) > before + 10
+    })
+    .await;
+}
+
+/// A node that is cut off from its peers may not have heard that its own site now serves alone.
+#[tokio::test]
+async fn a_node_that_wrongly_points_to_the_other_site_does_not_hide_its_own() {
+    for serving in 0..6 {
+        let world = World::start();
+        behave(&world.nodes, Behaviour::Refuse(RetryReason::OtherSiteServes));
+        behave(&world.nodes[serving..=serving], Behaviour::Serve);
+        let answer = client(&world, member(7)).balance(account(1)).await;
+        assert!(
+            matches!(answer, Ok(BalanceAnswer::Account(_))),
+            "node {serving} serves: {answer:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_call_in_flight_survives_the_death_of_all_nodes_but_one() {
+    let mut world = World::start();
+    behave(&world.nodes[..5], Behaviour::Hold);
+    let bank = client(&world, member(7));
+    let (answer, ()) = tokio::join!(bank.transfer(transfer(1, 1, 2, 600)), async {
+        until(async || received(&world.nodes) > 0).await;
+        world.nodes[..5].iter_mut().for_each(FakeNode::kill);
+    });
+    assert!(matches!(answer, Ok(TransferAnswer::Settled { .. })));
+    assert_eq!(world.balance(2), 600);
+}
+
+/// An opening would wait for a slow node past the deadline, so only noticing the silence saves it.
+#[tokio::test]
+async fn it_leaves_a_paused_site_and_returns_when_that_wakes() {
+    let world = World::start();
+    let operator = client(&world, Caller::Operator);
+    operator.balance(account(1)).await.unwrap();
+    let pauses: Vec<_> = world.nodes[..3].iter().map(FakeNode::pause).collect();
+    assert!(matches!(
+        operator.call(Call::open_accounts(vec![opening(50, 7, 0)])).await,
+        Ok(Reply::Opened(_))
+    ));
+
+    drop(pauses);
+    let before = received(&world.nodes[..3]);
+    until(async || {
+        operator.balance(account(1)).await.is_ok() && received(&world.nodes[..3]) > before + 10
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn it_leaves_a_node_that_answers_pings_and_nothing_else() {
+    let world = World::start();
+    behave(&world.nodes[..3], Behaviour::Hold);
+    assert!(client(&world, member(7)).balance(account(1)).await.is_ok());
+}
+
+#[tokio::test]
+async fn past_the_deadline_it_says_that_the_outcome_is_unknown() {
+    let world = World::start();
+    behave(&world.nodes, Behaviour::LoseReplies);
+    let options = Options { site: None, deadline: Duration::from_millis(300) };
+    let bank = Client::new(&world.cluster, member(7), options).unwrap();
+    let error = bank.transfer(transfer(1, 1, 2, 600)).await.unwrap_err();
+    assert!(error.to_string().contains("the outcome is unknown"), "{error}");
+}
+
+#[tokio::test]
+async fn another_clusters_certificates_get_a_clear_error() {
+    let (ours, theirs) = (World::start(), World::start());
+    let (mut wrong_authority, mut wrong_caller) = (ours.cluster.clone(), ours.cluster.clone());
+    wrong_authority.ca = theirs.cluster.ca.clone();
+    wrong_caller.operator = theirs.cluster.operator.clone();
+    for cluster in [wrong_authority, wrong_caller] {
+        let endpoint = Endpoint::new(&cluster, &cluster.nodes[0], Caller::Operator).unwrap();
+        let error = endpoint.connect().await.err().unwrap();
+        assert!(error.to_string().contains("this cluster's"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_stream_survives_the_backlog_of_a_pause() {
+    let world = World::start();
+    let endpoint = Endpoint::new(&world.cluster, &world.cluster.nodes[0], member(7)).unwrap();
+    let (calls, mut replies) = endpoint.connect().await.unwrap();
+    let pause = world.nodes[0].pause();
+    for tag in 0..10_000 {
+        calls.send(tag, Call::Balance(account(1))).unwrap();
+        // Lets each call leave in a frame of its own.
+        tokio::task::yield_now().await;
+    }
+    drop(pause);
+    let mut tags = Vec::new();
+    while tags.len() < 10_000 {
+        tags.extend(replies.next().await.unwrap().into_iter().map(|(tag, _)| tag));
+    }
+    tags.sort();
+    assert!(tags.into_iter().eq(0..10_000));
+}
+
+#[tokio::test]
+async fn status_is_the_best_informed_view_and_waits_for_no_paused_node() {
+    let world = World::start();
+    behave(&world.nodes[..5], Behaviour::Refuse(RetryReason::NoQuorum));
+    let _pause = world.nodes[0].pause();
+    let view = async || status(&world.cluster, Caller::Operator).await.unwrap();
+    let best = view().await;
+    assert_eq!((best.mode, best.seen_by.as_str()), (Mode::Normal, "b3"));
+
+    let _pauses: Vec<_> = world.nodes[1..].iter().map(FakeNode::pause).collect();
+    let none = view().await;
+    assert_eq!((none.mode, none.nodes.len()), (Mode::Unavailable, 7));
+    assert!(none.nodes.iter().all(|node| !node.up));
+}
+
+#[tokio::test]
+async fn a_client_that_is_told_to_wait_does_so_and_does_not_spread_its_flood() {
+    let world = World::start();
+    behave(&world.nodes, Behaviour::Refuse(RetryReason::RateLimited));
+    let options = Options { site: None, deadline: Duration::from_secs(1) };
+    let bank = Client::new(&world.cluster, member(7), options).unwrap();
+    bank.transfer(transfer(1, 1, 2, 5)).await.unwrap_err();
+    // On a slow machine a node may also be left for its silence, but five in a second cannot be.
+    assert!(world.nodes.iter().any(|node| node.received() == 0));
+    assert!(received(&world.nodes) <= 15, "{} attempts in a second", received(&world.nodes));
+}

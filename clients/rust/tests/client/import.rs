@@ -1,0 +1,92 @@
+use ledger::{Balance, Opening};
+use meridian_client::{AccountsFile, BadFile, ImportError, Tally, import};
+use service::Caller;
+use tempfile::NamedTempFile;
+
+use crate::client;
+use crate::fake::{Behaviour, World, account, member, opening};
+
+const HEADER: &str = "account,member,opening_balance,overdraft_limit\n";
+
+fn check(text: impl AsRef<[u8]>) -> (NamedTempFile, Result<AccountsFile, BadFile>) {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    let checked = AccountsFile::check(file.path(), drop);
+    (file, checked)
+}
+
+#[tokio::test]
+async fn an_import_outlasts_failing_nodes_and_is_safe_to_repeat() {
+    let mut world = World::start();
+    world.nodes[0].kill();
+    world.nodes[1].behave(Behaviour::LoseReplies);
+    let _pause = world.nodes[2].pause();
+    let operator = client(&world, Caller::Operator);
+    // The longest openings there are, which must still fit in a message.
+    let longest = |number| {
+        let (member, limit) = (65_535.try_into().unwrap(), (i64::MAX as u64).try_into().unwrap());
+        Opening::new(account(u64::MAX - number), member, Balance(-i64::MAX), limit).unwrap()
+    };
+    let first = import(&operator, (0..65_000).map(longest), |_| {}).await.unwrap();
+    assert_eq!((first.done(), first.conflicts), (65_000, 0));
+    assert_eq!(world.book.lock().unwrap().accounts.len(), 9 + 65_000);
+
+    let again = import(&operator, (0..65_000).map(longest).chain([opening(1, 99, 0)]), |_| {})
+        .await
+        .unwrap();
+    assert_eq!(
+        again,
+        Tally { opened: 0, already_open: 65_000, conflicts: 1, conflicting: vec![account(1)] }
+    );
+}
+
+#[tokio::test]
+async fn a_member_cannot_import() {
+    let world = World::start();
+    let refused = import(&client(&world, member(7)), [opening(50, 7, 999)], |_| {}).await;
+    assert!(matches!(refused, Err(ImportError::Forbidden)));
+}
+
+#[tokio::test]
+async fn a_spreadsheets_file_is_imported_as_it_stands() {
+    let world = World::start();
+    let (_file, checked) =
+        check(format!("\u{feff}{HEADER}52,9,-5,10\n\n\"51\", \"3\" ,70,0").replace('\n', "\r\n"));
+    let checked = checked.unwrap();
+    assert_eq!(checked.members().map(|member| member.get()).collect::<Vec<_>>(), [3, 9]);
+    checked.import(&client(&world, Caller::Operator), |_| {}).await.unwrap();
+    assert_eq!((checked.rows(), world.balance(51), world.balance(52)), (2, 70, -5));
+}
+
+#[tokio::test]
+async fn a_file_cut_short_after_its_check_is_not_reported_as_imported() {
+    let world = World::start();
+    let (file, checked) = check(format!("{HEADER}51,1,0,0\n52,1,0,0\n"));
+    std::fs::write(&file, format!("{HEADER}51,1,0,0\n")).unwrap();
+    assert!(checked.unwrap().import(&client(&world, Caller::Operator), |_| {}).await.is_err());
+}
+
+#[test]
+fn a_bad_row_is_named_by_its_line() {
+    for (row, complaint) in [
+        (&b"0,1,0,0"[..], "account \"0\""),
+        (b"2,65536,0,0", "member \"65536\""),
+        (b"2,1,1.50,0", "opening_balance \"1.50\""),
+        (b"2,1,0,-1", "overdraft_limit \"-1\""),
+        (b"2,1,-6,5", "further below zero"),
+        (b"2,1,0", "four fields"),
+        (b"2,1,1,000,0", "four fields"),
+        (b"1,2,0,0", "also on line 2"),
+        (b"2,1,\xff,0", "UTF-8"),
+        (&[b'1'; 5_000], "too long"),
+    ] {
+        let error = check([HEADER.as_bytes(), b"1,1,0,0\r\n\r\n", row, b"\n3,1,0,0\n"].concat())
+            .1
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains(", line 4: ") && error.contains(complaint), "{error}");
+    }
+    for headless in ["", "1,1,0,0\n", "member,account,opening_balance,overdraft_limit\n"] {
+        assert!(check(headless).1.unwrap_err().to_string().contains("line 1: the header must be"));
+    }
+}

@@ -1,0 +1,147 @@
+//! Site A is an old site that goes on serving, and site B serves the ledger that has replaced it.
+
+use std::time::Duration;
+
+use config::{Cluster, Site};
+use meridian_client::{
+    CallError, Client, Endpoint, KnownLedger, LedgerChanged, Options, ReadError, TransferAnswer,
+    machines, status,
+};
+use service::{Call, Cursor, FeedQuery, RetryReason};
+
+use crate::client;
+use crate::fake::{Behaviour, FakeNode, LOSS, World, account, member, transfer, until};
+
+const SETTLED: TransferAnswer = TransferAnswer::Settled { replayed: false };
+
+fn received(nodes: &[FakeNode]) -> usize {
+    nodes.iter().map(FakeNode::received).sum()
+}
+
+fn behave(nodes: &[FakeNode], behaviour: Behaviour) {
+    nodes.iter().for_each(|node| node.behave(behaviour));
+}
+
+fn start() -> (World, LedgerChanged) {
+    let world = World::with_successor_at(Site::B);
+    let change = LedgerChanged { old: world.cluster.id, new: world.successor.id, loss: LOSS };
+    (world, change)
+}
+
+fn reported<T: std::fmt::Debug>(result: Result<T, CallError>) -> LedgerChanged {
+    match result {
+        Err(CallError::LedgerChanged(change)) => change,
+        other => panic!("no change was reported: {other:?}"),
+    }
+}
+
+/// Prefers the old site.
+fn restarted(cluster: &Cluster, stored: uuid::Uuid, deadline: Duration) -> Client {
+    let options = Options { site: Some(Site::A), deadline };
+    Client::with_ledger(cluster, member(7), options, KnownLedger::new(stored)).unwrap()
+}
+
+#[tokio::test]
+async fn a_newer_ledger_fails_every_call_until_it_is_accepted() {
+    let (world, change) = start();
+    let (old, new) = world.nodes.split_at(3);
+    let bank = client(&world, member(7));
+    assert_eq!(bank.transfer(transfer(1, 1, 2, 5)).await.unwrap(), SETTLED);
+    behave(old, Behaviour::Refuse(RetryReason::NoQuorum));
+    assert_eq!(reported(bank.transfer(transfer(2, 1, 2, 5)).await), change);
+
+    behave(old, Behaviour::Serve);
+    assert_eq!(reported(bank.transfer(transfer(2, 1, 2, 5)).await), change);
+    assert_eq!(reported(bank.balance(account(1)).await), change);
+    assert_eq!((bank.ledger().id(), world.balance(2), received(new)), (change.old, 5, 0));
+
+    bank.ledger().accept(change.new);
+    bank.ledger().accept(change.old);
+    assert_eq!(
+        bank.transfer(transfer(1, 1, 2, 5)).await.unwrap(),
+        SETTLED,
+        "the new ledger had lost it"
+    );
+    assert_eq!((bank.ledger().id(), world.balance(2)), (change.new, 5));
+}
+
+#[tokio::test]
+async fn it_never_goes_back_to_an_older_ledger_even_if_no_other_serves() {
+    let (world, change) = start();
+    behave(&world.nodes[3..], Behaviour::Refuse(RetryReason::NoQuorum));
+    // The first has stored the new ID and still has the old cluster file.
+    for cluster in [&world.cluster, &world.successor] {
+        let bank = restarted(cluster, change.new, Duration::from_millis(500));
+        assert!(matches!(bank.transfer(transfer(1, 1, 2, 5)).await, Err(CallError::NoAnswer(_))));
+    }
+    assert_eq!(received(&world.nodes[..3]), 0);
+}
+
+#[tokio::test]
+async fn a_new_cluster_file_does_not_hide_the_change_from_a_program_that_stored_the_old_id() {
+    let (world, change) = start();
+    let bank = restarted(&world.successor, change.old, Duration::from_secs(60));
+    assert_eq!(reported(bank.transfer(transfer(1, 1, 2, 5)).await), change);
+    assert_eq!(received(&world.nodes), 0);
+}
+
+#[tokio::test]
+async fn a_late_reply_of_the_old_ledger_is_dropped_and_its_call_is_not_sent_to_the_new() {
+    let (world, change) = start();
+    let (old, new) = world.nodes.split_at(3);
+    let bank = client(&world, member(7));
+    behave(old, Behaviour::Hold);
+    let payer = bank.clone();
+    let late = tokio::spawn(async move { payer.transfer(transfer(1, 1, 2, 5)).await });
+    until(async || received(old) > 0).await;
+    bank.ledger().accept(change.new);
+    behave(old, Behaviour::Serve);
+    assert_eq!((reported(late.await.unwrap()).new, received(new)), (change.new, 0));
+}
+
+/// The load generator relies on this, as it uses endpoints without a client.
+#[tokio::test]
+async fn a_stream_that_is_open_to_an_old_node_gives_no_reply_once_another_has_met_the_new_ledger() {
+    let (world, change) = start();
+    let endpoints = Endpoint::all(&world.cluster, member(7)).unwrap();
+    let (calls, mut replies) = endpoints[0].connect().await.unwrap();
+    assert!(endpoints[3].connect().await.is_err());
+    calls.send(1, Call::Balance(account(1))).unwrap();
+    assert_eq!(replies.next().await.unwrap_err().to_string(), change.to_string());
+}
+
+#[tokio::test]
+async fn a_follower_ends_with_the_ledger_in_which_it_began() {
+    let (world, change) = start();
+    let bank = client(&world, member(7));
+    let query = FeedQuery { member: 7.try_into().unwrap(), after: Cursor::default(), limit: 1 };
+    let mut follower = bank.follow(query.clone());
+    follower.next().await.unwrap();
+    bank.ledger().accept(change.new);
+    for _ in 0..2 {
+        assert!(
+            matches!(follower.next().await, Err(ReadError::LedgerChanged(it)) if it.new == change.new)
+        );
+    }
+    assert!(
+        bank.follow(query).next().await.unwrap().next.0.starts_with('b'),
+        "site B must serve it"
+    );
+}
+
+#[tokio::test]
+async fn the_status_is_never_that_of_an_old_machine() {
+    let (world, change) = start();
+    // A node that serves would cut short the wait for the others.
+    behave(&world.nodes, Behaviour::Refuse(RetryReason::NoQuorum));
+    let by_old_file = status(&world.cluster, member(7)).await;
+    assert!(matches!(by_old_file, Err(config::Error::LedgerChanged(it)) if it == change));
+
+    behave(&world.nodes[..3], Behaviour::Serve);
+    assert!(status(&world.successor, member(7)).await.unwrap().seen_by.starts_with('b'));
+    let mut file = world.successor.clone();
+    assert_eq!(
+        (machines::refresh(&mut file, member(7)).await.unwrap(), file.id),
+        (None, change.new)
+    );
+}

@@ -1,0 +1,178 @@
+//! A partition's whole state at one point in its log, which is what Raft calls a snapshot.
+//!
+//! An image shares the pages of accounts instead of copying them, so the partition carries on while
+//! another thread writes the image out. The bytes are the same on every replica. The store adds the
+//! checksums.
+//!
+//! Few accounts change between two checkpoints, so an image can be written incrementally, as the
+//! changes since an earlier one.
+//!
+//! Invariant: a row that changes either gets a later `last_record` or is marked as `amended`.
+//! Otherwise an incremental checkpoint would leave the change out, and a restart would lose it.
+
+use std::cmp::Ordering;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::model::account_table::{AccountTable, Page, Row, Rows};
+use crate::partition::State;
+use crate::{ArchiveBatch, ArchiveDigest, ArchiveOffset, Partition, PartitionId};
+
+pub(crate) const VERSION: u8 = 9;
+
+#[derive(Clone, Debug)]
+pub struct CheckpointImage {
+    header: Box<Header>,
+    rows: Rows,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+struct Header {
+    state: State,
+    archive_end: ArchiveOffset,
+    archive_digest: ArchiveDigest,
+    pages: usize,
+}
+
+impl CheckpointImage {
+    pub fn archive_end(&self) -> ArchiveOffset {
+        self.header.archive_end
+    }
+
+    pub fn partition(&self) -> PartitionId {
+        self.header.state.channels.id
+    }
+
+    pub(crate) fn state(&self) -> &State {
+        &self.header.state
+    }
+
+    pub(crate) fn into_pages(self) -> impl Iterator<Item = Page> {
+        self.rows.into_pages()
+    }
+
+    pub fn account_count(&self) -> usize {
+        self.rows.count()
+    }
+
+    pub fn write_to(self, writer: &mut impl Write) -> io::Result<()> {
+        self.write_changes(ArchiveOffset(0), writer)
+    }
+
+    /// Writes what is needed to rebuild this image from any earlier one whose archive reaches
+    /// `since`. Each page is released once it is written, so that the partition can change it in
+    /// place again.
+    pub fn write_changes(self, since: ArchiveOffset, writer: &mut impl Write) -> io::Result<()> {
+        writer.write_all(&[VERSION])?;
+        write_piece(writer, &(since, self.header))?;
+        self.rows.into_pages().try_for_each(|page| write_piece(writer, &changes(&page, since)))
+    }
+
+    /// Reads what [`CheckpointImage::write_changes`] wrote, over an earlier image if it needs one.
+    pub fn read_over(earlier: Option<Self>, reader: &mut impl Read) -> io::Result<Self> {
+        let mut version = [0];
+        reader.read_exact(&mut version)?;
+        if version != [VERSION] {
+            return Err(invalid(format!(
+                "the ledger's image has version {}, not {VERSION}",
+                version[0]
+            )));
+        }
+        let (since, header): (ArchiveOffset, Box<Header>) = read_piece(reader)?;
+        let (reached, rows) = earlier.map(|it| (it.archive_end(), it.rows)).unwrap_or_default();
+        if !(since..=header.archive_end).contains(&reached) {
+            return Err(invalid("the incremental checkpoint does not continue the one before it"));
+        }
+        let mut pages = rows.into_pages();
+        let read_page = |_| apply_changes(pages.next().unwrap_or_default(), read_piece(reader)?);
+        Ok(Self {
+            rows: (0..header.pages).map(read_page).collect::<io::Result<Vec<_>>>()?.into(),
+            header,
+        })
+    }
+}
+
+/// Each changed row of a page, after the count of unchanged rows before it.
+type Changes = Vec<(usize, Row)>;
+
+fn changes(page: &[Row], since: ArchiveOffset) -> Changes {
+    let changed =
+        page.iter().enumerate().filter(|(_, row)| row.last_record >= since || row.amended);
+    let mut next = 0;
+    changed.map(|(place, &row)| (place - std::mem::replace(&mut next, place + 1), row)).collect()
+}
+
+fn apply_changes(mut page: Page, changes: Changes) -> io::Result<Page> {
+    let (rows, mut next) = (Arc::make_mut(&mut page), 0_usize);
+    for (unchanged, row) in changes {
+        let place = next.saturating_add(unchanged);
+        match place.cmp(&rows.len()) {
+            Ordering::Less => rows[place] = row,
+            Ordering::Equal => rows.push(row),
+            Ordering::Greater => return Err(invalid("the changes leave out an account")),
+        }
+        next = place + 1;
+    }
+    Ok(page)
+}
+
+impl From<CheckpointImage> for Partition {
+    fn from(CheckpointImage { header, rows }: CheckpointImage) -> Self {
+        let Header { state, archive_end, archive_digest, .. } = *header;
+        let accounts = AccountTable::from_pages(rows.into_pages().collect());
+        Self {
+            accounts,
+            state,
+            records: ArchiveBatch::at(archive_end),
+            archive_digest,
+            verify_image: None,
+            backup_cut: None,
+        }
+    }
+}
+
+impl Partition {
+    /// Takes an image. Call [`Self::take_records`] first: the image assumes that the archive holds
+    /// every record so far, so a replica loaded from it would never write the ones left out.
+    pub fn image(&self) -> CheckpointImage {
+        assert!(self.records.bytes.is_empty(), "an image would leave records out of the archive");
+        self.freeze()
+    }
+
+    pub(crate) fn freeze(&self) -> CheckpointImage {
+        let rows = self.accounts.share();
+        let (archive_end, archive_digest) = self.archive_so_far();
+        let header = Header {
+            state: self.state.clone(),
+            archive_end,
+            archive_digest,
+            pages: rows.page_count(),
+        };
+        CheckpointImage { header: Box::new(header), rows }
+    }
+
+    /// Reads exactly what [`CheckpointImage::write_to`] wrote.
+    pub fn read_from(reader: &mut impl Read) -> io::Result<Self> {
+        CheckpointImage::read_over(None, reader).map(Self::from)
+    }
+}
+
+fn write_piece(writer: &mut impl Write, piece: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(piece).map_err(invalid)?;
+    writer.write_all(&(bytes.len() as u64).to_le_bytes())?;
+    writer.write_all(&bytes)
+}
+
+fn read_piece<T: DeserializeOwned>(reader: &mut impl Read) -> io::Result<T> {
+    let (mut len, mut bytes) = ([0; 8], Vec::new());
+    reader.read_exact(&mut len)?;
+    reader.take(u64::from_le_bytes(len)).read_to_end(&mut bytes)?;
+    postcard::from_bytes(&bytes).map_err(invalid)
+}
+
+fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
+}

@@ -1,0 +1,229 @@
+//! A partition's accounts, of which there may be millions, in memory.
+//!
+//! Neither taking a checkpoint nor growing the table may stall the partition. Rows therefore live
+//! in pages that a checkpoint can share, and a row that changes while its page is shared goes into
+//! an overlay. The hash index is split into small shards that grow one at a time.
+//!
+//! Rows stay in the order in which they were opened, which is the same on every replica.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::fmt;
+use std::hash::BuildHasher;
+use std::hint::black_box;
+use std::sync::Arc;
+
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Account, AccountId, AccountStatus, ArchiveOffset, Balance, Map, MemberId, Opening,
+    OverdraftLimit, Placement,
+};
+
+const PAGE_ROWS: usize = 1024;
+const SHARDS: usize = 256;
+
+pub(crate) type Page = Arc<Vec<Row>>;
+
+/// One account as it is stored. Repeating the fields of `Account`, instead of holding one, saves
+/// 240 MB of padding at 30 million accounts.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub(crate) struct Row {
+    pub id: AccountId,
+    pub member: MemberId,
+    /// Includes every posted credit. Debits that are only reserved have not been subtracted.
+    pub balance: Balance,
+    pub limit: OverdraftLimit,
+    pub status: AccountStatus,
+    /// Where the account's latest posting, or else its opening, is in the archive.
+    pub last_record: ArchiveOffset,
+    /// Whether the row has ever changed without a posting. If so, `last_record` does not show when
+    /// it last changed, and every incremental checkpoint includes it.
+    pub amended: bool,
+    /// A hash of the opening terms, which tells a repeated opening from a different one.
+    pub terms: [u8; 4],
+}
+
+impl Row {
+    pub fn opened(opening: Opening, last_record: ArchiveOffset, placement: &Placement) -> Self {
+        let Opening { account: id, member, balance, limit } = opening;
+        let money = [balance.0.to_le_bytes(), limit.get().to_le_bytes()];
+        let terms = (placement.hash(money.as_flattened()) as u32).to_le_bytes();
+        Self {
+            id,
+            member,
+            balance,
+            limit,
+            status: AccountStatus::Open,
+            last_record,
+            amended: false,
+            terms,
+        }
+    }
+
+    /// The account as its member sees it. A suspension is stored once for the member and applied
+    /// here, so that suspending a member need not visit its rows.
+    pub fn account(&self, suspended: &BTreeSet<MemberId>) -> Account {
+        let Self { id, member, balance, limit, mut status, .. } = *self;
+        if status == AccountStatus::Open && suspended.contains(&member) {
+            status = AccountStatus::Suspended;
+        }
+        Account { id, member, balance, limit, status }
+    }
+}
+
+/// A table's rows at one instant. Merging the overlay into them copies pages, so that is left to
+/// the thread that reads them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Rows {
+    pages: Vec<Page>,
+    overlay: Vec<(usize, Row)>,
+}
+
+impl Rows {
+    pub fn count(&self) -> usize {
+        self.pages.iter().map(|page| page.len()).sum()
+    }
+
+    pub fn page_count(&self) -> usize {
+        self.pages.len()
+    }
+
+    pub fn into_pages(self) -> impl Iterator<Item = Page> {
+        let Self { pages, mut overlay } = self;
+        overlay.sort_unstable_by_key(|&(number, _)| Reverse(number));
+        pages.into_iter().enumerate().map(move |(place, mut page)| {
+            while let Some((number, row)) =
+                overlay.pop_if(|(number, _)| *number / PAGE_ROWS == place)
+            {
+                Arc::make_mut(&mut page)[number % PAGE_ROWS] = row;
+            }
+            page
+        })
+    }
+}
+
+impl From<Vec<Page>> for Rows {
+    fn from(pages: Vec<Page>) -> Self {
+        Self { pages, overlay: Vec::new() }
+    }
+}
+
+pub(crate) struct AccountTable {
+    pages: Vec<Page>,
+    /// The rows that changed while their page was shared, by row number. A row here overrides the
+    /// one in its page.
+    overlay: Map<usize, Row>,
+    /// The hash index from account ID to row number.
+    shards: Vec<HashTable<u32>>,
+    hasher: RandomState,
+}
+
+impl AccountTable {
+    pub fn from_pages(pages: Vec<Page>) -> Self {
+        let capacity = pages.len() * PAGE_ROWS / SHARDS;
+        let shards = (0..SHARDS).map(|_| HashTable::with_capacity(capacity)).collect();
+        let mut table =
+            Self { pages, overlay: Map::default(), shards, hasher: RandomState::default() };
+        (0..table.len()).for_each(|number| table.index(number));
+        table
+    }
+
+    /// Every row as it is now. Later changes leave them alone.
+    pub fn share(&self) -> Rows {
+        Rows {
+            pages: self.pages.clone(),
+            overlay: self.overlay.iter().map(|(&number, &row)| (number, row)).collect(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.pages.last().map_or(0, |last| (self.pages.len() - 1) * PAGE_ROWS + last.len())
+    }
+
+    pub fn get(&self, id: AccountId) -> Option<&Row> {
+        self.find(id)
+            .map(|number| self.overlay.get(&number).unwrap_or_else(|| row(&self.pages, number)))
+    }
+
+    /// Returns the row for a change that writes no posting, and marks it as `amended`.
+    pub fn get_to_amend(&mut self, id: AccountId) -> Option<&mut Row> {
+        let row = self.get_mut(id)?;
+        row.amended = true;
+        Some(row)
+    }
+
+    /// Returns the row for a change. The caller must advance `last_record` if it changes the row,
+    /// or the next incremental checkpoint would miss the change.
+    pub fn get_mut(&mut self, id: AccountId) -> Option<&mut Row> {
+        let number = self.find(id)?;
+        self.merge_one_overlay_row();
+        let stored = *row(&self.pages, number);
+        Some(match Arc::get_mut(&mut self.pages[number / PAGE_ROWS]) {
+            Some(page) if !self.overlay.contains_key(&number) => &mut page[number % PAGE_ROWS],
+            _ => self.overlay.entry(number).or_insert(stored),
+        })
+    }
+
+    fn merge_one_overlay_row(&mut self) {
+        if let Some((&number, &row)) = self.overlay.last()
+            && let Some(page) = Arc::get_mut(&mut self.pages[number / PAGE_ROWS])
+        {
+            page[number % PAGE_ROWS] = row;
+            self.overlay.pop();
+        }
+    }
+
+    /// Warms the CPU's cache. Finding a row takes a chain of cache misses, so this does each step
+    /// for all the accounts before the next step, which lets the misses overlap.
+    pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
+        let hashes: Vec<_> = ids.map(|id| self.hasher.hash_one(id)).collect();
+        let likely = |&hash: &u64| self.shards[shard(hash)].find(hash, |_| true);
+        let numbers: Vec<&u32> = hashes.iter().filter_map(likely).collect();
+        let numbers: Vec<u32> = numbers.into_iter().copied().collect();
+        let rows: Vec<_> =
+            numbers.iter().map(|&number| row(&self.pages, number as usize)).collect();
+        rows.iter().for_each(|row| _ = black_box((row.id, row.balance, row.status)));
+    }
+
+    /// Adds a row. The account must not be in the table already.
+    pub fn push(&mut self, row: Row) {
+        let number = self.len();
+        if number.is_multiple_of(PAGE_ROWS) {
+            self.pages.push(Page::default());
+        }
+        Arc::make_mut(&mut self.pages[number / PAGE_ROWS]).push(row);
+        self.index(number);
+    }
+
+    fn find(&self, id: AccountId) -> Option<usize> {
+        let hash = self.hasher.hash_one(id);
+        let found = self.shards[shard(hash)]
+            .find(hash, |&number| row(&self.pages, number as usize).id == id);
+        found.map(|&number| number as usize)
+    }
+
+    fn index(&mut self, number: usize) {
+        let hash_of = |&number: &u32| self.hasher.hash_one(row(&self.pages, number as usize).id);
+        let number = u32::try_from(number).expect("a partition holds under four billion accounts");
+        let hash = hash_of(&number);
+        self.shards[shard(hash)].insert_unique(hash, number, hash_of);
+    }
+}
+
+fn row(pages: &[Page], number: usize) -> &Row {
+    &pages[number / PAGE_ROWS][number % PAGE_ROWS]
+}
+
+/// A shard uses the lowest and the highest bits of the hash, so choose it by the middle ones.
+fn shard(hash: u64) -> usize {
+    (hash >> 32) as usize % SHARDS
+}
+
+impl fmt::Debug for AccountTable {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} accounts", self.len())
+    }
+}

@@ -1,0 +1,85 @@
+//! Double-entry bookkeeping: the two ways in which a balance is written, an opening and a posting.
+//!
+//! Every entry has an opposite one. A transfer is a debit posting and a credit posting. The other
+//! side of an opening balance or a funding is the issuer.
+//!
+//! Invariant: each entry is written to the archive and added to its member's position in the same
+//! step. Otherwise a cut-off could disagree with the postings in the member's feed.
+
+use crate::model::account_table::Row;
+use crate::partition::State;
+use crate::{
+    AdminOpId, ArchiveBatch, Balance, CutoffNumber, FeedChecksum, Opening, OpeningResult,
+    Partition, Posting, Record, Transfer,
+};
+
+impl Partition {
+    pub(crate) fn open(&mut self, opening: Opening) -> OpeningResult {
+        let row = Row::opened(opening, self.records.end(), &self.state.channels.placement);
+        match self.accounts.get(row.id) {
+            Some(known) if (known.member, known.terms) == (row.member, row.terms) => {
+                OpeningResult::AlreadyOpen
+            }
+            Some(_) => OpeningResult::Conflict,
+            None => {
+                self.records.push(&Record::Opened(opening));
+                self.accounts.push(row);
+                self.state.positions.open(row.member, row.balance.0);
+                OpeningResult::Opened
+            }
+        }
+    }
+}
+
+/// Why a balance changes.
+pub(crate) enum PostingSource {
+    /// A transfer, with the number of the cut-off that was open when it committed.
+    Transfer(Transfer, CutoffNumber),
+    Funding(AdminOpId),
+}
+
+/// Posts the change from the account's balance to `balance`. A running partition changes a balance
+/// nowhere else.
+pub(crate) fn book(
+    account: &mut Row,
+    source: PostingSource,
+    balance: Balance,
+    State { positions, feeds, skip_links, .. }: &mut State,
+    records: &mut ArchiveBatch,
+) {
+    let Row { id, member, last_record: previous, .. } = *account;
+    let change = balance.0 - account.balance.0;
+    let (transfer, epoch, counterparty) = match source {
+        PostingSource::Transfer(transfer, epoch) => {
+            let leg =
+                if transfer.debit == id { -transfer.amount.wide() } else { transfer.amount.wide() };
+            assert_eq!(i128::from(change), leg, "each leg must move exactly the transfer's amount");
+            positions.post(member, change, epoch);
+            (
+                transfer.id,
+                epoch,
+                Some(if transfer.debit == id { transfer.credit } else { transfer.debit }),
+            )
+        }
+        PostingSource::Funding(id) => {
+            positions.issue(member, change);
+            (id, positions.open_cutoff(), None)
+        }
+    };
+    let late = epoch < positions.open_cutoff();
+    let posting = Posting {
+        transfer,
+        account: id,
+        member,
+        change,
+        balance,
+        cutoff: epoch,
+        late,
+        counterparty,
+        previous,
+        shortcut: skip_links.for_posting(id, epoch, previous, records.end()),
+        mark: FeedChecksum::default(),
+    };
+    account.last_record = feeds.write(posting, records);
+    account.balance = balance;
+}

@@ -1,0 +1,144 @@
+//! The records that a partition keeps for ever: openings, postings, amendments and decisions.
+//!
+//! The archive is one append-only stream of bytes for each partition. It is derived from the log
+//! alone, so it is the same on every replica, and an offset in it means the same everywhere.
+//!
+//! A record is framed as `length (1 byte), body, CRC-32 (4 bytes)`. The checksum also covers the
+//! record's offset, so that an intact record in the wrong place is detected too.
+
+use serde::{Deserialize, Serialize};
+
+use crate::query::feed::FAN_OUT;
+use crate::{
+    AccountId, AccountStatus, Balance, CutoffNumber, Decision, FeedChecksum, MemberId, Opening,
+    OverdraftLimit, TransferId,
+};
+
+/// An offset in bytes from the start of a partition's archive.
+#[derive(
+    Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize,
+)]
+pub struct ArchiveOffset(pub u64);
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Record {
+    Opened(Opening),
+    Posted(Posting),
+    /// A transfer's final outcome. The ID's partition writes one for each ID.
+    Decided(Decision),
+    /// A node in the index of a member's feed: how many bytes before this record each child begins.
+    Index([u64; FAN_OUT]),
+    /// An account's terms after an operator's change. With these, the archive alone gives every
+    /// account.
+    Amended {
+        account: AccountId,
+        status: AccountStatus,
+        limit: OverdraftLimit,
+    },
+}
+
+/// One leg of a settled transfer, or a funding.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Posting {
+    pub transfer: TransferId,
+    pub account: AccountId,
+    pub member: MemberId,
+    /// Negative for a debit.
+    pub change: i64,
+    pub balance: Balance,
+    /// The first cut-off that includes it. Both legs of a transfer have the same.
+    pub cutoff: CutoffNumber,
+    /// Whether this is a debit that was posted after its partition had moved on to a later cut-off.
+    pub late: bool,
+    /// The transfer's other account. A funding has none, and its `transfer` is the ID of the admin
+    /// operation.
+    pub counterparty: Option<AccountId>,
+    /// The account's previous posting, or its opening.
+    pub previous: ArchiveOffset,
+    /// A skip link, or zero. This many bytes before `previous` lies another record of the account,
+    /// and all its postings since that record belong to the same cut-off as this one.
+    pub shortcut: u64,
+    /// The checksum of the member's feed in this partition, up to and including this posting.
+    pub mark: FeedChecksum,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
+#[error("the archive's record at byte {} is cut short or damaged", .0.0)]
+pub struct DamagedRecord(pub ArchiveOffset);
+
+const CHECKSUM_LEN: usize = 4;
+
+impl Record {
+    /// No framed record is longer.
+    pub const LEN_MAX: usize = 168;
+
+    /// Reads the record with which `bytes` begin, and returns it with its framed length.
+    pub fn decode(bytes: &[u8], at: ArchiveOffset) -> Result<(Self, usize), DamagedRecord> {
+        let decode = || {
+            let (framed, rest) = bytes.split_at_checked(1 + usize::from(*bytes.first()?))?;
+            (*rest.first_chunk()? == checksum(framed, at)).then_some(())?;
+            Some((postcard::from_bytes(&framed[1..]).ok()?, framed.len() + CHECKSUM_LEN))
+        };
+        decode().ok_or(DamagedRecord(at))
+    }
+}
+
+fn checksum(framed: &[u8], at: ArchiveOffset) -> [u8; CHECKSUM_LEN] {
+    (crc32fast::hash(framed) ^ at.0 as u32 ^ (at.0 >> 32) as u32).to_le_bytes()
+}
+
+/// A running digest of an archive's records, which tells a copy of it from a different history.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ArchiveDigest(u64);
+
+impl ArchiveDigest {
+    /// Adds whole, valid records by mixing in their checksums. A CRC over their bytes would not
+    /// work, because the CRC of data followed by its own CRC does not depend on the data.
+    pub fn after(self, mut records: &[u8]) -> Self {
+        let mut digest = self.0;
+        while let Some(&len) = records.first()
+            && let Some((checksum, rest)) =
+                records.get(1 + usize::from(len)..).and_then(<[u8]>::split_first_chunk)
+        {
+            digest = (digest ^ u64::from(u32::from_le_bytes(*checksum)))
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                .rotate_left(29);
+            records = rest;
+        }
+        Self(digest)
+    }
+}
+
+/// Whole records that follow one another in an archive.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ArchiveBatch {
+    pub start: ArchiveOffset,
+    pub bytes: Vec<u8>,
+    /// Where the decisions among these records are, for the ID index.
+    pub decisions: Vec<(TransferId, ArchiveOffset)>,
+}
+
+impl ArchiveBatch {
+    pub fn at(start: ArchiveOffset) -> Self {
+        Self { start, ..Self::default() }
+    }
+
+    pub fn end(&self) -> ArchiveOffset {
+        ArchiveOffset(self.start.0 + self.bytes.len() as u64)
+    }
+
+    pub fn push(&mut self, record: &Record) -> ArchiveOffset {
+        let at = self.end();
+        let mut frame = [0; Record::LEN_MAX - CHECKSUM_LEN];
+        let body_len =
+            postcard::to_slice(record, &mut frame[1..]).expect("every record fits").len();
+        frame[0] = body_len as u8;
+        let framed = &frame[..=body_len];
+        self.bytes.extend_from_slice(framed);
+        self.bytes.extend_from_slice(&checksum(framed, at));
+        if let Record::Decided(decision) = record {
+            self.decisions.push((decision.transfer.id, at));
+        }
+        at
+    }
+}

@@ -1,0 +1,79 @@
+//! Scans of the archive for postings, for a member's `feed` or an account's `statement`.
+//!
+//! The partition plans a scan from what it holds in memory, and a thread of the store runs it.
+//! Records never change, so the scan needs nothing more from the partition, and gives the same
+//! result on any replica.
+
+use serde::{Deserialize, Serialize};
+
+use crate::query::feed::{FeedScan, FeedScanResult};
+use crate::query::statement::{StatementScan, StatementScanResult};
+use crate::{
+    AccountId, ArchiveOffset, Balance, CutoffNumber, MemberId, Posting, Record, TransferId,
+};
+
+/// A posting as its member sees it.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Movement {
+    pub transfer: TransferId,
+    pub account: AccountId,
+    /// This is `None` for a funding. The money then came from the issuer, and `transfer` is the ID
+    /// of the admin operation.
+    pub counterparty: Option<AccountId>,
+    /// Negative for a debit.
+    pub change: i64,
+    pub balance: Balance,
+    /// The first cut-off that holds it.
+    pub cutoff: CutoffNumber,
+}
+
+impl From<Posting> for Movement {
+    fn from(
+        Posting { transfer, account, change, balance, cutoff: epoch, counterparty, .. }: Posting,
+    ) -> Self {
+        Self { transfer, account, change, balance, cutoff: epoch, counterparty }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Scan {
+    Feed(FeedScan),
+    Statement(StatementScan),
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum ScanResult {
+    Feed(FeedScanResult),
+    /// The cursor is not in this history, because a disaster recovery or a restore discarded
+    /// postings that the reader had seen.
+    CursorLost,
+    Statement(StatementScanResult),
+}
+
+impl Scan {
+    /// The member whose postings are scanned.
+    pub fn member(&self) -> MemberId {
+        match self {
+            Self::Feed(reading) => reading.member,
+            Self::Statement(reading) => reading.member,
+        }
+    }
+
+    /// Whether the scan reaches the end of a feed, as it does for a client that keeps up. Other
+    /// scans may be long, and may read records that are not cached.
+    pub fn is_live(&self) -> bool {
+        matches!(self, Self::Feed(reading) if reading.reaches_the_end())
+    }
+
+    /// Runs the scan. Returns `None` if a record cannot be read, or is not the one that should be
+    /// there.
+    pub fn run(
+        self,
+        record_at: &mut impl FnMut(ArchiveOffset) -> Option<Record>,
+    ) -> Option<ScanResult> {
+        match self {
+            Self::Feed(reading) => reading.run(record_at),
+            Self::Statement(reading) => reading.run(record_at).map(ScanResult::Statement),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Skip links, which let a `statement` pass over a busy account's later cut-offs in a few steps.
+//!
+//! A *run* is an unbroken series of one account's postings in one cut-off. Some postings point back
+//! to where their run began. Tracking that for every account would cost a word in each of millions
+//! of rows, so a run is remembered only while the account posts again within a stretch of the
+//! archive. A longer pause ends the run. A scan therefore takes a few steps for each cut-off and
+//! each such pause, however busy the account is.
+//!
+//! Invariant: a listed run has been updated by every posting of its account since it began.
+//! Otherwise a link could jump over another cut-off's postings, and a statement would omit them.
+
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, ArchiveOffset, CutoffNumber, Map};
+
+const STRETCH_LEN: u64 = 2 << 20;
+/// Only one posting in this many carries a link, to keep the archive small.
+const SPACING: u8 = 16;
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct SkipLinks {
+    newer: Stretch,
+    older: Stretch,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+struct Stretch {
+    since: ArchiveOffset,
+    runs: Map<AccountId, Run>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+struct Run {
+    cutoff_number: CutoffNumber,
+    /// The account's last record before the run.
+    after: ArchiveOffset,
+    until_next_link: u8,
+}
+
+impl SkipLinks {
+    /// Notes a posting that is about to be written `here`, and returns its
+    /// [`crate::Posting::shortcut`].
+    pub fn for_posting(
+        &mut self,
+        account: AccountId,
+        cutoff_number: CutoffNumber,
+        previous: ArchiveOffset,
+        here: ArchiveOffset,
+    ) -> u64 {
+        let Self { newer, older } = self;
+        if here.0 >= newer.since.0 + STRETCH_LEN {
+            mem::swap(newer, older);
+            newer.since = here;
+            newer.runs.clear();
+        }
+        if previous < older.since {
+            return 0;
+        }
+        let fresh = Run { cutoff_number, after: previous, until_next_link: SPACING };
+        let run = newer
+            .runs
+            .entry(account)
+            .or_insert_with(|| *older.runs.get(&account).unwrap_or(&fresh));
+        if run.cutoff_number != cutoff_number {
+            *run = fresh;
+        }
+        run.until_next_link -= 1;
+        if run.until_next_link > 0 {
+            return 0;
+        }
+        run.until_next_link = SPACING;
+        previous.0 - run.after.0
+    }
+}

@@ -1,0 +1,180 @@
+//! The result of a proof on one replica. It is small enough to send, however large the partition
+//! is.
+
+use std::hash::Hasher;
+use std::io::{self, Write};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::{
+    AccountId, ArchiveOffset, CheckpointImage, MemberId, PartitionId, Placement, Sketch, Suspects,
+};
+
+const MILESTONES_MAX: usize = 512;
+const DIGEST_STEP_LEN: usize = 16 << 10;
+
+/// All healthy replicas give the same evidence for the same point in their log.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Evidence {
+    pub partition: PartitionId,
+    /// How many verifications had begun. If two operators verify at once, one ID can stand for two
+    /// instants, and this tells them apart.
+    pub round: u64,
+    pub accounts: u64,
+    pub postings: u64,
+    pub archive_end: ArchiveOffset,
+    /// Empty if the balances follow from the postings.
+    pub flaws: Vec<Discrepancy>,
+    pub rows: Sketch,
+    /// A digest of everything in memory besides the accounts, such as the dedup window, the work in
+    /// flight and the audit log.
+    pub state: u64,
+    pub archive: Milestones,
+    pub legs: Legs,
+}
+
+impl Evidence {
+    pub(super) fn of(image: &CheckpointImage, rest: impl FnMut()) -> Self {
+        let (state, partition, archive_end) =
+            (image.state(), image.partition(), image.archive_end());
+        let digest = Digest {
+            hasher: SipHasher13::new_with_key(&state.channels.placement.key),
+            len: 0,
+            rest,
+        };
+        let digest =
+            postcard::to_io(state, digest).expect("a digest takes any state").hasher.finish();
+        let round = state.verify.round_number();
+        let (flaws, rows, archive, legs) = Default::default();
+        Self {
+            partition,
+            round,
+            accounts: 0,
+            postings: 0,
+            archive_end,
+            flaws,
+            rows,
+            state: digest,
+            archive,
+            legs,
+        }
+    }
+}
+
+/// Hashes what is written to it, and calls `rest` after each step.
+struct Digest<Rest> {
+    hasher: SipHasher13,
+    len: usize,
+    rest: Rest,
+}
+
+impl<Rest: FnMut()> Write for Digest<Rest> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.hasher.write(bytes);
+        self.len += bytes.len();
+        if self.len >= DIGEST_STEP_LEN {
+            self.len = 0;
+            (self.rest)();
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Something that one replica's own state and archive show to be wrong.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Discrepancy {
+    #[error("the postings do not lead to the balance, for {0}")]
+    Unexplained(Suspects),
+    /// The first such account.
+    #[error("account {0} is overdrawn past its limit")]
+    PastLimit(AccountId),
+    /// The first such member.
+    #[error("the position of member {0} is not the sum of its accounts")]
+    Position(MemberId),
+    #[error("the issuer's balance is not the other side of the openings and fundings")]
+    Issuer,
+}
+
+/// One partition's share of the transfers that had committed by some instant. Double-entry
+/// bookkeeping requires each field to add up to zero over all partitions.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Legs {
+    /// The balances, the issuer's included, without the legs of later transfers.
+    pub net: i128,
+    /// Credit postings minus debit postings, filed under the debit account.
+    pub unmatched: Sketch,
+    /// Credit postings minus the decisions that say `settled`, filed in the same way.
+    pub undecided: Sketch,
+}
+
+impl Legs {
+    pub fn merge(&mut self, other: &Self) {
+        self.net = self.net.saturating_add(other.net);
+        self.unmatched.merge(&other.unmatched);
+        self.undecided.merge(&other.undecided);
+    }
+}
+
+/// Digests of an archive from its start up to a few evenly spaced positions, and up to its end.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Milestones {
+    passed: Vec<(ArchiveOffset, u64)>,
+    last: (ArchiveOffset, u64),
+    steps: u64,
+    /// How many times every other milestone has been dropped.
+    thinnings: u32,
+}
+
+impl Milestones {
+    pub(super) fn pass(&mut self, key: &Placement, bytes: &[u8], end: ArchiveOffset) {
+        self.last =
+            (end, key.hash([self.last.1, key.hash(bytes)].map(u64::to_le_bytes).as_flattened()));
+        self.steps += 1;
+        if self.steps.is_multiple_of(1 << self.thinnings) {
+            self.passed.push(self.last);
+        }
+        if self.passed.len() == MILESTONES_MAX {
+            self.passed = self.passed.iter().copied().skip(1).step_by(2).collect();
+            self.thinnings += 1;
+        }
+    }
+
+    /// The bytes among which the first difference lies, if there is one.
+    pub fn first_difference(&self, other: &Self) -> Option<Range<u64>> {
+        let shared =
+            self.passed.iter().rfind(|it| other.passed.contains(it)).map_or(0, |(at, _)| at.0);
+        let next =
+            |it: &Self| it.passed.iter().find(|(at, _)| at.0 > shared).unwrap_or(&it.last).0.0;
+        (self.last != other.last).then(|| shared..next(self).max(next(other)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_archive_keeps_few_milestones_and_they_still_close_in_on_a_difference() {
+        let key = Placement { key: [7; 16], partitions: 1.try_into().unwrap() };
+        let archive = |odd_step| {
+            let mut milestones = Milestones::default();
+            (0..100_000).for_each(|it| {
+                milestones.pass(&key, &[(it == odd_step).into()], ArchiveOffset(it + 1))
+            });
+            milestones
+        };
+        let truth = archive(u64::MAX);
+        assert!(truth.passed.len() < MILESTONES_MAX && truth.first_difference(&truth).is_none());
+        for step in [0, 54_321, 99_999] {
+            let range = archive(step).first_difference(&truth).unwrap();
+            assert!(range.contains(&step) && range.end - range.start <= 256, "{step} in {range:?}");
+        }
+    }
+}

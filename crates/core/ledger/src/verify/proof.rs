@@ -1,0 +1,221 @@
+//! Proves that a partition's balances follow from its archive, in one pass and without memory for
+//! each account.
+//!
+//! An opening produces a *link*, which says that this account held this balance as of this record.
+//! A posting consumes the link that it points back to, and produces its own. The account's row
+//! consumes the last. If every link is consumed, each account has one unbroken chain from its
+//! opening to its balance.
+//!
+//! The links are added to a `sketch` and removed from it, so they need not be stored. The same pass
+//! gathers the `evidence` by which replicas are compared, and by which the double-entry rule is
+//! checked across partitions.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::model::account_table::Row;
+use crate::partition::State;
+use crate::verify::VerifyCut;
+use crate::verify::evidence::{Discrepancy, Evidence};
+use crate::verify::sketch::Fact;
+use crate::{
+    AccountId, ArchiveOffset, Balance, CheckpointImage, DamagedRecord, MemberId, Outcome,
+    PartitionId, Placement, Position, Posting, Record, Sketch, TransferId, VerifyImage,
+};
+
+const STEP_LEN: u64 = 64 << 10;
+
+/// A proof in progress. Pass [`Self::read`] the bytes that [`Self::wanted`] asks for until it
+/// returns `None`, and then call [`Self::finish`].
+#[derive(Debug)]
+pub struct Proof {
+    key: Placement,
+    cut: VerifyCut,
+    next: ArchiveOffset,
+    links: Sketch,
+    /// The part of the partition's running sums that the rows and the archive have not yet
+    /// explained. It must end at zero.
+    positions: BTreeMap<MemberId, Position>,
+    issuer: i128,
+    evidence: Evidence,
+}
+
+impl Proof {
+    /// Starts a proof by visiting every account, and releases the image. The whole archive counts
+    /// towards the [`Legs`](crate::Legs).
+    pub fn of_image(image: CheckpointImage) -> Self {
+        let (end, placement) = (image.archive_end(), image.state().channels.placement);
+        let cut = VerifyCut {
+            credits_below: end,
+            finishes_below: placement.all().map(|_| end).collect(),
+        };
+        Self::begin(image, cut, || {})
+    }
+
+    /// Starts a proof in which only the transfers that had committed at the verification's instant
+    /// count towards the [`Legs`](crate::Legs), so that they match over all partitions. It calls
+    /// `rest` after each fraction of a millisecond's work.
+    pub fn of_verify_image(sample: VerifyImage, rest: impl FnMut()) -> Self {
+        Self::begin(sample.image, sample.cut, rest)
+    }
+
+    fn begin(image: CheckpointImage, cut: VerifyCut, mut rest: impl FnMut()) -> Self {
+        let State { channels, positions, .. } = image.state();
+        let mut proof = Self {
+            key: channels.placement,
+            cut,
+            next: ArchiveOffset(0),
+            links: Sketch::default(),
+            positions: positions.members().collect(),
+            issuer: positions.issuer(),
+            evidence: Evidence::of(&image, &mut rest),
+        };
+        proof.evidence.legs.net = proof.issuer;
+        for page in image.into_pages() {
+            page.iter().for_each(|row| proof.take_row(row));
+            rest();
+        }
+        proof
+    }
+
+    pub fn partition(&self) -> PartitionId {
+        self.evidence.partition
+    }
+
+    pub fn archive_end(&self) -> ArchiveOffset {
+        self.evidence.archive_end
+    }
+
+    /// The next bytes of the archive that it needs.
+    pub fn wanted(&self) -> Option<Range<u64>> {
+        Some(self.next.0..self.evidence.archive_end.0.min(self.next.0 + STEP_LEN))
+            .filter(|it| !it.is_empty())
+    }
+
+    /// Takes the bytes that were wanted, or as many of them as exist. After an error it can prove
+    /// nothing.
+    pub fn read(&mut self, bytes: &[u8]) -> Result<(), DamagedRecord> {
+        let mut rest = bytes;
+        loop {
+            let (record, len) = Record::decode(rest, self.next)?;
+            self.take_record(record, self.next);
+            self.next.0 += len as u64;
+            rest = &rest[len..];
+            // The next record may run on into the next step.
+            if rest.len() < Record::LEN_MAX {
+                self.evidence.archive.pass(
+                    &self.key,
+                    &bytes[..bytes.len() - rest.len()],
+                    self.next,
+                );
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn finish(self) -> Evidence {
+        assert_eq!(self.wanted(), None, "a proof needs the whole archive");
+        let Self { links, positions, issuer, mut evidence, .. } = self;
+        evidence.flaws.extend(links.remainder().map(Discrepancy::Unexplained));
+        let wrong = positions.into_iter().find(|(_, rest)| *rest != Position::default());
+        evidence.flaws.extend(wrong.map(|(member, _)| Discrepancy::Position(member)));
+        evidence.flaws.extend((issuer != 0).then_some(Discrepancy::Issuer));
+        evidence
+    }
+
+    fn take_row(&mut self, row: &Row) {
+        let Row { id, member, balance, limit, status, last_record, amended, terms } = *row;
+        self.links.remove(self.link(id, member, balance, last_record));
+        self.positions.entry(member).or_default().balance -= i128::from(balance.0);
+        let marks = u64::from_le_bytes([
+            terms[0],
+            terms[1],
+            terms[2],
+            terms[3],
+            status as u8,
+            amended.into(),
+            0,
+            0,
+        ]);
+        let details = [member.get().into(), balance.0 as u64, limit.get(), last_record.0, marks];
+        let evidence = &mut self.evidence;
+        evidence.rows.add(Fact::new(&self.key, id, details));
+        evidence.accounts += 1;
+        evidence.legs.net += i128::from(balance.0);
+        if balance.spendable(limit) < 0 && evidence.flaws.is_empty() {
+            evidence.flaws.push(Discrepancy::PastLimit(id));
+        }
+    }
+
+    fn take_record(&mut self, record: Record, at: ArchiveOffset) {
+        match record {
+            Record::Opened(opening) => {
+                self.links.add(self.link(opening.account, opening.member, opening.balance, at));
+                self.positions.entry(opening.member).or_default().opening_balance -=
+                    i128::from(opening.balance.0);
+                self.issuer += i128::from(opening.balance.0);
+            }
+            Record::Posted(posting) => self.take_posting(posting, at),
+            Record::Decided(decision) => {
+                let transfer = decision.transfer;
+                if decision.outcome == Outcome::Settled && self.had_committed(transfer.credit, at) {
+                    let fact = self.leg(
+                        transfer.id,
+                        [transfer.debit, transfer.credit],
+                        transfer.amount.get(),
+                    );
+                    self.evidence.legs.undecided.remove(fact);
+                }
+            }
+            Record::Index(_) | Record::Amended { .. } => {}
+        }
+    }
+
+    fn take_posting(&mut self, posting: Posting, at: ArchiveOffset) {
+        let Posting { transfer, account, member, change, balance, previous, .. } = posting;
+        // If this overflows, no link can hold the earlier balance, so there is none to remove.
+        if let Some(before) = balance.0.checked_sub(change) {
+            self.links.remove(self.link(account, member, Balance(before), previous));
+        }
+        self.links.add(self.link(account, member, balance, at));
+        self.evidence.postings += 1;
+        match posting.counterparty {
+            None => self.issuer += i128::from(change),
+            Some(debit) if change > 0 && at < self.cut.credits_below => {
+                let fact = self.leg(transfer, [debit, account], change.unsigned_abs());
+                self.evidence.legs.unmatched.add(fact);
+                self.evidence.legs.undecided.add(fact);
+            }
+            Some(credit) if change <= 0 && self.had_committed(credit, at) => {
+                let fact = self.leg(transfer, [account, credit], change.unsigned_abs());
+                self.evidence.legs.unmatched.remove(fact);
+            }
+            Some(_) => self.evidence.legs.net -= i128::from(change),
+        }
+    }
+
+    /// Whether the debit or the decision at this offset belongs to a transfer that committed before
+    /// the cut.
+    fn had_committed(&self, credit: AccountId, at: ArchiveOffset) -> bool {
+        at < self.cut.finishes_below[self.key.of_account(credit).index()]
+    }
+
+    fn link(
+        &self,
+        account: AccountId,
+        member: MemberId,
+        balance: Balance,
+        at: ArchiveOffset,
+    ) -> Fact {
+        Fact::new(&self.key, account, [member.get().into(), balance.0 as u64, at.0])
+    }
+
+    fn leg(
+        &self,
+        TransferId(id): TransferId,
+        [debit, credit]: [AccountId; 2],
+        amount: u64,
+    ) -> Fact {
+        Fact::new(&self.key, debit, [id as u64, (id >> 64) as u64, credit.get(), amount])
+    }
+}

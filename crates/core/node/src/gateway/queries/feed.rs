@@ -1,0 +1,129 @@
+//! A page of a member's feed, gathered from the nearest replica of every partition.
+//!
+//! Invariant: a partition's place moves by exactly the postings that go into the page. So there is
+//! no gap and no repeat, whichever replicas answer, and however much of an answer finds no room.
+
+use std::mem;
+
+use ledger::{
+    CallRef, CutoffNumber, FeedCursor, FeedRequest, FeedScanResult, MemberId, Movement,
+    PartitionId, Placement, ScanResult,
+};
+use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply};
+
+use super::Query;
+use super::cursor::Seal;
+use crate::message::{ReplicaRequest, Response};
+use crate::outbox::Outbox;
+use crate::query_handler::QueryResult;
+
+pub(in crate::gateway) struct Feed {
+    member: MemberId,
+    seal: Seal,
+    /// For each partition.
+    places: Vec<FeedCursor>,
+    stages: Vec<Stage>,
+    postings: Vec<Movement>,
+    room: u16,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Asked,
+    HasMore,
+    CompleteThrough(CutoffNumber),
+}
+
+impl Feed {
+    pub fn new(query: FeedQuery, caller: Caller, placement: Placement) -> Result<Self, Reply> {
+        let FeedQuery { member, after, limit } = query;
+        if !caller.acts_for(member) {
+            return Err(Reply::Forbidden);
+        }
+        let seal = Seal::new(placement, "feed 1", member);
+        let partitions = placement.all().count();
+        let mut places: Vec<_> = seal.open(&after)?.unwrap_or_default();
+        places.resize(partitions, FeedCursor::default());
+        Ok(Self {
+            member,
+            seal,
+            places,
+            stages: vec![Stage::Asked; partitions],
+            postings: Vec::new(),
+            room: limit,
+        })
+    }
+
+    fn take(
+        &mut self,
+        FeedScanResult { partition, after, movements, complete_through }: FeedScanResult,
+    ) {
+        let (place, stage) =
+            (&mut self.places[partition.index()], &mut self.stages[partition.index()]);
+        if (*place, *stage) != (after, Stage::Asked) {
+            return;
+        }
+        let taken = &movements[..movements.len().min(self.room.into())];
+        taken.iter().for_each(|movement| place.pass(movement));
+        self.postings.extend_from_slice(taken);
+        self.room -= taken.len() as u16;
+        let complete_through = complete_through.filter(|_| taken.len() == movements.len());
+        *stage = complete_through.map_or(Stage::HasMore, Stage::CompleteThrough);
+    }
+
+    /// `None` unless every partition has been read to its end.
+    fn complete_through(&self) -> Option<CutoffNumber> {
+        self.stages.iter().try_fold(CutoffNumber(u64::MAX), |least, stage| match *stage {
+            Stage::CompleteThrough(cutoff) => Some(least.min(cutoff)),
+            Stage::Asked | Stage::HasMore => None,
+        })
+    }
+}
+
+impl Query for Feed {
+    fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
+        (0..self.stages.len() as u16).map(PartitionId).any(test)
+    }
+
+    fn start(&self, origin: CallRef, mail: &mut Outbox) {
+        let asked = || {
+            (0..).map(PartitionId).zip(&self.stages).filter(|&(_, &stage)| stage == Stage::Asked)
+        };
+        let (member, room) = (self.member, self.room);
+        let share = room.div_ceil(asked().count() as u16);
+        for (partition, _) in asked() {
+            let request =
+                FeedRequest { member, after: self.places[partition.index()], room, share };
+            mail.ask(partition, origin, ReplicaRequest::Feed(request));
+        }
+    }
+
+    fn hear(&mut self, answer: Response, origin: CallRef, mail: &mut Outbox) -> Option<Reply> {
+        let Response::Fact(fact) = answer else { return None };
+        match *fact {
+            QueryResult::Excerpt(ScanResult::Feed(excerpt)) => self.take(excerpt),
+            QueryResult::Excerpt(ScanResult::CursorLost) => {
+                return Some(Reply::BadCursor(BadCursor::Lost));
+            }
+            _ => {}
+        }
+        if self.stages.contains(&Stage::Asked) {
+            return None;
+        }
+        let complete_through = self.complete_through();
+        if self.room > 0 && complete_through.is_none() {
+            self.stages
+                .iter_mut()
+                .filter(|it| **it == Stage::HasMore)
+                .for_each(|it| *it = Stage::Asked);
+            self.start(origin, mail);
+            return None;
+        }
+        Some(Reply::Feed(Box::new(FeedPage {
+            postings: mem::take(&mut self.postings),
+            next: self.seal.close(&self.places),
+            more: complete_through.is_none(),
+            complete_through: complete_through.unwrap_or_default(),
+        })))
+    }
+}

@@ -1,0 +1,151 @@
+//! Puts replication's overview, and the progress of copies, into the words of `status`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledger::PartitionId;
+use replication::{Location, Machine, NodeId, Overview, Topology};
+use service::{CatchUp, DrainState, MachineStatus, Mode, NodeStatus, PartitionStatus, Status};
+
+use crate::outbox::Outbox;
+use crate::{Message, Time};
+
+const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
+const NEWS_LASTS: Duration = Duration::from_secs(2);
+
+/// The progress of the checkpoints that this node is copying, and what others have said of theirs.
+#[derive(Default)]
+pub(crate) struct Copies {
+    /// Finished copies stay until all have finished, so that the share done does not fall back.
+    own: BTreeMap<PartitionId, Copy>,
+    began: Time,
+    announced: Time,
+    news: BTreeMap<NodeId, (Time, CatchUp)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Copy {
+    bytes_done: u64,
+    bytes_total: Option<u64>,
+    ended: bool,
+}
+
+impl Copies {
+    pub fn begin(&mut self, partition: PartitionId, now: Time) {
+        if self.own.is_empty() {
+            self.began = now;
+        }
+        self.own.insert(partition, Copy::default());
+    }
+
+    pub fn progress(&mut self, partition: PartitionId, bytes_done: u64, bytes_total: u64) {
+        self.own
+            .insert(partition, Copy { bytes_done, bytes_total: Some(bytes_total), ended: false });
+    }
+
+    pub fn end(&mut self, partition: PartitionId) {
+        let copy = self.own.entry(partition).or_default();
+        *copy = Copy { bytes_total: Some(copy.bytes_done), ended: true, ..*copy };
+        if self.own.values().all(|copy| copy.ended) {
+            self.own.clear();
+        }
+    }
+
+    pub fn is_copying(&self, partition: PartitionId) -> bool {
+        self.own.get(&partition).is_some_and(|copy| !copy.ended)
+    }
+
+    pub fn heard(&mut self, from: NodeId, progress: CatchUp, now: Time) {
+        self.news.insert(from, (now, progress));
+    }
+
+    pub fn announce(&mut self, topology: &Topology, mail: &mut Outbox) {
+        if self.own.is_empty() || mail.now < self.announced + ANNOUNCE_EVERY {
+            return;
+        }
+        self.announced = mail.now;
+        let done: u64 = self.own.values().map(|copy| copy.bytes_done).sum();
+        // Partitions are of a size, so a copy that has not begun is taken to be like the largest.
+        let largest = self.own.values().filter_map(|copy| copy.bytes_total).max().unwrap_or(0);
+        let total = self
+            .own
+            .values()
+            .map(|copy| copy.bytes_total.unwrap_or(largest))
+            .sum::<u64>()
+            .max(done);
+        let elapsed = (mail.now - self.began).as_secs_f64();
+        let seconds_left =
+            (done > 0).then(|| (elapsed * (total - done) as f64 / done as f64).ceil() as u64);
+        let progress = CatchUp { percent: (100 * done / total.max(1)) as u8, seconds_left };
+        topology.nodes().for_each(|node| mail.send(node, Message::Copying(progress)));
+    }
+
+    fn of(&self, node: NodeId, now: Time) -> Option<CatchUp> {
+        self.news
+            .get(&node)
+            .filter(|(heard, _)| now < *heard + NEWS_LASTS)
+            .map(|&(_, progress)| progress)
+    }
+}
+
+pub(crate) fn status(
+    overview: Overview,
+    copies: &Copies,
+    topology: &Topology,
+    me: NodeId,
+    now: Time,
+) -> Status {
+    let name = |node| topology.name(node).to_owned();
+    let nodes = overview.nodes.iter().map(|node| NodeStatus {
+        name: name(node.node),
+        site: match topology.location(node.node) {
+            Location::Site(site) => site.to_string(),
+            Location::Witness => "witness".to_owned(),
+        },
+        machine: topology.machine(node.node).map(machine_status).unwrap_or_default(),
+        up: node.up,
+        ready: node.ready,
+        duty: match node.duty {
+            replication::DrainState::Serving => DrainState::Serving,
+            replication::DrainState::Drained => DrainState::Drained,
+            replication::DrainState::Stopping => DrainState::Stopping,
+            replication::DrainState::Stopped => DrainState::Stopped,
+        },
+        release: None,
+        protocol: None,
+        entries_behind: node.entries_behind,
+        catch_up: copies.of(node.node, now).filter(|_| !node.ready),
+        round_trip_us: node.round_trip.map(|time| time.as_micros() as u64),
+        disk_sync_us: node.disk_sync.map(|time| time.as_micros() as u64),
+    });
+    let partitions = overview.groups.iter().map(|group| PartitionStatus {
+        id: group.group.0,
+        leader: group.leader.map(name),
+        term: group.term,
+        voters: group.voters.iter().copied().map(name).collect(),
+        replicas: topology.replicas(group.group).into_iter().map(name).collect(),
+    });
+    Status {
+        seen_by: name(me),
+        mode: match overview.mode {
+            replication::Mode::Normal => Mode::Normal,
+            replication::Mode::Degraded => Mode::Degraded,
+            replication::Mode::Recovering => Mode::Recovering,
+            replication::Mode::Unavailable => Mode::Unavailable,
+        },
+        grant: overview.grant.map(|site| site.to_string()),
+        grant_epoch: overview.grant_epoch,
+        evicted: overview.evicted.map(|site| site.to_string()),
+        draining: overview.draining,
+        topology_version: topology.version(),
+        moving: overview.moving,
+        nodes: nodes.collect(),
+        partitions: partitions.collect(),
+        waiting_for: overview.waiting_for,
+    }
+}
+
+fn machine_status(Machine { since, address, leaving, .. }: &Machine) -> MachineStatus {
+    let (api, peer) = address.clone().map(|address| (address.api, address.peer)).unzip();
+    MachineStatus { since: *since, api, peer, leaving: *leaving }
+}

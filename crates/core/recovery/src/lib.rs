@@ -1,0 +1,30 @@
+//! Disaster recovery: founds a new ledger on the disks that survive, when the others will not come
+//! back.
+//!
+//! A cluster waits whenever absent nodes may hold something that the others lack. A recovery gives
+//! that up. It stops and seals the survivors, keeps each partition's longest log, and converts
+//! their data folders to a new ledger ID. Nodes talk only to peers with the same ID, and no message
+//! changes a node's ID. A lost machine or an old volume that returns later therefore cannot join
+//! the new ledger, or undo anything in it.
+//!
+//! This crate does no I/O. `meridian recover` and the simulator each supply [`Machines`], which
+//! carries out the steps.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `survivor` | what one machine reports about its data folder, and which steps it accepts |
+//! | `plan` | which logs are kept, who votes, and whether the logs are consistent with each other |
+//! | `risk` | whether the lost machines may have acknowledged a transfer that no survivor has |
+//! | `procedure` | the order of the steps, which makes the command safe to kill and to run again |
+
+mod plan;
+mod procedure;
+mod risk;
+mod survivor;
+#[cfg(test)]
+mod tests;
+
+pub use plan::{Plan, Refusal, Roster};
+pub use procedure::{Machines, Outcome, Stop, recover};
+pub use risk::{Reason, Risk};
+pub use survivor::{Folder, Folders, Step, StepRefused};

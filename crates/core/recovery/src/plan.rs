@@ -1,0 +1,346 @@
+//! Works out the new ledger from the survivors' folders alone: the logs that are kept, the voters
+//! and the grant.
+//!
+//! The plan reads no payload. All that it knows about the ledger is `Causes`: the commits of other
+//! partitions on which a node's entries may depend.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use replication::offline::{DiskSummary, Grant, GroupStart, LogSummary, NewStart, NodeSet};
+use replication::{GroupId, LogId, Machine, NODES_MAX, NodeId, Site, Topology};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{Folder, Folders, Risk};
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Plan {
+    pub ledger: Uuid,
+    pub old_ledger: Uuid,
+    /// `None` if no acknowledged transfer can be lost.
+    pub risk: Option<Risk>,
+    /// The disks that the plan was made from, by the name of the machine.
+    pub survivors: BTreeMap<String, DiskSummary>,
+    /// The survivors whose folders are empty or lack entries, so that the risk counts them as lost.
+    pub incomplete: Vec<String>,
+    pub start: NewStart,
+}
+
+/// What the operator's cluster file says.
+#[derive(Clone, Debug)]
+pub struct Roster {
+    pub ledger: Uuid,
+    /// The version of the topology that `machines` shows.
+    pub version: u64,
+    pub machines: Vec<Machine>,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("no survivor has any data; restore a backup instead")]
+    NoData,
+    #[error(
+        "the data folder of {name} belongs to ledger {found}, and ledger {ledger} has replaced that one; name \
+         {name} as lost, and keep a copy of the folder, since it may hold transfers that were given up"
+    )]
+    OtherLedger { name: String, found: Uuid, ledger: Uuid },
+    #[error(
+        "{name} belongs to ledger {found}, which has replaced the one in this cluster file; get the current \
+         cluster file, and try again"
+    )]
+    NewerLedger { name: String, found: Uuid },
+    #[error(
+        "the cluster file is out of date about {0}; run `meridian machines refresh`, and try again"
+    )]
+    StaleClusterFile(String),
+    #[error(
+        "no survivor has a copy of partition {0}; bring back a machine that has one, or restore a backup"
+    )]
+    NoCopy(u16),
+    #[error(
+        "the survivors are too few to keep transfers safe: every partition needs three replicas across both \
+         sites, or two in one and the same site. Install a machine with an empty data folder under the name of a \
+         lost one, and do not name it as lost"
+    )]
+    TooFewMachines,
+    #[error(
+        "{name} was still catching up: it holds the effects of transfers that no surviving copy of partition \
+         {partition} has, so money would not add up. {}",
+        advice(.give_up)
+    )]
+    WouldNotAddUp {
+        name: String,
+        partition: u16,
+        /// The survivors without which the others can be recovered. It is empty if there are no
+        /// such.
+        give_up: Vec<String>,
+    },
+    #[error("the survivors disagree about what partition {0} has committed; restore a backup")]
+    Diverged(u16),
+}
+
+fn advice(give_up: &[String]) -> String {
+    match give_up {
+        [] => "Bring back a lost machine, or restore a backup".to_owned(),
+        names => format!(
+            "Bring back a lost machine, or stop {} and add that to --lost",
+            names.join(", ")
+        ),
+    }
+}
+
+impl Plan {
+    /// `ledger` is the new ID, which must be later than any in `roster` and `folders`.
+    pub fn new(roster: &Roster, folders: &Folders, ledger: Uuid) -> Result<Self, Refusal> {
+        let mut result = Self::with_all(roster, folders, ledger);
+        if let Err(Refusal::WouldNotAddUp { name, give_up, .. }) = &mut result {
+            let mut others = folders.clone();
+            others.remove(name);
+            match Self::new(roster, &others, ledger) {
+                Ok(_) => *give_up = vec![name.clone()],
+                Err(Refusal::WouldNotAddUp { give_up: more, .. }) if !more.is_empty() => {
+                    *give_up = [vec![name.clone()], more].concat();
+                }
+                Err(_) => {}
+            }
+        }
+        result
+    }
+
+    fn with_all(roster: &Roster, folders: &Folders, ledger: Uuid) -> Result<Self, Refusal> {
+        let old_ledger = roster.ledger;
+        check_ledgers(old_ledger, folders)?;
+        let survivors = Survivors::new(roster, folders)?;
+        let groups = || survivors.topology.groups();
+        let kept: Vec<_> =
+            groups().map(|group| survivors.longest_log(group)).collect::<Result<_, _>>()?;
+        survivors.check_causes(&kept)?;
+        let holder = survivors.choose_holder()?;
+
+        let logs = || survivors.folders().flat_map(|folder| folder.disk.logs.values());
+        let grant = Grant {
+            epoch: 1 + logs().map(|log| log.epoch).fold(survivors.grant().epoch, u64::max),
+            released: holder.is_none(),
+            site: holder.unwrap_or(Site::A),
+            flaps: 0,
+            witnessed: survivors.has_witness(),
+        };
+        let term = 1 + logs().map(|log| log.term).fold(LogId::ORIGIN.term, u64::max);
+        let version = logs().map(|log| log.topology).fold(survivors.topology.version(), u64::max);
+        let start = |(group, log): (GroupId, &&LogSummary)| GroupStart {
+            after: log.last,
+            old_voters: log.voters,
+            voters: survivors.choose_voters(group, holder),
+        };
+        let topology =
+            (&*survivors.topology, survivors.machines.clone(), 1 + version.max(roster.version));
+        let risks = [Risk::assess(&survivors, &kept), untold_risk(folders, old_ledger)];
+        let risk = risks.into_iter().flatten().min_by_key(|risk| risk.since);
+        Ok(Self {
+            ledger,
+            old_ledger,
+            risk,
+            survivors: folders
+                .iter()
+                .map(|(name, folder)| (name.clone(), folder.disk.clone()))
+                .collect(),
+            incomplete: survivors.incomplete(),
+            start: NewStart::new(grant, term, groups().zip(&kept).map(start).collect(), topology),
+        })
+    }
+}
+
+/// All the folders with data must be of `ledger`. Recovering an earlier ledger would give up,
+/// without any warning, all that its successor has settled. A later one may be serving, which the
+/// operator's file would not show.
+pub(crate) fn check_ledgers(ledger: Uuid, folders: &Folders) -> Result<(), Refusal> {
+    let with_data = folders.iter().filter(|(_, folder)| !folder.is_blank());
+    let others = with_data
+        .filter_map(|(name, it)| Some((name.clone(), it.ledger.filter(|&it| it != ledger)?)));
+    match others.min_by_key(|&(_, found)| Reverse(found)) {
+        Some((name, found)) if found > ledger => Err(Refusal::NewerLedger { name, found }),
+        Some((name, found)) => Err(Refusal::OtherLedger { name, found, ledger }),
+        None => Ok(()),
+    }
+}
+
+/// The risk of the recovery that founded `ledger`, if that ledger has not served yet. The members
+/// have then never heard of it. They would be told only that the next recovery loses nothing, and
+/// would send nothing again.
+fn untold_risk(folders: &Folders, ledger: Uuid) -> Option<Risk> {
+    let plan =
+        folders.values().filter_map(|it| it.plan.as_ref()).find(|plan| plan.ledger == ledger)?;
+    let has_committed = |group| {
+        let converted = folders.values().filter(|folder| folder.ledger == Some(ledger));
+        converted
+            .filter_map(|it| it.disk.logs.get(&group))
+            .any(|log| log.committed.term > plan.start.term)
+    };
+    plan.risk.clone().filter(|_| !plan.start.topology.groups().all(has_committed))
+}
+
+pub(crate) struct Survivors<'a> {
+    /// The newest that any of them has stored.
+    pub topology: Arc<Topology>,
+    /// Those of the new ledger.
+    machines: BTreeMap<NodeId, Machine>,
+    folders: BTreeMap<NodeId, &'a Folder>,
+}
+
+impl<'a> Survivors<'a> {
+    fn new(roster: &Roster, folders: &'a Folders) -> Result<Self, Refusal> {
+        // A blank folder may have been given its topology by a recovery that was abandoned.
+        let topologies =
+            folders.values().filter(|it| !it.is_blank()).filter_map(|it| it.disk.topology.clone());
+        let topology =
+            topologies.max_by_key(|topology| topology.version()).ok_or(Refusal::NoData)?;
+        let machines = reconcile(&topology, roster)?;
+        let folder_of =
+            |(&node, machine): (&NodeId, &Machine)| Some((node, folders.get(&machine.name)?));
+        let folders = machines.iter().filter_map(folder_of).collect();
+        Ok(Self { topology, machines, folders })
+    }
+
+    pub fn folders(&self) -> impl Iterator<Item = &'a Folder> {
+        self.folders.values().copied()
+    }
+
+    pub fn those(&self, test: impl Fn(&Folder) -> bool) -> NodeSet {
+        self.folders.iter().filter(|(_, folder)| test(folder)).map(|(&node, _)| node).collect()
+    }
+
+    fn incomplete(&self) -> Vec<String> {
+        let lacks = |node, folder: &Folder| {
+            let mut groups =
+                self.topology.groups().filter(|&it| self.topology.group_config(it).all().has(node));
+            groups.any(|group| !folder.is_whole(group))
+        };
+        let incomplete = self.folders.iter().filter(|&(&node, folder)| lacks(node, folder));
+        incomplete.map(|(node, _)| self.machines[node].name.clone()).collect()
+    }
+
+    /// The survivors that are replicas of the group, other than those that have nothing of it. An
+    /// empty log is a true copy only on a founding disk, and only until the group's members first
+    /// change. After that it may be the log of a replica that had just begun to move in, and
+    /// keeping it would empty the partition.
+    pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (&'a LogSummary, &'a Folder)> {
+        let members = self.topology.group_config(group);
+        let has_founders = members.changed_at <= LogId::ORIGIN;
+        members.data().iter().filter_map(move |node| {
+            let (log, &folder) = (self.log(node, group)?, self.folders.get(&node)?);
+            (log.last > LogId::ORIGIN || folder.disk.bootstrap && has_founders)
+                .then_some((log, folder))
+        })
+    }
+
+    pub fn log(&self, node: NodeId, group: GroupId) -> Option<&'a LogSummary> {
+        self.folders.get(&node)?.disk.logs.get(&group)
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.folders().map(|folder| folder.disk.grant).max().unwrap_or_default()
+    }
+
+    fn has_witness(&self) -> bool {
+        self.folders.contains_key(&self.topology.group_config(GroupId(0)).witness)
+    }
+
+    /// Raft's order of logs finds one with every committed entry only among a quorum. Among fewer,
+    /// a deposed leader's tail can outrank a log with more commits, so a log must also hold what
+    /// any survivor has committed.
+    fn longest_log(&self, group: GroupId) -> Result<&'a LogSummary, Refusal> {
+        let logs = || self.replicas(group).map(|(log, _)| log);
+        logs().next().ok_or(Refusal::NoCopy(group.0))?;
+        let complete = logs().filter(|log| logs().all(|other| log.holds(other.committed)));
+        complete.max_by_key(|log| (log.last, log.committed)).ok_or(Refusal::Diverged(group.0))
+    }
+
+    /// A credit whose debit is lost would create money.
+    fn check_causes(&self, kept: &[&LogSummary]) -> Result<(), Refusal> {
+        for (node, folder) in &self.folders {
+            for (group, log) in self.topology.groups().zip(kept) {
+                if !log.holds(folder.disk.dependencies.of(group)) {
+                    let name = self.machines[node].name.clone();
+                    return Err(Refusal::WouldNotAddUp {
+                        name,
+                        partition: group.0,
+                        give_up: Vec::new(),
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The site that is to serve alone, or `None` if both serve. Either way every commit is on as
+    /// many disks as P1 promises.
+    fn choose_holder(&self) -> Result<Option<Site>, Refusal> {
+        let all = self.those(|_| true);
+        let in_every_group = |test: &dyn Fn([u32; 2]) -> bool| {
+            let left = |group| {
+                Site::BOTH.map(|site| (self.topology.group_config(group).site(site) & all).len())
+            };
+            self.topology.groups().all(|group| test(left(group)))
+        };
+        let can_serve_alone = |&site: &Site| in_every_group(&|left| left[site as usize] >= 2);
+        // Without the witness, a majority of fewer than two voters in each site would be only two
+        // disks.
+        let both_can_serve = in_every_group(&|[a, b]| {
+            a.min(b) >= if self.has_witness() { 1 } else { 2 } && a + b >= 3
+        });
+        // The site without the grant may be hours behind, and service should not wait for it.
+        match self.grant().holder().filter(can_serve_alone) {
+            Some(holder) => Ok(Some(holder)),
+            None if both_can_serve => Ok(None),
+            None => Site::BOTH
+                .into_iter()
+                .find(can_serve_alone)
+                .map(Some)
+                .ok_or(Refusal::TooFewMachines),
+        }
+    }
+
+    /// Only survivors vote, because a group that has just started waits for all its voters.
+    fn choose_voters(&self, group: GroupId, holder: Option<Site>) -> NodeSet {
+        let members = self.topology.group_config(group);
+        let among = members.all() & self.those(|_| true);
+        let has_data = |node| self.log(node, group).is_some_and(|log| log.last > LogId::ORIGIN);
+        members.choose_voters(among, holder, among.those(has_data), |node| !has_data(node))
+    }
+}
+
+/// The machines of the new ledger. The cluster file may show changes of machines that only the lost
+/// nodes knew of. Those changes are made again, because the machines exist and the members have
+/// been told of them.
+fn reconcile(topology: &Topology, roster: &Roster) -> Result<BTreeMap<NodeId, Machine>, Refusal> {
+    let listed = |name: &str| roster.machines.iter().find(|listed| listed.name == name);
+    let mut machines = BTreeMap::new();
+    let mut differences = Vec::new();
+    for (node, known) in
+        topology.nodes().filter_map(|node| Some((node, topology.machine(node)?.clone())))
+    {
+        let machine = match listed(&known.name) {
+            Some(listed) if listed.since == known.since => known.clone(),
+            Some(listed) if listed.location == known.location => listed.clone(),
+            Some(_) => return Err(Refusal::StaleClusterFile(known.name)),
+            None => Machine { leaving: true, ..known.clone() },
+        };
+        differences.extend((machine != known).then_some(known.name));
+        machines.insert(node, machine);
+    }
+    for added in roster.machines.iter().filter(|listed| topology.find(&listed.name).is_none()) {
+        let free = (1..=NODES_MAX as u8).map(NodeId).find(|node| !machines.contains_key(node));
+        machines.insert(
+            free.ok_or_else(|| Refusal::StaleClusterFile(added.name.clone()))?,
+            added.clone(),
+        );
+        differences.push(added.name.clone());
+    }
+    if differences.is_empty() || roster.version > topology.version() {
+        Ok(machines)
+    } else {
+        Err(Refusal::StaleClusterFile(differences.join(", ")))
+    }
+}

@@ -1,0 +1,213 @@
+//! The order of a recovery's steps.
+//!
+//! ```text
+//!   inspect -> dry run -> confirm -> seal all -> plan -> adopt on all -> convert each -> start
+//!                                                                        ^ the commit point
+//! ```
+//! Until one folder has stored the plan, the command can be run again with any list of lost
+//! machines. A machine that has returned can then be sealed too, which loses nothing. Once a folder
+//! has stored the plan, every later run that reaches that folder completes the same plan.
+//!
+//! Invariant: every survivor is sealed, and has the new ID in its cluster file, before any folder
+//! is converted. So no survivor serves the old ledger while the new one can serve.
+
+use replication::Location;
+use uuid::Uuid;
+
+use crate::plan::check_ledgers;
+use crate::{Folder, Folders, Plan, Refusal, Risk, Roster, Step};
+
+/// The operator and the surviving machines, as a recovery sees them.
+pub trait Machines {
+    type Error;
+
+    /// Has each of these machines check the step with [`Folder::needs`] and carry it out, in any
+    /// order. Returns their folders afterwards.
+    fn perform(&mut self, names: &[String], step: &Step) -> Result<Folders, Self::Error>;
+    /// A random ID that is greater than `after`.
+    fn new_ledger_id(&mut self, after: Uuid) -> Uuid;
+    /// Shows the operator what is at stake, and returns whether to go on.
+    fn confirm(&mut self, plan: &Plan) -> Result<bool, Self::Error>;
+    /// Asks whether to complete a recovery that an earlier run committed to. If `survivors` are not
+    /// those of the plan, a second recovery will follow, and its risk is not known yet.
+    fn confirm_resuming(&mut self, plan: &Plan, survivors: &[String]) -> Result<bool, Self::Error>;
+    /// Writes the plan's ledger to the operator's cluster file.
+    fn record(&mut self, plan: &Plan) -> Result<(), Self::Error>;
+}
+
+#[derive(Debug)]
+pub enum Outcome {
+    /// Every survivor has been converted and started.
+    Recovered(Box<Plan>),
+    /// The operator did not confirm this plan.
+    Declined(Box<Plan>),
+}
+
+#[derive(Debug)]
+pub enum Stop<Error> {
+    Refused(Refusal),
+    Failed(Error),
+}
+
+/// `survivors` names every machine of the roster that is not lost.
+pub fn recover<M: Machines>(
+    machines: &mut M,
+    mut roster: Roster,
+    survivors: &[String],
+) -> Result<Outcome, Stop<M::Error>> {
+    let mut folders = inspect(machines, survivors).map_err(Stop::Failed)?;
+    let stored =
+        folders.values().filter_map(|folder| folder.plan.clone()).max_by_key(|plan| plan.ledger);
+    if let Some(plan) = stored.filter(|plan| plan.ledger >= roster.ledger) {
+        if is_unfinished(&plan, &roster, &folders) {
+            // A machine that the plan gave up cannot join it, and the operator should hear so
+            // before anything changes.
+            let mut returned = folders.clone();
+            returned.retain(|name, _| !plan.survivors.contains_key(name));
+            check_ledgers(plan.ledger, &returned).map_err(Stop::Refused)?;
+            if !machines.confirm_resuming(&plan, survivors).map_err(Stop::Failed)? {
+                return Ok(Outcome::Declined(plan));
+            }
+            folders = complete(machines, &plan, &folders).map_err(Stop::Failed)?;
+            if can_serve(&plan, &folders) {
+                return start(machines, plan, survivors);
+            }
+        } else if plan.ledger > roster.ledger {
+            machines.record(&plan).map_err(Stop::Failed)?;
+        }
+        // Either the survivors are no longer those of that plan, or the operator's file had missed
+        // it. In both cases it is the plan's ledger that may need a recovery now.
+        roster.ledger = plan.ledger;
+    }
+
+    let ids = folders
+        .values()
+        .flat_map(|it| it.ledger.into_iter().chain(it.plan.as_ref().map(|it| it.ledger)));
+    let ledger = machines.new_ledger_id(ids.fold(roster.ledger, Ord::max));
+    let plan_from = |folders: &Folders| {
+        Plan::new(&roster, folders, ledger).map(Box::new).map_err(Stop::Refused)
+    };
+    let dry_run = plan_from(&folders)?;
+    if !machines.confirm(&dry_run).map_err(Stop::Failed)? {
+        return Ok(Outcome::Declined(dry_run));
+    }
+
+    let folders = seal(machines, &folders, dry_run.old_ledger).map_err(Stop::Failed)?;
+    let plan = plan_from(&folders)?;
+    let is_accepted = Risk::is_within(plan.risk.as_ref(), dry_run.risk.as_ref());
+    if !is_accepted && !machines.confirm(&plan).map_err(Stop::Failed)? {
+        return Ok(Outcome::Declined(plan));
+    }
+    convert(machines, &plan, survivors, false).map_err(Stop::Failed)?;
+    start(machines, plan, survivors)
+}
+
+/// Running nodes are read at different moments, so one may refer to entries that another got just
+/// after it was read. Logs only grow. So the references are taken from a first reading, and the
+/// logs from a second.
+fn inspect<M: Machines>(machines: &mut M, survivors: &[String]) -> Result<Folders, M::Error> {
+    let first = machines.perform(survivors, &Step::Inspect)?;
+    if !first.values().any(|folder| folder.in_use) {
+        return Ok(first);
+    }
+    let mut second = machines.perform(survivors, &Step::Inspect)?;
+    for ((name, later), earlier) in second.iter_mut().zip(first.into_values()) {
+        // The folder has been emptied or swapped in between, so the first reading says nothing
+        // about it.
+        if later.ledger != earlier.ledger {
+            continue;
+        }
+        if is_witness(name, later) {
+            later.disk.logs = earlier.disk.logs;
+        }
+        later.disk.dependencies = earlier.disk.dependencies;
+    }
+    Ok(second)
+}
+
+fn is_witness(name: &str, folder: &Folder) -> bool {
+    folder
+        .disk
+        .topology
+        .iter()
+        .any(|it| it.find(name).is_some_and(|node| it.location(node) == Location::Witness))
+}
+
+/// Whether an earlier run was interrupted while it carried out this plan.
+fn is_unfinished(plan: &Plan, roster: &Roster, folders: &Folders) -> bool {
+    let awaits_conversion = |(name, folder): (&String, &Folder)| {
+        plan.survivors.contains_key(name) && folder.sealed && folder.ledger != Some(plan.ledger)
+    };
+    let awaits_start =
+        !has_run(plan, folders) && (roster.ledger < plan.ledger || can_serve(plan, folders));
+    awaits_start || folders.iter().any(awaits_conversion)
+}
+
+/// Whether any group has held an election under the new ID.
+fn has_run(plan: &Plan, folders: &Folders) -> bool {
+    let converted = folders.values().filter(|folder| folder.ledger == Some(plan.ledger));
+    converted.flat_map(|folder| folder.disk.logs.values()).any(|log| log.term > plan.start.term)
+}
+
+/// Whether the plan's survivors are all converted, and one of them still has each log that it kept.
+///
+/// A later grant shows that a witness has joined since. The survivors wait for that witness at
+/// every start, so starting them again would not bring service back if it is lost.
+fn can_serve(plan: &Plan, folders: &Folders) -> bool {
+    let topology = &plan.start.topology;
+    let is_kept = |group| {
+        let mut logs = folders.values().filter_map(|folder| folder.disk.logs.get(&group));
+        logs.any(|log| log.committed >= topology.group_config(group).changed_at)
+    };
+    folders.keys().eq(plan.survivors.keys())
+        && folders.values().all(|folder| folder.ledger == Some(plan.ledger) && !folder.sealed)
+        && folders.values().all(|folder| folder.disk.grant <= plan.start.grant)
+        && topology.groups().all(is_kept)
+}
+
+/// Converts those of the plan's survivors that are still at hand, and returns all the folders
+/// afterwards.
+fn complete<M: Machines>(
+    machines: &mut M,
+    plan: &Plan,
+    folders: &Folders,
+) -> Result<Folders, M::Error> {
+    let mut remaining = folders.clone();
+    remaining.retain(|name, folder| {
+        plan.survivors.contains_key(name) && folder.ledger != Some(plan.ledger)
+    });
+    // Only a folder that has been emptied since the earlier run is not sealed, or else the next
+    // step refuses it.
+    let emptied = remaining.clone().into_iter().filter(|(_, folder)| folder.is_blank()).collect();
+    seal(machines, &emptied, plan.old_ledger)?;
+    let converted = convert(machines, plan, &remaining.into_keys().collect::<Vec<_>>(), true)?;
+    Ok(folders.clone().into_iter().chain(converted).collect())
+}
+
+fn seal<M: Machines>(
+    machines: &mut M,
+    folders: &Folders,
+    ledger: Uuid,
+) -> Result<Folders, M::Error> {
+    let found = folders.iter().map(|(name, folder)| (name.clone(), folder.ledger)).collect();
+    machines.perform(&folders.keys().cloned().collect::<Vec<_>>(), &Step::Seal { found, ledger })
+}
+
+fn convert<M: Machines>(
+    machines: &mut M,
+    plan: &Plan,
+    names: &[String],
+    is_stored: bool,
+) -> Result<Folders, M::Error> {
+    machines.perform(names, &Step::Adopt { plan: plan.clone().into(), is_stored })?;
+    let converted = machines.perform(names, &Step::Convert(plan.clone().into()))?;
+    machines.record(plan).map(|()| converted)
+}
+
+fn start<M: Machines>(
+    machines: &mut M,
+    plan: Box<Plan>,
+    names: &[String],
+) -> Result<Outcome, Stop<M::Error>> {
+    machines.perform(names, &Step::Start).map(|_| Outcome::Recovered(plan)).map_err(Stop::Failed)
+}

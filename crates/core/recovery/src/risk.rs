@@ -1,0 +1,127 @@
+//! Whether the lost machines may have acknowledged a transfer that no survivor has.
+//!
+//! Consider the first committed entry that a partition's longest surviving log lacks. It was
+//! committed by voters that this log names, and only lost disks stored it. A commit needs three
+//! disks with a voter in each site, or two disks in a site that holds the grant. If the lost disks
+//! can be neither, there is no such entry, and the old ledger can never commit one either.
+//!
+//! This trusts that a survivor's disk is not an older copy of itself, which nothing on the disk can
+//! show.
+
+use std::fmt;
+
+use replication::offline::{Grant, LogSummary, NodeSet};
+use replication::{GroupId, Location, Site};
+use serde::{Deserialize, Serialize};
+
+use crate::plan::Survivors;
+
+/// Why acknowledged transfers may be lost, and from when.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Risk {
+    pub reason: Reason,
+    /// In Unix seconds. No transfer that was acknowledged before this time is lost. `None` if no
+    /// survivor can tell.
+    pub since: Option<u64>,
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Reason {
+    HeldTheGrant(Site),
+    /// The witness's record is lost too.
+    MayHaveHeldTheGrant(Site),
+    ThreeCopiesLost {
+        partition: u16,
+        machines: String,
+    },
+    EntriesMissing {
+        partition: u16,
+    },
+}
+
+impl Risk {
+    /// Whether an operator who has accepted `accepted` has also accepted `risk`.
+    pub(crate) fn is_within(risk: Option<&Self>, accepted: Option<&Self>) -> bool {
+        risk.is_none_or(|risk| accepted.is_some_and(|accepted| accepted.since <= risk.since))
+    }
+
+    /// `kept` is the log that each partition keeps.
+    pub(crate) fn assess(survivors: &Survivors, kept: &[&LogSummary]) -> Option<Self> {
+        let groups = || survivors.topology.groups();
+        let reason = groups().zip(kept).find_map(|(group, kept)| reason(survivors, group, kept))?;
+        // A replica that is still copying a partition noted its time before the partition moved to
+        // it.
+        let up_to_date_at = |group| {
+            let changed_at = survivors.topology.group_config(group).changed_at;
+            let settled = survivors.replicas(group).filter(|(log, _)| log.last >= changed_at);
+            settled.filter_map(|(_, folder)| folder.up_to_date_at(group)).max()
+        };
+        Some(Self { reason, since: groups().map(up_to_date_at).min().flatten() })
+    }
+}
+
+fn reason(survivors: &Survivors, group: GroupId, kept: &LogSummary) -> Option<Reason> {
+    let members = survivors.topology.group_config(group);
+    let whole = survivors.those(|folder| folder.is_whole(group));
+    // A replica that is moving in may have been counted already, under a topology that the
+    // survivors lack.
+    let arriving: NodeSet = members.moving.iter().map(|moving| moving.to).collect();
+    let lost = (members.data() | arriving) - whole;
+    let lost_in = |site| lost & survivors.topology.at(Location::Site(site));
+    let has_lost_voter = |site| !(lost_in(site) & kept.possible_voters).is_empty();
+
+    for site in
+        Site::BOTH.into_iter().filter(|&site| lost_in(site).len() >= 2 && has_lost_voter(site))
+    {
+        // The survivors' voters may show a grant that the witness has forgotten.
+        let votes_alone = (kept.possible_voters & members.site(site.other())).is_empty();
+        // Two grants can share an epoch if the witness has lost its disk, and then either may have
+        // been used.
+        let newest = survivors.grant();
+        let is_granted = |grant: Grant| grant.holder() == Some(site) && grant.epoch == newest.epoch;
+        if votes_alone
+            || !newest.released && survivors.folders().any(|it| is_granted(it.disk.grant))
+        {
+            return Some(Reason::HeldTheGrant(site));
+        } else if !whole.has(members.witness) {
+            return Some(Reason::MayHaveHeldTheGrant(site));
+        }
+    }
+    if lost.len() >= 3 && Site::BOTH.into_iter().all(has_lost_voter) {
+        return Some(Reason::ThreeCopiesLost {
+            partition: group.0,
+            machines: survivors.topology.names(lost),
+        });
+    }
+    // The witness hears of an entry only once it is durable, so it remembers what those disks have
+    // lost.
+    let witnessed = survivors.log(members.witness, group).map(|log| log.last).unwrap_or_default();
+    (kept.last < witnessed.max(members.changed_at))
+        .then_some(Reason::EntriesMissing { partition: group.0 })
+}
+
+/// Completes the sentence "Transfers may be lost, because ...".
+impl fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::HeldTheGrant(site) => {
+                write!(formatter, "site {site} held the grant to serve alone")
+            }
+            Self::MayHaveHeldTheGrant(site) => {
+                write!(
+                    formatter,
+                    "site {site} may have served alone, and the witness's record of that is lost"
+                )
+            }
+            Self::ThreeCopiesLost { partition, machines } => {
+                write!(
+                    formatter,
+                    "{machines} may have had the only copies of partition {partition}'s last entries"
+                )
+            }
+            Self::EntriesMissing { partition } => {
+                write!(formatter, "partition {partition} once had entries that no survivor has")
+            }
+        }
+    }
+}

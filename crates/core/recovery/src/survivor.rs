@@ -1,0 +1,130 @@
+//! What a surviving machine reports about its data folder, and the steps of a recovery that it
+//! accepts.
+//!
+//! Every step names the state in which it expects to find the folder. A step that is repeated does
+//! nothing, and one that is delayed until the folder has moved on is refused.
+
+use std::collections::BTreeMap;
+
+use replication::offline::{DiskSummary, UpToDate};
+use replication::{GroupId, LogId};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::Plan;
+
+/// By the name of the machine.
+pub type Folders = BTreeMap<String, Folder>;
+
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Folder {
+    /// `None` if the folder is missing or empty.
+    pub ledger: Option<Uuid>,
+    /// No node starts on a sealed folder.
+    pub sealed: bool,
+    /// Whether its node was running, so that the logs may have grown while they were read.
+    pub in_use: bool,
+    /// The last recovery that began to convert it.
+    pub plan: Option<Box<Plan>>,
+    /// `None` if its node has not caught up since the folder was last empty.
+    pub up_to_date: Option<UpToDate>,
+    pub disk: DiskSummary,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Step {
+    /// Reads the folder, and changes nothing.
+    Inspect,
+    /// Stops the node, and marks the folder so that it never runs under its present ledger ID
+    /// again. `found` is each folder's ID as it was inspected, and `ledger` is the one to give to
+    /// an empty folder.
+    Seal { found: BTreeMap<String, Option<Uuid>>, ledger: Uuid },
+    /// Writes the new ID to the machine's cluster file. From then on the machine does not rejoin
+    /// the old ledger even if it is given an old volume or an empty one.
+    ///
+    /// A machine whose file already has a later ID refuses, unless a survivor has stored the plan.
+    /// Otherwise two operators could each convert some of the survivors.
+    Adopt { plan: Box<Plan>, is_stored: bool },
+    /// Stores the plan, writes [`DiskSummary::conversion`] unless it is written, and then, in one
+    /// atomic step, gives the folder the new ID and removes the seal.
+    Convert(Box<Plan>),
+    /// Starts the node, unless it runs.
+    Start,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum StepRefused {
+    #[error("its data folder has changed since it was inspected; run the command again")]
+    Changed,
+    #[error(
+        "its data folder is not the one that was sealed for this recovery; put that one back, or empty the \
+         folder, or name the machine as lost"
+    )]
+    NotTheSealedFolder,
+}
+
+impl Folder {
+    /// Whether it holds nothing of any ledger. It may still have an ID, if a node has started on
+    /// it.
+    pub fn is_blank(&self) -> bool {
+        self.plan.is_none()
+            && !self.disk.bootstrap
+            && self.disk.logs.values().all(|log| log.last <= LogId::ORIGIN)
+    }
+
+    /// Whether, as far as anyone can tell, the folder has all that its node ever acknowledged in
+    /// the group. A copy of the folder that was taken earlier looks just the same.
+    pub(crate) fn is_whole(&self, group: GroupId) -> bool {
+        !self.is_blank()
+            && (self.disk.bootstrap || self.up_to_date.is_some())
+            && !self.has_shrunk(group)
+    }
+
+    /// A time, in Unix seconds, before which this folder has every transfer that the group
+    /// acknowledged.
+    pub(crate) fn up_to_date_at(&self, group: GroupId) -> Option<u64> {
+        let noted = self.up_to_date.as_ref().filter(|it| it.stored.contains_key(&group))?;
+        (!self.has_shrunk(group)).then_some(noted.at)
+    }
+
+    /// Whether the log lacks committed entries that it once had, as it does if its newest file is
+    /// cut short.
+    fn has_shrunk(&self, group: GroupId) -> bool {
+        let noted = self.up_to_date.as_ref().and_then(|it| it.stored.get(&group));
+        noted > self.disk.logs.get(&group).map(|log| &log.last.index)
+    }
+
+    /// Whether the plan's log write has been made.
+    pub fn has_written(&self, plan: &Plan) -> bool {
+        self.has_begun(plan) && self.disk.topology.as_ref() == Some(&plan.start.topology)
+    }
+
+    fn has_begun(&self, plan: &Plan) -> bool {
+        self.plan.as_ref().is_some_and(|stored| stored.ledger == plan.ledger)
+    }
+
+    /// Whether the machine `name`, whose folder this is, has anything to do for the step.
+    pub fn needs(&self, name: &str, step: &Step) -> Result<bool, StepRefused> {
+        match step {
+            Step::Inspect => Ok(false),
+            Step::Start => Ok(true),
+            // A late seal must not stop a node of the ledger that a later run of the command has
+            // founded.
+            Step::Seal { found, .. } if found.get(name) == Some(&self.ledger) => Ok(!self.sealed),
+            Step::Seal { .. } => Err(StepRefused::Changed),
+            Step::Adopt { plan, .. } | Step::Convert(plan) => {
+                if self.ledger == Some(plan.ledger) {
+                    return Ok(false);
+                }
+                // Any other folder of the old ledger may hold committed entries that the plan gives
+                // up. Raft would not replace those, and the node would serve a history of its own.
+                let is_planned = plan.survivors.get(name) == Some(&self.disk);
+                // A folder that has been emptied since the seal joins as any empty disk does.
+                let is_fit = self.has_begun(plan) || self.sealed && (is_planned || self.is_blank());
+                let has_rival = self.plan.as_ref().is_some_and(|it| Some(it.ledger) != self.ledger)
+                    && !self.has_begun(plan);
+                if is_fit && !has_rival { Ok(true) } else { Err(StepRefused::NotTheSealedFolder) }
+            }
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! The plan as a function of the survivors' folders. The simulator tests the whole procedure, with
+//! running nodes.
+
+use std::sync::Arc;
+
+use replication::offline::{DiskSummary, Grant, LogSummary, NodeSet, UpToDate, Voters};
+use replication::{GroupId, Location, LogId, Machine, NodeId, Site, Topology};
+use uuid::Uuid;
+
+use crate::{Folder, Folders, Plan, Reason, Refusal, Roster, Step, StepRefused};
+
+const NAMES: [&str; 7] = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
+const OLD: Uuid = Uuid::from_u128(1);
+const NEW: Uuid = Uuid::from_u128(2);
+const GROUP: GroupId = GroupId(0);
+
+fn topology() -> Topology {
+    let sites = Site::BOTH
+        .into_iter()
+        .flat_map(|site| [Location::Site(site); 3])
+        .chain([Location::Witness]);
+    Topology::new(NAMES.map(String::from).into_iter().zip(sites).collect(), 1).unwrap()
+}
+
+fn roster() -> Roster {
+    let topology = topology();
+    let machines = topology.nodes().map(|node| topology.machine(node).unwrap().clone()).collect();
+    Roster { ledger: OLD, version: 0, machines }
+}
+
+fn nodes(names: &str) -> NodeSet {
+    names.split(' ').map(|name| topology().find(name).unwrap()).collect()
+}
+
+fn at(term: u64, index: u64) -> LogId {
+    LogId { term, index }
+}
+
+/// A log that is level with the others: ten entries of term 2, all committed.
+fn log(voters: NodeSet) -> LogSummary {
+    let (base, terms, last) = (LogId::ORIGIN, vec![LogId::ORIGIN, at(2, 2)], at(2, 11));
+    let (possible_voters, voters) = (voters, Voters::simple(voters));
+    LogSummary {
+        term: 2,
+        last,
+        committed: last,
+        base,
+        terms,
+        voters,
+        possible_voters,
+        epoch: 0,
+        topology: 0,
+    }
+}
+
+fn noted(at: u64) -> Option<UpToDate> {
+    Some(UpToDate { at, stored: [(GROUP, 11)].into() })
+}
+
+/// The survivors of a cluster in which `holder` served alone, or else both sites served.
+fn folders(survivors: NodeSet, holder: Option<Site>) -> Folders {
+    let (topology, usual) = (Arc::new(topology()), Grant::default());
+    let voters =
+        holder.map_or(nodes("a1 a2 b1 b2 witness"), |site| topology.group_config(GROUP).site(site));
+    let grant = holder.map_or(usual, |site| Grant { epoch: 1, released: false, site, ..usual });
+    let logs = [(GROUP, log(voters))].into();
+    let disk = DiskSummary {
+        bootstrap: true,
+        grant,
+        topology: Some(topology.clone()),
+        logs,
+        ..Default::default()
+    };
+    let folder = Folder { ledger: Some(OLD), up_to_date: noted(100), disk, ..Folder::default() };
+    survivors.iter().map(|node| (topology.name(node).to_owned(), folder.clone())).collect()
+}
+
+fn log_of<'a>(folders: &'a mut Folders, name: &str) -> &'a mut LogSummary {
+    folders.get_mut(name).unwrap().disk.logs.get_mut(&GROUP).unwrap()
+}
+
+fn plan(folders: &Folders) -> Result<Plan, Refusal> {
+    Plan::new(&roster(), folders, NEW)
+}
+
+fn subsets(of: NodeSet) -> impl Iterator<Item = NodeSet> {
+    (0..1 << NAMES.len())
+        .map(move |bits: u32| of.those(|node: NodeId| bits >> (node.0 - 1) & 1 == 1))
+}
+
+fn everyone() -> NodeSet {
+    topology().nodes().collect()
+}
+
+#[test]
+fn whoever_survives_the_new_voters_commit_on_as_many_disks_as_p1_promises() {
+    let members = *topology().group_config(GROUP);
+    for (survivors, holder) in
+        subsets(everyone()).flat_map(|it| [None, Some(Site::A)].map(|site| (it, site)))
+    {
+        let Ok(Plan { start, .. }) = plan(&folders(survivors, holder)) else {
+            let [a, b] = Site::BOTH.map(|site| (survivors & members.site(site)).len());
+            assert!(a < 2 && b < 2, "{survivors:?} are refused, and one site could serve alone");
+            continue;
+        };
+        let voters = start.groups[0].voters;
+        assert!(survivors.covers(voters), "the group would wait for a lost voter among {voters:?}");
+        assert_eq!(start.grant.witnessed, survivors.has(members.witness));
+        // The gate guards the majorities that include the witness.
+        for majority in
+            subsets(voters & members.data()).filter(|&it| Voters::simple(voters).is_quorum(it))
+        {
+            let [a, b] = Site::BOTH.map(|site| (majority & members.site(site)).len());
+            let is_durable = match start.grant.holder() {
+                Some(site) => [a, b][site as usize] >= 2,
+                None => a.min(b) >= 1 && a + b >= 3,
+            };
+            assert!(is_durable, "with the survivors {survivors:?}, {majority:?} could commit");
+        }
+    }
+}
+
+#[test]
+fn the_operator_is_warned_exactly_when_the_lost_machines_could_have_committed_by_themselves() {
+    let three_copies = Reason::ThreeCopiesLost { partition: 0, machines: "a1, a3, b1".into() };
+    let cases = [
+        (None, "a1", None),
+        (None, "a1 a2", None),
+        (None, "a1 b1 witness", None),
+        (None, "a1 a2 a3", None),
+        (None, "a1 a2 a3 b3", None),
+        (None, "a1 a3 b1", Some(three_copies)),
+        (None, "a1 a3 witness", Some(Reason::MayHaveHeldTheGrant(Site::A))),
+        (Some(Site::A), "a3 b1 b2 b3 witness", None),
+        (Some(Site::A), "a1 a2", Some(Reason::HeldTheGrant(Site::A))),
+        (Some(Site::B), "b1 b2 b3", Some(Reason::HeldTheGrant(Site::B))),
+    ];
+    for (holder, lost, expected) in cases {
+        let risk = plan(&folders(everyone() - nodes(lost), holder)).unwrap().risk;
+        assert_eq!(
+            risk.map(|risk| risk.reason),
+            expected,
+            "{lost} are lost, and {holder:?} held the grant"
+        );
+    }
+}
+
+#[test]
+fn a_grant_that_only_the_witness_knows_of_is_a_risk() {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), None);
+    folders.get_mut("witness").unwrap().disk.grant =
+        Grant { epoch: 1, released: false, ..Grant::default() };
+    assert_eq!(plan(&folders).unwrap().risk.unwrap().reason, Reason::HeldTheGrant(Site::A));
+}
+
+#[test]
+fn a_survivor_that_has_not_caught_up_since_it_was_emptied_counts_as_lost() {
+    let mut folders = folders(everyone() - nodes("a1 a2"), None);
+    let b1 = folders.get_mut("b1").unwrap();
+    (b1.disk.bootstrap, b1.up_to_date) = (false, None);
+    assert!(matches!(plan(&folders).unwrap().risk.unwrap().reason, Reason::ThreeCopiesLost { .. }));
+}
+
+#[test]
+fn entries_that_only_the_witness_remembers_are_a_risk_since_the_last_time_that_a_replica_was_up_to_date()
+ {
+    let mut folders = folders(everyone(), None);
+    log_of(&mut folders, "witness").last = at(2, 12);
+    folders.get_mut("b3").unwrap().up_to_date = noted(150);
+    folders.get_mut("witness").unwrap().up_to_date = noted(900);
+    let risk = plan(&folders).unwrap().risk.unwrap();
+    assert_eq!((risk.reason, risk.since), (Reason::EntriesMissing { partition: 0 }, Some(150)));
+}
+
+#[test]
+fn a_replica_that_is_still_copying_a_partition_does_not_say_from_when_it_is_lost() {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+    let changed = plan(&folders).unwrap().start.topology;
+    folders.values_mut().for_each(|folder| folder.disk.topology = Some(changed.clone()));
+    log_of(&mut folders, "b1").last = changed.group_config(GROUP).changed_at;
+    folders.get_mut("b3").unwrap().up_to_date = noted(900);
+    assert_eq!(plan(&folders).unwrap().risk.unwrap().since, Some(100));
+}
+
+#[test]
+fn a_ledger_passes_its_risk_on_until_it_has_committed_an_entry_of_its_own() {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+    let first = plan(&folders).unwrap();
+    let (grant, elected) = (first.start.grant, at(first.start.term + 1, 20));
+    for folder in folders.values_mut() {
+        (folder.ledger, folder.plan, folder.disk.grant) =
+            (Some(NEW), Some(first.clone().into()), grant);
+        folder.disk.logs.insert(GROUP, log(nodes("b1 b2 b3")));
+    }
+    let leader = log_of(&mut folders, "b1");
+    leader.last = elected;
+    leader.terms.push(elected);
+    let roster = Roster { ledger: NEW, ..roster() };
+    let second = |folders: &Folders| Plan::new(&roster, folders, Uuid::from_u128(3)).unwrap().risk;
+    assert!(first.risk.is_some());
+    assert_eq!(second(&folders), first.risk);
+
+    log_of(&mut folders, "b1").committed = elected;
+    assert_eq!(second(&folders), None);
+}
+
+#[test]
+fn the_empty_log_of_a_replica_that_was_moving_in_is_not_a_copy() {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+    let changed = plan(&folders).unwrap().start.topology;
+    for folder in folders.values_mut() {
+        folder.disk.topology = Some(changed.clone());
+        folder.disk.logs.insert(GROUP, LogSummary { last: LogId::ORIGIN, ..LogSummary::default() });
+    }
+    assert_eq!(plan(&folders), Err(Refusal::NoCopy(0)));
+}
+
+#[test]
+fn a_log_that_is_shorter_than_its_node_noted_counts_as_lost_and_is_named() {
+    let mut folders = folders(nodes("a2 a3 b1 b2 b3"), Some(Site::A));
+    assert_eq!(plan(&folders).unwrap().risk, None);
+    folders.get_mut("a2").unwrap().up_to_date =
+        Some(UpToDate { at: 900, stored: [(GROUP, 12)].into() });
+    let plan = plan(&folders).unwrap();
+    assert_eq!((plan.risk.unwrap().since, plan.incomplete), (Some(100), vec!["a2".to_owned()]));
+}
+
+#[test]
+fn folders_of_a_ledger_that_is_newer_than_the_cluster_file_are_not_recovered() {
+    let mut folders = folders(everyone(), None);
+    folders.values_mut().for_each(|folder| folder.ledger = Some(NEW));
+    assert_eq!(plan(&folders), Err(Refusal::NewerLedger { name: "a1".into(), found: NEW }));
+}
+
+#[test]
+fn a_deposed_leaders_tail_does_not_displace_committed_entries() {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+    let deposed = log_of(&mut folders, "b1");
+    (deposed.term, deposed.committed, deposed.last) = (3, at(2, 5), at(3, 6));
+    deposed.terms.push(at(3, 6));
+    let start = plan(&folders).unwrap().start;
+    assert_eq!((start.groups[0].after, start.term), (at(2, 11), 4));
+}
+
+#[test]
+fn an_effect_whose_cause_no_surviving_log_holds_is_refused() {
+    // The second cause lies within the log that is kept, which has an entry of another term there.
+    for (cause, is_held) in [(at(2, 11), true), (at(2, 12), false), (at(1, 7), false)] {
+        let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+        folders.get_mut("b2").unwrap().disk.dependencies.note(GROUP, cause);
+        let refusal = (!is_held).then(|| Refusal::WouldNotAddUp {
+            name: "b2".into(),
+            partition: 0,
+            give_up: vec!["b2".into()],
+        });
+        assert_eq!(plan(&folders).err(), refusal, "{cause:?}");
+    }
+}
+
+#[test]
+fn folders_of_a_ledger_that_has_been_replaced_are_not_recovered() {
+    let roster = Roster { ledger: NEW, ..roster() };
+    let refusal =
+        Plan::new(&roster, &folders(nodes("a1 a2 a3"), Some(Site::A)), Uuid::from_u128(3));
+    assert_eq!(refusal, Err(Refusal::OtherLedger { name: "a1".into(), found: OLD, ledger: NEW }));
+}
+
+#[test]
+fn changes_of_machines_that_only_the_lost_nodes_knew_of_are_made_again() {
+    let (folders, mut roster) = (folders(nodes("b1 b2 b3 witness"), Some(Site::A)), roster());
+    roster.machines[1].since = 1;
+    roster.machines[0] = Machine { name: "a4".into(), since: 2, ..roster.machines[0].clone() };
+    assert_eq!(
+        Plan::new(&roster, &folders, NEW),
+        Err(Refusal::StaleClusterFile("a1, a2, a4".into()))
+    );
+
+    let topology =
+        Plan::new(&Roster { version: 9, ..roster }, &folders, NEW).unwrap().start.topology;
+    let machine = |name| topology.machine(topology.find(name).unwrap()).unwrap();
+    assert_eq!((topology.version(), machine("a2").since, machine("a4").since), (10, 1, 2));
+    assert!(machine("a1").leaving && topology.is_sound());
+}
+
+#[test]
+fn only_the_folder_that_was_sealed_and_planned_from_is_converted() {
+    let folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
+    let step = Step::Convert(plan(&folders).unwrap().into());
+    let sealed = Folder { sealed: true, ..folders["b1"].clone() };
+    let mut longer = sealed.clone();
+    longer.disk.logs.get_mut(&GROUP).unwrap().last.index += 1;
+
+    assert_eq!(sealed.needs("b1", &step), Ok(true));
+    assert_eq!(Folder { ledger: Some(NEW), ..Folder::default() }.needs("b1", &step), Ok(false));
+    for other in [&folders["b1"], &longer] {
+        assert_eq!(other.needs("b1", &step), Err(StepRefused::NotTheSealedFolder));
+    }
+}
+
+#[test]
+fn a_seal_that_arrives_late_does_not_stop_the_new_ledger() {
+    let step = Step::Seal { found: [("b1".into(), Some(OLD))].into(), ledger: OLD };
+    assert_eq!(
+        Folder { ledger: Some(NEW), ..Folder::default() }.needs("b1", &step),
+        Err(StepRefused::Changed)
+    );
+}

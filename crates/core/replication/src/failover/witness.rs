@@ -1,0 +1,332 @@
+//! The witness: a voter in every group that stores no entries, and the only node that issues
+//! grants.
+//!
+//! A Raft voter needs its log only to reject candidates whose logs are behind its own, and the term
+//! and index of the last entry are enough for that. So for each group the witness stores only a
+//! term, a vote and that position. It can never lead. `replica::witness_gate` limits which
+//! positions a leader may send it.
+//!
+//! Invariant: the stored position never decreases.
+//!
+//! See "The witness and its gate" in docs/design/replication.md.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster_view::ClusterView;
+use crate::disk::{GroupWrite, StoredLog};
+use crate::failover::grant::{self, Grant, Use};
+use crate::failover::restart_recovery::RestartRecovery;
+use crate::liveness::clock::Time;
+use crate::liveness::replica_status::ReplicaStatus;
+use crate::log::config::LogId;
+use crate::log::writer::{AfterSync, decode, encode};
+use crate::packet::Message;
+use crate::rules::Rule;
+use crate::topology::{GroupId, NodeId};
+
+/// How many failure timeouts the witness waits after it has rejoined, before it issues a grant.
+/// After a power loss the nodes start one by one, and a grant to the first complete site would be a
+/// needless failover.
+const DETECTIONS_BEFORE_FIRST_GRANT: u32 = 3;
+
+pub struct Witness {
+    pub replicas: Vec<WitnessReplica>,
+    /// When it finished restart recovery in the last of the groups.
+    rejoined_at: Option<Time>,
+    /// When a site last held the grant. A new grant soon after that counts as a flap.
+    last_held_at: Option<Time>,
+    /// The grant that was on its disk when it started.
+    grant_at_start: Grant,
+}
+
+impl Witness {
+    pub fn start(cluster: &ClusterView, log: &StoredLog) -> Self {
+        let replica = |group| {
+            let stored = log.groups.iter().find(|stored| stored.group == group);
+            let state = decode(stored.map(|stored| &stored.state[..]));
+            WitnessReplica::new(group, state)
+        };
+        let replicas = cluster.topology.groups().map(replica).collect();
+        Self { replicas, rejoined_at: None, last_held_at: None, grant_at_start: cluster.grant }
+    }
+
+    /// Advances restart recovery in each group. Once that has finished in all of them, it issues or
+    /// releases the grant as the replicas' statuses require.
+    pub fn reconcile(&mut self, cluster: &mut ClusterView) {
+        for replica in &mut self.replicas {
+            if let Some(term) = replica.restart_recovery.review(cluster, replica.durable) {
+                replica.state = WitnessState {
+                    term: term.max(replica.state.term),
+                    vote: Some(cluster.me),
+                    ..replica.state
+                };
+                replica.grant_use = grant::use_in(cluster, replica.group);
+            }
+        }
+        if cluster.grant.holder().is_some() {
+            self.last_held_at = Some(cluster.now);
+        }
+        if !self.replicas.iter().all(|replica| replica.restart_recovery.has_rejoined()) {
+            return;
+        }
+        if self.rejoined_at.is_none() && cluster.tuning.keeps(Rule::GrantInUse) {
+            cluster.grant = grant::reconcile(
+                cluster.grant,
+                self.replicas.iter().filter_map(|replica| replica.grant_use),
+            );
+        }
+        let rejoined_for = cluster.now - *self.rejoined_at.get_or_insert(cluster.now);
+        if rejoined_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning.failure_timeout
+            && cluster.tuning.keeps(Rule::Grant)
+        {
+            let flapping = self
+                .last_held_at
+                .is_some_and(|at| cluster.now < at + cluster.tuning.forget_flaps_after);
+            let next = grant::decide(cluster, flapping);
+            assert!(next >= cluster.grant, "nodes would ignore a grant that is less than the last");
+            if next != cluster.grant && cluster.tuning.keeps(Rule::RecordClosing) {
+                self.replicas.iter_mut().for_each(|replica| replica.record_closing(cluster));
+            }
+            cluster.grant = next;
+        }
+    }
+
+    /// Whether it has checked its grant against every group's log. Until then the grant may be from
+    /// an old disk.
+    pub fn has_rejoined(&self) -> bool {
+        self.rejoined_at.is_some()
+    }
+
+    /// Returns the grant to hold after hearing of a greater one, which this disk must have
+    /// forgotten.
+    ///
+    /// Restart recovery reveals every grant under which anything was committed. A grant that turns
+    /// up later was therefore never used. Adopting it could displace a grant that is in use, and
+    /// let both sites commit alone, so the witness reissues its own with a higher epoch.
+    ///
+    /// During restart recovery it adopts what it hears, with one exception. If this disk gave the
+    /// same epoch to the other site, either grant may be the one in use, so it keeps its own until
+    /// `grant::reconcile` decides.
+    pub fn on_unknown_grant(&self, cluster: &ClusterView, heard: Grant) -> Grant {
+        let is_rival =
+            heard.epoch == self.grant_at_start.epoch && heard.excludes(self.grant_at_start.site);
+        match self.rejoined_at {
+            _ if !cluster.tuning.keeps(Rule::Outbid) => heard,
+            Some(_) => Grant { epoch: heard.epoch + 1, ..cluster.grant },
+            None if is_rival => cluster.grant,
+            None => heard,
+        }
+    }
+}
+
+/// All that the witness stores for one group: Raft's term and vote, and the last log position that
+/// a leader sent it.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct WitnessState {
+    pub term: u64,
+    pub vote: Option<NodeId>,
+    pub position: LogId,
+}
+
+impl WitnessState {
+    /// Raft's voting rule, for a candidate in `term` whose log ends at `last`.
+    ///
+    /// One vote in each term prevents two leaders in that term. The comparison of logs prevents a
+    /// leader that lacks a committed entry. `vote_floor` covers positions that this disk has lost.
+    fn may_vote_for(self, candidate: NodeId, term: u64, last: LogId, vote_floor: LogId) -> bool {
+        let Self { term: own_term, vote, position } = self;
+        let unspent =
+            term > own_term || term == own_term && vote.is_none_or(|vote| vote == candidate);
+        unspent && last >= position.max(vote_floor)
+    }
+}
+
+/// The witness's part in one Raft group.
+pub struct WitnessReplica {
+    pub group: GroupId,
+    pub restart_recovery: RestartRecovery,
+    /// What the group's newest log showed about the grant when this replica rejoined.
+    grant_use: Option<Use>,
+    pub state: WitnessState,
+    written: WitnessState,
+    durable: LogId,
+    pub after_sync: AfterSync,
+}
+
+impl WitnessReplica {
+    fn new(group: GroupId, state: WitnessState) -> Self {
+        let (restart_recovery, after_sync) = (RestartRecovery::begin(group), AfterSync::default());
+        Self {
+            group,
+            restart_recovery,
+            grant_use: None,
+            state,
+            written: state,
+            durable: state.position,
+            after_sync,
+        }
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let rejoined = self.restart_recovery.has_rejoined();
+        ReplicaStatus {
+            rejoined,
+            term: self.state.term,
+            durable: self.durable,
+            ..ReplicaStatus::default()
+        }
+    }
+
+    /// Raises the position past the `Close` of the grant that is ending, in the same write that
+    /// ends it.
+    ///
+    /// Without this, a site whose disks all went back to the time of that grant could elect a
+    /// leader that lacks what both sites have committed since. Those commits do not need the
+    /// witness, so it may have been told of none. Now its position is past every log from that
+    /// time, and no poll of the voters accepts such a log. The position is a committed one, which
+    /// the gate would have let through as well.
+    fn record_closing(&mut self, cluster: &ClusterView) {
+        let statuses = cluster.data_statuses(self.group).map(|(_, status)| status);
+        let closed = statuses.filter(|status| {
+            cluster.grant.holder().is_some() && status.closed == cluster.grant.epoch
+        });
+        self.state.position =
+            closed.map(|status| status.committed).fold(self.state.position, LogId::max);
+    }
+
+    pub fn receive(
+        &mut self,
+        cluster: &mut ClusterView,
+        from: NodeId,
+        term: u64,
+        message: Message,
+    ) {
+        if !self.restart_recovery.has_rejoined() || !Self::listens(cluster, from, &message) {
+            return;
+        }
+        if term > self.state.term && !matches!(message, Message::RequestVote { pre_vote: true, .. })
+        {
+            self.state = WitnessState { term, vote: None, ..self.state };
+        }
+        match message {
+            Message::WitnessAppend { position, .. } if term == self.state.term => {
+                self.state.position = self.state.position.max(position);
+                self.after_sync.hold(
+                    from,
+                    term,
+                    Message::AppendAck { index: position.index, committed: 0 },
+                );
+            }
+            // The sender's term is stale. The rejection makes it step down, where it might
+            // otherwise wait for this answer for ever.
+            Message::WitnessAppend { position, .. } => {
+                cluster.send(
+                    from,
+                    self.group,
+                    self.state.term,
+                    Message::AppendReject { index: position.index, hint: LogId::default() },
+                );
+            }
+            Message::ReadIndex { round } => {
+                cluster.send(from, self.group, self.state.term, Message::ReadIndexAck { round })
+            }
+            Message::RequestVote { pre_vote, last, .. } => {
+                self.vote(cluster, from, term, pre_vote, last)
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether the witness may act on a message. This filter is what rules out split brain.
+    ///
+    /// The witness ignores the site that lacks the grant, which then has only two of the five
+    /// votes, and can neither elect a leader nor commit. It also ignores a leader that relies on
+    /// any other grant than its own, or on one that it has not yet announced and may still replace.
+    fn listens(cluster: &ClusterView, from: NodeId, message: &Message) -> bool {
+        let heard = match *message {
+            Message::WitnessAppend { under: Some(epoch), .. } => {
+                let is_announced = cluster.grant == cluster.announced_grant;
+                is_announced
+                    && epoch == cluster.grant.epoch
+                    && cluster.grant.holder() == cluster.site_of(from)
+            }
+            _ => !cluster.is_excluded(from),
+        };
+        heard || !cluster.tuning.keeps(Rule::WitnessFilter) || !cluster.tuning.keeps(Rule::Grant)
+    }
+
+    fn vote(
+        &mut self,
+        cluster: &mut ClusterView,
+        candidate: NodeId,
+        term: u64,
+        pre_vote: bool,
+        last: LogId,
+    ) {
+        let own_term = self.state.term;
+        let granted =
+            self.state.may_vote_for(candidate, term, last, self.restart_recovery.vote_floor());
+        let answer = Message::Vote { pre_vote, granted, committed: LogId::default() };
+        if !granted {
+            cluster.send(candidate, self.group, own_term, answer);
+        } else if pre_vote {
+            cluster.send(candidate, self.group, term, answer);
+        } else {
+            self.state.vote = Some(candidate);
+            self.after_sync.hold(candidate, term, answer);
+        }
+    }
+
+    /// Returns what the next log write must store for this group, if anything has changed.
+    pub fn prepare_write(&mut self) -> Option<GroupWrite> {
+        self.after_sync.seal();
+        (self.state != self.written).then(|| {
+            self.written = self.state;
+            let state = encode(&self.state);
+            GroupWrite {
+                group: self.group,
+                clear: false,
+                entries: Vec::new(),
+                compact_below: None,
+                state,
+            }
+        })
+    }
+
+    pub fn finish_write(&mut self, cluster: &mut ClusterView) {
+        assert!(
+            self.written.position >= self.durable,
+            "the witness's position must never decrease"
+        );
+        self.durable = self.written.position;
+        self.after_sync.release(cluster, self.group);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_witness_votes_once_in_a_term_and_never_for_a_log_that_may_lack_a_commit() {
+        let (candidate, rival) = (NodeId(1), NodeId(4));
+        let at = |term, index| LogId { term, index };
+        let low = LogId::ORIGIN;
+        // The witness is in term 5, and was last told of index 10 in term 4.
+        let cases = [
+            ("it has not voted", None, 5, at(4, 10), low, true),
+            ("the request is repeated", Some(candidate), 5, at(4, 10), low, true),
+            ("it has voted for a rival", Some(rival), 5, at(4, 10), low, false),
+            ("that vote was in an earlier term", Some(rival), 6, at(4, 10), low, true),
+            ("the candidate's term is stale", None, 4, at(4, 10), low, false),
+            ("the log is shorter", None, 6, at(4, 9), low, false),
+            ("the log is longer, but ends in an older term", None, 6, at(3, 20), low, false),
+            ("the log ends below the vote floor", None, 6, at(4, 11), at(4, 12), false),
+            ("the log ends at the vote floor", None, 6, at(4, 12), at(4, 12), true),
+        ];
+        for (case, vote, term, last, vote_floor, granted) in cases {
+            let state = WitnessState { term: 5, vote, position: at(4, 10) };
+            assert_eq!(state.may_vote_for(candidate, term, last, vote_floor), granted, "{case}");
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The status that each replica reports about itself in every heartbeat.
+//!
+//! Restart recovery, elections, the grant, routing and `meridian status` are all decided from
+//! these. None of them needs a request of its own.
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::config::LogId;
+use crate::topology::Site;
+use crate::topology::voters::{NodeSet, Voters};
+
+/// The witness fills in only `rejoined`, `term` and `durable`.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ReplicaStatus {
+    /// Whether it has finished restart recovery.
+    pub rejoined: bool,
+    /// Whether this disk bootstrapped the cluster or has since been written to by a leader, and its
+    /// log reaches `Members::changed_at`. Restart recovery needs one such replica, so empty disks
+    /// never start a ledger.
+    pub has_cluster_data: bool,
+    pub term: u64,
+    pub leads: bool,
+    /// Whether it leads, and has applied all earlier terms' entries.
+    pub serves: bool,
+
+    /// The last entry that it has fsynced.
+    pub durable: LogId,
+    pub committed: LogId,
+    pub applied: u64,
+    /// The index of its newest checkpoint.
+    pub checkpoint: u64,
+    pub backlog: Backlog,
+    /// If it is fetching a checkpoint, an index that the checkpoint will reach. Otherwise 0.
+    pub fetching: u64,
+    /// Whether it can acknowledge nothing until it has fetched a checkpoint.
+    pub needs_checkpoint: bool,
+
+    pub voters: Voters,
+    pub possible_voters: NodeSet,
+    /// The site that has opened an epoch in its log. It is `None` if that epoch has been closed, or
+    /// the replica knows of a later grant.
+    pub opened: Option<Site>,
+    /// The epoch of the newest `Close` in its log, whether or not that is committed.
+    pub closing: u64,
+    /// The epoch of the newest committed `Close`.
+    pub closed: u64,
+    /// The version in the newest committed `Vacated`.
+    pub vacated: u64,
+
+    /// The peers that it can reach, and that could acknowledge an entry.
+    pub up: NodeSet,
+    /// The peers that have answered it within half of the failure timeout.
+    pub fresh: NodeSet,
+    /// If it leads, the peers that are caught up.
+    pub caught_up: NodeSet,
+}
+
+/// How much is committed and waits to be applied.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Backlog {
+    #[default]
+    Small,
+    /// The replica has too much to apply to become the leader.
+    Large,
+    /// The leader sends the replica no more entries (backpressure).
+    Full,
+}
+
+impl ReplicaStatus {
+    /// This status, without the peers that have not answered recently. Nodes that fail together
+    /// time out a little apart, and an election or a grant should not count on the last of them.
+    pub fn without_stragglers(&self) -> Self {
+        Self { up: self.up & self.fresh, ..*self }
+    }
+
+    /// The fields whose change is worth an immediate heartbeat.
+    pub fn news(&self) -> impl PartialEq + use<> {
+        (
+            self.rejoined,
+            self.term,
+            self.leads,
+            self.serves,
+            self.voters,
+            self.closing,
+            self.closed,
+            self.up,
+        )
+    }
+}

@@ -1,0 +1,166 @@
+//! The control entries in a group's log, and the configuration that results from them: who votes,
+//! and which epochs of the grant have been opened and closed.
+//!
+//! `LogConfig` is computed by applying the control entries in order, so a checkpoint can store it
+//! in place of those entries.
+
+use std::sync::Arc;
+
+use raft::eraftpb::{Entry, EntryType};
+use serde::{Deserialize, Serialize};
+
+use crate::failover::grant::Grant;
+use crate::log::dependencies::CommitDependencies;
+use crate::topology::group_config::GroupConfig;
+use crate::topology::voters::{NodeSet, Voters};
+use crate::topology::{GroupId, NodeId, Site, Topology};
+
+/// The term and index of a log entry. Comparing the last entries of two logs gives Raft's "more up
+/// to date".
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct LogId {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl LogId {
+    /// Where every log starts.
+    pub const ORIGIN: Self = Self { term: 1, index: 1 };
+    /// Where a log that was restored from a backup starts. Every log that holds anything reaches at
+    /// least this far.
+    pub(crate) const RESTORED: Self = Self { term: 1, index: 2 };
+
+    pub(crate) fn of(entry: &Entry) -> Self {
+        Self { term: entry.term, index: entry.index }
+    }
+}
+
+/// A log entry that this crate writes for its own use. It is stored in `Entry::context`, and has no
+/// payload.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum Control {
+    /// From this entry on, `site` may commit alone under the grant with this epoch.
+    Open { epoch: u64, site: Site },
+    /// Both sites vote again, and the epoch may not be used any more.
+    Close { epoch: u64 },
+    /// Names an incarnation that is in restart recovery. The entry commits without that node, so
+    /// its position covers everything that the node acknowledged before, and becomes its vote
+    /// floor.
+    RecoveryEntry { node: NodeId, incarnation: u64 },
+    /// A joint consensus step. A new set of voters enters the joint configuration, and the same set
+    /// again leaves it.
+    Voters(NodeSet),
+    /// Follows a finished change of voters. Once it commits, no former voter can win an election.
+    ConfChangeDone,
+    /// The departing replica of the move that began in topology version `begun` no longer counts
+    /// towards any commit, so it may delete its log.
+    Vacated { begun: u64 },
+    /// The next version of the topology. Only the first group's log has these.
+    Topology(Arc<Topology>),
+}
+
+impl Control {
+    pub fn of(entry: &Entry) -> Option<Self> {
+        let encoded = Some(&entry.context).filter(|context| !context.is_empty())?;
+        Some(postcard::from_bytes(encoded).expect("a control entry that this version cannot read"))
+    }
+
+    pub fn into_entry(self) -> Entry {
+        // The type makes raft-rs hold back a campaign until the change has taken effect.
+        let entry_type = match &self {
+            Self::Voters(_) => EntryType::EntryConfChangeV2,
+            _ => EntryType::EntryNormal,
+        };
+        Entry { entry_type, context: crate::log::writer::encode(&self).into(), ..Entry::default() }
+    }
+}
+
+/// A group's configuration as of some index in its log.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct LogConfig {
+    pub voters: Voters,
+    /// Every node that some replica may still regard as a voter.
+    pub possible_voters: NodeSet,
+    /// The newest `Open`: its epoch, site and index.
+    pub(crate) opened: Option<(u64, Site, u64)>,
+    /// The epoch of the newest `Close`.
+    pub closed: u64,
+    /// The topology version in the newest `Vacated` entry.
+    pub vacated: u64,
+    /// The version in the newest `Topology` entry.
+    pub topology: u64,
+}
+
+impl LogConfig {
+    pub fn note(&mut self, index: u64, control: &Control) {
+        match *control {
+            Control::Open { epoch, site } => self.opened = Some((epoch, site, index)),
+            Control::Close { epoch } => self.closed = epoch,
+            Control::RecoveryEntry { .. } => {}
+            Control::Voters(incoming) => {
+                self.voters = Voters { incoming, outgoing: self.voters.incoming };
+                self.possible_voters = self.possible_voters | incoming;
+            }
+            Control::ConfChangeDone => self.possible_voters = self.voters.all(),
+            Control::Vacated { begun } => self.vacated = begun,
+            Control::Topology(ref topology) => self.topology = topology.version(),
+        }
+    }
+
+    /// The site that has opened this grant's epoch, or a later one, and has not closed it. It may
+    /// differ from `grant.site`, because a witness whose disk was rolled back can issue one epoch
+    /// twice.
+    pub fn opener(&self, grant: Grant) -> Option<Site> {
+        let (epoch, site, _) = self.opened?;
+        (epoch >= grant.epoch && epoch > self.closed).then_some(site)
+    }
+
+    /// The index at which this grant's epoch was opened.
+    pub fn opening(&self, grant: Grant) -> Option<u64> {
+        let (epoch, site, index) = self.opened?;
+        (epoch == grant.epoch && site == grant.site).then_some(index)
+    }
+}
+
+/// How far a group has been applied, and what replication knew at that point. A checkpoint stores
+/// it.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Applied {
+    pub index: u64,
+    pub(crate) term: u64,
+    pub(crate) log_config: LogConfig,
+    pub(crate) dependencies: CommitDependencies,
+}
+
+impl Applied {
+    pub(crate) fn origin(group_config: &GroupConfig) -> Self {
+        let (LogId { term, index }, voters) =
+            (LogId::ORIGIN, Voters::simple(group_config.first_voters));
+        Self {
+            index,
+            term,
+            log_config: LogConfig { voters, possible_voters: voters.all(), ..LogConfig::default() },
+            dependencies: CommitDependencies::default(),
+        }
+    }
+
+    /// Where the log of a restored group starts. It is past the origin, so an empty disk must fetch
+    /// a checkpoint.
+    pub fn restored(topology: &Topology, group: GroupId) -> Self {
+        Self { index: LogId::RESTORED.index, ..Self::origin(topology.group_config(group)) }
+    }
+
+    /// A value that has only an index, for tests of code that just stores it.
+    pub fn placeholder(index: u64) -> Self {
+        Self {
+            index,
+            term: 0,
+            log_config: LogConfig::default(),
+            dependencies: CommitDependencies::default(),
+        }
+    }
+
+    pub fn log_id(&self) -> LogId {
+        LogId { term: self.term, index: self.index }
+    }
+}

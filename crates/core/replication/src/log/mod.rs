@@ -1,0 +1,224 @@
+//! One replica's Raft log, as far as it is held in memory.
+//!
+//! ```text
+//! base           window_start          applied                committed               last
+//!  | on disk only | kept for followers  | waiting to be applied | may yet be replaced  |
+//! ```
+//!
+//! The term of every entry is known without the disk, so only a follower that is far behind causes
+//! a read.
+//!
+//! Invariant: the window holds every entry that has not been applied.
+
+pub mod config;
+pub mod dependencies;
+pub mod writer;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+
+use crate::log::config::{Applied, Control, LogConfig, LogId};
+use crate::topology::voters::NodeSet;
+
+/// What an entry costs beyond its payload, so that bounds in bytes hold for tiny entries too.
+const ENTRY_OVERHEAD: u64 = 64;
+
+/// The size of an entry in bytes, for flow control and memory limits.
+pub fn weight(entry: &Entry) -> u64 {
+    entry.data.len() as u64 + ENTRY_OVERHEAD
+}
+
+#[derive(Clone)]
+pub struct Log {
+    /// The entries up to and including this one have been compacted away.
+    base: LogId,
+    last: LogId,
+    applied: Applied,
+    /// The first position of each term, from one at or before `base`.
+    terms: Vec<LogId>,
+    window: VecDeque<Entry>,
+    /// The control entries that have not been applied.
+    controls: VecDeque<(LogId, Control)>,
+    applied_bytes: u64,
+    unapplied_bytes: u64,
+    /// The total size of all the entries appended since this `Log` was created.
+    appended_bytes: u64,
+    /// The configuration that raft-rs reads when it starts.
+    pub configuration: ConfState,
+}
+
+impl Log {
+    /// An empty log that follows a checkpoint.
+    pub fn after(applied: Applied) -> Self {
+        let base = applied.log_id();
+        Self {
+            base,
+            last: base,
+            applied,
+            terms: vec![base],
+            window: VecDeque::new(),
+            controls: VecDeque::new(),
+            applied_bytes: 0,
+            unapplied_bytes: 0,
+            appended_bytes: 0,
+            configuration: ConfState::default(),
+        }
+    }
+
+    pub fn base(&self) -> LogId {
+        self.base
+    }
+
+    pub fn last(&self) -> LogId {
+        self.last
+    }
+
+    pub fn applied(&self) -> &Applied {
+        &self.applied
+    }
+
+    pub fn unapplied_bytes(&self) -> u64 {
+        self.unapplied_bytes
+    }
+
+    pub fn appended_bytes(&self) -> u64 {
+        self.appended_bytes
+    }
+
+    pub fn position(&self, index: u64) -> Option<LogId> {
+        let within = (self.base.index..=self.last.index).contains(&index);
+        let term = || self.terms[self.terms.partition_point(|first| first.index <= index) - 1].term;
+        within.then(|| LogId { term: term(), index })
+    }
+
+    pub fn holds(&self, position: LogId) -> bool {
+        self.position(position.index) == Some(position)
+    }
+
+    /// The index of the oldest entry in memory.
+    pub fn window_start(&self) -> u64 {
+        self.last.index + 1 - self.window.len() as u64
+    }
+
+    /// The entries from `index` on, which must be in the window.
+    pub fn entries_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        assert!(index >= self.window_start(), "the entry is no longer in memory");
+        self.window.range((index - self.window_start()) as usize..)
+    }
+
+    pub fn controls_after(&self, index: u64) -> impl Iterator<Item = (LogId, Control)> {
+        self.controls.iter().filter(move |(position, _)| position.index > index).cloned()
+    }
+
+    /// The configuration as of `index`, which must not be below the applied index.
+    pub fn config_at(&self, index: u64) -> LogConfig {
+        let mut log_config = self.applied.log_config;
+        for (position, control) in
+            self.controls.iter().take_while(|(position, _)| position.index <= index)
+        {
+            log_config.note(position.index, control);
+        }
+        log_config
+    }
+
+    /// Every node that some replica may regard as a voter, given that the log is committed through
+    /// `committed`.
+    pub fn possible_voters(&self, committed: u64) -> NodeSet {
+        let proposed = self.controls_after(committed).filter_map(|(_, control)| match control {
+            Control::Voters(voters) => Some(voters),
+            _ => None,
+        });
+        proposed
+            .fold(self.config_at(committed).possible_voters, |possible, voters| possible | voters)
+    }
+
+    /// The first position of each term, beginning with the term of the base.
+    pub fn terms(&self) -> &[LogId] {
+        &self.terms
+    }
+
+    /// Replaces whatever the log holds from this entry's index on.
+    pub fn append(&mut self, entry: Entry) {
+        assert!(
+            self.applied.index < entry.index && entry.index <= self.last.index + 1,
+            "a gap in the log"
+        );
+        if entry.index <= self.last.index {
+            let replaced = self.window.drain((entry.index - self.window_start()) as usize..);
+            self.unapplied_bytes -= replaced.map(|entry| weight(&entry)).sum::<u64>();
+            self.terms.retain(|first| first.index < entry.index);
+            self.controls.retain(|(position, _)| position.index < entry.index);
+        }
+        self.last = LogId::of(&entry);
+        if self.terms.last().is_none_or(|first| first.term != entry.term) {
+            self.terms.push(self.last);
+        }
+        self.controls.extend(Control::of(&entry).map(|control| (self.last, control)));
+        self.unapplied_bytes += weight(&entry);
+        self.appended_bytes += weight(&entry);
+        self.window.push_back(entry);
+    }
+
+    /// Applies one more entry and returns its payload. Control entries and Raft's no-op entries
+    /// have an empty payload.
+    pub fn apply_next(&mut self, window_bytes: u64) -> Bytes {
+        assert!(self.applied.index < self.last.index, "there is no entry to apply");
+        let entry = &self.window[(self.applied.index + 1 - self.window_start()) as usize];
+        let payload = entry.data.clone();
+        (self.applied.term, self.applied.index) = (entry.term, entry.index);
+        self.unapplied_bytes -= weight(entry);
+        self.applied_bytes += weight(entry);
+        if let Some((position, control)) =
+            self.controls.pop_front_if(|(at, _)| at.index == entry.index)
+        {
+            self.applied.log_config.note(position.index, &control);
+        }
+        while let Some(oldest) = self.window.pop_front_if(|_| self.applied_bytes > window_bytes) {
+            self.applied_bytes -= weight(&oldest);
+        }
+        payload
+    }
+
+    /// Compacts the log up to `index`, which must have been applied.
+    pub fn compact(&mut self, index: u64) {
+        assert!(index <= self.applied.index, "compacting what is not applied");
+        self.base = self.position(index).expect("compacting backwards");
+        self.terms.drain(..self.terms.partition_point(|first| first.index <= index) - 1);
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(HardState::default(), self.configuration.clone()))
+    }
+
+    /// raft-rs asks only for entries that it has not applied, because it sends none to followers.
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        _: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        Ok(self.entries_from(low).take((high - low) as usize).cloned().collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        Ok(self.position(index).ok_or(StorageError::Unavailable)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last.index)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

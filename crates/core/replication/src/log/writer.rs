@@ -1,0 +1,140 @@
+//! Tracks the one write to the write-ahead log that is in flight, and the messages that must wait
+//! for its fsync.
+
+use std::mem::discriminant;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster_view::ClusterView;
+use crate::failover::grant::Grant;
+use crate::liveness::clock::Time;
+use crate::packet::Message;
+use crate::topology::{GroupId, NodeId, Topology};
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}
+
+/// Decodes stored state, or returns the default if none is stored. The store has verified the
+/// checksum, so a failure means another format. It panics then, because a guess could pair a log
+/// with the wrong voters.
+pub fn decode<State: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> State {
+    let parse = |bytes| {
+        postcard::from_bytes(bytes).expect("this log was written by another version of the program")
+    };
+    bytes.map(parse).unwrap_or_default()
+}
+
+/// What a node stores that belongs to no group.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct NodeState {
+    pub grant: Grant,
+    /// `None` until the first write.
+    pub topology: Option<Arc<Topology>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct DiskHealth {
+    /// A moving average of the time that an fsync takes. One that has not yet returned raises it
+    /// too.
+    pub sync_time: Duration,
+    pub hung: bool,
+}
+
+pub struct Writer {
+    pub durable: NodeState,
+    /// When the write in flight began, and the node state that it stores.
+    in_flight: Option<(Time, NodeState)>,
+    sync_time: Duration,
+}
+
+impl Writer {
+    pub fn new(durable: NodeState) -> Self {
+        Self { durable, in_flight: None, sync_time: Duration::ZERO }
+    }
+
+    /// Whether a topology of this version, or a later one, is on the disk. Version 0 always counts
+    /// as stored.
+    pub fn has_stored(&self, version: u64) -> bool {
+        version <= self.durable.topology.as_ref().map_or(0, |topology| topology.version())
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    pub fn begin(&mut self, now: Time, state: NodeState) {
+        assert!(self.in_flight.is_none(), "only one log write may be in flight");
+        self.in_flight = Some((now, state));
+    }
+
+    pub fn finish(&mut self, took: Duration) {
+        let (_, state) = self.in_flight.take().expect("a write finished that was never begun");
+        (self.durable, self.sync_time) = (state, self.averaged_with(took));
+    }
+
+    pub fn health(&self, now: Time, hung_after: Duration) -> DiskHealth {
+        let waited = self.in_flight.as_ref().map_or(Duration::ZERO, |(began, _)| now - *began);
+        DiskHealth {
+            sync_time: self.sync_time.max(self.averaged_with(waited)),
+            hung: waited >= hung_after,
+        }
+    }
+
+    fn averaged_with(&self, sample: Duration) -> Duration {
+        (self.sync_time * 15 + sample) / 16
+    }
+}
+
+/// One group's votes and acknowledgements, held back until the state that they report has been
+/// fsynced. If they were sent earlier, a crash could erase a vote or an entry that a peer has
+/// already counted.
+///
+/// The queue stays bounded even on a hung disk, because it keeps only the newest message of each
+/// kind for each peer.
+#[derive(Default)]
+pub struct AfterSync {
+    for_next_write: Vec<(NodeId, u64, Message)>,
+    for_this_write: Vec<(NodeId, u64, Message)>,
+}
+
+impl AfterSync {
+    pub fn hold(&mut self, to: NodeId, term: u64, message: Message) {
+        let reach = |message: &Message| {
+            if let Message::AppendAck { index, .. } = message { *index } else { 0 }
+        };
+        let mut waiting = self.for_next_write.iter_mut();
+        match waiting
+            .find(|(peer, _, held)| *peer == to && discriminant(held) == discriminant(&message))
+        {
+            Some(held) if (held.1, reach(&held.2)) <= (term, reach(&message)) => {
+                *held = (to, term, message)
+            }
+            Some(_) => {}
+            None => self.for_next_write.push((to, term, message)),
+        }
+    }
+
+    /// Called as a write is put together. That write covers every message that has been held so
+    /// far.
+    pub fn seal(&mut self) {
+        self.for_this_write.append(&mut self.for_next_write);
+    }
+
+    /// Sends the messages that were waiting for the write that has just finished.
+    pub fn release(&mut self, cluster: &mut ClusterView, group: GroupId) {
+        for (to, term, message) in self.for_this_write.drain(..) {
+            cluster.send(to, group, term, message);
+        }
+    }
+
+    /// Drops the messages for a peer that has restarted. An answer to one incarnation must not
+    /// reach the next, which could mistake it for the answer to a request of its own.
+    pub fn forget(&mut self, node: NodeId) {
+        self.for_next_write.retain(|(to, ..)| *to != node);
+        self.for_this_write.retain(|(to, ..)| *to != node);
+    }
+}

@@ -1,0 +1,200 @@
+//! What a disaster recovery reads from a node's stored log, and what it writes there.
+//!
+//! The `recovery` crate decides what to write. A running replicator has no part in a recovery: it
+//! finds an ordinary log at its next start, which ends in a committed change of voters.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Entry, GroupWrite, LogWrite, StoredLog};
+pub use crate::failover::grant::Grant;
+use crate::failover::witness::WitnessState;
+use crate::log::Log;
+use crate::log::config::{Applied, Control, LogId};
+pub use crate::log::dependencies::CommitDependencies;
+use crate::log::writer::{NodeState, decode, encode};
+use crate::replica::storage::{self, GroupState};
+pub use crate::topology::group_config::GroupConfig;
+pub use crate::topology::voters::{NodeSet, Voters};
+use crate::topology::{GroupId, Location, Machine, NodeId, Topology};
+
+/// All that one disk says about replication. It holds no payloads.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct DiskSummary {
+    /// Whether this disk was formatted when the cluster was created.
+    pub bootstrap: bool,
+    pub grant: Grant,
+    pub topology: Option<Arc<Topology>>,
+    pub dependencies: CommitDependencies,
+    pub logs: BTreeMap<GroupId, LogSummary>,
+}
+
+/// What a running node last noted about how current its disk is.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct UpToDate {
+    /// In Unix seconds. The node had stored every transfer that its groups acknowledged before this
+    /// time.
+    pub at: u64,
+    /// For each group of which it was a replica, an index that was committed and durable here.
+    pub stored: BTreeMap<GroupId, u64>,
+}
+
+/// The witness fills in only `term` and `last`.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct LogSummary {
+    pub term: u64,
+    pub last: LogId,
+    pub committed: LogId,
+    /// The checkpoint's position, and the first position of each term from there on.
+    pub base: LogId,
+    pub terms: Vec<LogId>,
+    /// As they are if the whole log commits.
+    pub voters: Voters,
+    pub possible_voters: NodeSet,
+    /// The newest epoch of a grant, and the newest version of the topology, that the log mentions.
+    pub epoch: u64,
+    pub topology: u64,
+}
+
+impl DiskSummary {
+    /// `initial_topology` is used for a disk that has not stored a topology.
+    pub fn of(
+        mut stored: StoredLog,
+        checkpoints: &[(GroupId, Applied)],
+        is_witness: bool,
+        initial_topology: Option<Topology>,
+    ) -> Self {
+        let NodeState { grant, topology } = decode(stored.node_state.as_deref());
+        let topology = topology.or(initial_topology.map(Arc::new));
+        let mut summary = Self { bootstrap: stored.bootstrap, grant, topology, ..Self::default() };
+        let Some(topology) = summary.topology.clone() else { return summary };
+        for group in topology.groups() {
+            let stored = stored.groups.extract_if(.., |stored| stored.group == group).next();
+            let log = if is_witness {
+                let WitnessState { term, position, .. } =
+                    decode(stored.as_ref().map(|it| &it.state[..]));
+                LogSummary { term, last: position, ..LogSummary::default() }
+            } else {
+                let checkpoint =
+                    checkpoints.iter().find(|(of, _)| *of == group).map(|(_, it)| it.clone());
+                let applied =
+                    checkpoint.unwrap_or_else(|| Applied::origin(topology.group_config(group)));
+                let (log, state, _) = storage::recover(&mut summary.dependencies, applied, stored);
+                LogSummary::of(&log, state)
+            };
+            summary.logs.insert(group, log);
+        }
+        summary
+    }
+
+    /// The one write that makes this disk part of the recovered cluster.
+    ///
+    /// Only the longest logs get the new entries. The others keep what they have, and Raft later
+    /// replaces or extends it, as it would any follower's.
+    pub fn conversion(&self, me: NodeId, start: &NewStart) -> LogWrite {
+        let NewStart { grant, topology, term, .. } = start.clone();
+        let write = |(group, restart): (GroupId, &GroupStart)| {
+            let (entries, state) = if topology.location(me) == Location::Witness {
+                (Vec::new(), encode(&WitnessState { term, ..WitnessState::default() }))
+            } else {
+                let is_in_group = topology.group_config(group).data().has(me);
+                self.logs.get(&group).filter(|log| is_in_group && log.last == restart.after)?;
+                let state =
+                    GroupState { term, vote: raft::INVALID_ID, committed: restart.end(term).index };
+                (restart.entries(term), encode(&(state, &self.dependencies)))
+            };
+            // A log that only has a checkpoint may still store older entries, which a start passes
+            // over.
+            let clear = self.logs.get(&group).is_some_and(|log| log.last == log.base);
+            Some(GroupWrite { group, clear, entries, compact_below: None, state })
+        };
+        let groups = topology.groups().zip(&start.groups).filter_map(write).collect();
+        LogWrite {
+            node_state: Some(encode(&NodeState { grant, topology: Some(topology) })),
+            groups,
+        }
+    }
+}
+
+impl LogSummary {
+    fn of(log: &Log, state: GroupState) -> Self {
+        let log_config = log.config_at(log.last().index);
+        Self {
+            term: state.term,
+            last: log.last(),
+            committed: log
+                .position(state.committed)
+                .expect("the stored state has been fitted to the log"),
+            base: log.base(),
+            terms: log.terms().to_vec(),
+            voters: log_config.voters,
+            possible_voters: log.possible_voters(state.committed),
+            epoch: log_config.closed.max(log_config.opened.map_or(0, |(epoch, ..)| epoch)),
+            topology: log_config.topology,
+        }
+    }
+
+    /// Whether the log, or its checkpoint, has this entry, which must be one that was committed.
+    pub fn holds(&self, committed: LogId) -> bool {
+        let term_there =
+            self.terms.iter().rfind(|first| first.index <= committed.index).map(|it| it.term);
+        committed.index <= self.base.index
+            || committed.index <= self.last.index && term_there == Some(committed.term)
+    }
+}
+
+/// The state from which every node of a recovered cluster starts.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct NewStart {
+    pub grant: Grant,
+    pub topology: Arc<Topology>,
+    /// It is later than every survivor's, so the new entries outrank any tail that was not kept.
+    pub term: u64,
+    pub groups: Vec<GroupStart>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct GroupStart {
+    /// The end of the log that is kept, and the voters at that point.
+    pub after: LogId,
+    pub old_voters: Voters,
+    pub voters: NodeSet,
+}
+
+impl NewStart {
+    /// `machines` must include every node that is in a group of `old`. Moves that were under way
+    /// are cancelled.
+    pub fn new(
+        grant: Grant,
+        term: u64,
+        groups: Vec<GroupStart>,
+        (old, machines, version): (&Topology, BTreeMap<NodeId, Machine>, u64),
+    ) -> Self {
+        let mut topology = Topology { version, machines, groups: old.groups.clone() };
+        for (group_config, start) in topology.groups.iter_mut().zip(&groups) {
+            (group_config.moving, group_config.changed_at) = (None, start.end(term));
+        }
+        Self { grant, topology: topology.into(), term, groups }
+    }
+}
+
+impl GroupStart {
+    /// The entries of an ordinary joint consensus change, after the end of any that was under way.
+    fn entries(&self, term: u64) -> Vec<Entry> {
+        let Self { after, old_voters, voters } = *self;
+        let finish = old_voters.is_joint().then_some(old_voters.incoming);
+        let change = (old_voters.incoming != voters).then_some([voters; 2]).into_iter().flatten();
+        let controls =
+            finish.into_iter().chain(change).map(Control::Voters).chain([Control::ConfChangeDone]);
+        controls
+            .zip(after.index + 1..)
+            .map(|(it, index)| Entry { term, index, ..it.into_entry() })
+            .collect()
+    }
+
+    fn end(&self, term: u64) -> LogId {
+        LogId { term, index: self.after.index + self.entries(term).len() as u64 }
+    }
+}

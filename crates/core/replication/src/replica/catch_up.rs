@@ -1,0 +1,164 @@
+//! Log compaction, and state transfer for a replica that is too far behind to catch up from the log
+//! (Raft's InstallSnapshot).
+//!
+//! The log is kept back to the checkpoint of every replica in the group. Whichever checkpoint is
+//! fetched, the entries after it are then still there when the fetch ends.
+//!
+//! Invariant: beyond what its own checkpoint needs, a replica keeps at most `retain_bytes_max`. A
+//! leader keeps what it has committed within twice the failure timeout, if that is more.
+//!
+//! See "State transfer" in docs/design/storage.md.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use super::{Replica, consensus};
+use crate::Effect;
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
+use crate::log::Log;
+use crate::log::config::Applied;
+use crate::topology::NodeId;
+use crate::topology::voters::NodeSet;
+
+/// The log's size is sampled, and the log is compacted, in steps of `retain_absent_bytes` divided
+/// by this.
+const STEPS: u64 = 16;
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// The index of the newest checkpoint on this disk.
+    pub checkpoint: u64,
+    /// The index that a checkpoint must reach for the leader's log to continue it.
+    pub needs: Option<u64>,
+    /// The index of the checkpoint that is being fetched, as far as is known.
+    pub fetching: Option<u64>,
+    /// The index of the newest entry that could not be read from the disk.
+    pub unreadable: Option<u64>,
+    /// The sources that have been asked since the last success.
+    tried: NodeSet,
+    retry_at: Time,
+    /// Sampled log indexes, each with the total bytes that had been appended up to it.
+    milestones: VecDeque<(u64, u64)>,
+}
+
+impl CatchUp {
+    pub fn new(checkpoint: u64) -> Self {
+        Self { checkpoint, ..Self::default() }
+    }
+
+    /// The newest milestone with at least `bytes` of log after it.
+    fn index_back(&self, log: &Log, bytes: u64) -> u64 {
+        let far_enough =
+            self.milestones.partition_point(|&(_, weight)| weight + bytes <= log.appended_bytes());
+        far_enough.checked_sub(1).map_or(0, |newest| self.milestones[newest].0)
+    }
+}
+
+impl Replica {
+    pub fn checkpointed(&mut self, index: u64) {
+        self.catch_up.checkpoint = self.catch_up.checkpoint.max(index);
+    }
+
+    pub fn wants_checkpoint(&self) -> bool {
+        self.catch_up.unreadable > Some(self.catch_up.checkpoint)
+    }
+
+    pub(super) fn trim_log(&mut self, cluster: &ClusterView) {
+        let (log, catch_up, tuning) = (self.raft.store(), &mut self.catch_up, &cluster.tuning);
+        let measured = catch_up.milestones.back().map_or(0, |&(_, weight)| weight);
+        if log.appended_bytes() > measured + tuning.retain_absent_bytes / STEPS {
+            catch_up.milestones.push_back((log.last().index, log.appended_bytes()));
+        }
+        // A replica that lacks only the entries after `horizon` counts as caught up. If the leader
+        // dropped those, it would make a healthy replica fetch one checkpoint after another.
+        let horizon = self.leader.as_ref().map_or(u64::MAX, |leader| leader.horizon());
+        let needed_by = |node| {
+            let status = cluster.status(node, self.group);
+            let needed = status.map_or(0, |status| status.checkpoint.max(status.fetching));
+            needed.max(if cluster.alive.has(node) {
+                catch_up.index_back(log, tuning.retain_bytes_max).min(horizon)
+            } else {
+                catch_up.index_back(log, tuning.retain_absent_bytes)
+            })
+        };
+        let own = catch_up.checkpoint.min(log.applied().index);
+        let needed =
+            self.group_config.data().without(self.me).iter().map(needed_by).fold(own, u64::min);
+        // No follower can be sent a damaged entry. Compact past it, so that those who need it fetch
+        // a checkpoint instead.
+        let base = needed.max(catch_up.unreadable.take_if(|index| *index <= own).unwrap_or(0));
+        if base > log.base().index {
+            catch_up.milestones.retain(|&(index, _)| index >= base);
+            self.raft.mut_store().compact(base);
+            self.storage.compact_below = Some(base + 1);
+        }
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.catch_up.fetching.is_some()
+    }
+
+    /// Starts a fetch if one is needed and there is a source. Returns whether it did.
+    pub fn start_fetch(&mut self, cluster: &mut ClusterView) -> bool {
+        let source = self.catch_up.needs.and_then(|needs| self.choose_source(cluster, needs));
+        // If no peer has such a checkpoint, the leader that required it is gone. The next leader
+        // may require less.
+        self.catch_up.needs = source.and(self.catch_up.needs);
+        let Some((from, index)) = source.filter(|_| cluster.now >= self.catch_up.retry_at) else {
+            return false;
+        };
+        tracing::info!(
+            group = self.group.0,
+            "too far behind for the log: fetching {}'s checkpoint",
+            cluster.topology.name(from)
+        );
+        let tried = self.catch_up.tried;
+        self.catch_up.tried = if tried.has(from) { NodeSet::EMPTY } else { tried }.with(from);
+        self.catch_up.fetching = Some(index);
+        cluster.effects.push(Effect::FetchCheckpoint { group: self.group, from });
+        true
+    }
+
+    /// Chooses the peer to fetch from. It prefers one that has not been tried, then one in this
+    /// site, and then one that does not lead.
+    fn choose_source(&self, cluster: &ClusterView, needs: u64) -> Option<(NodeId, u64)> {
+        let sources =
+            cluster.live_statuses(cluster.listening(self.group).without(self.me), self.group);
+        let (source, status) = sources
+            .filter(|(_, status)| status.checkpoint >= needs)
+            .min_by_key(|&(node, status)| {
+                let far = !self.group_config.site(self.site).has(node);
+                (self.catch_up.tried.has(node), far, status.leads, Reverse(status.checkpoint))
+            })?;
+        Some((source, status.checkpoint))
+    }
+
+    pub fn fetch_failed(&mut self, cluster: &ClusterView) {
+        self.catch_up.fetching = None;
+        self.catch_up.retry_at = cluster.now + cluster.tuning.failure_timeout;
+    }
+
+    /// Returns whether the checkpoint replaces the log. It does not if the log has meanwhile
+    /// reached it. This replica may have acknowledged the entries after that point, and discarding
+    /// them could lose a commit.
+    pub fn checkpoint_fetched(&mut self, cluster: &mut ClusterView, applied: Applied) -> bool {
+        let position = applied.log_id();
+        self.checkpointed(position.index);
+        cluster.dependencies.merge(&applied.dependencies);
+        (self.catch_up.needs, self.catch_up.fetching, self.catch_up.tried) =
+            (None, None, NodeSet::EMPTY);
+        if position.index <= self.committed_here() || self.log().holds(position) {
+            return false;
+        }
+        self.log_config = applied.log_config;
+        let log = Log::after(applied);
+        let state = self.group_state().fitted_to(&log);
+        self.raft =
+            consensus::start(self.me, &self.group_config, self.log_config.voters, log, state);
+        self.storage.restart_at(position);
+        self.catch_up.milestones.clear();
+        self.drain_raft(cluster);
+        true
+    }
+}

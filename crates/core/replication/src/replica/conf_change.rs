@@ -1,0 +1,141 @@
+//! Configuration changes by joint consensus: promoting a learner, shrinking the voters to one site
+//! in a failover, and growing them again in a failback.
+//!
+//! ```text
+//! a1 a2 b1 b2 w  --grant, Open-->  a1 a2 a3 (or a1 a2 w)  --hold-down-->  a1 a2 b1 b2 w, Close
+//! ```
+//!
+//! Each step follows from the committed configuration and the newest heartbeats, so a new leader
+//! continues where the old one stopped.
+//!
+//! Invariant: a leader proposes a step only when the previous step has committed, and so has an
+//! entry of its own term. Otherwise two configurations whose quorums do not overlap could both be
+//! in use.
+//!
+//! See "Failover" and "Failback" in docs/design/replication.md.
+
+use super::Replica;
+use super::leader::Leader;
+use crate::cluster_view::ClusterView;
+use crate::log::config::Control;
+use crate::rules::Rule;
+use crate::topology::Site;
+use crate::topology::group_config::GroupConfig;
+use crate::topology::voters::{NodeSet, Voters};
+
+/// Whether `nodes` includes what `site` needs to vote again: two of its replicas, and the witness.
+fn is_back(nodes: NodeSet, group_config: &GroupConfig, site: Site) -> bool {
+    (nodes & group_config.site(site)).len() >= 2 && nodes.has(group_config.witness)
+}
+
+impl Replica {
+    /// Appends an `Open` entry if this site holds the grant and the log has none for it, and
+    /// returns whether it did. It does not wait for the term's first commit, which may be
+    /// impossible without it.
+    pub(super) fn open_epoch(&mut self, cluster: &mut ClusterView) -> bool {
+        let due = self.is_covered(cluster) && self.opening(cluster).is_none();
+        if due {
+            self.append(
+                cluster,
+                Control::Open { epoch: cluster.grant.epoch, site: self.site }.into_entry(),
+            );
+        }
+        due
+    }
+
+    pub(super) fn propose_conf_change(&mut self, cluster: &mut ClusterView) {
+        let Some(leader) = &mut self.leader else { return };
+        // A short lag does not restart the hold-down. Otherwise a busy cluster would never finish
+        // it.
+        let lately =
+            leader.listening & leader.caught_up_within(cluster.tuning.replace_after, cluster.now);
+        let back = is_back(lately, &self.group_config, self.site.other());
+        leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now));
+
+        let busy = self.awaits_control();
+        if let Some(step) =
+            self.next_step(cluster).filter(|_| !busy && self.raft.apply_to_current_term())
+        {
+            self.append(cluster, step.into_entry());
+        }
+    }
+
+    /// Whether the log has a control entry that is not yet committed here.
+    pub(super) fn awaits_control(&self) -> bool {
+        self.log().controls_after(self.committed_here()).next().is_some()
+    }
+
+    fn next_step(&self, cluster: &ClusterView) -> Option<Control> {
+        let (leader, voters) = (self.leader.as_ref()?, self.log_config.voters.incoming);
+        if self.log_config.voters.is_joint() {
+            return Some(Control::Voters(voters));
+        }
+        if self.log_config.possible_voters != voters {
+            return Some(Control::ConfChangeDone);
+        }
+        if cluster.grant.excludes(self.site) {
+            return None;
+        }
+        let hold_down = cluster.grant.hold_down(cluster.tuning.hold_down);
+        let returned = leader.back_since.is_some_and(|since| cluster.now >= since + hold_down)
+            && !cluster.is_evicted(self.site.other())
+            && is_back(leader.caught_up(), &self.group_config, self.site.other());
+        let shrunk = (voters & self.group_config.site(self.site.other())).is_empty();
+        let alone = if shrunk { !returned } else { self.may_shrink(cluster, leader) };
+
+        let wanted = self.wanted_voters(cluster, leader, alone);
+        if wanted != voters && Voters::simple(wanted).is_quorum(leader.caught_up()) {
+            return Some(Control::Voters(wanted));
+        }
+        (returned && !shrunk && self.is_covered(cluster) && cluster.tuning.keeps(Rule::Grant))
+            .then_some(Control::Close { epoch: cluster.grant.epoch })
+            .or_else(|| self.vacate(cluster))
+    }
+
+    /// Whether the other site's voters may be removed.
+    ///
+    /// The witness must first have acknowledged the `Open` entry, which proves that it still knows
+    /// of this grant. Three local voters commit without the witness, so under a forgotten grant
+    /// they could carry on while the witness gave a new grant to the other site.
+    fn may_shrink(&self, cluster: &ClusterView, leader: &Leader) -> bool {
+        let tuning = &cluster.tuning;
+        let recorded =
+            |opening| opening <= leader.gate.acknowledged || !tuning.keeps(Rule::WaitForWitness);
+        let away = self.group_config.site(self.site.other()) & self.log_config.voters.all();
+        let gone = (away & leader.listening & self.fit(cluster, leader)).is_empty()
+            || cluster.is_evicted(self.site.other());
+        gone && self.opening(cluster).is_some_and(recorded) && tuning.keeps(Rule::Grant)
+    }
+
+    /// The usual voters, except that a learner replaces one that is unfit, is drained, or has only
+    /// just come back.
+    fn wanted_voters(&self, cluster: &ClusterView, leader: &Leader, alone: bool) -> NodeSet {
+        let (fit, voters) = (self.fit(cluster, leader), self.log_config.voters.all());
+        let trusted = voters | leader.caught_up_for(cluster.tuning.stable_after, cluster.now);
+        // A voter that is down and is about to move must give up its vote, even to a replica that
+        // is down too.
+        let gone = self.leaver() - leader.listening - fit;
+        let successors =
+            (gone & voters).iter().flat_map(|node| self.group_config.beside(node).iter()).collect();
+        let drawback = |node| {
+            (
+                node != self.me,
+                !fit.has(node),
+                gone.has(node),
+                self.drain_state(cluster, node),
+                !trusted.has(node),
+            )
+        };
+        // No other replica that is down is given a vote, because after a power loss restart
+        // recovery would wait for it.
+        let among = (self.group_config.all() & (voters | fit | successors)) - self.vacated();
+        self.group_config.choose_voters(among, alone.then_some(self.site), fit, drawback)
+    }
+
+    /// The peers that are caught up, and the voters that were caught up a moment ago.
+    fn fit(&self, cluster: &ClusterView, leader: &Leader) -> NodeSet {
+        leader.caught_up()
+            | (self.log_config.voters.all()
+                & leader.caught_up_within(cluster.tuning.replace_after, cluster.now))
+    }
+}

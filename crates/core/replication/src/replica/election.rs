@@ -1,0 +1,118 @@
+//! Leader election: when a replica campaigns.
+//!
+//! Raft's random election timeouts are not used. A replica campaigns when it reaches no leader that
+//! could commit, and it could commit itself. The candidates all work out the same order from the
+//! heartbeats, and each backs off for the ones ahead of it, so the first attempt nearly always
+//! wins.
+//!
+//! See "Heartbeats and leader election" in docs/design/replication.md.
+
+use std::cmp::Reverse;
+
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+
+use super::Replica;
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
+use crate::liveness::replica_status::{Backlog, ReplicaStatus};
+use crate::topology::NodeId;
+
+/// Each term that ends without a leader lengthens the backoff, up to this multiple.
+const BACKOFF_FACTOR_MAX: u64 = 8;
+
+#[derive(Default)]
+pub struct Election {
+    /// The time and the term since which this replica has had reason to campaign.
+    leaderless: Option<(Time, u64)>,
+    quiet_until: Time,
+    newest_term: u64,
+}
+
+impl Election {
+    pub fn is_leaderless(&self) -> bool {
+        self.leaderless.is_some()
+    }
+
+    pub fn wait(&mut self, until: Time) {
+        self.quiet_until = until;
+    }
+}
+
+impl Replica {
+    pub(super) fn consider_campaign(&mut self, cluster: &mut ClusterView) {
+        let own = self.status(cluster).without_stragglers();
+        let term = cluster
+            .data_statuses(self.group)
+            .map(|(_, status)| status.term)
+            .fold(own.term, u64::max);
+        let failed_terms =
+            self.election.leaderless.map_or(0, |(_, first)| term.saturating_sub(first));
+        let backoff =
+            cluster.election_time(self.group) * failed_terms.clamp(1, BACKOFF_FACTOR_MAX) as u32;
+        if term > self.election.newest_term {
+            // Each new term restarts the backoff. Otherwise the candidates would keep splitting the
+            // vote in lockstep.
+            self.election.newest_term = term;
+            self.election.wait(cluster.now + backoff);
+        }
+        let Some(ahead) = self.place_in_line(cluster, &own) else {
+            if self.election.leaderless.take().is_some()
+                && self.raft.state == StateRole::PreCandidate
+            {
+                self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            }
+            return;
+        };
+        let (since, _) = *self.election.leaderless.get_or_insert((cluster.now, term));
+        if cluster.now >= since.max(self.election.quiet_until) + backoff * ahead {
+            self.election.wait(cluster.now + backoff);
+            self.campaign(cluster);
+        }
+    }
+
+    pub fn campaign(&mut self, cluster: &mut ClusterView) {
+        assert!(
+            self.restart_recovery.has_rejoined(),
+            "a replica must not campaign during restart recovery"
+        );
+        assert!(
+            self.storage.durable >= self.restart_recovery.vote_floor(),
+            "a candidate must reach its own vote floor"
+        );
+        tracing::debug!(group = self.group.0, term = self.raft.term, "campaigning");
+        self.step(
+            cluster,
+            eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() },
+        );
+    }
+
+    /// How many replicas should campaign before this one, or `None` if it should not campaign.
+    fn place_in_line(&self, cluster: &ClusterView, own: &ReplicaStatus) -> Option<u32> {
+        let able = || {
+            let statuses = cluster.data_statuses(self.group);
+            let statuses =
+                statuses.map(|(node, status)| (node, if node == self.me { own } else { status }));
+            statuses.filter(|&(node, status)| cluster.could_commit(self.group, node, status))
+        };
+        let leads = |(node, status): (NodeId, &ReplicaStatus)| {
+            // A new leader's first append can arrive before the heartbeat that says that it leads.
+            let followed = self.raft.leader_id == u64::from(node.0);
+            if status.term < own.term { followed } else { status.leads }
+        };
+        if able().any(leads) || own.durable < self.restart_recovery.vote_floor() {
+            return None;
+        }
+        // Learners and replicas in the site without the grant come last. They are not left out,
+        // because one of them may hold the only complete log.
+        let claims = || {
+            able().filter(|(_, status)| status.backlog == Backlog::Small).map(|(node, status)| {
+                let proper = status.voters.all().has(node) && !cluster.is_excluded(node);
+                let rank = self.group_config.succession().position(|other| other == node);
+                (node, (proper, status.durable, Reverse((cluster.drain_state(node), rank))))
+            })
+        };
+        let (_, mine) = claims().find(|&(node, _)| node == self.me)?;
+        Some(claims().filter(|(_, claim)| *claim > mine).count() as u32)
+    }
+}

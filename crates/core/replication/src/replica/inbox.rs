@@ -1,0 +1,134 @@
+//! Handles the Raft messages that a replica receives, and discards the answers of a peer that has
+//! restarted.
+
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+
+use super::Replica;
+use crate::cluster_view::ClusterView;
+use crate::log::config::LogId;
+use crate::packet::{Append, Message};
+use crate::topology::NodeId;
+
+impl Replica {
+    /// Stops counting a peer's acknowledgements and its vote, because its disk may have lost them.
+    /// Counting them could commit an entry that too few replicas hold, or elect two leaders in one
+    /// term.
+    pub fn forget(&mut self, node: NodeId) {
+        if !self.group_config.all().has(node) {
+            return;
+        }
+        self.after_sync.forget(node);
+        self.raft
+            .mut_prs()
+            .get_mut(node.0.into())
+            .into_iter()
+            .for_each(|progress| progress.matched = 0);
+        if let Some(leader) = &mut self.leader {
+            leader.forget(node, self.raft.store());
+        }
+        if self.raft.state == StateRole::Candidate
+            && self.raft.prs().votes().contains_key(&node.0.into())
+        {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+    }
+
+    /// Handles one message. A replica in restart recovery ignores them all, and afterwards it
+    /// ignores any candidate whose log ends below its vote floor.
+    pub fn receive(
+        &mut self,
+        cluster: &mut ClusterView,
+        from: NodeId,
+        term: u64,
+        message: Message,
+    ) {
+        use MessageType::*;
+        if !self.restart_recovery.has_rejoined() || !self.group_config.all().has(from) {
+            return;
+        }
+        let blank = |msg_type| eraftpb::Message {
+            msg_type,
+            from: from.0.into(),
+            term,
+            ..Default::default()
+        };
+        let voting = |msg_type, committed: LogId| eraftpb::Message {
+            commit: committed.index,
+            commit_term: committed.term,
+            ..blank(msg_type)
+        };
+        match message {
+            Message::Append(append) => self.take_append(cluster, append, blank(MsgAppend)),
+            Message::RequestVote { last, .. } if last < self.restart_recovery.vote_floor() => {}
+            Message::RequestVote { pre_vote, last, committed } => {
+                let request =
+                    voting(if pre_vote { MsgRequestPreVote } else { MsgRequestVote }, committed);
+                self.step(
+                    cluster,
+                    eraftpb::Message { index: last.index, log_term: last.term, ..request },
+                );
+            }
+            Message::Vote { pre_vote, granted, committed } => {
+                let answer = voting(
+                    if pre_vote { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse },
+                    committed,
+                );
+                self.step(cluster, eraftpb::Message { reject: !granted, ..answer });
+            }
+            Message::TimeoutNow if self.storage.durable >= self.restart_recovery.vote_floor() => {
+                self.step(cluster, blank(MsgTimeoutNow))
+            }
+            Message::ReadIndex { round } => cluster.send(
+                from,
+                self.group,
+                term.max(self.raft.term),
+                Message::ReadIndexAck { round },
+            ),
+            _ if term > self.raft.term => {
+                self.raft.become_follower(term, raft::INVALID_ID);
+                self.drain_raft(cluster);
+            }
+            _ if term < self.raft.term => {}
+            Message::AppendAck { index, committed } if index <= self.log().last().index => {
+                self.note_appended(from, index, committed);
+                self.step(cluster, eraftpb::Message { index, ..blank(MsgAppendResponse) });
+            }
+            Message::AppendReject { index, hint } => self.note_rejected(from, index, hint),
+            Message::ReadIndexAck { round } => self.note_confirmed(from, round),
+            Message::AppendAck { .. } | Message::WitnessAppend { .. } | Message::TimeoutNow => {}
+        }
+    }
+
+    fn take_append(&mut self, cluster: &mut ClusterView, append: Append, blank: eraftpb::Message) {
+        // Ignore the current leader during our pre-vote. A leader that can send but cannot commit
+        // would otherwise cancel every campaign against it.
+        if blank.term == self.raft.term
+            && self.raft.state == StateRole::PreCandidate
+            && self.election.is_leaderless()
+        {
+            return;
+        }
+        let Append { previous, oldest, entries, dependencies, committed } = append;
+        cluster.dependencies.merge(&dependencies);
+        if blank.term >= self.raft.term {
+            let out_of_reach = oldest
+                && previous.index >= self.raft.raft_log.committed
+                && !self.log().holds(previous);
+            self.catch_up.needs = out_of_reach.then_some(previous.index);
+        }
+        let entries = entries
+            .into_iter()
+            .zip(previous.index + 1..)
+            .map(|(entry, index)| entry.into_entry(index))
+            .collect();
+        let message = eraftpb::Message {
+            index: previous.index,
+            log_term: previous.term,
+            commit: committed,
+            entries,
+            ..blank
+        };
+        self.step(cluster, message);
+    }
+}

@@ -1,0 +1,113 @@
+//! Leadership transfer: when a leader should step down, and for whom.
+//!
+//! Proposals stop until the transferee has the whole log. The leader then sends it `TimeoutNow`,
+//! and it campaigns at once. The pause lasts a few round trips between the sites.
+
+use raft::eraftpb::{self, MessageType};
+
+use super::Replica;
+use super::leader::Leader;
+use crate::cluster_view::ClusterView;
+use crate::liveness::replica_status::Backlog;
+use crate::status::overview::is_ready;
+use crate::topology::NodeId;
+use crate::topology::drain::DrainState;
+use crate::topology::voters::NodeSet;
+
+impl Replica {
+    /// Whether a transfer is in progress. It aborts one that has taken too long.
+    pub(super) fn is_transferring_leadership(&mut self, cluster: &ClusterView) -> bool {
+        let Some(transferee) = self.raft.lead_transferee else { return false };
+        let began =
+            self.leader.as_ref().and_then(|leader| leader.last_transfer).unwrap_or_default();
+        let in_time = cluster.now < began + 2 * cluster.answer_time(NodeId(transferee as u8));
+        if !in_time {
+            self.raft.abort_leader_transfer();
+        }
+        in_time
+    }
+
+    /// Begins a leadership transfer if another replica should lead. Returns whether it did.
+    pub(super) fn transfer_leadership(&mut self, cluster: &mut ClusterView) -> bool {
+        let Some((transferee, reason)) =
+            self.leader.as_ref().and_then(|leader| self.choose_transferee(cluster, leader))
+        else {
+            return false;
+        };
+        tracing::info!(
+            group = self.group.0,
+            "transferring leadership to {}: {reason}",
+            cluster.topology.name(transferee)
+        );
+        self.leader.iter_mut().for_each(|leader| leader.last_transfer = Some(cluster.now));
+        let msg_type = MessageType::MsgTransferLeader;
+        self.step(
+            cluster,
+            eraftpb::Message { msg_type, from: transferee.0.into(), ..Default::default() },
+        );
+        true
+    }
+
+    /// The replica that should lead in place of this one, if any, and the reason to log.
+    fn choose_transferee(
+        &self,
+        cluster: &ClusterView,
+        leader: &Leader,
+    ) -> Option<(NodeId, &'static str)> {
+        let (tuning, voters) = (&cluster.tuning, self.log_config.voters);
+        let can_wait = cluster.drain_state(self.me) < DrainState::Stopping;
+        if can_wait && leader.last_transfer.is_some_and(|at| cluster.now < at + tuning.stable_after)
+        {
+            return None;
+        }
+        let proper =
+            (voters.incoming & self.group_config.data()).those(|node| !cluster.is_excluded(node));
+        // A transferee would ignore `TimeoutNow` if it had yet to learn that it is a voter, or of
+        // the newest topology.
+        let is_able = |node| {
+            cluster.peer(node).version >= cluster.topology.version()
+                && cluster.status(node, self.group).is_some_and(|status| {
+                    status.voters.incoming.has(node)
+                        && status.backlog == Backlog::Small
+                        && cluster.could_commit(self.group, node, status)
+                })
+        };
+        let transferees =
+            (proper & leader.caught_up() & cluster.fresh).without(self.me).those(is_able);
+        let drain_state = |node| self.drain_state(cluster, node);
+        let first = |among: NodeSet| {
+            self.group_config
+                .succession()
+                .filter(|&node| among.has(node))
+                .min_by_key(|&node| drain_state(node))
+        };
+        let sync_time = |node| cluster.disk_of(node).sync_time;
+
+        if !proper.has(self.me) {
+            return Some((
+                first(transferees)?,
+                "this replica does not vote, or its site lacks the grant",
+            ));
+        }
+        if let Some(transferee) =
+            first(transferees).filter(|&transferee| drain_state(transferee) < drain_state(self.me))
+        {
+            return Some((transferee, "this replica is drained, stopping or about to move"));
+        }
+        let transferees = transferees.those(|node| drain_state(node) == drain_state(self.me));
+        if sync_time(self.me) > tuning.slow_disk {
+            return Some((
+                first(transferees.those(|node| 4 * sync_time(node) < sync_time(self.me)))?,
+                "this disk is slow",
+            ));
+        }
+        let home = cluster.grant.holder().unwrap_or(self.group_config.leading_site);
+        let usual = [home, home.other()].map(|site| self.group_config.ranked(site)).concat();
+        let usual = usual.into_iter().min_by_key(|&node| drain_state(node))?;
+        let steady = leader.caught_up_for(tuning.stable_after, cluster.now);
+        let ready = (transferees & steady).has(usual) && sync_time(usual) <= tuning.slow_disk / 2;
+        let calm = self.log_config.possible_voters == voters.incoming && !self.awaits_control();
+        // A node that is still catching up in other groups is too busy to lead well.
+        (ready && calm && is_ready(cluster, usual)).then_some((usual, "it is the usual leader"))
+    }
+}

@@ -1,0 +1,230 @@
+//! One data replica of one Raft group: raft-rs, and the decisions that we make around it.
+//!
+//! raft-rs counts votes, matches logs and advances the commit index. We never tick it and it sends
+//! no entries, so its timers, randomness and flow control play no part. These modules decide
+//! instead:
+//!
+//! | Module | What it decides |
+//! |---|---|
+//! | `election` | When to campaign |
+//! | `replicate`, `witness_gate` | What to send to the followers, and to the witness |
+//! | `conf_change`, `leader_transfer` | Who should vote, and who should lead |
+//! | `read_index` | When a linearizable read may be served |
+//! | `catch_up` | When to compact the log, and when to fetch a checkpoint |
+//!
+//! Invariant: between calls, raft-rs holds no entry that `Log` lacks, and no unsent message.
+
+mod catch_up;
+mod conf_change;
+mod consensus;
+mod election;
+mod inbox;
+mod leader;
+mod leader_transfer;
+mod read_index;
+mod relocate;
+mod replicate;
+pub mod storage;
+mod witness_gate;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raft::{Raft, StateRole};
+
+use self::catch_up::CatchUp;
+use self::election::Election;
+use self::leader::Leader;
+#[cfg(feature = "simulation")]
+pub use self::storage::GroupState;
+use self::storage::Storage;
+pub use self::storage::clearing;
+use crate::cluster_view::ClusterView;
+use crate::disk::StoredGroup;
+use crate::failover::restart_recovery::RestartRecovery;
+use crate::liveness::replica_status::{Backlog, ReplicaStatus};
+use crate::log::Log;
+use crate::log::config::{Applied, LogConfig, LogId};
+use crate::log::writer::AfterSync;
+use crate::topology::group_config::GroupConfig;
+use crate::topology::{GroupId, NodeId, Site, Topology};
+
+pub struct Replica {
+    pub group: GroupId,
+    me: NodeId,
+    site: Site,
+    group_config: GroupConfig,
+    /// For each peer that joined the group while this replica was running, the topology version
+    /// from which we learnt of it.
+    newcomers: BTreeMap<NodeId, u64>,
+    /// Whether this disk was formatted when the cluster was bootstrapped.
+    founding: bool,
+    pub raft: Raft<Log>,
+    /// The configuration as of `committed_here()`. Control entries take effect without waiting for
+    /// the caller to apply the payloads before them.
+    log_config: LogConfig,
+    /// For each node, the incarnation in its newest committed recovery entry, and that entry's
+    /// position.
+    recovery_entries: BTreeMap<NodeId, (u64, LogId)>,
+    pub restart_recovery: RestartRecovery,
+    storage: Storage,
+    after_sync: AfterSync,
+    election: Election,
+    catch_up: CatchUp,
+    leader: Option<Leader>,
+    /// Whether a leader may have something to send.
+    dirty: bool,
+    /// Whether something has happened that should be acted on before the next tick.
+    pub has_news: bool,
+    /// The newest topology that this log has committed, until the node adopts it.
+    pub decided: Option<Arc<Topology>>,
+}
+
+impl Replica {
+    pub fn start(
+        cluster: &mut ClusterView,
+        group: GroupId,
+        founding: bool,
+        stored: Option<StoredGroup>,
+        checkpoint: Option<Applied>,
+    ) -> Self {
+        let group_config = *cluster.topology.group_config(group);
+        let applied = checkpoint.unwrap_or_else(|| Applied::origin(&group_config));
+        let (log_config, catch_up) = (applied.log_config, CatchUp::new(applied.index));
+        let (log, state, storage) = storage::recover(&mut cluster.dependencies, applied, stored);
+        let mut replica = Self {
+            group,
+            me: cluster.me,
+            site: group_config.site_of(cluster.me).expect("a replica is in a site"),
+            group_config,
+            newcomers: BTreeMap::new(),
+            founding,
+            raft: consensus::start(cluster.me, &group_config, log_config.voters, log, state),
+            log_config,
+            recovery_entries: BTreeMap::new(),
+            restart_recovery: RestartRecovery::begin(group),
+            storage,
+            after_sync: AfterSync::default(),
+            election: Election::default(),
+            catch_up,
+            leader: None,
+            dirty: false,
+            has_news: false,
+            decided: None,
+        };
+        replica.drain_raft(cluster);
+        replica
+    }
+
+    pub fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    /// The index through which entries are both committed and on this disk.
+    fn committed_here(&self) -> u64 {
+        self.raft.raft_log.applied
+    }
+
+    fn committed_position(&self) -> LogId {
+        self.log().position(self.committed_here()).expect("only what is committed is compacted")
+    }
+
+    /// The configuration as it will be if the whole log commits.
+    fn latest_config(&self) -> LogConfig {
+        self.log().config_at(self.log().last().index)
+    }
+
+    pub fn next_committed(&mut self, cluster: &ClusterView) -> Option<(u64, Bytes)> {
+        while self.log().applied().index < self.committed_here() {
+            let served = self.leading();
+            let payload = self.raft.mut_store().apply_next(cluster.tuning.window_bytes);
+            self.has_news |= served != self.leading();
+            self.dirty = true;
+            if !payload.is_empty() {
+                return Some((self.log().applied().index, payload));
+            }
+        }
+        None
+    }
+
+    pub fn committed_and_durable(&self) -> u64 {
+        self.log().applied().index.min(self.storage.durable.index)
+    }
+
+    pub fn has_applied_all(&self) -> bool {
+        self.log().applied().index >= self.raft.raft_log.committed
+    }
+
+    pub fn leading(&self) -> Option<u64> {
+        (self.leader.is_some() && self.log().applied().term == self.raft.term)
+            .then_some(self.raft.term)
+    }
+
+    pub fn recovery_entry(&self, node: NodeId, incarnation: u64) -> Option<LogId> {
+        self.recovery_entries
+            .get(&node)
+            .filter(|(named, _)| *named == incarnation)
+            .map(|&(_, position)| position)
+    }
+
+    pub fn status(&self, cluster: &ClusterView) -> ReplicaStatus {
+        let logged = self.latest_config();
+        ReplicaStatus {
+            rejoined: self.restart_recovery.has_rejoined(),
+            has_cluster_data: (self.founding || self.storage.durable > LogId::ORIGIN)
+                && self.storage.durable >= self.group_config.changed_at,
+            term: self.raft.term,
+            leads: self.raft.state == StateRole::Leader,
+            serves: self.leading().is_some(),
+            durable: self.storage.durable,
+            committed: self.committed_position(),
+            applied: self.log().applied().index,
+            checkpoint: self.catch_up.checkpoint,
+            backlog: self.backlog(cluster),
+            fetching: self.catch_up.fetching.unwrap_or(0),
+            needs_checkpoint: self.catch_up.needs.is_some(),
+            voters: self.log_config.voters,
+            possible_voters: self.log().possible_voters(self.committed_here()),
+            opened: logged.opener(cluster.grant),
+            closing: logged.closed,
+            closed: self.log_config.closed,
+            vacated: self.log_config.vacated,
+            up: cluster.up(self.group),
+            fresh: cluster.fresh & self.group_config.all(),
+            caught_up: self.leader.as_ref().map(Leader::caught_up).unwrap_or_default(),
+        }
+    }
+
+    fn backlog(&self, cluster: &ClusterView) -> Backlog {
+        match self.log().unapplied_bytes() {
+            _ if self.log().applied().index == self.committed_here() => Backlog::Small,
+            bytes if bytes < cluster.tuning.large_backlog_bytes => Backlog::Small,
+            bytes if bytes < cluster.tuning.full_backlog_bytes => Backlog::Large,
+            _ => Backlog::Full,
+        }
+    }
+
+    /// Takes the next step that the peers' statuses call for. Each step follows from the log and
+    /// those statuses, so any replica can continue where another stopped.
+    pub fn reconcile(&mut self, cluster: &mut ClusterView) {
+        if let Some(term) = self.restart_recovery.review(cluster, self.storage.durable) {
+            assert!(self.leader.is_none(), "a replica cannot lead during restart recovery");
+            self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
+            // This node may have voted in this term and forgotten it, and a second vote could elect
+            // two leaders. The witness is never a candidate, so recording a vote for it uses the
+            // vote up.
+            self.raft.vote = self.group_config.witness.0.into();
+            self.election.wait(cluster.now + cluster.election_time(self.group));
+        }
+        if !self.restart_recovery.has_rejoined() {
+            return;
+        }
+        self.trim_log(cluster);
+        if self.leader.is_some() {
+            self.lead(cluster);
+        } else {
+            self.consider_campaign(cluster);
+        }
+    }
+}

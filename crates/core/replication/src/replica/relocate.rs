@@ -1,0 +1,93 @@
+//! A replica's part in changes of the topology. In every group, it lets a peer move to another
+//! machine. In the first group, it also logs the next version of the topology.
+
+use super::{Replica, consensus};
+use crate::cluster_view::ClusterView;
+use crate::log::config::Control;
+use crate::rules::Rule;
+use crate::status::routes::serving_leader;
+use crate::topology::drain::DrainState;
+use crate::topology::rebalance;
+use crate::topology::voters::NodeSet;
+use crate::topology::{GroupId, NodeId, Topology};
+
+impl Replica {
+    /// The node's drain state in this group. A replica that is about to move counts as stopping, so
+    /// that it gives up leading and voting.
+    pub(super) fn drain_state(&self, cluster: &ClusterView, node: NodeId) -> DrainState {
+        cluster.drain_state(node).max(if self.leaver().has(node) {
+            DrainState::Stopping
+        } else {
+            DrainState::Serving
+        })
+    }
+
+    /// The replica that is about to move, if any.
+    pub(super) fn leaver(&self) -> NodeSet {
+        self.group_config.moving.iter().map(|moving| moving.from).collect()
+    }
+
+    /// The replica that this log no longer counts towards commits, although the topology still
+    /// lists it. It is about to delete its copy, so the witness gate must not rely on that copy.
+    pub(super) fn vacated(&self) -> NodeSet {
+        let moving =
+            self.group_config.moving.filter(|moving| moving.begun == self.latest_config().vacated);
+        moving.iter().map(|moving| moving.from).collect()
+    }
+
+    /// The `Vacated` entry, once no replica can still regard the departing one as a voter. A site
+    /// that serves alone gives up no replica.
+    pub(super) fn vacate(&self, cluster: &ClusterView) -> Option<Control> {
+        let moving =
+            self.group_config.moving.filter(|moving| moving.begun > self.log_config.vacated)?;
+        let is_learner =
+            !self.log_config.possible_voters.has(moving.from) && moving.from != self.me;
+        (is_learner && !cluster.is_holder(moving.from))
+            .then_some(Control::Vacated { begun: moving.begun })
+    }
+
+    /// Whether this replica may propose the next version of the topology. It must lead the first
+    /// group, and have adopted every version in its log. Otherwise two different topologies could
+    /// get the same version number.
+    pub fn may_decide(&self, cluster: &ClusterView) -> bool {
+        self.group == GroupId::FIRST
+            && self.takes_proposals(cluster)
+            && serving_leader(cluster, self.group).is_some_and(|(leader, _)| leader == self.me)
+            && (!self.awaits_control() || !cluster.tuning.keeps(Rule::OneVersion))
+            && self.log_config.topology <= cluster.topology.version()
+    }
+
+    pub fn decide(&mut self, cluster: &mut ClusterView, next: Topology) {
+        self.append(cluster, Control::Topology(next.into()).into_entry());
+    }
+
+    pub(super) fn advance_moves(&mut self, cluster: &mut ClusterView) {
+        if let Some(next) = self.may_decide(cluster).then(|| rebalance::next(cluster)).flatten() {
+            self.decide(cluster, next);
+        }
+    }
+
+    /// Whether a packet was sent before its sender last joined this group. A node can leave a group
+    /// and return within one incarnation, and it deletes its log in between. Counting its earlier
+    /// acknowledgements could commit an entry that it no longer has.
+    pub fn is_of_an_earlier_stay(&self, from: NodeId, version: u64) -> bool {
+        self.newcomers.get(&from).is_some_and(|&joined| version < joined)
+    }
+
+    /// Adopts the group's replicas from a new topology, in which this node is still one of them.
+    pub fn adopt_group_config(&mut self, cluster: &mut ClusterView) {
+        let group_config = *cluster.topology.group_config(self.group);
+        (self.group_config.all() - group_config.all()).iter().for_each(|node| self.forget(node));
+        let before = std::mem::replace(&mut self.group_config, group_config);
+        let version = cluster.topology.version();
+        self.newcomers
+            .extend((group_config.all() - before.all()).iter().map(|node| (node, version)));
+        if before.changed_at == group_config.changed_at && before.all() == group_config.all() {
+            return;
+        }
+        consensus::introduce(&mut self.raft, group_config.all());
+        if let Some(leader) = &mut self.leader {
+            leader.adopt_group_config(&group_config, self.raft.store());
+        }
+    }
+}

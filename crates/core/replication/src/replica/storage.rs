@@ -1,0 +1,146 @@
+//! What a replica writes to the write-ahead log, and how it recovers its state from there at a
+//! start.
+//!
+//! Invariant: the commit index goes to disk in the same write as the entries. A log that holds a
+//! change of voters therefore also records that the previous change was committed. Otherwise a
+//! restarted replica could use a configuration that is two changes old, whose quorums need not
+//! overlap with the current ones.
+
+use std::mem::take;
+
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::cluster_view::ClusterView;
+use crate::disk::{GroupWrite, StoredGroup};
+use crate::log::Log;
+use crate::log::config::{Applied, LogId};
+use crate::log::dependencies::CommitDependencies;
+use crate::log::writer::{decode, encode};
+use crate::topology::GroupId;
+
+/// Raft's hard state.
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+pub struct GroupState {
+    pub term: u64,
+    pub vote: u64,
+    pub committed: u64,
+}
+
+impl GroupState {
+    /// Makes this state consistent with `log`. A checkpoint can be newer than the stored state, and
+    /// a damaged log can be shorter than its commit index.
+    pub fn fitted_to(self, log: &Log) -> Self {
+        let committed = self.committed.clamp(log.base().index, log.last().index);
+        let term = self.term.max(log.last().term);
+        Self { term, vote: if term == self.term { self.vote } else { raft::INVALID_ID }, committed }
+    }
+}
+
+/// Tracks which parts of the replica's state have yet to be written or fsynced.
+pub struct Storage {
+    /// The end of the log on disk.
+    pub durable: LogId,
+    /// The end of the log, and the term and vote, as of the last write that was begun.
+    written: LogId,
+    written_vote: (u64, u64),
+    unwritten_from: Option<u64>,
+    clear: bool,
+    /// Whether a `ConfChangeDone` entry has committed, so that the commit index needs a write of
+    /// its own. Restart recovery uses it to tell which voters to poll.
+    pub commit_matters: bool,
+    pub compact_below: Option<u64>,
+}
+
+impl Storage {
+    pub fn note_appended(&mut self, from: u64) {
+        self.unwritten_from = Some(self.unwritten_from.map_or(from, |earlier| earlier.min(from)));
+    }
+
+    /// Replaces the whole log with a checkpoint that is already on disk.
+    pub fn restart_at(&mut self, checkpoint: LogId) {
+        (self.durable, self.written) = (checkpoint, checkpoint);
+        (self.clear, self.unwritten_from, self.compact_below) = (true, None, None);
+    }
+}
+
+/// Rebuilds a replica's log from its checkpoint and its stored entries. It keeps the entries only
+/// if they continue the checkpoint. They may not, after a crash between fetching a checkpoint and
+/// clearing the log.
+pub fn recover(
+    dependencies: &mut CommitDependencies,
+    applied: Applied,
+    stored: Option<StoredGroup>,
+) -> (Log, GroupState, Storage) {
+    let (state, stored_dependencies): (GroupState, CommitDependencies) =
+        decode(stored.as_ref().map(|stored| &stored.state[..]));
+    dependencies.merge(&stored_dependencies);
+    dependencies.merge(&applied.dependencies);
+    let mut log = Log::after(applied);
+    let mut entries = stored.into_iter().flat_map(|stored| stored.entries).peekable();
+    entries.next_if(|entry| LogId::of(entry) == log.base());
+    if entries.peek().is_some_and(|entry| entry.index == log.base().index + 1) {
+        entries.for_each(|entry| log.append(entry));
+    }
+    let (state, last) = (state.fitted_to(&log), log.last());
+    let storage = Storage {
+        durable: last,
+        written: last,
+        written_vote: (state.term, state.vote),
+        unwritten_from: None,
+        clear: last == log.base(),
+        commit_matters: false,
+        // Entries before the checkpoint were kept only for followers. They are not loaded, so they
+        // can be deleted.
+        compact_below: (log.base() > LogId::ORIGIN).then_some(log.base().index + 1),
+    };
+    (log, state, storage)
+}
+
+/// A write that leaves the group's log as if it had never been written.
+pub fn clearing(group: GroupId) -> GroupWrite {
+    let state = encode(&(GroupState::default(), CommitDependencies::default()));
+    GroupWrite { group, clear: true, entries: Vec::new(), compact_below: None, state }
+}
+
+impl Replica {
+    pub(super) fn group_state(&self) -> GroupState {
+        GroupState {
+            term: self.raft.term,
+            vote: self.raft.vote,
+            committed: self.raft.raft_log.committed,
+        }
+    }
+
+    /// Returns what the next log write must store for this group, if anything. A new commit index
+    /// alone is seldom worth an fsync, so it waits for the next entries.
+    pub fn prepare_write(&mut self, dependencies: &CommitDependencies) -> Option<GroupWrite> {
+        self.after_sync.seal();
+        let (state, log, storage) = (self.group_state(), self.raft.store(), &mut self.storage);
+        let voted = (state.term, state.vote) != storage.written_vote;
+        let grown = storage.unwritten_from.is_some();
+        if !take(&mut storage.commit_matters) && !voted && !grown && storage.compact_below.is_none()
+        {
+            return None;
+        }
+        (storage.written, storage.written_vote) = (log.last(), (state.term, state.vote));
+        let from = storage.unwritten_from.take().unwrap_or(log.last().index + 1);
+        Some(GroupWrite {
+            group: self.group,
+            clear: take(&mut storage.clear),
+            entries: log.entries_from(from).cloned().collect(),
+            compact_below: storage.compact_below.take(),
+            state: encode(&(state, dependencies)),
+        })
+    }
+
+    pub fn finish_write(&mut self, cluster: &mut ClusterView) {
+        let written = self.storage.written;
+        self.storage.durable = written;
+        self.after_sync.release(cluster, self.group);
+        if written.index > self.raft.raft_log.persisted {
+            self.raft.on_persist_entries(written.index, written.term);
+            self.drain_raft(cluster);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The witness gate: the limit on which log positions a leader may send to the witness.
+//!
+//! The witness stores no entries, but its acknowledgement counts towards a commit, and it rejects
+//! any candidate whose log ends below what it was sent. Suppose that it were sent index 10 while
+//! only a1 and a2 had that entry. Those three are a majority, so entry 10 would commit in site A
+//! alone. If site A then failed, the entry would be lost. The witness would also reject b1 and b2,
+//! so no leader could be elected.
+//!
+//! Invariant: the witness is told of an entry only once that entry is durable in both sites, or on
+//! the live voters of the site that holds the grant. So the witness is never ahead of a site that
+//! may have to take over.
+//!
+//! See "The witness and its gate" in docs/design/replication.md.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
+use crate::packet::Message;
+use crate::rules::Rule;
+use crate::topology::NodeId;
+use crate::topology::group_config::GroupConfig;
+use crate::topology::voters::{NodeSet, Voters};
+
+/// How often the witness is brought up to date while no commit needs it.
+const REFRESH_EVERY: Duration = Duration::from_millis(250);
+
+/// The highest indexes that the leader has sent to the witness, and that the witness has
+/// acknowledged.
+#[derive(Default)]
+pub struct WitnessGate {
+    pub acknowledged: u64,
+    told: u64,
+    told_at: Option<Time>,
+}
+
+impl WitnessGate {
+    pub fn acknowledge(&mut self, index: u64) {
+        self.acknowledged = self.acknowledged.max(index);
+    }
+}
+
+/// Everything that the gate's decision depends on, apart from who has the entry.
+struct GateRule<'a> {
+    group_config: &'a GroupConfig,
+    voters: Voters,
+    /// The replicas in the leader's site.
+    home: NodeSet,
+    /// The voters in the leader's site that are up.
+    needed: NodeSet,
+    /// The index of the `Open` entry, if the leader's site may commit alone.
+    opening: Option<u64>,
+}
+
+impl GateRule<'_> {
+    /// Whether the witness may be told of the entry at `index`, which `holders` have fsynced.
+    fn allows(&self, index: u64, holders: NodeSet) -> bool {
+        let Self { group_config, voters, home, needed, opening } = *self;
+        let is_safe_at_home = (holders & home).len() >= 2 && holders.covers(needed);
+        let may_commit_alone = opening.is_some_and(|at| at <= index);
+        voters.spans_both_sites(holders, group_config) || is_safe_at_home && may_commit_alone
+    }
+}
+
+impl Replica {
+    /// Sends the witness the highest position that the gate allows. It does so promptly if a commit
+    /// or a failover is waiting for it, and otherwise only every `REFRESH_EVERY`.
+    pub(super) fn replicate_to_witness(&mut self, cluster: &mut ClusterView, tick: bool) {
+        let witness = self.group_config.witness;
+        if !self
+            .leader
+            .as_ref()
+            .is_some_and(|leader| leader.listening.has(witness) && (tick || leader.hurried))
+        {
+            return;
+        }
+        let opening = self.opening(cluster);
+        let max_index = self.max_index_for_witness(cluster, opening);
+        let committed = self.raft.raft_log.committed;
+        let Some(gate) = self.leader.as_mut().map(|leader| &mut leader.gate) else { return };
+
+        let relied_on = opening.filter(|&opening| opening <= max_index);
+        let awaited =
+            max_index > committed || relied_on.is_some_and(|opening| opening > gate.acknowledged);
+        let wait = if awaited || gate.acknowledged == 0 {
+            2 * cluster.answer_time(witness)
+        } else {
+            REFRESH_EVERY
+        };
+        let overdue =
+            max_index > gate.acknowledged && gate.told_at.is_none_or(|at| cluster.now >= at + wait);
+        if awaited && max_index > gate.told || overdue {
+            (gate.told, gate.told_at) = (max_index, Some(cluster.now));
+            let position = self.log().position(max_index).expect("the gate is within the log");
+            let under = relied_on.map(|_| cluster.grant.epoch);
+            cluster.send(
+                witness,
+                self.group,
+                self.raft.term,
+                Message::WitnessAppend { position, under },
+            );
+        }
+    }
+
+    /// Whether this site holds the grant, and this group has not logged the `Close` of its epoch.
+    pub(super) fn is_covered(&self, cluster: &ClusterView) -> bool {
+        cluster.grant.covers(self.site, self.latest_config().closed)
+    }
+
+    /// The index of the `Open` entry from which this site may commit alone, if it may.
+    pub(super) fn opening(&self, cluster: &ClusterView) -> Option<u64> {
+        self.latest_config().opening(cluster.grant).filter(|_| self.is_covered(cluster))
+    }
+
+    /// The highest log index that the leader may send to the witness.
+    fn max_index_for_witness(&self, cluster: &ClusterView, opening: Option<u64>) -> u64 {
+        if !cluster.tuning.keeps(Rule::WitnessGate) {
+            return self.log().last().index;
+        }
+        let matched = |node: NodeId| {
+            self.raft.prs().get(node.0.into()).map_or(0, |progress| progress.matched)
+        };
+        let (voters, home) = (self.log_config.voters, self.group_config.site(self.site));
+        // A learner may stand in only for a voter that is down. Otherwise the witness could get
+        // ahead of a live voter, and would reject it as a candidate if the leader failed.
+        let needed = home & voters.all() & cluster.up(self.group);
+        let counted =
+            self.group_config.data() - self.vacated().those(|_| cluster.tuning.keeps(Rule::Vacate));
+        let rule = GateRule { group_config: &self.group_config, voters, home, needed, opening };
+        let passes =
+            |&index: &u64| rule.allows(index, counted.those(|node| matched(node) >= index));
+        self.group_config
+            .data()
+            .iter()
+            .map(matched)
+            .filter(passes)
+            .fold(self.raft.raft_log.committed, u64::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_witness_is_never_ahead_of_a_site_that_may_have_to_take_over() {
+        let [a1, a2, a3, b1, b2, b3, witness] = [1, 2, 3, 4, 5, 6, 7].map(NodeId);
+        let set = |nodes: &[NodeId]| nodes.iter().copied().collect::<NodeSet>();
+        let group_config = &GroupConfig::place(0, &[vec![a1, a2, a3], vec![b1, b2, b3]], witness);
+        let (voters, home) = (Voters::simple(group_config.first_voters), set(&[a1, a2, a3]));
+        let (both_up, a2_down) = (set(&[a1, a2]), set(&[a1]));
+        // Each row is about the entry at index 10, with a1 as the leader.
+        let cases = [
+            ("three voters in both sites", set(&[a1, a2, b1]), both_up, None, true),
+            ("a learner has the third copy", set(&[a1, a3, b1]), both_up, None, true),
+            ("only two copies", set(&[a1, b1]), both_up, None, false),
+            ("only a learner in the other site", set(&[a1, a2, b3]), both_up, None, false),
+            ("one site without the grant", home, both_up, None, false),
+            ("one site, at its Open entry", set(&[a1, a2]), both_up, Some(10), true),
+            ("one site, before its Open entry", home, both_up, Some(11), false),
+            ("a live voter lacks the entry", set(&[a1, a3]), both_up, Some(10), false),
+            ("a learner stands in for a dead voter", set(&[a1, a3]), a2_down, Some(10), true),
+            ("only one copy under the grant", set(&[a1]), a2_down, Some(10), false),
+        ];
+        for (case, holders, needed, opening, allowed) in cases {
+            let rule = GateRule { group_config, voters, home, needed, opening };
+            assert_eq!(rule.allows(10, holders), allowed, "{case}");
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Adopts a new topology, and starts or deletes this node's replicas to match it.
+//!
+//! These rules fence a replaced machine, which may still be running somewhere. Every packet carries
+//! its sender's topology version, and a node with an older version ignores it. So a node that
+//! counts an answer from a peer that knows of the replacement also knows of it, and ignores the old
+//! machine. The new machine finishes restart recovery only with the help of a quorum that excludes
+//! the old one, and after that the old one can be in no quorum.
+//!
+//! Invariant: a node listens to a new machine, and starts or deletes a replica, only once the
+//! topology that calls for it is on its disk. Otherwise a crash could take it back to a topology
+//! that its own actions contradict.
+
+use std::sync::Arc;
+
+use super::{Effect, Replicator, witness_replicas};
+use crate::disk::GroupWrite;
+use crate::liveness::peers::Peer;
+use crate::replica::{self, Replica};
+use crate::rules::Rule;
+use crate::topology::machines::{Change, ChangeRefused};
+use crate::topology::{GroupId, NodeId, Topology};
+
+/// What is on the disk, or being done there, for a group of which this node runs no replica.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Remains {
+    Log,
+    LogBeingCleared,
+    Files,
+    FilesBeingDeleted,
+    FilesBeingMade,
+}
+
+impl Replicator {
+    /// The newest topology that this node has heard of.
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.cluster.topology
+    }
+
+    /// Whether this machine has heard that it was replaced or removed. It then takes no part.
+    pub fn is_retired(&self) -> bool {
+        self.cluster.is_retired()
+    }
+
+    /// Proposes the change if this node leads the first group and no other control entry is
+    /// pending. The caller should repeat the call, on any node, until `Change::is_made`. Only that
+    /// leader ever refuses, because another node's view may be out of date.
+    pub fn change_machines(&mut self, change: &Change) -> Result<(), ChangeRefused> {
+        let cluster = &mut self.cluster;
+        if let Some(replica) =
+            self.replicas.get_mut(GroupId::FIRST).filter(|it| it.may_decide(cluster))
+        {
+            let next = change.apply(cluster)?;
+            replica.decide(cluster, next);
+        }
+        Ok(())
+    }
+
+    pub fn holds_group(&self, group: GroupId) -> bool {
+        self.replicas.get(group).is_some()
+    }
+
+    /// Answers `Effect::Hold`. Returns whether a replica has started, which it does if the stored
+    /// topology still gives this node one.
+    pub fn held(&mut self, group: GroupId) -> bool {
+        let cluster = &mut self.cluster;
+        self.remains.insert(group, Remains::Files);
+        let is_in_group = cluster.topology.group_config(group).data().has(cluster.me);
+        if is_in_group && self.writer.has_stored(cluster.topology.version()) {
+            self.remains.remove(&group);
+            self.replicas.0[usize::from(group.0)] =
+                Some(Replica::start(cluster, group, false, None, None));
+        }
+        self.should_reconcile = true;
+        self.holds_group(group)
+    }
+
+    /// Answers `Effect::Release`.
+    pub fn released(&mut self, group: GroupId) {
+        self.remains.remove(&group);
+        self.should_reconcile = true;
+    }
+
+    pub(super) fn learn_topology(&mut self, next: Arc<Topology>) {
+        if !self.cluster.topology.may_become(&next) {
+            return;
+        }
+        let before = std::mem::replace(&mut self.cluster.topology, next.clone());
+        log_changes(&before, &next);
+        (self.should_reconcile, self.should_heartbeat) = (true, true);
+        if self.cluster.is_retired() {
+            return self.cluster.forget_statuses();
+        }
+        for (&node, _) in
+            before.machines.iter().filter(|&(&node, machine)| !next.has(node, machine.since))
+        {
+            self.forget_machine(node);
+        }
+        for (group, place) in next.groups().zip(&mut self.replicas.0) {
+            if place.take_if(|_| !next.group_config(group).data().has(self.cluster.me)).is_some() {
+                self.remains.insert(group, Remains::Log);
+            }
+            place.iter_mut().for_each(|replica| replica.adopt_group_config(&mut self.cluster));
+        }
+    }
+
+    /// Forgets a machine that has been replaced or removed, with its votes and acknowledgements.
+    fn forget_machine(&mut self, node: NodeId) {
+        if self.cluster.tuning.keeps(Rule::Retire) {
+            *self.cluster.peer_mut(node) = Peer::default();
+            self.cluster.alive = self.cluster.alive.without(node);
+            self.replicas.iter_mut().for_each(|replica| replica.forget(node));
+            witness_replicas(&mut self.witness)
+                .for_each(|witness_replica| witness_replica.after_sync.forget(node));
+        }
+    }
+
+    pub(super) fn follow_topology(&mut self) {
+        if let Some(decided) =
+            self.replicas.get_mut(GroupId::FIRST).and_then(|it| it.decided.take())
+        {
+            self.learn_topology(decided);
+        }
+        let cluster = &mut self.cluster;
+        if cluster.is_retired() || !self.writer.has_stored(cluster.topology.version()) {
+            return;
+        }
+        for (group, place) in cluster.topology.groups().zip(&self.replicas.0) {
+            if let Some(remains @ Remains::Files) = self.remains.get_mut(&group) {
+                *remains = Remains::FilesBeingDeleted;
+                cluster.effects.push(Effect::Release(group));
+            }
+            let is_in_group = cluster.topology.group_config(group).data().has(cluster.me);
+            if is_in_group && place.is_none() && !self.remains.contains_key(&group) {
+                cluster.effects.push(Effect::Hold(group));
+                self.remains.insert(group, Remains::FilesBeingMade);
+            }
+        }
+    }
+
+    pub(super) fn clear_logs(&mut self) -> Vec<GroupWrite> {
+        let logs = self.remains.iter_mut().filter(|(_, remains)| **remains == Remains::Log);
+        let clear = |(&group, remains): (&GroupId, &mut Remains)| {
+            *remains = Remains::LogBeingCleared;
+            replica::clearing(group)
+        };
+        logs.map(clear).collect()
+    }
+
+    pub(super) fn logs_cleared(&mut self) {
+        let cleared =
+            self.remains.values_mut().filter(|remains| **remains == Remains::LogBeingCleared);
+        cleared.for_each(|remains| *remains = Remains::Files);
+    }
+}
+
+/// Logs the differences between two topologies.
+fn log_changes(before: &Topology, after: &Topology) {
+    let version = after.version();
+    for machine in after.machines.values().filter(|machine| machine.since > before.version()) {
+        let (name, address) = (&machine.name, machine.address.as_ref().map_or("", |it| &it.api));
+        tracing::info!(event = "machine_joined", version, "{name} is a new machine, at {address}");
+    }
+    for machine in before.machines.values().filter(|machine| after.find(&machine.name).is_none()) {
+        tracing::info!(event = "machine_removed", version, "{} is removed", machine.name);
+    }
+    for group in after.groups() {
+        let (was, is) = (before.group_config(group).data(), after.group_config(group).data());
+        if was != is {
+            let (from, to) = (before.names(was - is), after.names(is - was));
+            tracing::info!(
+                event = "moved",
+                version,
+                group = group.0,
+                "a replica has moved from {from} to {to}"
+            );
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! One node's part in all the Raft groups.
+//!
+//! The caller reports what has happened, such as a packet's arrival or a finished write, in any
+//! order. It then calls `poll`, which returns the I/O to perform as a list of `Effect`s.
+
+mod inbound;
+mod lifecycle;
+mod poll;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use self::lifecycle::Remains;
+use crate::cluster_view::ClusterView;
+use crate::disk::{Entry, LogRead, LogWrite, StoredLog};
+use crate::failover::witness::{Witness, WitnessReplica};
+use crate::liveness::clock::{Clock, Time};
+use crate::log::config::{Applied, LogId};
+use crate::log::dependencies::CommitDependency;
+use crate::log::writer::{NodeState, Writer, decode};
+use crate::offline::UpToDate;
+use crate::packet::Packet;
+use crate::replica::Replica;
+use crate::status::events::EventLogger;
+use crate::status::overview::{self, Overview};
+use crate::status::routes::{Route, Routes};
+use crate::topology::drain::{DrainState, Maintenance};
+use crate::topology::{GroupId, Location, NodeId, Topology};
+use crate::tuning::Tuning;
+
+/// Something that the caller must do, or be told, as a result of `Replicator::poll`.
+#[derive(Debug)]
+pub enum Effect {
+    Send(NodeId, Packet),
+    /// Answer with `log_written`.
+    WriteLog(LogWrite),
+    /// Answer with `log_read`.
+    ReadLog(LogRead),
+    /// This replica is too far behind to catch up from the leader's log, and needs a state
+    /// transfer. Answer with `checkpoint_fetched` or `fetch_failed`. Only one is in flight at a
+    /// time.
+    FetchCheckpoint {
+        group: GroupId,
+        from: NodeId,
+    },
+    /// The reads to which `confirm_read` gave a number up to `through`, in the current term, may
+    /// now be served. `next_committed` has returned every entry that was committed before they
+    /// arrived.
+    ReadsConfirmed {
+        group: GroupId,
+        through: u64,
+    },
+    /// This node has been given a replica of the group, and needs a place for it on its disk.
+    /// Answer with `held`.
+    Hold(GroupId),
+    /// This node has no replica of the group, and must delete any files that it has for it. Answer
+    /// with `released`.
+    Release(GroupId),
+}
+
+/// The replication state machine of one node, which is either a data node or the witness.
+pub struct Replicator {
+    pub(crate) cluster: ClusterView,
+    /// A data node has replicas, and the witness has none.
+    pub(crate) replicas: Replicas,
+    pub(crate) witness: Option<Witness>,
+    remains: BTreeMap<GroupId, Remains>,
+    clock: Clock,
+    writer: Writer,
+    routes: Routes,
+    events: EventLogger,
+    next_tick: Time,
+    next_heartbeat: Time,
+    /// Whether `reconcile` should run before the next tick.
+    should_reconcile: bool,
+    /// Whether to send heartbeats at once, without waiting for the interval.
+    should_heartbeat: bool,
+}
+
+/// This node's replicas, indexed by group.
+pub(crate) struct Replicas(Vec<Option<Replica>>);
+
+impl Replicas {
+    pub fn get(&self, group: GroupId) -> Option<&Replica> {
+        self.0.get(usize::from(group.0))?.as_ref()
+    }
+
+    pub fn get_mut(&mut self, group: GroupId) -> Option<&mut Replica> {
+        self.0.get_mut(usize::from(group.0))?.as_mut()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.0.iter().flatten()
+    }
+
+    fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.0.iter_mut().flatten()
+    }
+}
+
+fn witness_replicas(witness: &mut Option<Witness>) -> impl Iterator<Item = &mut WitnessReplica> {
+    witness.iter_mut().flat_map(|witness| &mut witness.replicas)
+}
+
+impl Replicator {
+    /// `incarnation` must be a random number that this node has never used. A group without a
+    /// checkpoint starts from the empty state.
+    pub fn start(
+        me: NodeId,
+        topology: Topology,
+        tuning: Tuning,
+        incarnation: u64,
+        mut log: StoredLog,
+        checkpoints: Vec<(GroupId, Applied)>,
+        now: Time,
+    ) -> Self {
+        let state: NodeState = decode(log.node_state.as_deref());
+        let mut cluster = ClusterView::new(me, incarnation, topology, tuning, state.clone());
+        let mut remains = BTreeMap::new();
+        let witness = (cluster.topology.location(me) == Location::Witness)
+            .then(|| Witness::start(&cluster, &log));
+        let replicas = cluster.topology.groups().map(|group| {
+            let stored = log.groups.extract_if(.., |stored| stored.group == group).next();
+            let checkpoint =
+                checkpoints.iter().find(|(of, _)| *of == group).map(|(_, applied)| applied.clone());
+            let held = cluster.topology.group_config(group).data().has(me);
+            if !held && witness.is_none() {
+                remains.insert(group, if stored.is_some() { Remains::Log } else { Remains::Files });
+            }
+            held.then(|| Replica::start(&mut cluster, group, log.bootstrap, stored, checkpoint))
+        });
+        Self {
+            replicas: Replicas(replicas.collect()),
+            witness,
+            remains,
+            clock: Clock::start(now),
+            writer: Writer::new(state),
+            routes: Routes::new(&cluster),
+            events: EventLogger::default(),
+            next_tick: Time::ZERO,
+            next_heartbeat: Time::ZERO,
+            should_reconcile: false,
+            should_heartbeat: false,
+            cluster,
+        }
+    }
+
+    pub fn log_read(&mut self, read: LogRead, entries: Vec<Entry>) {
+        if let Some(replica) = self.replicas.get_mut(read.group) {
+            replica.log_read(read, &entries);
+        }
+    }
+
+    /// A checkpoint of the group at `index` is durable here, so the log before it may go.
+    pub fn checkpointed(&mut self, group: GroupId, index: u64) {
+        if let Some(replica) = self.replicas.get_mut(group) {
+            replica.checkpointed(index);
+        }
+    }
+
+    /// Whether an entry after the last checkpoint is unreadable, so that a new checkpoint is needed
+    /// early.
+    pub fn wants_checkpoint(&self, group: GroupId) -> bool {
+        self.replicas.get(group).is_some_and(Replica::wants_checkpoint)
+    }
+
+    /// A peer's checkpoint is durable here. If this returns true, the caller must replace its state
+    /// with the checkpoint's before it next calls `next_committed`.
+    pub fn checkpoint_fetched(&mut self, now: Time, group: GroupId, applied: Applied) -> bool {
+        self.cluster.now = self.clock.advance(now);
+        self.replicas
+            .get_mut(group)
+            .is_some_and(|replica| replica.checkpoint_fetched(&mut self.cluster, applied))
+    }
+
+    pub fn fetch_failed(&mut self, now: Time, group: GroupId) {
+        self.cluster.now = self.clock.advance(now);
+        if let Some(replica) = self.replicas.get_mut(group) {
+            replica.fetch_failed(&self.cluster);
+        }
+    }
+
+    /// The term in which this node leads the group, once it has applied all earlier terms' entries.
+    pub fn leading(&self, group: GroupId) -> Option<u64> {
+        self.replicas.get(group)?.leading()
+    }
+
+    /// Whether `propose` would take a payload now.
+    pub fn takes_proposals(&self, group: GroupId) -> bool {
+        self.replicas.get(group).is_some_and(|replica| replica.takes_proposals(&self.cluster))
+    }
+
+    /// Proposes a payload, which must not be empty. It commits in order with this term's other
+    /// proposals, or else neither it nor any later one does.
+    pub fn propose(&mut self, group: GroupId, payload: Bytes) {
+        if let Some(replica) = self.replicas.get_mut(group) {
+            replica.propose(&mut self.cluster, payload);
+        }
+    }
+
+    /// Starts the ReadIndex check for a linearizable read, and returns a number to wait for in
+    /// `Effect::ReadsConfirmed`. Returns `None` if this node cannot serve reads as the leader. The
+    /// numbers never decrease. Reads share rounds, so it is cheap to call this for each one.
+    pub fn confirm_read(&mut self, group: GroupId) -> Option<u64> {
+        self.replicas.get_mut(group)?.confirm_read(&self.cluster)
+    }
+
+    /// The next committed payload and its index. The caller applies it at once, and sets the pace.
+    pub fn next_committed(&mut self, group: GroupId) -> Option<(u64, Bytes)> {
+        self.replicas.get_mut(group)?.next_committed(&self.cluster)
+    }
+
+    /// Whether `next_committed` has returned all that is known here to be committed.
+    pub fn has_applied_all(&self, group: GroupId) -> bool {
+        self.replicas.get(group).is_some_and(Replica::has_applied_all)
+    }
+
+    /// How far `next_committed` has got, in the form that a checkpoint stores.
+    pub fn applied(&self, group: GroupId) -> Applied {
+        let origin = || Applied::origin(self.cluster.topology.group_config(group));
+        let applied =
+            self.replicas.get(group).map_or_else(origin, |replica| replica.log().applied().clone());
+        Applied { dependencies: self.cluster.dependencies.clone(), ..applied }
+    }
+
+    /// The commit dependency to send with every message from this group's state machine to another
+    /// group.
+    pub fn commit_dependency(&self, group: GroupId) -> CommitDependency {
+        let applied = |replica: &Replica| replica.log().applied().log_id();
+        CommitDependency {
+            group,
+            position: self.replicas.get(group).map_or(LogId::ORIGIN, applied),
+        }
+    }
+
+    /// Records the commit dependency that came with a message from another group. Call this before
+    /// proposing that message.
+    pub fn add_dependency(&mut self, cause: CommitDependency) {
+        self.cluster.dependencies.note(cause.group, cause.position);
+    }
+
+    /// Where to send the group's requests. This is only a lookup, so it is cheap to call often.
+    pub fn route(&self, group: GroupId) -> Route {
+        self.routes.get(group)
+    }
+
+    /// Whether `node` is reachable, has finished restart recovery in the group, and is caught up
+    /// there.
+    pub fn is_caught_up(&self, node: NodeId, group: GroupId) -> bool {
+        overview::is_caught_up(&self.cluster, node, group)
+    }
+
+    /// A record of how current this disk is at the time `at`, for use in a disaster recovery.
+    /// Returns `None` unless every group has a leader that can commit, and this node is caught up
+    /// in its own groups.
+    pub fn up_to_date(&self, at: u64) -> Option<UpToDate> {
+        let ClusterView { topology, me, .. } = &self.cluster;
+        let is_led = |group| matches!(self.route(group), Route::Leader { .. });
+        let own = self
+            .replicas
+            .iter()
+            .filter(|replica| topology.group_config(replica.group).data().has(*me));
+        let stored = own.map(|replica| (replica.group, replica.committed_and_durable())).collect();
+        (topology.groups().all(is_led) && overview::is_ready(&self.cluster, *me))
+            .then_some(UpToDate { at, stored })
+    }
+
+    /// Sets which nodes are drained and which site is evicted. This is not stored, so the caller
+    /// must set it again after each start.
+    pub fn set_maintenance(&mut self, maintenance: Maintenance) {
+        (self.cluster.maintenance, self.should_reconcile) = (maintenance, true);
+    }
+
+    /// Tells the other nodes that this process is stopping, or has stopped. It cannot be undone.
+    pub fn announce_shutdown(&mut self, drain_state: DrainState) {
+        (self.cluster.own_drain_state, self.should_heartbeat) =
+            (drain_state.max(self.cluster.own_drain_state), true);
+    }
+
+    pub fn drain_state(&self, node: NodeId) -> DrainState {
+        self.cluster.drain_state(node)
+    }
+
+    /// Whether clients should be sent to another node. It is cheap enough to call for each request.
+    pub fn is_draining(&self) -> bool {
+        self.cluster.is_draining()
+    }
+
+    /// Whether this node leads or votes in any group in which another node could take over.
+    pub fn has_role_to_hand_over(&self) -> bool {
+        self.cluster.topology.groups().any(|group| self.cluster.has_role_to_hand_over(group))
+    }
+
+    pub fn overview(&self) -> Overview {
+        overview::overview(&self.cluster)
+    }
+}

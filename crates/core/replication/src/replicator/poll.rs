@@ -1,0 +1,185 @@
+//! One iteration of the event loop: reconcile if needed, send what is due, and begin the next
+//! write.
+//!
+//! `reconcile` runs on each tick, and when something important has changed. Most iterations skip
+//! it, and cost only a glance at each group.
+
+use std::mem::take;
+
+use super::{Effect, Replicator, witness_replicas};
+use crate::disk::LogWrite;
+use crate::failover::witness::WitnessReplica;
+use crate::liveness::clock::{TICK, Time};
+use crate::liveness::replica_status::ReplicaStatus;
+use crate::log::writer::encode;
+use crate::replica::Replica;
+use crate::status::overview::is_ready;
+
+impl Replicator {
+    /// Runs the timers that are due, and appends to `effects` everything that the calls so far have
+    /// caused.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        let now = self.clock.advance(now);
+        self.cluster.now = now;
+        let tick = now >= self.next_tick;
+        if tick {
+            self.next_tick = now + TICK;
+        }
+        let news = self
+            .replicas
+            .iter_mut()
+            .fold(false, |news, replica| news | take(&mut replica.has_news));
+        if take(&mut self.should_reconcile) || self.should_heartbeat || news || tick {
+            self.reconcile();
+        }
+        for replica in self.replicas.iter_mut() {
+            replica.flush(&mut self.cluster, tick);
+            if replica.round_due().is_some_and(|due| due <= now) {
+                replica.begin_round(&mut self.cluster);
+            }
+        }
+        if !self.writer.is_busy() {
+            self.begin_write();
+        }
+        effects.append(&mut self.cluster.effects);
+    }
+
+    /// When `poll` is next due if nothing else happens.
+    pub fn wake_at(&self) -> Time {
+        self.clock.outside(
+            self.replicas.iter().filter_map(Replica::round_due).fold(self.next_tick, Time::min),
+        )
+    }
+
+    /// Answers `Effect::WriteLog`, once the write has been fsynced.
+    pub fn log_written(&mut self, now: Time, took: Time) {
+        self.cluster.now = self.clock.advance(now);
+        self.writer.finish(took);
+        self.finish_write();
+    }
+
+    /// Updates the view of the cluster, lets every group act on it, and sends heartbeats if they
+    /// are due.
+    fn reconcile(&mut self) {
+        self.follow_topology();
+        let cluster = &mut self.cluster;
+        cluster.disk = self.writer.health(cluster.now, cluster.tuning.hung_disk);
+        cluster.detect_failures();
+        self.refresh_statuses();
+        self.replicas.iter_mut().for_each(|replica| replica.reconcile(&mut self.cluster));
+        self.witness.iter_mut().for_each(|witness| witness.reconcile(&mut self.cluster));
+        if !self.replicas.iter().any(Replica::is_fetching) {
+            self.replicas.iter_mut().any(|replica| replica.start_fetch(&mut self.cluster));
+        }
+        self.refresh_statuses();
+        self.announce_grant();
+        self.cluster.has_caught_up =
+            self.cluster.has_caught_up || is_ready(&self.cluster, self.cluster.me);
+        self.routes.review(&self.cluster);
+        self.events.follow(&self.cluster, &self.routes);
+        self.send_heartbeats_if_due();
+    }
+
+    fn refresh_statuses(&mut self) {
+        for group in self.cluster.topology.groups() {
+            let witness_replica =
+                || Some(self.witness.as_ref()?.replicas[usize::from(group.0)].status());
+            let status = self
+                .replicas
+                .get(group)
+                .map(|replica| replica.status(&self.cluster))
+                .or_else(witness_replica);
+            let before =
+                std::mem::replace(&mut self.cluster.statuses[usize::from(group.0)], status);
+            self.should_heartbeat |= before.as_ref().map(ReplicaStatus::news)
+                != status.as_ref().map(ReplicaStatus::news);
+        }
+    }
+
+    /// Puts the current grant into outgoing packets. The witness first waits until the grant is
+    /// fsynced. Otherwise a crash could make it forget a grant that one site is using, and issue
+    /// another to the other site.
+    fn announce_grant(&mut self) {
+        let grant = self.cluster.grant;
+        // The witness also waits for the end of restart recovery. Every node adopts the greatest
+        // grant that it hears, so one from an old disk could stop the real holder.
+        if self
+            .witness
+            .as_ref()
+            .is_some_and(|it| !it.has_rejoined() || grant != self.writer.durable.grant)
+        {
+            return;
+        }
+        if std::mem::replace(&mut self.cluster.announced_grant, grant) != grant {
+            self.should_heartbeat = true;
+            match grant.holder() {
+                Some(site) => {
+                    tracing::warn!(
+                        event = "grant_held",
+                        epoch = grant.epoch,
+                        "site {site} holds the grant, and may commit alone"
+                    )
+                }
+                None => tracing::info!(
+                    event = "grant_released",
+                    epoch = grant.epoch,
+                    "the grant is released: both sites serve"
+                ),
+            }
+        }
+    }
+
+    fn send_heartbeats_if_due(&mut self) {
+        let urgent = take(&mut self.should_heartbeat);
+        if self.cluster.is_retired() {
+            return;
+        }
+        if urgent || self.cluster.now >= self.next_heartbeat {
+            self.next_heartbeat = self.cluster.now + self.cluster.tuning.heartbeat_interval;
+            let recovery_entry = |replica: &Replica, node, incarnation| {
+                Some((replica.group, replica.recovery_entry(node, incarnation)?))
+            };
+            let recovery_entries = |node, incarnation| {
+                self.replicas
+                    .iter()
+                    .filter_map(|replica| recovery_entry(replica, node, incarnation))
+                    .collect()
+            };
+            self.cluster.send_heartbeats(urgent, recovery_entries);
+        }
+    }
+
+    /// Collects the changes of all groups into one write, so that they share one fsync (group
+    /// commit).
+    fn begin_write(&mut self) {
+        let state = self.cluster.state();
+        let cleared = self.clear_logs();
+        let groups = self
+            .replicas
+            .iter_mut()
+            .filter_map(|replica| replica.prepare_write(&self.cluster.dependencies));
+        let write = LogWrite {
+            node_state: (state != self.writer.durable).then(|| encode(&state)),
+            groups: groups
+                .chain(
+                    witness_replicas(&mut self.witness).filter_map(WitnessReplica::prepare_write),
+                )
+                .chain(cleared)
+                .collect(),
+        };
+        if write.node_state.is_none() && write.groups.is_empty() {
+            // There is nothing to write, so any waiting votes and acknowledgements can be sent now.
+            return self.finish_write();
+        }
+        self.writer.begin(self.cluster.now, state);
+        self.cluster.effects.push(Effect::WriteLog(write));
+    }
+
+    fn finish_write(&mut self) {
+        self.logs_cleared();
+        self.announce_grant();
+        self.replicas.iter_mut().for_each(|replica| replica.finish_write(&mut self.cluster));
+        witness_replicas(&mut self.witness)
+            .for_each(|witness_replica| witness_replica.finish_write(&mut self.cluster));
+    }
+}

@@ -1,0 +1,227 @@
+//! Read access to internal state for the simulator, which uses it to aim faults at particular races
+//! and to check invariants that no client can see.
+
+use bytes::Bytes;
+use raft::StateRole;
+
+pub use crate::failover::grant::Grant;
+use crate::failover::witness::WitnessState;
+use crate::liveness::replica_status::Backlog;
+use crate::log::writer::{NodeState, decode};
+use crate::packet::{Body, Message};
+use crate::replica::GroupState;
+pub use crate::rules::Rule;
+use crate::topology::voters::NodeSet;
+use crate::{GroupId, LogId, NodeId, Packet, Replicator};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum PacketKind {
+    Heartbeat,
+    /// Entries for a replica, or a position for the witness.
+    Append,
+    /// An answer to an append, for or against.
+    Acknowledgement,
+    /// A ReadIndex request, or the answer to one.
+    ReadIndex,
+    RequestVote,
+    Vote,
+    TimeoutNow,
+}
+
+/// What a packet asserts, in the term that it carries.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Assertion {
+    /// The sender has voted for itself.
+    Candidacy,
+    /// The sender has voted for the receiver.
+    Vote,
+    /// The sender has stored the leader's log through this index.
+    Acknowledgement(u64),
+    /// The witness may count the leader's log through this position.
+    Record(LogId),
+    /// The sender knows of no later term.
+    Confirmation,
+}
+
+impl Packet {
+    pub fn assertion(&self) -> Option<(u64, Assertion)> {
+        let Body::Group { term, message, .. } = &self.body else { return None };
+        let assertion = match *message {
+            Message::RequestVote { pre_vote: false, .. } => Assertion::Candidacy,
+            Message::Vote { pre_vote: false, granted: true, .. } => Assertion::Vote,
+            Message::AppendAck { index, .. } => Assertion::Acknowledgement(index),
+            Message::WitnessAppend { position, .. } => Assertion::Record(position),
+            Message::ReadIndexAck { .. } => Assertion::Confirmation,
+            _ => return None,
+        };
+        Some((*term, assertion))
+    }
+
+    pub fn kind(&self) -> PacketKind {
+        let Body::Group { message, .. } = &self.body else { return PacketKind::Heartbeat };
+        match message {
+            Message::Append(_) | Message::WitnessAppend { .. } => PacketKind::Append,
+            Message::AppendAck { .. } | Message::AppendReject { .. } => PacketKind::Acknowledgement,
+            Message::ReadIndex { .. } | Message::ReadIndexAck { .. } => PacketKind::ReadIndex,
+            Message::RequestVote { .. } => PacketKind::RequestVote,
+            Message::Vote { .. } => PacketKind::Vote,
+            Message::TimeoutNow => PacketKind::TimeoutNow,
+        }
+    }
+
+    pub fn group(&self) -> Option<GroupId> {
+        if let Body::Group { group, .. } = self.body { Some(group) } else { None }
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.grant
+    }
+
+    /// The sender's incarnation, and the receiver's as far as the sender knows.
+    pub fn boots(&self) -> [u64; 2] {
+        [self.from_incarnation, self.to_incarnation]
+    }
+
+    pub fn since(&self) -> u64 {
+        self.since
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        let Body::Group { message: Message::Append(append), .. } = &self.body else { return 0 };
+        append.entries.iter().map(|entry| entry.payload.len()).sum()
+    }
+}
+
+/// The state of one replica. The witness knows nothing of commits, voters or epochs.
+#[derive(Clone, Debug, Default)]
+pub struct ReplicaProbe {
+    pub admitted: bool,
+    pub leads: bool,
+    pub candidate: bool,
+    pub term: u64,
+    pub vote: Option<NodeId>,
+    pub last: LogId,
+    pub durable: LogId,
+    pub floor: LogId,
+    pub committed: u64,
+    pub applied: u64,
+    /// Whether it reports a large backlog of entries to apply, and whether one so large that it is
+    /// sent no more.
+    pub backlog_is_large: bool,
+    pub backlog_is_full: bool,
+    /// The commit index, including entries that are not on this disk yet.
+    pub known_committed: u64,
+    /// The peers that it counts on for commits.
+    pub up: NodeSet,
+    /// The voters, including the outgoing ones if the configuration is joint.
+    pub voters: Vec<NodeId>,
+    pub joint: bool,
+    /// Whether raft-rs counts other voters than those.
+    pub miscounts: bool,
+    /// The epoch of the newest committed `Close`.
+    pub closed: u64,
+}
+
+impl Replicator {
+    pub fn grant(&self) -> Grant {
+        self.cluster.grant
+    }
+
+    /// Campaigns at once, unless a safety rule forbids it.
+    pub fn campaign(&mut self, group: GroupId) {
+        let allowed = self
+            .inspect(group)
+            .is_some_and(|member| member.admitted && member.durable >= member.floor);
+        if let Some(replica) = self.replicas.get_mut(group).filter(|_| allowed) {
+            replica.campaign(&mut self.cluster);
+        }
+    }
+
+    /// Whether the replica's log has this entry. What lies before its checkpoint is taken on trust.
+    pub fn holds(&self, group: GroupId, position: LogId) -> bool {
+        let log = self.replicas.get(group).map(|replica| replica.log());
+        log.is_some_and(|log| position.index < log.base().index || log.holds(position))
+    }
+
+    /// The term and payload of an entry that is still in memory. Control entries have no payload.
+    pub fn entry(&self, group: GroupId, index: u64) -> Option<(u64, Option<Bytes>)> {
+        let log = self.replicas.get(group)?.log();
+        let in_memory = (log.window_start()..=log.last().index).contains(&index);
+        let entry = in_memory.then(|| log.entries_from(index).next())??;
+        Some((entry.term, Some(entry.data.clone()).filter(|payload| !payload.is_empty())))
+    }
+
+    pub fn inspect(&self, group: GroupId) -> Option<ReplicaProbe> {
+        let (status, restart_recovery, vote, last, candidate) = if let Some(witness) = &self.witness
+        {
+            let witness_replica = &witness.replicas[usize::from(group.0)];
+            (
+                witness_replica.status(),
+                &witness_replica.restart_recovery,
+                witness_replica.state.vote,
+                witness_replica.state.position,
+                false,
+            )
+        } else {
+            let replica = self.replicas.get(group)?;
+            let vote = Some(NodeId(replica.raft.vote as u8)).filter(|vote| vote.0 > 0);
+            let candidate = replica.raft.state == StateRole::Candidate;
+            (
+                replica.status(&self.cluster),
+                &replica.restart_recovery,
+                vote,
+                replica.log().last(),
+                candidate,
+            )
+        };
+        Some(ReplicaProbe {
+            admitted: status.rejoined,
+            leads: status.leads,
+            candidate,
+            term: status.term,
+            vote,
+            last,
+            durable: status.durable,
+            floor: restart_recovery.vote_floor(),
+            committed: status.committed.index,
+            applied: status.applied,
+            backlog_is_large: status.backlog != Backlog::Small,
+            backlog_is_full: status.backlog == Backlog::Full,
+            known_committed: self
+                .replicas
+                .get(group)
+                .map_or(0, |replica| replica.raft.raft_log.committed),
+            up: status.up,
+            voters: status.voters.all().iter().collect(),
+            joint: status.voters.is_joint(),
+            miscounts: self.replicas.get(group).is_some_and(|replica| {
+                let counts =
+                    |node: NodeId| replica.raft.prs().conf().voters().contains(node.0.into());
+                self.cluster
+                    .topology
+                    .nodes()
+                    .any(|node| counts(node) != status.voters.all().has(node))
+            }),
+            closed: status.closed,
+        })
+    }
+}
+
+/// The term, the vote and the witness's position in a `GroupWrite::state`.
+pub fn stored_ballot(state: Option<&[u8]>, of_witness: bool) -> (u64, Option<NodeId>, LogId) {
+    if of_witness {
+        let WitnessState { term, vote, position } = decode(state);
+        return (term, vote, position);
+    }
+    let GroupState { term, vote, .. } = decode(state);
+    (term, Some(NodeId(vote as u8)).filter(|vote| vote.0 > 0), LogId::default())
+}
+
+/// The grant in a `LogWrite::node_state`.
+pub fn stored_grant(node_state: &[u8]) -> Grant {
+    decode::<NodeState>(Some(node_state)).grant
+}

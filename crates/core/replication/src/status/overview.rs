@@ -1,0 +1,286 @@
+//! The state of the cluster as this node sees it, for `meridian status` and other displays.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::cluster_view::ClusterView;
+use crate::failover::restart_recovery;
+use crate::liveness::replica_status::{Backlog, ReplicaStatus};
+use crate::status::routes::{is_shut_out, newest_leader, serving_leader};
+use crate::topology::drain::DrainState;
+use crate::topology::rebalance;
+use crate::topology::voters::NodeSet;
+use crate::topology::{GroupId, Location, NodeId, Site};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Mode {
+    /// Every group commits in both sites.
+    Normal,
+    /// One site holds the grant, and the other is out of its reach.
+    Degraded,
+    /// One site holds the grant, and the other is on its way back.
+    Recovering,
+    /// Some group has no leader that this node can use.
+    Unavailable,
+}
+
+#[derive(Clone, Debug)]
+pub struct Overview {
+    pub mode: Mode,
+    pub grant: Option<Site>,
+    pub grant_epoch: u64,
+    /// The site that an operator has asked to evict, whether or not that has taken effect.
+    pub evicted: Option<Site>,
+    /// Whether this node sends callers elsewhere.
+    pub draining: bool,
+    /// Whether some replica has yet to move.
+    pub moving: bool,
+    /// Each completes the sentence "The cluster is waiting for ...".
+    pub waiting_for: Vec<String>,
+    pub nodes: Vec<NodeOverview>,
+    pub groups: Vec<GroupOverview>,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeOverview {
+    pub node: NodeId,
+    pub up: bool,
+    pub duty: DrainState,
+    /// Whether it has finished restart recovery, and is caught up, in all its groups.
+    pub ready: bool,
+    /// Its replication lag, summed over its groups. It is 0 for a node that is caught up.
+    pub entries_behind: u64,
+    /// The round-trip time from this node, if it is another node and is up.
+    pub round_trip: Option<Duration>,
+    pub disk_sync: Option<Duration>,
+}
+
+#[derive(Clone, Debug)]
+pub struct GroupOverview {
+    pub group: GroupId,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub voters: Vec<NodeId>,
+}
+
+pub fn is_caught_up(cluster: &ClusterView, node: NodeId, group: GroupId) -> bool {
+    cluster.up(group).has(node)
+        && newest_leader(cluster, group).is_some_and(|(_, status)| status.caught_up.has(node))
+}
+
+/// Whether the node is up, and caught up in all its groups.
+pub fn is_ready(cluster: &ClusterView, node: NodeId) -> bool {
+    cluster.alive.has(node) && lagging(cluster, node).next().is_none()
+}
+
+fn lagging(cluster: &ClusterView, node: NodeId) -> impl Iterator<Item = GroupId> {
+    let is_in_group = move |&group: &GroupId| cluster.topology.group_config(group).all().has(node);
+    cluster
+        .topology
+        .groups()
+        .filter(is_in_group)
+        .filter(move |&group| !is_caught_up(cluster, node, group))
+}
+
+pub fn overview(cluster: &ClusterView) -> Overview {
+    let nodes: Vec<_> = cluster.topology.nodes().map(|node| node_overview(cluster, node)).collect();
+    let groups: Vec<_> =
+        cluster.topology.groups().map(|group| group_overview(cluster, group)).collect();
+    let leaderless = groups.iter().any(|group| group.leader.is_none());
+    let mode = if leaderless { Mode::Unavailable } else { serving_mode(cluster) };
+    let mut waiting_for = obstacles(cluster);
+    waiting_for.extend(absentees(cluster, &nodes, mode));
+    waiting_for.extend(cluster.maintenance.evicted.map(|site| eviction(cluster, site)));
+    let moves = rebalance::pending_moves(cluster);
+    let moving = !moves.is_empty();
+    waiting_for.extend(moves);
+    Overview {
+        mode,
+        grant: cluster.grant.holder(),
+        grant_epoch: cluster.grant.epoch,
+        evicted: cluster.maintenance.evicted,
+        draining: cluster.is_draining(),
+        moving,
+        waiting_for,
+        nodes,
+        groups,
+    }
+}
+
+/// The mode, given that every group has a leader.
+pub fn serving_mode(cluster: &ClusterView) -> Mode {
+    let in_touch = |site| {
+        cluster.topology.groups().all(|group| {
+            serving_leader(cluster, group).is_some_and(|(_, status)| {
+                (status.up & cluster.topology.group_config(group).site(site)).len() >= 2
+            })
+        })
+    };
+    match cluster.grant.holder() {
+        None => Mode::Normal,
+        Some(holder) if in_touch(holder.other()) && !cluster.is_evicted(holder.other()) => {
+            Mode::Recovering
+        }
+        Some(_) => Mode::Degraded,
+    }
+}
+
+fn newest_status(cluster: &ClusterView, group: GroupId) -> Option<&ReplicaStatus> {
+    cluster
+        .data_statuses(group)
+        .map(|(_, status)| status)
+        .max_by_key(|status| (status.durable, status.committed))
+}
+
+fn node_overview(cluster: &ClusterView, node: NodeId) -> NodeOverview {
+    let topology = &cluster.topology;
+    let behind = |group| {
+        let committed = newest_status(cluster, group).map_or(0, |status| status.committed.index);
+        committed.saturating_sub(cluster.status(node, group).map_or(0, |status| status.applied))
+    };
+    let holds_entries = topology.location(node) != Location::Witness;
+    let up = cluster.alive.has(node);
+    NodeOverview {
+        node,
+        up,
+        duty: cluster.drain_state(node),
+        ready: is_ready(cluster, node),
+        entries_behind: if holds_entries { lagging(cluster, node).map(behind).sum() } else { 0 },
+        round_trip: (up && node != cluster.me).then(|| cluster.peer(node).round_trip),
+        disk_sync: up.then(|| cluster.disk_of(node).sync_time),
+    }
+}
+
+fn group_overview(cluster: &ClusterView, group: GroupId) -> GroupOverview {
+    let leader = serving_leader(cluster, group);
+    let status = leader
+        .map(|(_, status)| status)
+        .or_else(|| newest_status(cluster, group))
+        .copied()
+        .unwrap_or_default();
+    GroupOverview {
+        group,
+        leader: leader.map(|(node, _)| node),
+        term: status.term,
+        voters: status.voters.all().iter().collect(),
+    }
+}
+
+/// Why the groups without a leader have none. Groups with the same reason share a line.
+pub fn obstacles(cluster: &ClusterView) -> Vec<String> {
+    let mut groups_by_reason = BTreeMap::<_, Vec<_>>::new();
+    let is_stopped =
+        |&group: &GroupId| is_shut_out(cluster, group) || serving_leader(cluster, group).is_none();
+    for group in cluster.topology.groups().filter(is_stopped) {
+        groups_by_reason.entry(obstacle(cluster, group)).or_default().push(group.0.to_string());
+    }
+    let line = |(reason, groups): (String, Vec<String>)| match groups.len() {
+        1 => format!("{reason} (partition {})", groups[0]),
+        all if all == cluster.topology.groups().count() => format!("{reason} (every partition)"),
+        _ => format!("{reason} (partitions {})", groups.join(", ")),
+    };
+    groups_by_reason.into_iter().map(line).collect()
+}
+
+fn obstacle(cluster: &ClusterView, group: GroupId) -> String {
+    let (group_config, names) =
+        (cluster.topology.group_config(group), |nodes| cluster.topology.names(nodes));
+    let is_away = |&holder: &Site| {
+        is_shut_out(cluster, group) || (group_config.site(holder) & cluster.alive).is_empty()
+    };
+    if let Some(holder) = cluster.grant.holder().filter(is_away) {
+        return format!(
+            "site {holder}, which holds the grant: {} cannot be reached",
+            names(group_config.site(holder))
+        );
+    }
+    if cluster.data_statuses(group).next().is_none() {
+        return format!("{} to make contact", names(group_config.data()));
+    }
+    let Some(newest) = newest_status(cluster, group)
+        .filter(|_| cluster.data_statuses(group).any(|(_, status)| status.has_cluster_data))
+    else {
+        return "a node with this cluster's data: empty disks never start a ledger".to_owned();
+    };
+    let those = |test: fn(&ReplicaStatus) -> bool| -> NodeSet {
+        cluster
+            .live_statuses(group_config.all(), group)
+            .filter(|(_, status)| test(status))
+            .map(|(node, _)| node)
+            .collect()
+    };
+    let (restarting, replaying) =
+        (those(|status| !status.rejoined), those(|status| status.backlog != Backlog::Small));
+    let silent = restart_recovery::nodes_to_poll(cluster, group, newest) - cluster.alive;
+    let electable = cluster
+        .data_statuses(group)
+        .any(|(node, status)| cluster.could_commit(group, node, status));
+    // The witness is told of an entry only once replicas have fsynced it. If it is ahead of them
+    // all, their disks have lost entries.
+    let forgotten =
+        cluster.status(group_config.witness, group).is_some_and(|it| it.durable > newest.durable);
+    if forgotten && silent.is_empty() && !restarting.is_empty() {
+        lost_logs(cluster, group)
+    } else if electable && !replaying.is_empty() {
+        format!("{} to replay the log", names(replaying))
+    } else if electable || silent.is_empty() {
+        "an election".to_owned()
+    } else if restarting.is_empty() {
+        format!("{} to come back: too few voters are in contact", names(silent))
+    } else {
+        format!(
+            "{} to report: {} restarted, and cannot tell what a disk may have lost",
+            names(silent),
+            names(restarting)
+        )
+    }
+}
+
+fn lost_logs(cluster: &ClusterView, group: GroupId) -> String {
+    let group_config = cluster.topology.group_config(group);
+    let keepers =
+        cluster.grant.holder().map_or(group_config.data(), |holder| group_config.site(holder));
+    format!(
+        "a lost log: the witness knows of entries that no node in contact has. Give {} their newest disks \
+         back, or give those entries up with `meridian recover`",
+        cluster.topology.names(keepers)
+    )
+}
+
+fn eviction(cluster: &ClusterView, site: Site) -> String {
+    if cluster.is_evicted(site) {
+        format!("an operator to undo the eviction of site {site}")
+    } else {
+        format!(
+            "site {} and the witness to be fit to go on alone: site {site} is to be evicted",
+            site.other()
+        )
+    }
+}
+
+/// The nodes and sites that a serving cluster is waiting for before it has its full redundancy
+/// again.
+fn absentees(cluster: &ClusterView, nodes: &[NodeOverview], mode: Mode) -> Vec<String> {
+    let those = |test: &dyn Fn(&NodeOverview) -> bool| {
+        nodes.iter().filter(|node| test(node)).map(|node| node.node).collect::<NodeSet>()
+    };
+    let down = those(&|node| !node.up);
+    let hung = those(&|node| node.up && cluster.disk_of(node.node).hung);
+    let lagging = those(&|node| node.up && !node.ready && mode != Mode::Unavailable) - hung;
+    let waits = [
+        (down, "to come back"),
+        (hung, "to finish a write: the disk does not answer"),
+        (lagging, "to catch up"),
+    ];
+    let waits = waits.into_iter().filter(|(nodes, _)| !nodes.is_empty());
+    let mut lines: Vec<_> = waits
+        .map(|(nodes, action)| format!("{} {action}", cluster.topology.names(nodes)))
+        .collect();
+    if mode == Mode::Recovering {
+        let (site, hold_down) =
+            (cluster.grant.site.other(), cluster.grant.hold_down(cluster.tuning.hold_down));
+        lines
+            .push(format!("site {site} to stay caught up for {hold_down:?} before it votes again"));
+    }
+    lines
+}

@@ -1,0 +1,81 @@
+//! Routing: which node leads each group, as far as this node can tell.
+//!
+//! A route is only a hint. A wrong one costs a retry, because the receiver checks for itself that
+//! it leads.
+
+use crate::cluster_view::ClusterView;
+use crate::liveness::clock::Time;
+use crate::liveness::replica_status::ReplicaStatus;
+use crate::topology::{GroupId, NodeId};
+
+/// Where a group's requests should go.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Route {
+    /// A leader that this node reaches, and that can commit as far as it knows.
+    Leader { node: NodeId, term: u64 },
+    /// There is no such leader, but one is likely soon, so the caller should hold its requests.
+    Pending,
+    /// The other site holds the grant and cannot be reached.
+    OtherSiteServes,
+    /// There has been no leader for longer than a failover takes, or no failover can help.
+    NoQuorum,
+}
+
+/// For each group: its route, and when it last had a leader.
+pub struct Routes(Vec<(Route, Time)>);
+
+impl Routes {
+    pub fn new(cluster: &ClusterView) -> Self {
+        Self(cluster.topology.groups().map(|_| (Route::Pending, cluster.now)).collect())
+    }
+
+    pub fn get(&self, group: GroupId) -> Route {
+        self.0[usize::from(group.0)].0
+    }
+
+    pub fn review(&mut self, cluster: &ClusterView) {
+        for (group, (route, led_at)) in cluster.topology.groups().zip(&mut self.0) {
+            *route = if is_shut_out(cluster, group) {
+                Route::OtherSiteServes
+            } else if let Some((node, status)) = serving_leader(cluster, group) {
+                *led_at = cluster.now;
+                Route::Leader { node, term: status.term }
+            } else if cluster.now < *led_at + cluster.tuning.no_quorum_after && !is_cut_off(cluster)
+            {
+                Route::Pending
+            } else {
+                Route::NoQuorum
+            };
+        }
+    }
+}
+
+/// Whether the other site holds the grant and is unreachable. The last heartbeats from its leaders
+/// may still say that they serve.
+pub fn is_shut_out(cluster: &ClusterView, group: GroupId) -> bool {
+    let holder = cluster.grant.holder().filter(|_| cluster.is_excluded(cluster.me));
+    holder.is_some_and(|holder| {
+        (cluster.topology.group_config(group).site(holder) & cluster.fresh).is_empty()
+    })
+}
+
+/// Whether this site lacks the grant, and reaches neither the other site nor the witness. It cannot
+/// get the grant, so its clients should go elsewhere at once.
+fn is_cut_off(cluster: &ClusterView) -> bool {
+    let here = cluster.topology.at(cluster.topology.location(cluster.me));
+    here.covers(cluster.alive)
+        && cluster.grant.holder().is_none_or(|holder| cluster.site_of(cluster.me) != Some(holder))
+}
+
+pub fn newest_leader(cluster: &ClusterView, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
+    cluster
+        .data_statuses(group)
+        .filter(|(_, status)| status.leads)
+        .max_by_key(|(_, status)| status.term)
+}
+
+pub fn serving_leader(cluster: &ClusterView, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
+    newest_leader(cluster, group).filter(|&(node, status)| {
+        status.serves && !cluster.is_excluded(node) && cluster.could_commit(group, node, status)
+    })
+}

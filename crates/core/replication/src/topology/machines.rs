@@ -1,0 +1,145 @@
+//! Cluster membership changes: an operator replaces, adds or removes a machine.
+//!
+//! A replacement inherits the node ID and the replicas of a dead machine. To its groups it is the
+//! same node with an empty disk, which restart recovery makes safe. Adding and removing change only
+//! the list of machines, and `rebalance` then moves the replicas.
+//!
+//! Invariant: a change names the state that it expects to find. It is therefore idempotent, and of
+//! two changes that conflict, one is refused.
+
+use crate::cluster_view::ClusterView;
+use crate::status::routes::serving_leader;
+use crate::topology::group_config::REPLICAS_PER_SITE;
+use crate::topology::{Address, Location, Machine, NODES_MAX, NodeId, Site, Topology};
+
+/// A change to the list of machines. `since` is `Machine::since`, which tells apart machines that
+/// have had the same name.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Change {
+    Replace { name: String, since: u64, address: Address },
+    Add { name: String, site: Site, address: Address },
+    Remove { name: String, since: u64 },
+}
+
+#[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
+pub enum ChangeRefused {
+    #[error("the cluster has no machine named {0}")]
+    NoSuchMachine(String),
+    #[error(
+        "{0} has been replaced since this cluster file was written: see `meridian machines list`"
+    )]
+    AlreadyReplaced(String),
+    #[error("{0} still answers: stop it first, or add a machine and then remove this one")]
+    StillAnswering(String),
+    #[error(
+        "partition {group} has no leader, and {name} may hold what it waits for: see `meridian status`, \
+         and bring the partition back first"
+    )]
+    StillNeeded { name: String, group: u16 },
+    #[error("there is already a machine named {0}")]
+    NameTaken(String),
+    #[error("{0} has that address already")]
+    AddressTaken(String),
+    #[error("the cluster is full: it may have up to {NODES_MAX} nodes")]
+    Full,
+    #[error("a cluster always has one witness: it can be replaced, and not removed")]
+    Witness,
+    #[error(
+        "site {0} would have fewer than {REPLICAS_PER_SITE} machines: add one first, or replace this one"
+    )]
+    TooFewLeft(Site),
+}
+
+impl Change {
+    pub fn is_made(&self, topology: &Topology) -> bool {
+        let named = |name| topology.find(name).and_then(|node| topology.machine(node));
+        let is_at = |machine: &Machine, address| machine.address.as_ref() == Some(address);
+        match self {
+            Self::Replace { name, since, address } => {
+                named(name).is_some_and(|it| it.since > *since && is_at(it, address))
+            }
+            Self::Add { name, site, address } => named(name).is_some_and(|it| {
+                it.location == Location::Site(*site) && is_at(it, address) && !it.leaving
+            }),
+            Self::Remove { name, since } => {
+                topology.version >= *since
+                    && named(name).is_none_or(|it| it.since == *since && it.leaving)
+            }
+        }
+    }
+
+    /// Returns the next version of the topology, with this change made.
+    pub(crate) fn apply(&self, cluster: &ClusterView) -> Result<Topology, ChangeRefused> {
+        let mut next = cluster.topology.successor();
+        let (node, machine) = match self.clone() {
+            Self::Replace { name, since, address } => {
+                let (node, dead) = identify(&next, name, since)?;
+                check_dispensable(cluster, node)?;
+                (node, Machine { since: next.version, address: Some(address), ..dead })
+            }
+            Self::Add { name, .. } if next.find(&name).is_some() => {
+                return Err(ChangeRefused::NameTaken(name));
+            }
+            Self::Add { name, site, address } => {
+                let free =
+                    (1..=NODES_MAX as u8).map(NodeId).find(|&node| next.machine(node).is_none());
+                let (location, since, address) =
+                    (Location::Site(site), next.version, Some(address));
+                (
+                    free.ok_or(ChangeRefused::Full)?,
+                    Machine { name, location, since, address, leaving: false },
+                )
+            }
+            Self::Remove { name, since } => {
+                let (node, machine) = identify(&next, name, since)?;
+                let Location::Site(site) = machine.location else {
+                    return Err(ChangeRefused::Witness);
+                };
+                if (next.staying(site).without(node).len() as usize) < REPLICAS_PER_SITE {
+                    return Err(ChangeRefused::TooFewLeft(site));
+                }
+                (node, Machine { leaving: true, ..machine })
+            }
+        };
+        let hosts = |it: &Machine| {
+            it.address.clone().into_iter().flat_map(|address| [address.api, address.peer])
+        };
+        let clashes = |other: &&Machine| {
+            other.name != machine.name
+                && hosts(other).any(|it| hosts(&machine).any(|own| own == it))
+        };
+        if let Some(other) = next.machines.values().find(clashes) {
+            return Err(ChangeRefused::AddressTaken(other.name.clone()));
+        }
+        next.machines.insert(node, machine);
+        Ok(next)
+    }
+}
+
+fn identify(
+    topology: &Topology,
+    name: String,
+    since: u64,
+) -> Result<(NodeId, Machine), ChangeRefused> {
+    match topology.machines.iter().find(|(_, machine)| machine.name == name) {
+        Some((&node, machine)) if machine.since == since => Ok((node, machine.clone())),
+        Some(_) => Err(ChangeRefused::AlreadyReplaced(name)),
+        None => Err(ChangeRefused::NoSuchMachine(name)),
+    }
+}
+
+/// Checks that a machine can be replaced, which gives up its disk. Each of its groups must have a
+/// serving leader, which shows that the machine does not hold the last copy of a committed entry.
+fn check_dispensable(cluster: &ClusterView, node: NodeId) -> Result<(), ChangeRefused> {
+    let (topology, name) = (&cluster.topology, cluster.topology.name(node).to_owned());
+    if cluster.alive.has(node) {
+        return Err(ChangeRefused::StillAnswering(name));
+    }
+    let waits = |&group: &_| {
+        topology.group_config(group).all().has(node) && serving_leader(cluster, group).is_none()
+    };
+    topology
+        .groups()
+        .find(waits)
+        .map_or(Ok(()), |group| Err(ChangeRefused::StillNeeded { name, group: group.0 }))
+}

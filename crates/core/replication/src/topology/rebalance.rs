@@ -1,0 +1,204 @@
+//! Rebalancing: moves replicas off machines that are being removed, and onto machines that have too
+//! few.
+//!
+//! A move of a replica from X to Y has three steps:
+//!
+//! 1. The first group commits a topology that announces the move.
+//! 2. In the replica's own group, X stops leading and voting, and a `Vacated` entry commits.
+//! 3. The first group commits a topology in which Y has the replica. X deletes its files, and Y
+//!    starts like any replica with an empty disk.
+//!
+//! Each step follows from the topology and the heartbeats, so any leader can continue a move.
+//!
+//! Invariant: a group has one move at a time, and X leaves only after `Vacated` has committed
+//! without it. Otherwise X could delete a copy that a commit still relies on.
+
+use crate::cluster_view::ClusterView;
+use crate::status::overview::is_caught_up;
+use crate::status::routes::serving_leader;
+use crate::topology::group_config::{GroupConfig, Move};
+use crate::topology::voters::NodeSet;
+use crate::topology::{GroupId, Location, NodeId, Site, Topology};
+
+/// The next version of the topology, if there is a step to take.
+pub fn next(cluster: &ClusterView) -> Option<Topology> {
+    // The initial placement is balanced enough.
+    if cluster.topology.version == 0 {
+        return None;
+    }
+    finish(cluster)
+        .or_else(|| cancel(cluster))
+        .or_else(|| dismiss(&cluster.topology))
+        .or_else(|| begin(cluster))
+}
+
+fn finish(cluster: &ClusterView) -> Option<Topology> {
+    cluster.topology.groups().find_map(|group| {
+        let (group_config, moving) =
+            (cluster.topology.group_config(group), cluster.topology.moving(group)?);
+        let mut statuses = cluster.data_statuses(group).map(|(_, status)| status);
+        let status = statuses.find(|it| it.vacated == moving.begun)?;
+        let mut next = cluster.topology.successor();
+        next.groups[usize::from(group.0)] = group_config.after(moving, status.committed);
+        Some(next)
+    })
+}
+
+/// Cancels a move that cannot finish, because it would block every later move in its group, even
+/// that of a failed replica. A move cannot finish if no learner can take over the replica's vote,
+/// or if its site has begun to serve alone.
+///
+/// Cancelling is safe at any step, because the departing replica has deleted nothing yet.
+fn cancel(cluster: &ClusterView) -> Option<Topology> {
+    let is_blocked = |&group: &GroupId| {
+        cluster.topology.moving(group).is_some_and(|Move { from, .. }| {
+            is_needed(cluster, group, from) || cluster.is_holder(from)
+        })
+    };
+    let group = cluster.topology.groups().find(is_blocked)?;
+    let mut next = cluster.topology.successor();
+    next.groups[usize::from(group.0)].moving = None;
+    Some(next)
+}
+
+/// Whether this replica is working, and another of the group's replicas in its site is not.
+fn is_needed(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
+    let (group_config, sound) = (cluster.topology.group_config(group), cluster.listening(group));
+    sound.has(node) && !sound.covers(group_config.beside(node))
+}
+
+/// Removes a machine that is leaving from the topology, once it holds no replica.
+fn dismiss(topology: &Topology) -> Option<Topology> {
+    let has_work = |node| topology.groups.iter().any(|it| (it.data() | planned(it)).has(node));
+    let (node, _) =
+        topology.machines.iter().find(|&(&node, machine)| machine.leaving && !has_work(node))?;
+    let mut next = topology.successor();
+    next.machines.remove(node);
+    Some(next)
+}
+
+/// While one site serves alone, only the replicas of a dead machine that is being removed from the
+/// other site may move. That site may be unable to return until they have, and it gives up no copy
+/// that it could use.
+fn may_begin(cluster: &ClusterView, from: NodeId) -> bool {
+    let is_gone = cluster.topology.machines[&from].leaving && !cluster.alive.has(from);
+    cluster.grant.holder().is_none() || is_gone && cluster.is_excluded(from)
+}
+
+/// Begins the best move that is possible now. A machine receives one partition at a time.
+fn begin(cluster: &ClusterView) -> Option<Topology> {
+    let topology = &cluster.topology;
+    let mut wanted = wanted(topology, cluster.alive)
+        .into_iter()
+        .filter(|&(_, from, _)| may_begin(cluster, from));
+    let (group, from, to) = wanted.find(|&(group, from, to)| {
+        let is_busy = |other| {
+            let group_config = topology.group_config(other);
+            planned(group_config).has(to) && !is_caught_up(cluster, to, other)
+        };
+        can_spare(cluster, group, from)
+            && !is_needed(cluster, group, from)
+            && !topology.groups().any(is_busy)
+    })?;
+    let mut next = topology.successor();
+    next.groups[usize::from(group.0)].moving = Some(Move { from, to, begun: next.version });
+    Some(next)
+}
+
+/// Whether the group can do without this replica: no replica is catching up, and the site keeps two
+/// working replicas, or as many as it had.
+fn can_spare(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
+    let group_config = cluster.topology.group_config(group);
+    let beside = group_config.beside(node);
+    serving_leader(cluster, group).is_some_and(|(_, status)| {
+        let needed = (group_config.data() & cluster.alive)
+            | if cluster.alive.has(node) { beside } else { NodeSet::EMPTY };
+        group_config.moving.is_none() && status.caught_up.covers(needed.without(node))
+    })
+}
+
+/// The group's replicas once its move is over.
+fn planned(group_config: &GroupConfig) -> NodeSet {
+    group_config.moving.map_or(group_config.data(), |Move { from, to, .. }| {
+        group_config.data().without(from).with(to)
+    })
+}
+
+/// Every move to one of `receivers` that would help, the best first.
+fn wanted(topology: &Topology, receivers: NodeSet) -> Vec<(GroupId, NodeId, NodeId)> {
+    let mut moves = Vec::new();
+    for site in Site::BOTH {
+        let staying = topology.staying(site);
+        let mut loads = [0; u64::BITS as usize];
+        topology
+            .groups
+            .iter()
+            .flat_map(|it| planned(it).iter())
+            .for_each(|node| loads[usize::from(node.0)] += 1);
+        let load = |node: NodeId| -> i32 { loads[usize::from(node.0)] };
+        let Some(least) = (staying & receivers).iter().map(load).min() else { continue };
+        let givers = topology
+            .at(Location::Site(site))
+            .those(|node| !staying.has(node) || load(node) > least + 1);
+        for (group, group_config) in topology.groups().zip(&topology.groups) {
+            for from in (givers & group_config.data() & planned(group_config)).iter() {
+                let takers =
+                    ((staying & receivers) - group_config.data() - planned(group_config)).iter();
+                for to in takers.filter(|&to| !staying.has(from) || load(from) > load(to) + 1) {
+                    // Among moves that are otherwise as good, the one that best spreads leaders and
+                    // voters.
+                    let role = group_config.role(from);
+                    let in_role = |node| {
+                        topology.groups.iter().filter(|it| it.role(node) == role).count() as i32
+                    };
+                    let merit = (
+                        staying.has(from),
+                        load(to),
+                        -load(from),
+                        in_role(to) - in_role(from),
+                        role,
+                    );
+                    moves.push((merit, (group, from, to)));
+                }
+            }
+        }
+    }
+    moves.sort_unstable();
+    moves.into_iter().map(|(_, it)| it).collect()
+}
+
+/// The moves that remain, for `meridian status`. Each completes the sentence "The cluster is
+/// waiting for ...".
+pub fn pending_moves(cluster: &ClusterView) -> Vec<String> {
+    let topology = &cluster.topology;
+    let name = |node| topology.name(node);
+    let moving = topology.groups().filter_map(|group| Some((group.0, topology.moving(group)?)));
+    let mut lines: Vec<_> = moving
+        .map(|(group, it)| {
+            format!("partition {group} to move from {} to {}", name(it.from), name(it.to))
+        })
+        .collect();
+    let wanted = wanted(topology, topology.nodes().collect());
+    if topology.version > 0 && !wanted.is_empty() {
+        let goes_on = wanted.iter().any(|&(_, from, _)| may_begin(cluster, from));
+        let pause = if goes_on { "" } else { ", once both sites serve" };
+        lines.push(format!("more replicas to move{pause}"));
+    }
+    let leaving =
+        topology.nodes().filter(|&node| topology.machines[&node].leaving).collect::<NodeSet>();
+    lines.extend(
+        (!leaving.is_empty())
+            .then(|| format!("{} to be emptied and removed", topology.names(leaving))),
+    );
+    lines
+}
+
+impl Topology {
+    pub(crate) fn successor(&self) -> Self {
+        Self { version: self.version + 1, ..self.clone() }
+    }
+
+    pub(crate) fn staying(&self, site: Site) -> NodeSet {
+        self.at(Location::Site(site)).those(|node| !self.machines[&node].leaving)
+    }
+}

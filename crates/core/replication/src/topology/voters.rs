@@ -1,0 +1,123 @@
+//! Sets of nodes, and the arithmetic of quorums.
+
+use std::fmt;
+use std::ops::{BitAnd, BitOr, Sub};
+
+use serde::{Deserialize, Serialize};
+
+use crate::topology::group_config::GroupConfig;
+use crate::topology::{NodeId, Site};
+
+/// A set of nodes, as a bitmap indexed by node ID.
+#[derive(Clone, Copy, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct NodeSet(u64);
+
+impl NodeSet {
+    pub const EMPTY: Self = Self(0);
+
+    pub fn has(self, node: NodeId) -> bool {
+        self.0.checked_shr(node.0.into()).is_some_and(|rest| rest & 1 == 1)
+    }
+
+    pub fn with(self, node: NodeId) -> Self {
+        Self(self.0 | 1 << node.0)
+    }
+
+    pub fn without(self, node: NodeId) -> Self {
+        Self(self.0 & !(1 << node.0))
+    }
+
+    pub fn len(self) -> u32 {
+        self.0.count_ones()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        (other - self).is_empty()
+    }
+
+    pub fn iter(mut self) -> impl Iterator<Item = NodeId> + Clone {
+        std::iter::from_fn(move || {
+            let lowest = (!self.is_empty()).then(|| NodeId(self.0.trailing_zeros() as u8))?;
+            self = self.without(lowest);
+            Some(lowest)
+        })
+    }
+
+    pub fn those(self, test: impl Fn(NodeId) -> bool) -> Self {
+        self.iter().filter(|&node| test(node)).collect()
+    }
+}
+
+impl FromIterator<NodeId> for NodeSet {
+    fn from_iter<Nodes: IntoIterator<Item = NodeId>>(nodes: Nodes) -> Self {
+        nodes.into_iter().fold(Self::EMPTY, Self::with)
+    }
+}
+
+impl BitAnd for NodeSet {
+    type Output = Self;
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl BitOr for NodeSet {
+    type Output = Self;
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl Sub for NodeSet {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
+
+impl fmt::Debug for NodeSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_set().entries(self.iter().map(|node| node.0)).finish()
+    }
+}
+
+/// The voters of a Raft configuration. The two sets differ only during joint consensus.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Voters {
+    pub incoming: NodeSet,
+    pub outgoing: NodeSet,
+}
+
+impl Voters {
+    pub fn simple(nodes: NodeSet) -> Self {
+        Self { incoming: nodes, outgoing: nodes }
+    }
+
+    pub fn is_joint(self) -> bool {
+        self.incoming != self.outgoing
+    }
+
+    pub fn all(self) -> NodeSet {
+        self.incoming | self.outgoing
+    }
+
+    /// Whether `nodes` includes a majority of both sets.
+    pub fn is_quorum(self, nodes: NodeSet) -> bool {
+        [self.incoming, self.outgoing].iter().all(|&half| 2 * (half & nodes).len() > half.len())
+    }
+
+    /// Whether `nodes` has three data replicas, among them a voter of each site. An entry that they
+    /// all hold survives the loss of either site, or of any two machines.
+    pub fn spans_both_sites(self, nodes: NodeSet, group_config: &GroupConfig) -> bool {
+        let in_each_site = |half: NodeSet| {
+            Site::BOTH.iter().all(|&site| !(group_config.site(site) & half & nodes).is_empty())
+        };
+        (nodes & group_config.data()).len() >= 3
+            && in_each_site(self.incoming)
+            && in_each_site(self.outgoing)
+    }
+}

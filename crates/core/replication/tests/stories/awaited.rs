@@ -1,0 +1,41 @@
+//! A node that refuses calls says what it waits for, in its status and its log alike, and it is
+//! true.
+
+use meridian_replication::{GroupId, Route, Tuning};
+
+use crate::world::{MS, SITE_A, SITE_B, WITNESS, World};
+use crate::{SECOND, world};
+
+#[test]
+fn a_witness_that_starts_first_waits_for_the_nodes_and_blames_no_disk() {
+    let mut world = World::unformatted(Tuning::default());
+    world.start(WITNESS);
+    world.run(2 * SECOND);
+    let awaited = world.node(7).overview().waiting_for;
+    assert_eq!(awaited[0], "a1, a2, a3, b1, b2, b3 to make contact (every partition)");
+}
+
+#[test]
+fn a_site_that_is_cut_off_again_names_the_holder_from_its_first_refusal() {
+    let mut world = world();
+    world.cut(SITE_A, SITE_B);
+    world.run(SECOND);
+    world.heal();
+    world.run(SECOND);
+    world.cut(SITE_A, SITE_B);
+    let mut refusals = 0;
+    for _ in 0..1_000 {
+        world.run(MS);
+        for &node in SITE_A.iter().chain(SITE_B) {
+            if world.node(node).route(GroupId(0)) == Route::OtherSiteServes {
+                let awaited = world.node(node).overview().waiting_for;
+                assert!(
+                    awaited.iter().any(|line| line.contains("which holds the grant")),
+                    "{awaited:?}"
+                );
+                refusals += 1;
+            }
+        }
+    }
+    assert!(refusals > 0);
+}

@@ -1,0 +1,310 @@
+//! What a cluster of replicators does when things fail. Times are simulated, so they never vary.
+
+mod awaited;
+mod world;
+
+use std::time::Duration;
+
+use meridian_replication::{GroupId, Mode, NodeId, Route, Site, Tuning};
+use world::{ALL, Disk, MS, SITE_A, SITE_B, WITNESS, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn world() -> World {
+    World::founded(Tuning::default())
+}
+
+fn leaders(world: &mut World, asked: u8) -> Vec<u8> {
+    world
+        .node(asked)
+        .overview()
+        .groups
+        .iter()
+        .map(|group| group.leader.map_or(0, |leader| leader.0))
+        .collect()
+}
+
+fn voters(world: &mut World, asked: u8) -> Vec<u8> {
+    world.node(asked).overview().groups[0].voters.iter().map(|voter| voter.0).collect()
+}
+
+fn terms(world: &mut World) -> Vec<u64> {
+    world.node(1).overview().groups.iter().map(|group| group.term).collect()
+}
+
+#[track_caller]
+fn assert_whole(world: &mut World) {
+    let overview = world.node(1).overview();
+    assert_eq!((overview.mode, overview.waiting_for), (Mode::Normal, vec![]));
+    assert_eq!(leaders(world, 1), [1, 5, 3, 4, 2, 6], "every machine leads one group");
+    assert_eq!(voters(world, 1), [1, 2, 4, 5, 7]);
+    assert!(world.serves());
+}
+
+#[track_caller]
+fn assert_outage(world: &mut World, most_ms: u32) {
+    let outage = world.run(2 * SECOND);
+    assert!(outage <= most_ms * MS, "some group was silent for {outage:?}");
+}
+
+#[test]
+fn a_new_cluster_elects_once_and_spreads_its_leaders() {
+    let mut world = world();
+    assert_whole(&mut world);
+    assert_eq!(terms(&mut world), [2; 6]);
+}
+
+#[test]
+fn empty_disks_never_start_a_ledger() {
+    let mut world = World::unformatted(Tuning::default());
+    world.start(ALL);
+    assert_eq!(world.run(2 * SECOND), 2 * SECOND);
+    assert_eq!(world.node(1).route(GroupId(0)), Route::NoQuorum);
+    assert!(world.node(1).overview().waiting_for[0].contains("empty disks"));
+}
+
+#[test]
+fn a_spare_stands_in_for_a_dead_leader_until_it_returns() {
+    let mut world = world();
+    world.kill(&[1]);
+    assert_outage(&mut world, 350);
+    assert_eq!(voters(&mut world, 2), [2, 3, 4, 5, 7]);
+    world.start(&[1]);
+    assert_outage(&mut world, 20);
+    assert_whole(&mut world);
+}
+
+#[test]
+fn a_paused_node_wakes_without_accusing_anyone() {
+    let mut world = world();
+    world.machine(1).paused = true;
+    assert_outage(&mut world, 350);
+    let before = world.node(2).overview().groups[1].term;
+    world.machine(1).paused = false;
+    assert_outage(&mut world, 20);
+    assert_whole(&mut world);
+    assert_eq!((terms(&mut world)[1], world.node(1).overview().grant_epoch), (before, 0));
+}
+
+#[test]
+fn stalls_shorter_than_detection_cause_no_election() {
+    let mut world = world();
+    for &node in ALL {
+        world.machine(node).paused = true;
+        world.run(120 * MS);
+        world.machine(node).paused = false;
+        world.machine(node).sync_time = 120 * MS;
+        world.run(120 * MS);
+        world.machine(node).sync_time = MS / 2;
+        world.run(100 * MS);
+    }
+    assert_eq!((terms(&mut world), world.node(1).overview().grant_epoch), (vec![2; 6], 0));
+}
+
+#[test]
+fn losing_the_witness_costs_nothing() {
+    let mut world = world();
+    world.kill(WITNESS);
+    assert_outage(&mut world, 5);
+}
+
+#[test]
+fn either_site_goes_on_alone_and_survives_one_more_machine() {
+    for (lost, left, to_witness) in [(SITE_A, SITE_B, 5), (SITE_B, SITE_A, 25)] {
+        let mut world = world();
+        world.to_witness = to_witness * MS;
+        world.run(SECOND);
+        world.kill(lost);
+        assert_outage(&mut world, 500);
+        assert_eq!(voters(&mut world, left[0]), left);
+        world.kill(&left[..1]);
+        assert_outage(&mut world, 350);
+        assert_eq!(voters(&mut world, left[1]), [left[1], left[2], 7]);
+        world.start(&[lost, &left[..1]].concat());
+        world.run(5 * SECOND);
+        assert_whole(&mut world);
+    }
+}
+
+#[test]
+fn across_a_cut_one_site_serves_and_the_other_refuses() {
+    let mut world = world();
+    world.cut(SITE_A, SITE_B);
+    assert_outage(&mut world, 500);
+    assert_eq!(world.node(4).overview().grant, Some(Site::A));
+    assert_eq!(world.node(4).route(GroupId(1)), Route::OtherSiteServes);
+    assert_eq!(world.node(5).confirm_read(GroupId(1)), None);
+    assert_eq!(leaders(&mut world, 1), [1, 2, 3, 1, 2, 3]);
+    world.heal();
+    world.run(SECOND);
+    assert_eq!(world.node(4).overview().mode, Mode::Recovering);
+    assert!(matches!(world.node(4).route(GroupId(1)), Route::Leader { node: NodeId(2), .. }));
+    assert_outage(&mut world, 20);
+    assert_whole(&mut world);
+}
+
+#[test]
+fn each_flap_lengthens_the_hold_down_until_a_calm_forgives_it() {
+    let mut world = World::founded(Tuning {
+        hold_down: SECOND,
+        forget_flaps_after: 3 * SECOND,
+        ..Tuning::default()
+    });
+    let mut flap_after = |calm| {
+        world.run(calm);
+        world.cut(SITE_A, SITE_B);
+        world.run(SECOND);
+        world.heal();
+        (0..)
+            .find(|_| world.run(SECOND) < SECOND && world.node(1).overview().mode == Mode::Normal)
+            .unwrap()
+    };
+    assert_eq!([SECOND, SECOND, SECOND, 4 * SECOND].map(&mut flap_after), [1, 2, 4, 1]);
+}
+
+#[test]
+fn the_other_site_waits_when_the_holder_dies() {
+    let mut world = world();
+    world.cut(SITE_A, SITE_B);
+    world.run(SECOND);
+    world.kill(SITE_A);
+    world.heal();
+    assert_eq!(world.run(2 * SECOND), 2 * SECOND);
+    assert!(world.node(4).overview().waiting_for[0].starts_with("site a, which holds the grant"));
+    world.start(SITE_A);
+    world.run(5 * SECOND);
+    assert_whole(&mut world);
+}
+
+#[test]
+fn a_holder_that_has_lost_its_logs_is_named() {
+    let mut world = world();
+    let old_disks: Vec<_> = SITE_A.iter().map(|&node| world.machine(node).disk.clone()).collect();
+    world.cut(SITE_A, SITE_B);
+    world.run(SECOND);
+    world.kill(SITE_A);
+    SITE_A.iter().zip(old_disks).for_each(|(&node, disk)| world.machine(node).disk = disk);
+    world.start(SITE_A);
+    world.heal();
+    assert_eq!(world.run(2 * SECOND), 2 * SECOND);
+    for &node in ALL {
+        let awaited = world.node(node).overview().waiting_for;
+        assert!(
+            awaited[0].starts_with("a lost log") && awaited[0].contains("a1, a2, a3"),
+            "{awaited:?}"
+        );
+    }
+}
+
+#[test]
+fn after_a_power_loss_the_cluster_waits_for_every_voter_and_names_it() {
+    let mut world = world();
+    let old_disk = world.machine(2).disk.clone();
+    world.run(SECOND);
+    world.kill(ALL);
+    world.machine(2).disk = old_disk;
+    world.start(&ALL[1..]);
+    assert_eq!(world.run(SECOND), SECOND);
+    assert!(world.node(4).overview().waiting_for[0].starts_with("a1 to report"));
+    world.start(&[1]);
+    world.run(3 * SECOND);
+    assert_whole(&mut world);
+}
+
+#[test]
+fn a_leader_leaves_a_hung_or_slow_disk() {
+    for sync_time in [60 * SECOND, 40 * MS] {
+        let mut world = world();
+        world.machine(1).sync_time = sync_time;
+        assert_outage(&mut world, 350);
+        assert!(!leaders(&mut world, 2).contains(&1));
+        assert_outage(&mut world, 5);
+        world.machine(1).sync_time = MS / 2;
+        world.run(3 * SECOND);
+        assert_whole(&mut world);
+    }
+}
+
+fn short_logs() -> Tuning {
+    Tuning {
+        window_bytes: 1000,
+        retain_absent_bytes: 40_000,
+        retain_bytes_max: 100_000,
+        ..Tuning::default()
+    }
+}
+
+#[test]
+fn a_briefly_absent_replica_catches_up_from_the_log_on_disk() {
+    let mut world = World::founded(short_logs());
+    world.kill(&[6]);
+    world.run(SECOND);
+    world.start(&[6]);
+    world.run(2 * SECOND);
+    assert_whole(&mut world);
+    assert!(world.log_reads > 0 && world.fetches.is_empty());
+}
+
+#[test]
+fn a_replica_that_is_fed_from_the_disk_reaches_the_log_in_memory_although_that_moves_on() {
+    // Memory holds the last two seconds or so, which is far more than a level replica may lag.
+    let mut world = World::founded(Tuning { window_bytes: 32 << 10, ..Tuning::default() });
+    world.kill(&[6]);
+    world.run(5 * SECOND);
+    world.start(&[6]);
+    world.run(3 * SECOND);
+    assert_whole(&mut world);
+    assert!(world.log_reads > 0 && world.fetches.is_empty());
+}
+
+#[test]
+fn logs_stay_bounded_while_a_replica_is_away_and_it_fetches_from_its_own_site() {
+    let mut world = World::founded(short_logs());
+    world.kill(&[6]);
+    world.run(8 * SECOND);
+    assert!(world.machine(1).disk.logs.values().all(|(_, entries)| entries.len() < 700));
+    world.start(&[6]);
+    world.run(3 * SECOND);
+    assert_whole(&mut world);
+    assert_eq!(world.fetches.iter().filter(|(_, from)| SITE_B.contains(&from.0)).count(), 6);
+}
+
+#[test]
+fn emptied_disks_catch_up_with_no_command() {
+    let mut world = World::founded(short_logs());
+    for node in [1, 7] {
+        world.machine(node).disk = Disk::default();
+        world.start(&[node]);
+        world.run(3 * SECOND);
+        assert_whole(&mut world);
+    }
+}
+
+#[test]
+fn damage_in_every_other_log_does_not_strand_a_follower() {
+    let mut world = World::founded(short_logs());
+    world.kill(&[6]);
+    world.run(SECOND / 2);
+    world.proposing = false;
+    world.run(SECOND);
+    for node in 1..=5 {
+        world.machine(node).disk.logs.values_mut().for_each(|(_, entries)| entries.clear());
+    }
+    world.start(&[6]);
+    world.run(4 * SECOND);
+    world.proposing = true;
+    assert_whole(&mut world);
+}
+
+#[test]
+fn a_site_that_comes_back_empty_from_a_power_loss_is_not_waited_for() {
+    let mut world = World::founded(short_logs());
+    world.fetch_time = SECOND;
+    world.kill(ALL);
+    SITE_B.iter().for_each(|&node| world.machine(node).disk = Disk::default());
+    world.start(ALL);
+    world.run(SECOND);
+    assert!(world.serves());
+    world.run(12 * SECOND);
+    assert_whole(&mut world);
+}

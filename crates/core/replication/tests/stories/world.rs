@@ -1,0 +1,317 @@
+//! Seven replicators on a fake network and fake disks, each proposing numbered payloads when it
+//! leads.
+//!
+//! This is for telling stories. Random schedules and narrow races belong to the simulator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_replication::disk::{Entry, LogRead, LogWrite, StoredGroup, StoredLog};
+use meridian_replication::*;
+
+pub const MS: Duration = Duration::from_millis(1);
+pub const SITE_A: &[u8] = &[1, 2, 3];
+pub const SITE_B: &[u8] = &[4, 5, 6];
+pub const WITNESS: &[u8] = &[7];
+pub const ALL: &[u8] = &[1, 2, 3, 4, 5, 6, 7];
+pub const GROUPS: u16 = 6;
+
+const STEP: Duration = Duration::from_micros(250);
+const PROPOSE_EVERY: Duration = Duration::from_millis(4);
+const CHECKPOINT_EVERY: u64 = 200;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    founding: bool,
+    /// Whether its history is no longer the cluster's.
+    given_up: bool,
+    node_state: Option<Vec<u8>>,
+    pub logs: BTreeMap<GroupId, (Vec<u8>, Vec<Entry>)>,
+    /// Each with the number of payloads applied.
+    checkpoints: BTreeMap<GroupId, (Applied, usize)>,
+}
+
+impl Disk {
+    fn write(&mut self, write: LogWrite) {
+        self.node_state = write.node_state.or(self.node_state.take());
+        for write in write.groups {
+            let (state, entries) = self.logs.entry(write.group).or_default();
+            let replaced = if write.clear {
+                0
+            } else {
+                write.entries.first().map_or(u64::MAX, |first| first.index)
+            };
+            entries.truncate(entries.partition_point(|entry| entry.index < replaced));
+            entries.extend(write.entries);
+            entries
+                .drain(..entries.partition_point(|entry| Some(entry.index) < write.compact_below));
+            *state = write.state;
+        }
+    }
+
+    fn stored(&self) -> StoredLog {
+        let groups = self.logs.iter().map(|(&group, (state, entries))| {
+            let from = self.checkpoints.get(&group).map_or(0, |(applied, _)| applied.index);
+            let entries = entries.iter().filter(|entry| entry.index >= from).cloned().collect();
+            StoredGroup { group, state: state.clone(), entries }
+        });
+        StoredLog {
+            bootstrap: self.founding,
+            node_state: self.node_state.clone(),
+            groups: groups.collect(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Machine {
+    replicator: Option<Replicator>,
+    pub disk: Disk,
+    pub sync_time: Duration,
+    pub paused: bool,
+    /// For each group, how many payloads it has applied.
+    applied: BTreeMap<GroupId, usize>,
+    events: BTreeMap<(Time, u64), Event>,
+}
+
+enum Event {
+    Packet(NodeId, Packet),
+    Write(Time, LogWrite),
+    Read(LogRead),
+    Fetch(GroupId, NodeId),
+}
+
+pub struct World {
+    pub now: Time,
+    pub tuning: Tuning,
+    pub to_witness: Duration,
+    pub fetch_time: Duration,
+    pub proposing: bool,
+    topology: Topology,
+    machines: Vec<Machine>,
+    cuts: BTreeSet<(u8, u8)>,
+    serial: u64,
+    /// For each group: every payload that anyone has applied, and when the first did.
+    ledgers: BTreeMap<GroupId, Vec<(Bytes, Time)>>,
+    pub fetches: Vec<(NodeId, NodeId)>,
+    pub log_reads: usize,
+}
+
+impl World {
+    /// A cluster that was created a moment ago, and serves.
+    pub fn founded(tuning: Tuning) -> Self {
+        let mut world = Self::unformatted(tuning);
+        world.machines.iter_mut().for_each(|machine| machine.disk.founding = true);
+        world.start(ALL);
+        world.run(1500 * MS);
+        world
+    }
+
+    pub fn unformatted(tuning: Tuning) -> Self {
+        let sites = [("a", Site::A), ("b", Site::B)];
+        let site = |(name, site)| {
+            (1..=3).map(move |number| (format!("{name}{number}"), Location::Site(site)))
+        };
+        let nodes =
+            sites.into_iter().flat_map(site).chain([("witness".to_owned(), Location::Witness)]);
+        Self {
+            now: Time::ZERO,
+            tuning,
+            to_witness: 5 * MS,
+            fetch_time: 100 * MS,
+            proposing: true,
+            topology: Topology::new(nodes.collect(), GROUPS).unwrap(),
+            machines: ALL
+                .iter()
+                .map(|_| Machine { sync_time: MS / 2, ..Machine::default() })
+                .collect(),
+            cuts: BTreeSet::new(),
+            serial: 0,
+            ledgers: (0..GROUPS).map(|group| (GroupId(group), Vec::new())).collect(),
+            fetches: Vec::new(),
+            log_reads: 0,
+        }
+    }
+
+    pub fn machine(&mut self, node: u8) -> &mut Machine {
+        &mut self.machines[usize::from(node) - 1]
+    }
+
+    pub fn node(&mut self, node: u8) -> &mut Replicator {
+        self.machine(node).replicator.as_mut().expect("the node runs")
+    }
+
+    pub fn start(&mut self, nodes: &[u8]) {
+        for &node in nodes {
+            self.serial += 1;
+            let disk = self.machine(node).disk.clone();
+            let checkpoints = disk
+                .checkpoints
+                .iter()
+                .map(|(&group, (applied, _))| (group, applied.clone()))
+                .collect();
+            let (topology, tuning) = (self.topology.clone(), self.tuning.clone());
+            let replicator = Replicator::start(
+                NodeId(node),
+                topology,
+                tuning,
+                self.serial,
+                disk.stored(),
+                checkpoints,
+                self.now,
+            );
+            let machine = self.machine(node);
+            machine.applied =
+                disk.checkpoints.iter().map(|(&group, &(_, count))| (group, count)).collect();
+            machine.replicator = Some(replicator);
+            machine.events.clear();
+        }
+    }
+
+    pub fn kill(&mut self, nodes: &[u8]) {
+        nodes.iter().for_each(|&node| self.machine(node).replicator = None);
+    }
+
+    pub fn cut(&mut self, one: &[u8], other: &[u8]) {
+        self.cuts
+            .extend(one.iter().flat_map(|&a| other.iter().flat_map(move |&b| [(a, b), (b, a)])));
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+    }
+
+    /// Returns the longest time for which some group committed nothing.
+    pub fn run(&mut self, time: Duration) -> Duration {
+        let start = self.now;
+        while self.now < start + time {
+            self.now += STEP;
+            ALL.iter().for_each(|&node| self.turn(NodeId(node)));
+        }
+        let silences = self.ledgers.values().flat_map(|ledger| {
+            let commits = ledger.iter().map(|&(_, at)| at).filter(|&at| at > start);
+            commits
+                .clone()
+                .chain([self.now])
+                .zip([start].into_iter().chain(commits))
+                .map(|(later, earlier)| later - earlier)
+        });
+        silences.max().unwrap()
+    }
+
+    pub fn serves(&mut self) -> bool {
+        self.run(200 * MS) < 50 * MS
+    }
+
+    fn turn(&mut self, me: NodeId) {
+        let (now, machine) = (self.now, self.machine(me.0));
+        let paused = machine.paused;
+        let Some(mut replicator) = machine.replicator.take_if(|_| !paused) else { return };
+        while let Some(event) =
+            self.machine(me.0).events.first_entry().filter(|event| event.key().0 <= now)
+        {
+            let event = event.remove();
+            self.handle(me, &mut replicator, event);
+        }
+        for group in self.topology.groups() {
+            self.apply(me, &mut replicator, group);
+            if self.proposing
+                && now.as_micros() % PROPOSE_EVERY.as_micros() == 0
+                && replicator.takes_proposals(group)
+            {
+                self.serial += 1;
+                replicator.propose(group, self.serial.to_string().into());
+            }
+        }
+        let mut effects = Vec::new();
+        replicator.poll(now, &mut effects);
+        effects.into_iter().for_each(|effect| self.carry_out(me, effect));
+        self.machine(me.0).replicator = Some(replicator);
+    }
+
+    fn apply(&mut self, me: NodeId, replicator: &mut Replicator, group: GroupId) {
+        let (machine, ledger) =
+            (&mut self.machines[usize::from(me.0) - 1], self.ledgers.get_mut(&group).unwrap());
+        while let Some((_, payload)) = replicator.next_committed(group) {
+            if machine.disk.given_up {
+                continue;
+            }
+            let count = machine.applied.entry(group).or_default();
+            match ledger.get(*count) {
+                Some((first, _)) => {
+                    assert_eq!(*first, payload, "{me:?} applied another history in {group:?}")
+                }
+                None => ledger.push((payload, self.now)),
+            }
+            *count += 1;
+        }
+        let (applied, last) = (replicator.applied(group), machine.disk.checkpoints.get(&group));
+        if replicator.wants_checkpoint(group)
+            || applied.index >= last.map_or(0, |(last, _)| last.index) + CHECKPOINT_EVERY
+        {
+            replicator.checkpointed(group, applied.index);
+            machine
+                .disk
+                .checkpoints
+                .insert(group, (applied, machine.applied.get(&group).copied().unwrap_or(0)));
+        }
+    }
+
+    fn carry_out(&mut self, me: NodeId, effect: Effect) {
+        let (at, delay, event) = match effect {
+            Effect::Send(to, _) if self.cuts.contains(&(me.0, to.0)) => return,
+            Effect::Send(to, packet) => {
+                let delay = match (self.topology.location(me), self.topology.location(to)) {
+                    (Location::Witness, _) | (_, Location::Witness) => self.to_witness,
+                    (here, there) if here == there => STEP,
+                    _ => MS,
+                };
+                (to, delay, Event::Packet(me, packet))
+            }
+            Effect::WriteLog(write) => (me, STEP, Event::Write(self.now, write)),
+            Effect::ReadLog(read) => (me, MS, Event::Read(read)),
+            Effect::FetchCheckpoint { group, from } => {
+                (me, self.fetch_time, Event::Fetch(group, from))
+            }
+            Effect::ReadsConfirmed { .. } | Effect::Hold(_) | Effect::Release(_) => return,
+        };
+        self.schedule(at, delay, event);
+    }
+
+    fn schedule(&mut self, node: NodeId, delay: Duration, event: Event) {
+        self.serial += 1;
+        let key = (self.now + delay, self.serial);
+        self.machine(node.0).events.insert(key, event);
+    }
+
+    fn handle(&mut self, me: NodeId, replicator: &mut Replicator, event: Event) {
+        let now = self.now;
+        match event {
+            Event::Packet(from, packet) => replicator.receive(now, from, packet),
+            Event::Write(began, _) if now - began < self.machine(me.0).sync_time => {
+                self.schedule(me, STEP, event)
+            }
+            Event::Write(began, write) => {
+                self.machine(me.0).disk.write(write);
+                replicator.log_written(now, now - began);
+            }
+            Event::Read(read) => {
+                self.log_reads += 1;
+                let stored = self.machine(me.0).disk.logs[&read.group].1.iter();
+                let wanted = stored
+                    .skip_while(|entry| entry.index != read.from)
+                    .take_while(|entry| entry.index < read.to);
+                replicator.log_read(read, wanted.take(50).cloned().collect());
+            }
+            Event::Fetch(group, from) => {
+                self.fetches.push((me, from));
+                let (applied, count) = self.machine(from.0).disk.checkpoints[&group].clone();
+                self.machine(me.0).disk.checkpoints.insert(group, (applied.clone(), count));
+                if replicator.checkpoint_fetched(now, group, applied) {
+                    self.machine(me.0).applied.insert(group, count);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Which versions of a format one release writes and reads. The peers' protocol and the disk each
+//! have these.
+//!
+//! Nodes do not bargain for a version pair by pair, since an entry is passed on and applied just as
+//! its leader wrote it. So a format changes in two steps: one release learns to read it, and a
+//! later one writes it.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// This program's own.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Versions {
+    pub writes: u8,
+    pub reads_from: u8,
+    pub reads_to: u8,
+}
+
+impl Versions {
+    pub const fn only(version: u8) -> Self {
+        Self { writes: version, reads_from: version, reads_to: version }
+    }
+
+    pub fn reads(self, version: u8) -> bool {
+        (self.reads_from..=self.reads_to).contains(&version)
+    }
+
+    pub fn works_with(self, other: Self) -> bool {
+        self.reads(other.writes) && other.reads(self.writes)
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { writes, reads_from, reads_to } = self;
+        if reads_from == reads_to {
+            write!(formatter, "writes and reads version {writes}")
+        } else {
+            write!(formatter, "writes version {writes} and reads {reads_from} to {reads_to}")
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_of_format_can_be_rolled_out_only_through_the_release_that_learnt_to_read_it() {
+        let (learner, writer) = (
+            Versions { reads_to: 4, ..Versions::only(3) },
+            Versions { reads_from: 3, ..Versions::only(4) },
+        );
+        let releases = [Versions::only(3), learner, writer, Versions::only(4)];
+        for (place, one) in releases.iter().enumerate() {
+            for (other_place, &other) in releases.iter().enumerate() {
+                assert_eq!(
+                    one.works_with(other),
+                    place.abs_diff(other_place) <= 1,
+                    "{one}, and {other}"
+                );
+            }
+        }
+    }
+}

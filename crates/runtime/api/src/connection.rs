@@ -1,0 +1,142 @@
+//! Speaks HTTP on one connection, and hands each request to gRPC or to the JSON routes.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
+use axum::http::{Request, StatusCode, Version};
+use axum::response::{IntoResponse, Response};
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
+use hyper::body::Incoming;
+use hyper::rt::bounds::Http2ServerConnExec;
+use hyper::server::conn::{http1, http2};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::net::TcpStream;
+use tokio_rustls::server::TlsStream;
+use tower::ServiceExt;
+use tracing::debug;
+use wire::{CONNECTION_WINDOW, Class, Problem};
+
+use crate::backend::Session;
+use crate::fair_executor::FairExecutor;
+use crate::{ServedLedger, grpc, http, listener};
+
+const REQUESTS_MAX: u32 = 128;
+/// A request's line and its headers together.
+const HEAD_BYTES_MAX: usize = 64 * 1024;
+/// After this long, an idle HTTP/1.1 connection is closed, and an idle HTTP/2 one must answer a
+/// ping.
+const IDLE: Duration = Duration::from_secs(120);
+
+pub(crate) async fn converse(
+    mut stream: TlsStream<TcpStream>,
+    session: Session,
+    router: axum::Router,
+    clerk: FairExecutor,
+    ledger: ServedLedger,
+) {
+    let grpc = grpc::service(session.clone());
+    let ledger = &ledger;
+    let answer = move |mut request: Request<Incoming>| {
+        if is_head_too_large(&request) {
+            let (status, problem) =
+                (StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, http::head_too_large());
+            let refusal = (status, [(CONNECTION, "close")], Json(problem)).into_response();
+            return std::future::ready(Ok(refusal)).boxed().left_future();
+        }
+        if let Err(mismatch) = ledger.check(request.headers()) {
+            let refusal = async {
+                Ok(if is_grpc(&request) {
+                    mismatch.into_grpc()
+                } else {
+                    http::refuse_mismatch(request.map(Body::new), mismatch).await
+                })
+            };
+            return refusal.boxed().left_future();
+        }
+        let served = if is_grpc(&request) {
+            grpc.clone().oneshot(request).map_ok(|response| response.map(Body::new)).left_future()
+        } else {
+            request.extensions_mut().insert(session.clone());
+            router.clone().oneshot(request).right_future()
+        };
+        served.right_future()
+    };
+    if speak(&mut stream, clerk, ledger, answer).await.is_err_and(|error| error.is_parse()) {
+        let _ = listener::turn_away(stream, b"").await;
+    }
+}
+
+/// Answers every request with the problem. A failed handshake would leave the caller guessing.
+pub(crate) async fn refuse(
+    stream: &mut TlsStream<TcpStream>,
+    problem: Problem,
+    ledger: &ServedLedger,
+) {
+    let code = match problem.class {
+        Class::RateLimited => tonic::Code::ResourceExhausted,
+        _ => tonic::Code::Unauthenticated,
+    };
+    let answer = |request: Request<Incoming>| {
+        std::future::ready(Ok(if is_grpc(&request) {
+            tonic::Status::new(code, &problem.message).into_http()
+        } else {
+            ([(CONNECTION, "close")], http::ErrorResponse(problem.clone())).into_response()
+        }))
+    };
+    let _ = speak(stream, TokioExecutor::new(), ledger, answer).await;
+}
+
+/// Every answer passes through here, which is how each comes to name the ledger.
+async fn speak<F: Future<Output = Result<Response, Infallible>> + Send + 'static>(
+    stream: &mut TlsStream<TcpStream>,
+    executor: impl Http2ServerConnExec<BoxFuture<'static, Result<Response, Infallible>>, Body>,
+    ledger: &ServedLedger,
+    answer: impl Fn(Request<Incoming>) -> F,
+) -> hyper::Result<()> {
+    let answer = |request| {
+        let ledger = ledger.clone();
+        answer(request).map_ok(move |response| ledger.label(response)).boxed()
+    };
+    let ended = if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
+        http2::Builder::new(executor)
+            .timer(TokioTimer::new())
+            .keep_alive_interval(IDLE)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .max_concurrent_streams(REQUESTS_MAX)
+            .max_header_list_size(HEAD_BYTES_MAX as u32)
+            .serve_connection(TokioIo::new(stream), service_fn(answer))
+            .await
+    } else {
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE)
+            .max_buf_size(HEAD_BYTES_MAX)
+            .serve_connection(
+                TokioIo::new(http::Explaining::new(stream, ledger.id())),
+                service_fn(answer),
+            )
+            .await
+    };
+    ended.inspect_err(|error| debug!(%error, "a connection broke"))
+}
+
+/// On HTTP/1.1, hyper holds a head to the limit only until all of it has arrived.
+fn is_head_too_large(request: &Request<Incoming>) -> bool {
+    let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let line = request.method().as_str().len() + target + "  HTTP/1.1\r\n".len();
+    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    let headers: usize = headers.map(|bytes| bytes + ": \r\n".len()).sum();
+    request.version() < Version::HTTP_2 && line + headers + "\r\n".len() > HEAD_BYTES_MAX
+}
+
+/// Anything else gets its answer, or its error, in JSON.
+fn is_grpc(request: &Request<Incoming>) -> bool {
+    let content_type = request.headers().get(CONTENT_TYPE);
+    content_type.is_some_and(|name| name.as_bytes().starts_with(b"application/grpc"))
+        && request.uri().path().starts_with("/meridian.")
+}

@@ -1,0 +1,203 @@
+//! The gRPC service.
+//!
+//! A stream costs no task beyond the one that writes its response, and a call on it costs none at
+//! all. That one task also reads the calls, and only when it has no reply left to write. So a
+//! client that stops reading is soon not read either, and HTTP/2's flow control holds it back.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use futures_util::{Stream, StreamExt, stream};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tonic::{Request, Response, Status, Streaming};
+use wire::proto::ledger_server::{Ledger, LedgerServer};
+use wire::proto::{self, call, reply};
+use wire::{BATCH_MAX, Problem};
+
+use crate::backend::{Answer, Session};
+use crate::follow::follow;
+
+/// Room for `OPENINGS_MAX` openings of the greatest length, with a full batch of transfers beside
+/// them.
+const MESSAGE_BYTES_MAX: usize = 512 * 1024;
+
+pub(crate) fn service(session: Session) -> LedgerServer<Session> {
+    LedgerServer::new(session).max_decoding_message_size(MESSAGE_BYTES_MAX)
+}
+
+type Unary = Result<Response<proto::Reply>, Status>;
+type Pages = stream::BoxStream<'static, Result<proto::Reply, Status>>;
+
+#[tonic::async_trait]
+impl Ledger for Session {
+    type ExchangeStream = Exchange;
+    type FollowFeedStream = Pages;
+
+    async fn exchange(
+        &self,
+        calls: Request<Streaming<proto::Calls>>,
+    ) -> Result<Response<Exchange>, Status> {
+        let (sender, answers) = mpsc::unbounded_channel();
+        let intake = Intake::Open { calls: Box::new(calls.into_inner()), answers: sender };
+        Ok(Response::new(Exchange {
+            session: self.clone(),
+            intake,
+            answers,
+            collected: Vec::new(),
+            taken: 0,
+        }))
+    }
+
+    async fn submit_transfer(&self, request: Request<proto::Transfer>) -> Unary {
+        unary(self, call::Kind::Transfer(request.into_inner())).await
+    }
+
+    async fn get_account(&self, request: Request<proto::AccountQuery>) -> Unary {
+        unary(self, call::Kind::Account(request.into_inner())).await
+    }
+
+    async fn look_up_transfer(&self, request: Request<proto::TransferQuery>) -> Unary {
+        unary(self, call::Kind::Lookup(request.into_inner())).await
+    }
+
+    async fn get_feed(&self, request: Request<proto::FeedQuery>) -> Unary {
+        unary(self, call::Kind::Feed(request.into_inner())).await
+    }
+
+    async fn get_statement(&self, request: Request<proto::StatementQuery>) -> Unary {
+        unary(self, call::Kind::Statement(request.into_inner())).await
+    }
+
+    async fn follow_feed(
+        &self,
+        request: Request<proto::FeedQuery>,
+    ) -> Result<Response<Pages>, Status> {
+        let encode = |reply| Ok(proto::Reply { tag: 0, kind: Some(wire::encode_reply(reply)) });
+        Ok(Response::new(match wire::decode_feed_query(request.into_inner()) {
+            Ok(query) => follow(self.clone(), query).map(encode).boxed(),
+            Err(problem) => stream::iter([Ok(invalid(0, problem))]).boxed(),
+        }))
+    }
+
+    async fn open_accounts(&self, request: Request<proto::Openings>) -> Unary {
+        unary(self, call::Kind::Openings(request.into_inner())).await
+    }
+
+    async fn change_machines(&self, request: Request<proto::MachineChange>) -> Unary {
+        unary(self, call::Kind::MachineChange(request.into_inner())).await
+    }
+
+    async fn take_cutoff(&self, request: Request<proto::CutoffOrder>) -> Unary {
+        unary(self, call::Kind::TakeCutoff(request.into_inner())).await
+    }
+
+    async fn get_cutoff(&self, request: Request<proto::CutoffQuery>) -> Unary {
+        unary(self, call::Kind::Cutoff(request.into_inner())).await
+    }
+
+    async fn make_change(&self, request: Request<proto::Change>) -> Unary {
+        unary(self, call::Kind::Change(request.into_inner())).await
+    }
+
+    async fn read_audit_log(&self, request: Request<proto::AuditQuery>) -> Unary {
+        unary(self, call::Kind::Audit(request.into_inner())).await
+    }
+
+    async fn get_status(&self, request: Request<proto::StatusQuery>) -> Unary {
+        unary(self, call::Kind::Status(request.into_inner())).await
+    }
+}
+
+async fn unary(session: &Session, call: call::Kind) -> Unary {
+    Ok(Response::new(match wire::decode_call(Some(call)) {
+        Ok(call) => {
+            proto::Reply { tag: 0, kind: Some(wire::encode_reply(session.call(call).await)) }
+        }
+        Err(problem) => invalid(0, problem),
+    }))
+}
+
+fn invalid(tag: u64, problem: Problem) -> proto::Reply {
+    proto::Reply { tag, kind: Some(reply::Kind::Invalid(problem.into())) }
+}
+
+pub(crate) struct Exchange {
+    session: Session,
+    intake: Intake,
+    answers: UnboundedReceiver<Answer>,
+    collected: Vec<Answer>,
+    /// The calls read since this last gave way. Refusals are ready at once, so a flood could keep
+    /// it busy.
+    taken: usize,
+}
+
+enum Intake {
+    Open {
+        calls: Box<Streaming<proto::Calls>>,
+        answers: UnboundedSender<Answer>,
+    },
+    /// The stream ends, with this error if any, once every call that was started has its reply.
+    Closed(Option<Status>),
+}
+
+impl Stream for Exchange {
+    type Item = Result<proto::Replies, Status>;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let this = self.get_mut();
+        loop {
+            let polled = this.answers.poll_recv_many(context, &mut this.collected, BATCH_MAX);
+            if !this.collected.is_empty() {
+                return Poll::Ready(Some(Ok(encode(this.collected.drain(..)))));
+            }
+            match &mut this.intake {
+                Intake::Closed(error) => return polled.map(|_| error.take().map(Err)),
+                // The runtime has asked us to yield, and will poll again.
+                Intake::Open { .. } if !this.answers.is_empty() => return Poll::Pending,
+                Intake::Open { .. } if this.taken >= BATCH_MAX => {
+                    this.taken = 0;
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+                Intake::Open { calls, answers } => match ready!(calls.poll_next_unpin(context)) {
+                    Some(Ok(batch)) => {
+                        this.taken += batch.calls.len().max(1);
+                        match start(&this.session, batch.calls, answers) {
+                            Ok(None) => {}
+                            Ok(Some(replies)) => return Poll::Ready(Some(Ok(replies))),
+                            Err(error) => this.intake = Intake::Closed(Some(error)),
+                        }
+                    }
+                    end => this.intake = Intake::Closed(end.and_then(Result::err)),
+                },
+            }
+        }
+    }
+}
+
+/// Starts the well-formed calls, and returns what can be answered at once.
+fn start(
+    session: &Session,
+    calls: Vec<proto::Call>,
+    answers: &UnboundedSender<Answer>,
+) -> Result<Option<proto::Replies>, Status> {
+    if calls.len() > BATCH_MAX {
+        return Err(Status::invalid_argument(Problem::too_many("calls", BATCH_MAX).message));
+    }
+    let wants_sign_of_life = calls.is_empty();
+    let mut replies = Vec::new();
+    let well_formed = calls.into_iter().filter_map(|proto::Call { tag, kind }| {
+        let call = wire::decode_call(kind).map_err(|problem| replies.push(invalid(tag, problem)));
+        Some((tag, call.ok()?))
+    });
+    session.submit(well_formed, answers);
+    Ok((wants_sign_of_life || !replies.is_empty()).then_some(proto::Replies { replies }))
+}
+
+fn encode(answers: impl Iterator<Item = Answer>) -> proto::Replies {
+    let encode = |answer: Answer| proto::Reply {
+        tag: answer.tag,
+        kind: Some(wire::encode_reply(answer.reply)),
+    };
+    proto::Replies { replies: answers.map(encode).collect() }
+}

@@ -1,0 +1,126 @@
+//! Cut-offs, operators' changes and the audit log, over HTTP.
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, RawQuery, Request};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use ledger::{AdminAction, AdminOp, AdminOpId, Change};
+use serde::Deserialize;
+use serde_json::Value;
+use service::{Call, Reply};
+use uuid::Uuid;
+use wire::{Problem, text};
+
+use super::request::{self, Field, object, string};
+use super::response::refusal;
+use super::{Caller, ErrorResponse, SMALL_BYTES_MAX};
+use crate::admin_json;
+
+type Response = Result<Json<Value>, ErrorResponse>;
+
+pub(super) fn routes() -> Router {
+    Router::new()
+        .route("/v1/cutoffs", post(take_cutoff))
+        .route("/v1/cutoffs/{cutoff}", get(cutoff))
+        .route("/v1/changes", post(make_change))
+        .route("/v1/audit", get(audit))
+}
+
+async fn take_cutoff(session: Caller, request: Request) -> Response {
+    #[derive(Default, Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        id: Field<'a>,
+    }
+    let body = request::body(request, SMALL_BYTES_MAX).await?;
+    let fields = if body.trim_ascii().is_empty() { Fields::default() } else { object(&body)? };
+    let id = match fields.id {
+        Some(_) => string("id", fields.id, text::id)?,
+        None => ledger::TransferId(Uuid::new_v4().as_u128()),
+    };
+    show_cutoff(session.call(Call::AdminOp(AdminOp::new(id, AdminAction::CutOff).into())).await)
+}
+
+async fn cutoff(session: Caller, path: Result<Path<String>, PathRejection>) -> Response {
+    let number = text::cutoff_or_latest(path.as_ref().map_or("", |path| path.as_str()))?;
+    show_cutoff(session.call(Call::Cutoff(number)).await)
+}
+
+fn show_cutoff(reply: Reply) -> Response {
+    match reply {
+        Reply::Cutoff(cutoff) => Ok(Json(admin_json::cutoff(&cutoff))),
+        other => Err(refusal(other).into()),
+    }
+}
+
+async fn make_change(session: Caller, request: Request) -> Response {
+    let (id, change) = change(&request::body(request, SMALL_BYTES_MAX).await?)?;
+    match session.call(Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())).await {
+        Reply::Changed { refusal, replayed } => {
+            Ok(Json(admin_json::changed(id, change, refusal, replayed)))
+        }
+        other => Err(refusal(other).into()),
+    }
+}
+
+fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        id: Field<'a>,
+        action: Field<'a>,
+        account: Field<'a>,
+        member: Field<'a>,
+        overdraft_limit: Field<'a>,
+        amount: Field<'a>,
+    }
+    let Fields { id, action, mut account, mut member, mut overdraft_limit, mut amount } =
+        object(json)?;
+    let mut the_account = || string("account", account.take(), text::account);
+    let mut the_member = || text::member(member.take().map_or("", |number| number.get()));
+    let change = match string("action", action, |name| Ok(name.to_owned()))?.as_str() {
+        "block" => Change::Block(the_account()?),
+        "unblock" => Change::Unblock(the_account()?),
+        "close" => Change::Close(the_account()?),
+        "set_limit" => Change::SetLimit(
+            the_account()?,
+            string("overdraft_limit", overdraft_limit.take(), text::limit)?,
+        ),
+        "fund" => Change::Fund(the_account()?, string("amount", amount.take(), text::amount)?),
+        "suspend" => Change::Suspend(the_member()?),
+        "reinstate" => Change::Reinstate(the_member()?),
+        _ => {
+            let message =
+                "an action is block, unblock, close, set_limit, fund, suspend or reinstate";
+            return Err(Problem::invalid("unknown_action", message));
+        }
+    };
+    // Whoever suspends a member and names an account too may mean only that account.
+    if [account, member, overdraft_limit, amount].iter().any(Option::is_some) {
+        return Err(Problem::invalid(
+            "unexpected_field",
+            "there is a field that this action does not take",
+        ));
+    }
+    Ok((string("id", id, text::id)?, change))
+}
+
+async fn audit(session: Caller, RawQuery(query): RawQuery) -> Response {
+    let malformed = || {
+        Problem::invalid("invalid_query", "this path takes after=N and limit=N, as whole numbers")
+    };
+    let (mut after, mut limit) = (0, 0);
+    for pair in query.iter().flat_map(|query| query.split_terminator('&')) {
+        match pair.split_once('=') {
+            Some(("after", number)) => after = text::number(number).ok_or_else(malformed)?,
+            Some(("limit", number)) => limit = text::number(number).ok_or_else(malformed)?,
+            _ => return Err(malformed().into()),
+        }
+    }
+    match session.call(Call::Audit { after, limit }).await {
+        Reply::Audit(entries) => Ok(Json(admin_json::audit_page(&entries, after))),
+        other => Err(refusal(other).into()),
+    }
+}

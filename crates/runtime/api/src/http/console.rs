@@ -1,0 +1,38 @@
+//! The console's page and this node's view, for operators alone: the view names the busiest
+//! accounts.
+
+use axum::extract::Request;
+use axum::http::Uri;
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+use wire::{Class, Problem};
+
+use super::{Caller, ErrorResponse, status};
+
+pub(super) fn routes() -> Router {
+    console::page()
+        .route("/console/views", get(views))
+        .route_layer(middleware::from_fn(operators_only))
+}
+
+async fn operators_only(
+    session: Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response, ErrorResponse> {
+    let refusal = || {
+        Problem::new(Class::Forbidden, "forbidden", "the console needs an operator's certificate")
+    };
+    session.operator().ok_or_else(refusal)?;
+    Ok(next.run(request).await)
+}
+
+/// A list of one, so that the page reads a node and the door alike.
+async fn views(session: Caller, uri: Uri) -> Result<Json<Value>, ErrorResponse> {
+    let since =
+        uri.query().and_then(|query| query.strip_prefix("since=")?.parse().ok()).unwrap_or(0);
+    Ok(Json(json!({ "views": [telemetry::recent(status(session).await?, since)] })))
+}

@@ -1,0 +1,154 @@
+//! The HTTP routes. `proto/openapi.json` describes them.
+//!
+//! Invariant: every error is JSON with a `reason` and a `message`. No handler uses an extractor
+//! that would refuse a request in words of its own.
+
+mod admin;
+mod backup;
+mod batch;
+mod console;
+mod health;
+mod pages;
+mod policy;
+pub(crate) mod postings;
+mod request;
+mod response;
+mod unparsed;
+mod verification;
+
+use std::sync::Arc;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, Request};
+use axum::http::Method;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use config::PolicyFile;
+use ledger::Invalid;
+use serde_json::Value;
+use service::{Call, Reply, Status};
+use wire::{Class, Problem, machine_change, text};
+
+use self::request::Order;
+pub(crate) use self::response::ErrorResponse;
+pub use self::response::{AccountJson, TransferResult};
+use self::response::{BatchResults, refusal};
+pub(crate) use self::unparsed::{Explaining, head_too_large, last_words};
+use crate::backend::Session;
+use crate::served_ledger::Mismatch;
+
+const OPENAPI: &str = include_str!("../../../../../proto/openapi.json");
+
+const SMALL_BYTES_MAX: usize = 16 * 1024;
+const BATCH_BYTES_MAX: usize = 512 * 1024;
+const OPENINGS_BYTES_MAX: usize = 2 * 1024 * 1024;
+
+type Caller = Extension<Session>;
+
+/// Each request must carry its connection's [`Session`].
+pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
+    let no_path =
+        Problem::new(Class::NotFound, "not_found", "there is no such path; see /openapi.json");
+    let no_method = "this path does not take that method; see /openapi.json";
+    let no_method = Problem::new(Class::WrongMethod, "method_not_allowed", no_method);
+    Router::new()
+        .route("/v1/transfers", post(transfer))
+        .route("/v1/transfers/batch", post(transfers))
+        .merge(pages::routes())
+        .route("/v1/accounts", post(open_accounts))
+        .route("/v1/accounts/{account}", get(account))
+        .route(
+            "/v1/status",
+            get(|session| async { status(session).await.map(Json).map_err(ErrorResponse) }),
+        )
+        .route("/v1/machines", post(change_machines))
+        .merge(admin::routes())
+        .merge(backup::routes())
+        .route("/v1/policy", policy::route(policy))
+        .route("/v1/verification", post(verification::verify))
+        .route("/livez", get(health::live))
+        .route("/readyz", get(health::ready))
+        .route("/metrics", get(health::metrics))
+        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI)))
+        .merge(console::routes())
+        .method_not_allowed_fallback(|request| refuse(request, ErrorResponse(no_method)))
+        .fallback(|request| refuse(request, ErrorResponse(no_path)))
+        .with_state(())
+}
+
+/// HTTP/1.1 can keep its connection only if the body is read.
+async fn refuse<T>(request: Request, refusal: T) -> T {
+    let _ = request::body(request, 0).await;
+    refusal
+}
+
+/// A 400 for a transfer or a batch always has an `outcome`, whatever was wrong with it.
+pub(crate) async fn refuse_mismatch(request: Request, mismatch: Mismatch) -> Response {
+    let is_transfer =
+        request.method() == Method::POST && request.uri().path().starts_with("/v1/transfers");
+    match refuse(request, mismatch).await {
+        Mismatch::Malformed(problem) if is_transfer => {
+            TransferResult::refused(None, problem).into_response()
+        }
+        mismatch => mismatch.into_response(),
+    }
+}
+
+async fn transfer(session: Caller, request: Request) -> TransferResult {
+    let Order { id, transfer } = match request::body(request, SMALL_BYTES_MAX).await {
+        Ok(body) => request::order(&body),
+        Err(problem) => Order::unreadable(problem),
+    };
+    match transfer {
+        Ok(transfer) => TransferResult::new(id, session.call(Call::Transfer(transfer)).await),
+        Err(problem) => TransferResult::refused(id, problem),
+    }
+}
+
+async fn transfers(
+    session: Caller,
+    request: Request,
+) -> Result<Json<BatchResults>, TransferResult> {
+    let batch =
+        request::body(request, BATCH_BYTES_MAX).await.and_then(|body| request::batch(&body));
+    let batch = batch.map_err(|problem| TransferResult::refused(None, problem))?;
+    batch::run(&session, batch).await.map(|results| Json(BatchResults { results }))
+}
+
+async fn account(
+    session: Caller,
+    path: Result<Path<String>, PathRejection>,
+) -> Result<impl IntoResponse, ErrorResponse> {
+    let account = text::account(&path.map_err(|_| Invalid::Account)?)?;
+    match session.call(Call::Balance(account)).await {
+        Reply::Account(account) => Ok(Json(AccountJson::from(account))),
+        other => Err(refusal(other).into()),
+    }
+}
+
+async fn open_accounts(session: Caller, request: Request) -> Result<Json<Value>, ErrorResponse> {
+    let call = request::openings(&request::body(request, OPENINGS_BYTES_MAX).await?)?;
+    match session.call(call).await {
+        Reply::Opened(results) => Ok(Json(response::opened(results))),
+        other => Err(refusal(other).into()),
+    }
+}
+
+async fn change_machines(
+    session: Caller,
+    request: Request,
+) -> Result<Json<Box<Status>>, ErrorResponse> {
+    match session.call(machine_change(&request::body(request, SMALL_BYTES_MAX).await?)?).await {
+        Reply::MachinesChanged(status) => Ok(Json(status)),
+        other => Err(refusal(other).into()),
+    }
+}
+
+async fn status(session: Caller) -> Result<Box<Status>, Problem> {
+    match session.call(Call::Status).await {
+        Reply::Status(status) => Ok(status),
+        other => Err(refusal(other)),
+    }
+}

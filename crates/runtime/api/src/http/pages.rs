@@ -1,0 +1,148 @@
+//! The routes for lookups, feeds and statements.
+//!
+//! A parameter that we do not know, or get twice, is refused: a misspelt `after` would otherwise
+//! send a bank its whole feed again.
+
+use std::convert::Infallible;
+
+use axum::extract::Path;
+use axum::extract::rejection::PathRejection;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::{HeaderMap, Uri};
+use axum::response::sse::{Event, Sse};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use futures_util::{StreamExt, stream};
+use ledger::Rest;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use service::{Call, FeedQuery, Reply, StatementPage};
+use wire::{Problem, text};
+
+use super::postings::{CSV_HEADER, DecisionJson, FeedJson, StatementJson, csv_row};
+use super::response::refusal;
+use super::{Caller, ErrorResponse};
+use crate::backend::Session;
+use crate::follow::follow;
+
+type Part = Result<Path<String>, PathRejection>;
+
+pub(super) fn routes() -> Router {
+    Router::new()
+        .route("/v1/transfers/{id}", get(look_up))
+        .route("/v1/members/{member}/feed", get(feed))
+        .route("/v1/accounts/{account}/statement", get(statement))
+}
+
+async fn look_up(session: Caller, id: Part) -> Result<Json<DecisionJson>, ErrorResponse> {
+    match session.call(Call::Lookup(text::id(&part(id))?)).await {
+        Reply::Decision(decision) => Ok(Json(DecisionJson::from(*decision))),
+        other => Err(refusal(other).into()),
+    }
+}
+
+async fn feed(
+    session: Caller,
+    member: Part,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, ErrorResponse> {
+    #[derive(Default, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct Parameters {
+        after: String,
+        limit: u64,
+    }
+    let Parameters { after, limit } = parameters(&uri)?;
+    let is_live = accepts(&headers, "text/event-stream");
+    // A reader of events that reconnects repeats its first address, and adds how far it has come.
+    let resumed = headers.get("last-event-id").filter(|_| is_live);
+    let after = resumed.map_or(after, |cursor| String::from_utf8_lossy(cursor.as_bytes()).into());
+    let query = wire::feed_query(text::member(&part(member))?, after, limit)?;
+    if is_live {
+        return events(session.0, query).await;
+    }
+    match session.call(Call::Feed(query)).await {
+        Reply::Feed(page) => Ok(Json(FeedJson::from(&*page)).into_response()),
+        other => Err(refusal(other).into()),
+    }
+}
+
+/// A refusal at the start has its own status. A later one is the stream's last event.
+async fn events(session: Session, query: FeedQuery) -> Result<Response, ErrorResponse> {
+    let (first, rest) = follow(session, query).boxed().into_future().await;
+    let first = first.expect("a feed begins with a reply");
+    if !matches!(first, Reply::Feed(_)) {
+        return Err(refusal(first).into());
+    }
+    let event = |reply| {
+        let event = match reply {
+            Reply::Feed(page) => {
+                Event::default().id(&page.next.0).json_data(FeedJson::from(&*page))
+            }
+            other => Event::default().event("problem").json_data(refusal(other)),
+        };
+        Ok::<_, Infallible>(event.expect("an event is plain data"))
+    };
+    Ok(Sse::new(stream::iter([first]).chain(rest).map(event)).into_response())
+}
+
+async fn statement(
+    session: Caller,
+    account: Part,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, ErrorResponse> {
+    #[derive(Deserialize)]
+    #[serde(rename_all = "lowercase")]
+    enum Format {
+        Json,
+        Csv,
+    }
+    #[derive(Default, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct Parameters {
+        after_cutoff: u64,
+        through_cutoff: u64,
+        cursor: String,
+        limit: u64,
+        format: Option<Format>,
+    }
+    let Parameters { after_cutoff, through_cutoff, cursor, limit, format } = parameters(&uri)?;
+    let account = text::account(&part(account))?;
+    let query = wire::statement_query(account, [after_cutoff, through_cutoff], cursor, limit)?;
+    let is_csv = format
+        .map_or_else(|| accepts(&headers, "text/csv"), |format| matches!(format, Format::Csv));
+    match session.call(Call::Statement(Box::new(query))).await {
+        Reply::Statement(page) if is_csv => Ok(csv(*page)),
+        Reply::Statement(page) => Ok(Json(StatementJson::from(&*page)).into_response()),
+        other => Err(refusal(other).into()),
+    }
+}
+
+fn csv(StatementPage { postings, rest }: StatementPage) -> Response {
+    let rest = match rest {
+        Rest::From(cursor) => ("meridian-next", cursor.0),
+        Rest::OpeningBalance(balance) => ("meridian-opening-balance", balance.0.to_string()),
+    };
+    let rows: String = postings.iter().map(csv_row).collect();
+    ([(CONTENT_TYPE, "text/csv")], AppendHeaders([rest]), [CSV_HEADER, &rows].concat())
+        .into_response()
+}
+
+/// What is not text becomes empty, and is then refused in the words for its kind.
+fn part(path: Part) -> String {
+    path.map(|path| path.0).unwrap_or_default()
+}
+
+pub(super) fn parameters<T: DeserializeOwned>(uri: &Uri) -> Result<T, Problem> {
+    let parsed = serde_urlencoded::from_str(uri.query().unwrap_or_default());
+    parsed.map_err(|error| Problem::invalid("invalid_parameter", error.to_string()))
+}
+
+fn accepts(headers: &HeaderMap, media_type: &str) -> bool {
+    headers
+        .get(ACCEPT)
+        .is_some_and(|accepted| accepted.as_bytes().starts_with(media_type.as_bytes()))
+}

@@ -1,0 +1,183 @@
+//! Reads request bodies, trusting nothing in them.
+//!
+//! A field that we do not know, or get twice, is refused: the sender meant something by it, and
+//! money must not move on a guess.
+
+use std::time::Duration;
+
+use axum::extract::Request;
+use axum::http::header::{CONTENT_TYPE, ORIGIN};
+use futures_util::StreamExt;
+use ledger::{Opening, Transfer};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use service::Call;
+use wire::{BATCH_MAX, Class, Problem, text};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One transfer, as it was submitted.
+pub(super) struct Order {
+    /// In the sender's own spelling, if it is an ID at all.
+    pub id: Option<String>,
+    pub transfer: Result<Transfer, Problem>,
+}
+
+pub(super) struct Batch {
+    pub orders: Vec<Order>,
+    /// The sender does not mind in which order transfers that share an account take effect.
+    pub any_order: bool,
+}
+
+impl Order {
+    pub fn unreadable(problem: Problem) -> Self {
+        Self { id: None, transfer: Err(problem) }
+    }
+}
+
+pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, Problem> {
+    check_content_type(&request)?;
+    let mut chunks = request.into_body().into_data_stream();
+    let (mut body, mut length) = (Vec::new(), 0_usize);
+    // What is too much is read and dropped, since most clients hear no answer until they have sent
+    // all.
+    let read = async {
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.ok()?;
+            length = length.saturating_add(chunk.len());
+            if length <= bytes_max {
+                body.extend_from_slice(&chunk);
+            }
+        }
+        Some(())
+    };
+    let whole = tokio::time::timeout(BODY_TIMEOUT, read).await;
+    if length > bytes_max {
+        return Err(Problem::invalid(
+            "body_too_large",
+            format!("this path takes at most {bytes_max} bytes"),
+        ));
+    }
+    match whole {
+        Ok(Some(())) => Ok(body),
+        Ok(None) => Err(Problem::invalid("incomplete_body", "the body did not arrive whole")),
+        // A slow network is no fault in the request, and a final answer could make a bank give up
+        // on it.
+        Err(_) => Err(Problem::new(
+            Class::Retry,
+            "body_too_slow",
+            "the body did not arrive in time; send it again",
+        )),
+    }
+}
+
+/// Any content type will do, as plain `curl -d` calls its body a form. But a web page can make a
+/// browser post a form anywhere, with its user's certificate. Only JSON needs our consent, which we
+/// never give.
+fn check_content_type(request: &Request) -> Result<(), Problem> {
+    let content_type = request.headers().get(CONTENT_TYPE);
+    let is_json = content_type.is_some_and(|name| name.as_bytes().starts_with(b"application/json"));
+    if request.headers().contains_key(ORIGIN) && !is_json {
+        return Err(Problem::invalid("wrong_content_type", "a browser must send application/json"));
+    }
+    Ok(())
+}
+
+pub(super) type Field<'a> = Option<&'a RawValue>;
+
+pub(super) fn order(json: &[u8]) -> Order {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        id: Field<'a>,
+        debit: Field<'a>,
+        credit: Field<'a>,
+        amount: Field<'a>,
+    }
+    let read = |fields: Fields| Order {
+        id: string("id", fields.id, |id| text::id(id).map(|_| id.to_owned())).ok(),
+        transfer: (|| {
+            Ok(Transfer::new(
+                string("id", fields.id, text::id)?,
+                string("debit", fields.debit, text::account)?,
+                string("credit", fields.credit, text::account)?,
+                string("amount", fields.amount, text::amount)?,
+            )?)
+        })(),
+    };
+    object(json).map_or_else(Order::unreadable, read)
+}
+
+pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        transfers: Vec<&'a RawValue>,
+        #[serde(default)]
+        any_order: bool,
+    }
+    let Fields { transfers, any_order } = object(json)?;
+    if transfers.len() > BATCH_MAX {
+        return Err(Problem::too_many("transfers", BATCH_MAX));
+    }
+    Ok(Batch {
+        orders: transfers.iter().map(|item| order(item.get().as_bytes())).collect(),
+        any_order,
+    })
+}
+
+pub(super) fn openings(json: &[u8]) -> Result<Call, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        accounts: Vec<&'a RawValue>,
+    }
+    wire::open_accounts(object::<Fields>(json)?.accounts, opening)
+}
+
+fn opening(json: &RawValue) -> Result<Opening, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        account: Field<'a>,
+        member: &'a RawValue,
+        opening_balance: Field<'a>,
+        overdraft_limit: Field<'a>,
+    }
+    let fields: Fields = object(json.get().as_bytes())?;
+    Ok(Opening::new(
+        string("account", fields.account, text::account)?,
+        text::member(fields.member.get())?,
+        string("opening_balance", fields.opening_balance, text::balance)?,
+        string("overdraft_limit", fields.overdraft_limit, text::limit)?,
+    )?)
+}
+
+pub(super) fn object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
+    // Serde would also fill a struct from an array, by position.
+    if !json.trim_ascii_start().starts_with(b"{") {
+        return Err(Problem::invalid("malformed_json", "expected a JSON object"));
+    }
+    serde_json::from_slice(json)
+        .map_err(|error| Problem::invalid("malformed_json", error.to_string()))
+}
+
+pub(super) fn string<T>(
+    name: &str,
+    field: Field,
+    read: impl Fn(&str) -> Result<T, Problem>,
+) -> Result<T, Problem> {
+    let field =
+        field.ok_or_else(|| Problem::invalid("missing_field", format!("{name} is missing")))?;
+    let text: String = serde_json::from_str(field.get()).map_err(|_| {
+        Problem::invalid(
+            "not_a_string",
+            format!("{name} must be a string, since JSON numbers lose digits"),
+        )
+    })?;
+    read(&text).map_err(|problem| problem.within(name))
+}

@@ -1,0 +1,160 @@
+//! The JSON that comes back. The command line prints the same.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
+use axum::response::{IntoResponse, Response};
+use ledger::{Account, AccountStatus, DeclineReason, OpeningResult, Outcome};
+use serde::Serialize;
+use serde_json::{Value, json};
+use service::{Reply, RetryReason};
+use wire::{Class, Problem};
+
+/// How one transfer ended, or why it has not.
+#[derive(Clone, Debug, Serialize)]
+pub struct TransferResult {
+    #[serde(skip)]
+    status: StatusCode,
+    pub id: Option<String>,
+    pub outcome: &'static str,
+    pub reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+    pub replayed: bool,
+}
+
+impl TransferResult {
+    pub fn new(id: Option<String>, reply: Reply) -> Self {
+        let Reply::Decided { outcome, replayed } = reply else {
+            return Self::refused(id, refusal(reply));
+        };
+        let (outcome, reason) = match outcome {
+            Outcome::Settled => ("settled", None),
+            Outcome::Declined(reason) => ("declined", Some(decline_reason(reason))),
+        };
+        Self { status: StatusCode::OK, id, outcome, reason, message: None, replayed }
+    }
+
+    pub(super) fn refused(id: Option<String>, Problem { class, reason, message }: Problem) -> Self {
+        let outcome = match class {
+            Class::Invalid => "invalid",
+            Class::Forbidden => "forbidden",
+            Class::Conflict => "conflict",
+            Class::RateLimited | Class::Revoked => "retry",
+            // Only a bug gives a transfer the others, and `retry` is never wrong.
+            Class::Retry | Class::NotFound | Class::WrongMethod => "retry",
+        };
+        Self {
+            status: status_of(class),
+            id,
+            outcome,
+            reason: Some(reason),
+            message: Some(message),
+            replayed: false,
+        }
+    }
+}
+
+fn decline_reason(reason: DeclineReason) -> &'static str {
+    match reason {
+        DeclineReason::InsufficientFunds => "insufficient_funds",
+        DeclineReason::UnknownAccount => "unknown_account",
+        DeclineReason::AccountBlocked => "account_blocked",
+        DeclineReason::AccountClosed => "account_closed",
+        DeclineReason::Overflow => "overflow",
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct BatchResults {
+    pub results: Vec<TransferResult>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct AccountJson {
+    account: String,
+    member: u16,
+    balance: String,
+    overdraft_limit: String,
+    status: AccountStatus,
+}
+
+impl From<Account> for AccountJson {
+    fn from(account: Account) -> Self {
+        Self {
+            account: account.id.to_string(),
+            member: account.member.get(),
+            balance: account.balance.0.to_string(),
+            overdraft_limit: account.limit.get().to_string(),
+            status: account.status,
+        }
+    }
+}
+
+pub(super) fn opened(results: Vec<OpeningResult>) -> Value {
+    let name = |result| match result {
+        OpeningResult::Opened => "opened",
+        OpeningResult::AlreadyOpen => "already_open",
+        OpeningResult::Conflict => "conflict",
+    };
+    json!({ "results": results.into_iter().map(name).collect::<Vec<_>>() })
+}
+
+/// The problem with a reply that is not the one that the call hoped for.
+pub(super) fn refusal(reply: Reply) -> Problem {
+    match reply {
+        Reply::Conflict => Problem::conflict(),
+        Reply::Forbidden => Problem::forbidden(),
+        Reply::UnknownAccount => Problem::unknown_account(),
+        Reply::Retry(reason) => reason.into(),
+        Reply::UnknownTransfer => Problem::unknown_transfer(),
+        Reply::BadCursor(why) => why.into(),
+        Reply::UnknownCutoff => Problem::unknown_cutoff(),
+        Reply::MachinesRefused(why) => Problem::machines_refused(why),
+        // Some other call's reply.
+        _ => RetryReason::OutcomeUnknown.into(),
+    }
+}
+
+fn status_of(class: Class) -> StatusCode {
+    match class {
+        Class::Invalid => StatusCode::BAD_REQUEST,
+        Class::Revoked => StatusCode::UNAUTHORIZED,
+        Class::Forbidden => StatusCode::FORBIDDEN,
+        Class::NotFound => StatusCode::NOT_FOUND,
+        Class::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
+        Class::Conflict => StatusCode::CONFLICT,
+        Class::Retry => StatusCode::SERVICE_UNAVAILABLE,
+        Class::RateLimited => StatusCode::TOO_MANY_REQUESTS,
+    }
+}
+
+/// A [`Problem`] as an HTTP response: its class is the status, and the rest is the JSON body.
+pub(crate) struct ErrorResponse(pub Problem);
+
+impl<P: Into<Problem>> From<P> for ErrorResponse {
+    fn from(problem: P) -> Self {
+        Self(problem.into())
+    }
+}
+
+impl IntoResponse for ErrorResponse {
+    fn into_response(self) -> Response {
+        respond(status_of(self.0.class), self.0)
+    }
+}
+
+impl IntoResponse for TransferResult {
+    fn into_response(self) -> Response {
+        respond(self.status, self)
+    }
+}
+
+fn respond(status: StatusCode, body: impl Serialize) -> Response {
+    let mut response = (status, Json(body)).into_response();
+    if status == StatusCode::TOO_MANY_REQUESTS {
+        let seconds = service::RETRY_AFTER.as_millis().div_ceil(1_000) as u64;
+        response.headers_mut().insert(RETRY_AFTER, seconds.into());
+    }
+    response
+}

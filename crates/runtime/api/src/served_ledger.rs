@@ -1,0 +1,119 @@
+//! Names this node's ledger in every answer, and refuses a request that names another.
+//!
+//! A recovery or a restore may give up acknowledged transfers. Without this check, a member could
+//! go on paying as if they still stood, or could be answered by an old machine that has come back.
+//! A node's ledger ID never changes while it runs, so the check is made once for each HTTP request
+//! or gRPC stream, and never for a call on a stream.
+
+use axum::Json;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use config::{Cluster, LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor};
+use serde_json::json;
+use uuid::Uuid;
+use wire::Problem;
+
+use crate::http::ErrorResponse;
+
+const REASON: &str = "ledger_changed";
+
+/// The ledger that a node serves.
+#[derive(Clone, Debug)]
+pub struct ServedLedger {
+    id: Uuid,
+    predecessor: Option<Predecessor>,
+    header: HeaderValue,
+}
+
+/// Why a request is not carried out.
+pub(crate) enum Mismatch {
+    Malformed(Problem),
+    /// The request names another ledger. There is no `loss` if that one is newer than this node's.
+    Other {
+        ledger: Uuid,
+        loss: Option<Loss>,
+        message: String,
+    },
+}
+
+impl ServedLedger {
+    pub fn of(cluster: &Cluster) -> Self {
+        let header = cluster.id.to_string().try_into().expect("a UUID is ASCII");
+        Self { id: cluster.id, predecessor: cluster.predecessor, header }
+    }
+
+    pub(crate) fn id(&self) -> Uuid {
+        self.id
+    }
+
+    pub(crate) fn label(&self, mut response: Response) -> Response {
+        response.headers_mut().insert(LEDGER_HEADER, self.header.clone());
+        response
+    }
+
+    /// A request without the header passes. If the header is repeated, every value must match.
+    pub(crate) fn check(&self, request: &HeaderMap) -> Result<(), Mismatch> {
+        for value in request.get_all(LEDGER_HEADER) {
+            let named = Uuid::try_parse_ascii(value.as_bytes()).map_err(|_| {
+                let message = "the header Meridian-Ledger must be one UUID, as an answer gave it";
+                Mismatch::Malformed(Problem::invalid("invalid_ledger", message))
+            })?;
+            if named != self.id {
+                return Err(self.mismatch(named));
+            }
+        }
+        Ok(())
+    }
+
+    fn mismatch(&self, named: Uuid) -> Mismatch {
+        let ledger = self.id;
+        if named > ledger {
+            let message = format!(
+                "this node serves ledger {ledger}, which is older than {named}; nothing was done, so try another node"
+            );
+            return Mismatch::Other { ledger, loss: None, message };
+        }
+        let change = LedgerChanged::between(named, ledger, self.predecessor);
+        let message = format!("{change}; nothing was done for this request");
+        Mismatch::Other { ledger, loss: Some(change.loss), message }
+    }
+}
+
+impl Mismatch {
+    pub fn into_grpc(self) -> Response {
+        match self {
+            Self::Malformed(Problem { reason, message, .. }) => {
+                tonic::Status::invalid_argument(format!("{reason}: {message}")).into_http()
+            }
+            Self::Other { loss, message, .. } => with_loss(
+                tonic::Status::failed_precondition(format!("{REASON}: {message}")).into_http(),
+                loss,
+            ),
+        }
+    }
+}
+
+impl IntoResponse for Mismatch {
+    fn into_response(self) -> Response {
+        match self {
+            Self::Malformed(problem) => ErrorResponse(problem).into_response(),
+            Self::Other { ledger, loss, message } => {
+                let mut body = json!({ "reason": REASON, "message": message, "ledger": ledger });
+                if let Some(loss) = loss {
+                    body["loss"] = loss.name().into();
+                    body["resend_since"] = loss.resend_since().into();
+                }
+                with_loss((StatusCode::PRECONDITION_FAILED, Json(body)).into_response(), loss)
+            }
+        }
+    }
+}
+
+fn with_loss(mut response: Response, loss: Option<Loss>) -> Response {
+    if let Some(loss) = loss {
+        response
+            .headers_mut()
+            .insert(LOSS_HEADER, loss.to_header().try_into().expect("a loss is ASCII"));
+    }
+    response
+}

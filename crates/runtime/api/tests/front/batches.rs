@@ -1,0 +1,88 @@
+use serde_json::{Value, json};
+use service::{Caller, RetryReason};
+
+use crate::fake::{Behaviour, World, until};
+use crate::{Connection, order};
+
+/// Each result's reason, or else its outcome.
+async fn submit(world: &World, transfers: &[Value]) -> Vec<String> {
+    let operator = Connection::open(world, Caller::Operator).await;
+    let (status, body) =
+        operator.post("/v1/transfers/batch", json!({ "transfers": transfers })).await;
+    assert_eq!(status, 200);
+    let gist = |result: &Value| {
+        result["reason"].as_str().or(result["outcome"].as_str()).unwrap().to_owned()
+    };
+    body["results"].as_array().unwrap().iter().map(gist).collect()
+}
+
+#[tokio::test]
+async fn each_transfer_sees_those_before_it_and_none_after() {
+    let world = World::start();
+    let (transfers, expected): (Vec<_>, Vec<_>) = [
+        (order(1, 2, 9, 5), "insufficient_funds"), // The next would have paid for it.
+        (order(2, 1, 2, 600), "settled"),
+        (order(3, 1, 3, 600), "insufficient_funds"),
+        (order(4, 2, 4, 600), "settled"),
+        (order(4, 5, 6, 1), "id_already_used"),
+        (json!("nonsense"), "malformed_json"),
+        (order(5, 4, 4, 1), "same_account"),
+        (order(5, 4, 7, 600), "settled"),
+    ]
+    .into_iter()
+    .unzip();
+    assert_eq!(submit(&world, &transfers).await, expected);
+}
+
+#[tokio::test]
+async fn transfers_that_share_nothing_run_side_by_side() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Hold);
+    let transfers = [order(1, 1, 2, 5), order(2, 3, 4, 5), order(3, 5, 2, 5), order(4, 6, 7, 5)];
+    tokio::join!(submit(&world, &transfers), async {
+        until(async || world.nodes[0].received() > 0).await;
+        assert_eq!(world.nodes[0].received(), 3);
+        world.nodes[0].behave(Behaviour::Serve);
+    });
+}
+
+#[tokio::test]
+async fn a_payroll_in_any_order_runs_all_at_once_but_for_a_repeated_id() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Hold);
+    let transfers: Vec<_> =
+        (1..1_000).map(|id| order(id, 1, 2, 1)).chain([order(1, 1, 2, 7)]).collect();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let batch =
+        operator.post("/v1/transfers/batch", json!({ "transfers": transfers, "any_order": true }));
+    let ((_, body), ()) = tokio::join!(batch, async {
+        until(async || world.nodes[0].received() > 0).await;
+        assert_eq!(world.nodes[0].received(), 999);
+        world.nodes[0].behave(Behaviour::Serve);
+    });
+    assert_eq!((&body["results"][999]["outcome"], world.balance(2)), (&json!("conflict"), 999));
+}
+
+#[tokio::test]
+async fn what_depends_on_a_retry_is_not_started() {
+    let world = World::start();
+    world.nodes[0].behave(Behaviour::Refuse(RetryReason::NoQuorum));
+    let transfers = [order(1, 1, 2, 5), order(2, 2, 3, 5), order(3, 3, 4, 5), order(4, 5, 6, 5)];
+    assert_eq!(
+        submit(&world, &transfers).await,
+        ["no_quorum", "not_started", "not_started", "no_quorum"]
+    );
+    assert_eq!(world.nodes[0].received(), 2);
+}
+
+#[tokio::test]
+async fn a_batch_holds_from_none_to_a_thousand() {
+    let world = World::start();
+    let transfers: Vec<_> = (0..=1_000).map(|id| order(id, 1, 2, 1)).collect();
+    let operator = Connection::open(&world, Caller::Operator).await;
+    let (status, refusal) =
+        operator.post("/v1/transfers/batch", json!({ "transfers": transfers })).await;
+    assert_eq!((status, &refusal["reason"], world.balance(2)), (400, &json!("batch_too_large"), 0));
+    assert_eq!(submit(&world, &transfers[1..]).await, ["settled"; 1_000]);
+    assert!(submit(&world, &[]).await.is_empty());
+}

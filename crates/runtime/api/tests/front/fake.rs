@@ -1,0 +1,335 @@
+//! Real fronts with real certificates, before a ledger that is only a table.
+
+#![allow(dead_code, reason = "the front's tests and the client's each use a part")]
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
+
+use config::{Cluster, Loss, NodePlan, PolicyFile, Predecessor, Site, new_ledger_id};
+use ledger::{
+    Account, AccountId, AccountStatus, Balance, Decision, DeclineReason, Opening, OpeningResult,
+    Outcome, Transfer, TransferId,
+};
+use service::{
+    Call, Caller, Cursor, FeedPage, Mode, NodeStatus, OtherVerification, Reply, RetryReason,
+    Status, Verification, VerifyRequest,
+};
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use super::api::{self, Backend, Responder};
+
+pub const CALLS_MAX: usize = 16_384;
+pub const LOSS: Loss = Loss::Since(1_767_225_600);
+
+/// Account 1 is member 7's and holds 1,000. Accounts 2 to 9 are member 8's, and empty.
+pub struct World {
+    pub cluster: Cluster,
+    /// The file of a ledger that has replaced `cluster`. No node serves it unless a test says so.
+    pub successor: Cluster,
+    pub nodes: Vec<FakeNode>,
+    pub book: Arc<Mutex<Book>>,
+    _folder: TempDir,
+}
+
+impl World {
+    pub fn start() -> Self {
+        Self::build(None)
+    }
+
+    /// The nodes of `site` serve the successor, from a book of their own that has only the opening
+    /// balances.
+    pub fn with_successor_at(site: Site) -> Self {
+        Self::build(Some(site))
+    }
+
+    fn build(successor_site: Option<Site>) -> Self {
+        let folder = TempDir::new().unwrap();
+        let ports: Vec<_> = (0..7).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        let plan = |(number, (name, port)): (usize, (&str, &TcpListener))| NodePlan {
+            name: name.into(),
+            site: name[..1].parse().unwrap_or(Site::Witness),
+            api: port.local_addr().unwrap().to_string(),
+            peer: format!("peer{number}.test:1"),
+        };
+        let names = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
+        let plans = names.into_iter().zip(&ports).enumerate().map(plan).collect();
+        let mut cluster =
+            Cluster::create(&folder.path().join("c.json"), 6.try_into().unwrap(), plans).unwrap();
+        cluster.issue_members([7, 8].map(|member| member.try_into().unwrap())).unwrap();
+
+        let predecessor = Some(Predecessor { ledger: cluster.id, loss: LOSS });
+        let successor =
+            Cluster { id: new_ledger_id(Some(cluster.id)), predecessor, ..cluster.clone() };
+
+        let [book, successor_book] = [(); 2].map(|()| {
+            let mut book = Book::default();
+            book.open(opening(1, 7, 1_000));
+            for account in 2..10 {
+                book.open(opening(account, 8, 0));
+            }
+            Arc::new(Mutex::new(book))
+        });
+        let nodes = cluster.data_nodes().zip(ports).map(|(node, port)| {
+            if Some(node.site) == successor_site {
+                FakeNode::start(&successor, node, port, &successor_book)
+            } else {
+                FakeNode::start(&cluster, node, port, &book)
+            }
+        });
+        Self { nodes: nodes.collect(), cluster, successor, book, _folder: folder }
+    }
+
+    pub fn balance(&self, number: u64) -> i64 {
+        self.book.lock().unwrap().accounts[&account(number)].balance.0
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Behaviour {
+    Serve,
+    Refuse(RetryReason),
+    /// Does the work, and drops the responder.
+    LoseReplies,
+    /// Keeps calls until it is told to do something else.
+    Hold,
+}
+
+/// Has a thread to itself, so that it can be paused or killed as a process can.
+pub struct FakeNode {
+    state: Arc<State>,
+    runtime: Handle,
+    life: Option<oneshot::Sender<()>>,
+}
+
+struct State {
+    name: String,
+    book: Arc<Mutex<Book>>,
+    desk: Mutex<Desk>,
+}
+
+struct Desk {
+    behaviour: Behaviour,
+    held: Vec<(Caller, Call, Responder)>,
+    received: usize,
+}
+
+impl FakeNode {
+    fn start(
+        cluster: &Cluster,
+        node: &config::Node,
+        port: TcpListener,
+        book: &Arc<Mutex<Book>>,
+    ) -> Self {
+        let desk = Desk { behaviour: Behaviour::Serve, held: Vec::new(), received: 0 }.into();
+        let state = Arc::new(State { name: node.name.clone(), book: book.clone(), desk });
+        let (tls, backend) = (cluster.api_server_tls(node).unwrap(), state.clone());
+        let policy = Arc::new(PolicyFile::open(&node.data).unwrap());
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        port.set_nonblocking(true).unwrap();
+        let ledger = api::ServedLedger::of(cluster);
+        runtime.spawn(async {
+            api::serve(port.try_into().unwrap(), tls, policy, ledger, backend).await
+        });
+        let (handle, (life, death)) = (runtime.handle().clone(), oneshot::channel());
+        std::thread::spawn(move || runtime.block_on(death));
+        Self { state, runtime: handle, life: Some(life) }
+    }
+
+    pub fn behave(&self, behaviour: Behaviour) {
+        let mut desk = self.state.desk.lock().unwrap();
+        desk.behaviour = behaviour;
+        self.state.work(&mut desk);
+    }
+
+    /// How many calls have reached the backend.
+    pub fn received(&self) -> usize {
+        self.state.desk.lock().unwrap().received
+    }
+
+    /// Until the result is dropped.
+    pub fn pause(&self) -> impl Sized + use<> {
+        let ((pause, resumption), (paused, confirmation)) =
+            (mpsc::channel::<()>(), mpsc::channel());
+        self.runtime.spawn(async move { (paused.send(()), resumption.recv()) });
+        confirmation.recv().unwrap();
+        pause
+    }
+
+    pub fn kill(&mut self) {
+        self.life = None;
+    }
+}
+
+impl Backend for State {
+    fn calls_max(&self) -> usize {
+        CALLS_MAX
+    }
+
+    fn verify(&self, _: VerifyRequest) -> Result<Verification, OtherVerification> {
+        Err(OtherVerification)
+    }
+
+    fn begin_cut(&self, _: ledger::CutTag) {}
+
+    fn snapshot(&self, _: ledger::PartitionId) -> Option<Arc<ledger::BackupCut>> {
+        None
+    }
+
+    fn records(
+        &self,
+        _: ledger::PartitionId,
+        _: std::ops::Range<ledger::ArchiveOffset>,
+    ) -> Option<Vec<u8>> {
+        None
+    }
+
+    fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>) {
+        let mut desk = self.desk.lock().unwrap();
+        desk.received += calls.len();
+        desk.held.extend(calls.into_iter().map(|(call, responder)| (caller, call, responder)));
+        self.work(&mut desk);
+    }
+}
+
+impl State {
+    /// Last first, so that nothing passes by relying on an order that no backend promises.
+    fn work(&self, desk: &mut Desk) {
+        while !matches!(desk.behaviour, Behaviour::Hold)
+            && let Some((caller, call, responder)) = desk.held.pop()
+        {
+            match (desk.behaviour, call) {
+                (behaviour, Call::Status) => responder.send(self.status(behaviour)),
+                (Behaviour::Refuse(reason), _) => responder.send(Reply::Retry(reason)),
+                (_, Call::Feed(_)) => responder.send(self.empty_page()),
+                (Behaviour::LoseReplies, call) => {
+                    drop(self.book.lock().unwrap().answer(caller, call))
+                }
+                (_, call) => responder.send(self.book.lock().unwrap().answer(caller, call)),
+            }
+        }
+    }
+
+    /// Its cursor is the node's name.
+    fn empty_page(&self) -> Reply {
+        let (next, complete_through) = (Cursor(self.name.clone()), ledger::CutoffNumber(0));
+        Reply::Feed(Box::new(FeedPage {
+            postings: Vec::new(),
+            next,
+            more: false,
+            complete_through,
+        }))
+    }
+
+    fn status(&self, behaviour: Behaviour) -> Reply {
+        let (name, site) = (self.name.clone(), self.name[..1].to_owned());
+        Reply::Status(Box::new(Status {
+            seen_by: name.clone(),
+            mode: if matches!(behaviour, Behaviour::Serve) {
+                Mode::Normal
+            } else {
+                Mode::Unavailable
+            },
+            grant: None,
+            grant_epoch: 0,
+            waiting_for: Vec::new(),
+            evicted: None,
+            draining: false,
+            topology_version: 0,
+            moving: false,
+            nodes: vec![NodeStatus { name, site, up: true, ready: true, ..NodeStatus::default() }],
+            partitions: Vec::new(),
+        }))
+    }
+}
+
+#[derive(Default)]
+pub struct Book {
+    pub accounts: BTreeMap<AccountId, Account>,
+    decisions: BTreeMap<TransferId, Decision>,
+}
+
+impl Book {
+    fn answer(&mut self, caller: Caller, call: Call) -> Reply {
+        match call {
+            Call::Transfer(transfer) => self.transfer(caller, transfer),
+            Call::Balance(id) => match self.accounts.get(&id) {
+                Some(account) if caller.acts_for(account.member) => Reply::Account(*account),
+                Some(_) => Reply::Forbidden,
+                None => Reply::UnknownAccount,
+            },
+            Call::OpenAccounts(openings, _) => {
+                Reply::Opened(openings.into_iter().map(|new| self.open(new)).collect())
+            }
+            other => unreachable!("{other:?} is not about the book"),
+        }
+    }
+
+    fn open(
+        &mut self,
+        Opening { account: id, member, balance, limit, .. }: Opening,
+    ) -> OpeningResult {
+        match self.accounts.get(&id) {
+            Some(account) if account.member == member => OpeningResult::AlreadyOpen,
+            Some(_) => OpeningResult::Conflict,
+            None => {
+                self.accounts.insert(
+                    id,
+                    Account { id, member, balance, limit, status: AccountStatus::Open },
+                );
+                OpeningResult::Opened
+            }
+        }
+    }
+
+    fn transfer(&mut self, caller: Caller, transfer: Transfer) -> Reply {
+        let payer = self.accounts.get_mut(&transfer.debit).unwrap();
+        match self.decisions.get(&transfer.id) {
+            _ if !caller.acts_for(payer.member) => return Reply::Forbidden,
+            Some(old) if old.transfer == transfer => {
+                return Reply::Decided { outcome: old.outcome, replayed: true };
+            }
+            Some(_) => return Reply::Conflict,
+            None => {}
+        }
+        let mut outcome = Outcome::Declined(DeclineReason::InsufficientFunds);
+        if let Some(rest) = payer.balance.debit(transfer.amount, payer.limit) {
+            (payer.balance, outcome) = (rest, Outcome::Settled);
+            self.accounts.get_mut(&transfer.credit).unwrap().balance.0 +=
+                transfer.amount.get() as i64;
+        }
+        self.decisions.insert(transfer.id, Decision { transfer, outcome });
+        Reply::Decided { outcome, replayed: false }
+    }
+}
+
+pub fn account(number: u64) -> AccountId {
+    number.try_into().unwrap()
+}
+
+pub fn member(number: u64) -> Caller {
+    Caller::Member(number.try_into().unwrap())
+}
+
+pub fn opening(number: u64, member: u64, balance: i64) -> Opening {
+    Opening::new(account(number), member.try_into().unwrap(), Balance(balance), Default::default())
+        .unwrap()
+}
+
+pub fn transfer(id: u128, debit: u64, credit: u64, amount: u64) -> Transfer {
+    Transfer::new(TransferId(id), account(debit), account(credit), amount.try_into().unwrap())
+        .unwrap()
+}
+
+/// Fails after a minute, rather than hang.
+pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll).await.expect("it never happened");
+}

@@ -1,0 +1,108 @@
+use std::time::Duration;
+
+use axum::body::Body;
+use futures_util::stream;
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use service::Call;
+use tonic::{Code, Streaming};
+use wire::proto::ledger_client::LedgerClient;
+use wire::proto::{self, call, reply};
+
+use crate::fake::{World, account, member, transfer, until};
+use crate::{Connection, order};
+
+/// The generated client, as a bank would use it.
+macro_rules! ledger {
+    ($connection:expr) => {{
+        let mut requests = $connection.0.clone();
+        let transport = tower::service_fn(move |request: hyper::Request<_>| {
+            requests.send_request(request.map(Body::new))
+        });
+        LedgerClient::with_origin(transport, "https://a1".try_into().unwrap())
+    }};
+}
+
+pub async fn exchange(
+    connection: &Connection,
+    batches: impl Stream<Item = Vec<proto::Call>> + Send + 'static,
+) -> Streaming<proto::Replies> {
+    ledger!(connection)
+        .exchange(batches.map(|calls| proto::Calls { calls }))
+        .await
+        .unwrap()
+        .into_inner()
+}
+
+fn tagged(tag: u64, call: Call) -> proto::Call {
+    proto::Call { tag, kind: Some(wire::encode_call(&call)) }
+}
+
+pub fn reads(count: usize) -> Vec<proto::Call> {
+    vec![tagged(0, Call::Balance(account(1))); count]
+}
+
+#[tokio::test]
+async fn an_id_is_the_same_id_in_grpc_and_in_json() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    bank.post("/v1/transfers", order(0x0102, 1, 2, 5)).await;
+    let id = [&[0; 14][..], &[1, 2]].concat().into();
+    let again =
+        ledger!(bank).submit_transfer(proto::Transfer { id, debit: 1, credit: 2, amount: 5 }).await;
+    assert_eq!(
+        again.unwrap().into_inner().kind,
+        Some(reply::Kind::Settled(proto::Settled { replayed: true }))
+    );
+}
+
+#[tokio::test]
+async fn each_call_on_a_stream_gets_one_reply_and_a_bad_one_spoils_no_other() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    let no_id = proto::Transfer { debit: 1, credit: 2, amount: 5, ..Default::default() };
+    let calls = vec![
+        tagged(10, Call::Transfer(transfer(1, 1, 2, 5))),
+        proto::Call { tag: 11, kind: Some(call::Kind::Transfer(no_id)) },
+        proto::Call { tag: 12, kind: None },
+        tagged(13, Call::Balance(account(2))),
+    ];
+    let batches: Vec<_> = exchange(&bank, stream::iter([calls])).await.try_collect().await.unwrap();
+    let mut replies: Vec<_> = batches.into_iter().flat_map(|batch| batch.replies).collect();
+    replies.sort_by_key(|reply| reply.tag);
+    let replies: Vec<_> =
+        replies.into_iter().map(|reply| (reply.tag, reply.kind.unwrap())).collect();
+    use reply::Kind::{Forbidden, Invalid, Settled};
+    assert!(matches!(
+        replies[..],
+        [(10, Settled(_)), (11, Invalid(_)), (12, Invalid(_)), (13, Forbidden(_))]
+    ));
+}
+
+#[tokio::test]
+async fn an_oversized_batch_ends_the_stream_after_the_earlier_replies() {
+    let world = World::start();
+    let bank = Connection::open(&world, member(7)).await;
+    let huge = proto::Transfer { id: vec![0; 600_000].into(), ..Default::default() };
+    let huge = vec![proto::Call { tag: 0, kind: Some(call::Kind::Transfer(huge)) }];
+    for (oversized, code) in [(reads(1_001), Code::InvalidArgument), (huge, Code::OutOfRange)] {
+        let mut replies = exchange(&bank, stream::iter([reads(1), oversized])).await;
+        assert_eq!(replies.message().await.unwrap().unwrap().replies.len(), 1);
+        assert_eq!(replies.message().await.unwrap_err().code(), code);
+    }
+    assert_eq!(world.nodes[0].received(), 2);
+}
+
+#[tokio::test]
+async fn a_client_that_stops_reading_is_held_back_and_harms_nobody() {
+    let world = World::start();
+    let deaf = Connection::open(&world, member(7)).await;
+    let _unread = exchange(&deaf, stream::repeat(reads(1_000))).await;
+    until(async || {
+        let before = world.nodes[0].received();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        before > 0 && world.nodes[0].received() == before
+    })
+    .await;
+    let other = Connection::open(&world, member(7)).await;
+    assert_eq!(other.post("/v1/transfers", order(1, 1, 2, 5)).await.1["outcome"], "settled");
+}

@@ -1,0 +1,136 @@
+//! Every answer names the ledger, and a request that names another does nothing.
+
+use axum::body::Body;
+use hyper::HeaderMap;
+use prost::Message;
+use serde_json::{Value, json};
+use service::Call;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use uuid::Uuid;
+use wire::proto;
+
+use crate::fake::{LOSS, World, member, transfer};
+use crate::{Connection, order, request};
+
+const SUBMIT: &str = "/meridian.v1.Ledger/SubmitTransfer";
+const EXCHANGE: &str = "/meridian.v1.Ledger/Exchange";
+
+/// Site A serves the ledger that has replaced the one in the cluster file.
+async fn recovered() -> (World, Connection) {
+    let world = World::with_successor_at(config::Site::A);
+    let connection = Connection::open(&world, member(7)).await;
+    (world, connection)
+}
+
+/// Sends a transfer of 5 from account 1 to account 2, in the form that `path` takes.
+async fn pay(connection: &Connection, path: &str, ledgers: &[&str]) -> (u16, HeaderMap, Value) {
+    let call = wire::encode_call(&Call::Transfer(transfer(1, 1, 2, 5)));
+    let framed = |bytes: Vec<u8>| [&[0][..], &(bytes.len() as u32).to_be_bytes(), &bytes].concat();
+    let (media_type, body) = match (path, call) {
+        (SUBMIT, proto::call::Kind::Transfer(transfer)) => {
+            ("application/grpc", framed(transfer.encode_to_vec()))
+        }
+        (EXCHANGE, call) => {
+            let calls = proto::Calls { calls: vec![proto::Call { tag: 1, kind: Some(call) }] };
+            ("application/grpc", framed(calls.encode_to_vec()))
+        }
+        _ if path.starts_with("/meridian.") => ("application/grpc", Vec::new()),
+        _ => ("application/json", order(1, 1, 2, 5).to_string().into()),
+    };
+    let request = request("POST", path).header("content-type", media_type);
+    let request =
+        ledgers.iter().fold(request, |request, &id| request.header("Meridian-Ledger", id));
+    let answer = connection.0.clone().send_request(request.body(body.into()).unwrap()).await;
+    let (head, body) = answer.unwrap().into_parts();
+    let body = axum::body::to_bytes(Body::new(body), usize::MAX).await.unwrap_or_default();
+    (head.status.as_u16(), head.headers, serde_json::from_slice(&body).unwrap_or_default())
+}
+
+#[tokio::test]
+async fn every_answer_names_the_ledger_whatever_the_path_and_the_outcome() {
+    let (world, bank) = recovered().await;
+    let id = world.successor.id.to_string();
+    let grpc =
+        [SUBMIT, EXCHANGE, "/meridian.v1.Ledger/FollowFeed", "/meridian.v1.Ledger/NoSuchCall"];
+    for path in
+        ["/v1/transfers", "/v1/transfers/batch", "/livez", "/nowhere"].into_iter().chain(grpc)
+    {
+        assert_eq!(pay(&bank, path, &[]).await.1["meridian-ledger"], id, "{path}");
+    }
+    for path in
+        ["/v1/accounts/1", "/v1/accounts/2", "/livez", "/metrics", "/openapi.json", "/console/"]
+    {
+        let answer =
+            bank.0.clone().send_request(request("GET", path).body(Body::empty()).unwrap()).await;
+        assert_eq!(answer.unwrap().headers()["meridian-ledger"], id, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn what_never_became_a_request_is_told_the_ledger_too() {
+    async fn answer(mut stream: impl AsyncReadExt + AsyncWriteExt + Unpin) -> String {
+        stream.write_all(b"HELLO\r\n\r\n").await.and(stream.flush().await).unwrap();
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.map(|_| answer).unwrap()
+    }
+    let world = World::start();
+    let header = format!("\r\nmeridian-ledger: {}\r\n", world.cluster.id);
+    assert!(
+        answer(TcpStream::connect(&world.cluster.nodes[0].api).await.unwrap())
+            .await
+            .contains(&header)
+    );
+    assert!(
+        answer(crate::secure(&world, member(7), b"http/1.1").await.into_inner())
+            .await
+            .contains(&header)
+    );
+}
+
+#[tokio::test]
+async fn a_request_that_names_another_ledger_does_nothing_and_only_the_predecessor_is_told_the_loss()
+ {
+    let (world, bank) = recovered().await;
+    let (own, since) = (world.successor.id.to_string(), LOSS.resend_since());
+    for (named, loss, header, resend_since) in [
+        (world.cluster.id, json!("since"), since.as_deref(), json!(since)),
+        (Uuid::nil(), json!("unknown"), Some("unknown"), Value::Null),
+        (Uuid::max(), Value::Null, None, Value::Null),
+    ] {
+        let named = named.to_string();
+        let (status, _, body) = pay(&bank, "/v1/transfers", &[&named]).await;
+        assert_eq!(
+            (status, &body["reason"], &body["ledger"]),
+            (412, &json!("ledger_changed"), &json!(own))
+        );
+        assert_eq!((&body["loss"], &body["resend_since"]), (&loss, &resend_since));
+        for path in [SUBMIT, EXCHANGE] {
+            let (_, headers, _) = pay(&bank, path, &[&named]).await;
+            let text = |name| headers.get(name).map(|value| value.to_str().unwrap());
+            assert_eq!((text("grpc-status"), text("meridian-ledger")), (Some("9"), Some(&*own)));
+            assert_eq!(text("meridian-loss"), header);
+            assert!(text("grpc-message").unwrap().starts_with("ledger_changed"));
+        }
+        assert_eq!(pay(&bank, "/v1/transfers", &[&own, &named]).await.0, 412);
+    }
+    assert_eq!(world.nodes[0].received(), 0);
+    for path in ["/v1/transfers", SUBMIT, EXCHANGE] {
+        assert_eq!(pay(&bank, path, &[&own.to_uppercase()]).await.0, 200);
+    }
+    assert_eq!(world.nodes[0].received(), 3);
+}
+
+#[tokio::test]
+async fn a_malformed_ledger_header_is_invalid_and_does_nothing() {
+    let (world, bank) = recovered().await;
+    for named in ["", "7", "latest"] {
+        let (status, _, body) = pay(&bank, "/v1/transfers", &[named]).await;
+        assert_eq!(
+            (status, &body["outcome"], &body["reason"]),
+            (400, &json!("invalid"), &json!("invalid_ledger"))
+        );
+        assert_eq!(pay(&bank, EXCHANGE, &[named]).await.1["grpc-status"], "3");
+    }
+    assert_eq!(world.nodes[0].received(), 0);
+}

@@ -1,0 +1,134 @@
+//! Outgoing connections: links to peers, state transfers, gossip, and a new machine's request for
+//! the topology.
+
+use std::io;
+use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::thread::sleep;
+use std::time::Duration;
+
+use replication::{NodeId, Topology};
+use rustls::{ClientConnection, StreamOwned};
+
+use crate::gossip::RevocationGuard;
+use crate::handshake::Purpose;
+use crate::inbox::Arrival;
+use crate::link::Link;
+use crate::peers::{HANDSHAKE_TIMEOUT, Host, set_timeout};
+
+const DIAL_EVERY: Duration = Duration::from_millis(50);
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+type Dialled = StreamOwned<ClientConnection, TcpStream>;
+
+impl Host {
+    /// Keeps a link to this peer open for ever. Its node ID may pass from one machine to another,
+    /// or be unused for a while.
+    pub(crate) fn keep_linked(&self, peer: NodeId) {
+        let mut last_complaint = None;
+        loop {
+            let Some(route) = self.directory.locate(peer) else {
+                sleep(DIAL_EVERY);
+                continue;
+            };
+            let (alive, dropped) = mpsc::channel();
+            let link = self
+                .dial(&route, Purpose::Messages)
+                .and_then(|(it, guard)| Link::new(it.sock, it.conn.into(), guard, alive));
+            match link {
+                Ok(link) => {
+                    self.hand_over(peer, link, &dropped);
+                    last_complaint = None;
+                }
+                Err(error) if last_complaint.replace(error.kind()) != Some(error.kind()) => {
+                    let ((name, address), why) = (route, config::explain(&error));
+                    tracing::warn!("cannot reach {name} at {address}, and will keep trying: {why}");
+                }
+                Err(_) => {}
+            }
+            sleep(DIAL_EVERY);
+        }
+    }
+
+    /// Gives a link to the event loop, and returns once the event loop has dropped it.
+    pub(crate) fn hand_over(&self, peer: NodeId, link: Link, dropped: &mpsc::Receiver<()>) {
+        self.links.fetch_add(1, Ordering::Relaxed);
+        self.inbox.push(Arrival::Link(peer, Box::new(link)));
+        let _ = dropped.recv();
+        self.links.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    /// While this node has fewer than two links, it dials its peers in turn. Nobody dials a machine
+    /// that has been replaced or removed, so this is how such a machine finds out.
+    pub(crate) fn ask_when_isolated(&self) {
+        for turn in 0_usize.. {
+            sleep(ASK_EVERY);
+            let nodes: Vec<_> =
+                self.directory.topology().iter().flat_map(|it| it.nodes()).collect();
+            if self.links.load(Ordering::Relaxed) < 2 {
+                let _ = self.tell_policy(nodes[turn % nodes.len()]);
+            }
+        }
+    }
+
+    pub(crate) fn tell_policy(&self, peer: NodeId) -> io::Result<()> {
+        let route = self.directory.locate(peer).filter(|(name, _)| *name != self.directory.me.name);
+        route.map_or(Ok(()), |route| self.dial(&route, Purpose::Gossip).map(drop))
+    }
+
+    /// Asks the nodes of the cluster file in turn, until one has this version or a later.
+    pub(crate) fn ask_for_topology(&self, version: u64) -> Arc<Topology> {
+        loop {
+            let mut troubles = Vec::new();
+            for route in self.directory.listed() {
+                let ask = |mut stream: Dialled| {
+                    let introduction = self.directory.introduce(&mut stream)?;
+                    self.gossip.admit(&stream.conn, &stream.sock).map(|_| introduction.topology)
+                };
+                match self.greet(&route, Purpose::Gossip).and_then(ask) {
+                    Ok(Some(topology)) if topology.version() >= version && topology.is_sound() => {
+                        return topology;
+                    }
+                    Ok(_) => troubles.push(format!("{} has an older topology", route.0)),
+                    Err(error) => {
+                        troubles.push(format!("{}: {}", route.0, config::explain(&error)))
+                    }
+                }
+            }
+            tracing::warn!("waiting to learn the topology from a peer: {}", troubles.join("; "));
+            sleep(ASK_EVERY);
+        }
+    }
+
+    pub(crate) fn dial(
+        &self,
+        route: &(String, String),
+        purpose: Purpose,
+    ) -> io::Result<(Dialled, RevocationGuard)> {
+        let mut stream = self.greet(route, purpose)?;
+        if purpose == Purpose::Copy {
+            return self.gossip.admit(&stream.conn, &stream.sock).map(|guard| (stream, guard));
+        }
+        let introduction = self.directory.introduce(&mut stream)?;
+        let guard = self.gossip.admit(&stream.conn, &stream.sock)?;
+        self.identify(&route.0, &introduction)?;
+        self.gossip.tell(&mut stream).and_then(|()| self.gossip.hear(&mut stream))?;
+        Ok((stream, guard))
+    }
+
+    fn greet(&self, (name, address): &(String, String), purpose: Purpose) -> io::Result<Dialled> {
+        let mut socket = Err(io::Error::other("the name has no address"));
+        for address in address.to_socket_addrs()? {
+            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, HANDSHAKE_TIMEOUT));
+        }
+        let name = config::server_name(name)
+            .ok_or_else(|| io::Error::other("its name is not a valid TLS server name"))?;
+        let tls = ClientConnection::new(self.client_tls.clone(), name).map_err(io::Error::other)?;
+        let mut stream = StreamOwned::new(tls, socket?);
+        set_timeout(&stream.sock, HANDSHAKE_TIMEOUT)?;
+        self.handshake
+            .exchange(&mut stream, Some(purpose), |it, release| self.note(&it.conn, release))?;
+        Ok(stream)
+    }
+}

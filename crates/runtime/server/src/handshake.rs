@@ -1,0 +1,123 @@
+//! The handshake with which two nodes begin a connection, after TLS.
+//!
+//! The certificates show that both were issued by the cluster's authority. The handshake shows that
+//! they speak compatible protocols, have the same ledger ID, and partition the data in the same
+//! way. Otherwise a hand-edited cluster file could send one transfer ID to two partitions, and
+//! defeat deduplication.
+
+use std::io::{self, Read, Write};
+
+use service::{RELEASE, Versions};
+
+/// The version of everything that passes between nodes, including the log entries.
+const PROTOCOL: Versions = Versions::only(7);
+
+/// The first thing that a node sends. Its format never changes, so that any two releases can report
+/// why they are incompatible: three bytes of versions, the name's length, and the name.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub(crate) struct Release {
+    pub name: String,
+    pub protocol: Versions,
+}
+
+impl Release {
+    pub fn own() -> Self {
+        Self { name: RELEASE.to_owned(), protocol: PROTOCOL }
+    }
+
+    /// Why this node cannot work with a peer that runs this release, if it cannot.
+    pub fn mismatch(&self) -> Option<String> {
+        let Self { name, protocol } = self;
+        (!PROTOCOL.works_with(*protocol)).then(|| {
+            format!(
+                "its release {name} {protocol} of the peers' protocol, and this node's {RELEASE} {PROTOCOL}"
+            )
+        })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let Versions { writes, reads_from, reads_to } = self.protocol;
+        [&[writes, reads_from, reads_to, self.name.len() as u8], self.name.as_bytes()].concat()
+    }
+
+    fn read(stream: &mut impl Read) -> io::Result<Self> {
+        let [writes, reads_from, reads_to, len] = read(stream)?;
+        let mut name = vec![0; len.into()];
+        stream.read_exact(&mut name)?;
+        Ok(Self {
+            name: name.escape_ascii().to_string(),
+            protocol: Versions { writes, reads_from, reads_to },
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Purpose {
+    Messages = 1,
+    /// One store copying from another.
+    Copy = 2,
+    /// Only to pass on a change of the policy.
+    Gossip = 3,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Handshake {
+    /// The ledger ID. A restored cluster keeps the old certificate authority, so certificates
+    /// cannot tell the two apart.
+    pub cluster: [u8; 16],
+    pub layout: [u8; 4],
+    /// The fingerprint of the placement key. It is zero for the witness, which does not have the
+    /// key.
+    pub placement_key: [u8; 4],
+}
+
+impl Handshake {
+    /// Exchanges handshakes, and both ends call it. Returns the other end's purpose, which only the
+    /// dialler gives. `note` is told the other end's release, even if that is refused.
+    pub fn exchange<Stream: Read + Write>(
+        self,
+        stream: &mut Stream,
+        purpose: Option<Purpose>,
+        note: impl FnOnce(&Stream, &Release),
+    ) -> io::Result<Option<Purpose>> {
+        let head =
+            [Release::own().encode(), vec![purpose.map_or(0, |purpose| purpose as u8)]].concat();
+        stream
+            .write_all(&[&head[..], &self.cluster, &self.layout, &self.placement_key].concat())?;
+        stream.flush()?;
+        let release = Release::read(stream)?;
+        note(stream, &release);
+        if let Some(why) = release.mismatch() {
+            // This kind of error is not logged by the listener. `note` has logged the mismatch
+            // once, and the peer will retry many times a second.
+            return Err(io::Error::new(io::ErrorKind::Unsupported, why));
+        }
+        let [purpose] = read(stream)?;
+        if read(stream)? != self.cluster {
+            return refuse(
+                "it belongs to another cluster: its ledger ID differs, as after a recovery or a restore",
+            );
+        }
+        if read(stream)? != self.layout {
+            return refuse(
+                "its cluster file has a different number of partitions from this node's",
+            );
+        }
+        let key = read(stream)?;
+        if key != self.placement_key && ![key, self.placement_key].contains(&[0; 4]) {
+            return refuse("its placement key differs from this node's");
+        }
+        Ok([Purpose::Messages, Purpose::Copy, Purpose::Gossip]
+            .into_iter()
+            .find(|&known| known as u8 == purpose))
+    }
+}
+
+fn read<const N: usize>(stream: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    stream.read_exact(&mut bytes).map(|()| bytes)
+}
+
+fn refuse<T>(why: impl Into<String>) -> io::Result<T> {
+    Err(io::Error::new(io::ErrorKind::InvalidData, why.into()))
+}

@@ -1,0 +1,180 @@
+//! The runtime of one node: the threads and sockets around the deterministic core.
+//!
+//! ```text
+//!  members --> API (tokio workers) --+                       +--> store (log, archive, checkpoints)
+//!                                    +--> inbox --> event loop <--> one link for each peer
+//!  store, and threads that dial -----+                       +--> replies, to the tokio workers
+//! ```
+//!
+//! One thread, the `event_loop`, owns the node and every peer's socket, so a Raft message never has
+//! to cross between threads. It waits for nothing but its next input. The outcome of a transfer is
+//! never decided in this crate.
+
+mod api_workers;
+mod apply_workers;
+mod backend;
+mod batch_interval;
+mod dialling;
+mod event_loop;
+#[cfg(test)]
+mod fuzzing;
+mod gossip;
+mod handshake;
+mod inbox;
+mod link;
+mod peer_directory;
+mod peers;
+mod releases;
+mod restore_target;
+mod setup;
+mod signals;
+mod survivor;
+mod up_to_date;
+mod verifier;
+
+use std::collections::BTreeMap;
+use std::mem::ManuallyDrop;
+use std::net::{IpAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Context, Result};
+use config::{Cluster, PolicyFile};
+use node::{Config, Node, Time, Tuning};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use store::Store;
+
+use crate::backend::Backend;
+use crate::event_loop::EventLoop;
+use crate::inbox::{Arrival, Inbox};
+use crate::peer_directory::PeerDirectory;
+use crate::peers::Peers;
+pub use crate::restore_target::RestoreTarget;
+use crate::setup::ClusterIdentity;
+pub use crate::survivor::{Service, Survivor, adopt, roster};
+use crate::verifier::Verifier;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub name: String,
+    /// Overrides the data directory in the cluster file.
+    pub data: Option<PathBuf>,
+    /// Overrides the host in both addresses on which this node listens.
+    pub listen: Option<IpAddr>,
+    /// The addresses at which to dial these peers, in place of the cluster file's.
+    pub via: BTreeMap<String, String>,
+}
+
+/// Bootstraps a new cluster by creating each node's data directory. A node never bootstraps from an
+/// empty directory by itself, since one that had lost its disk could then start a second history.
+pub fn bootstrap(cluster: &Cluster) -> Result<()> {
+    let format = |node: &config::Node| {
+        Ok(store::format(&node.data, &ClusterIdentity::new(cluster, node)?.identity(node))?)
+    };
+    cluster.nodes.iter().try_for_each(format)
+}
+
+/// Runs one node, or the witness, on the calling thread. It returns once a signal has stopped it,
+/// or if it cannot go on. Either way the caller must exit, as the other threads are left running.
+pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
+    allow_all_open_files();
+    let me = cluster.node(&options.name)?;
+    let cluster_identity = ClusterIdentity::new(cluster, me)?;
+    let policy = PolicyFile::open(options.data.as_ref().unwrap_or(&me.data));
+    let policy =
+        Arc::new(policy.context("cannot use the data folder; check its path and its owner")?);
+    let api_tls = cluster.api_server_tls(me)?;
+    let inbox = Arc::new(Inbox::new()?);
+    let directory = PeerDirectory::new(cluster, me, &options.via);
+    let peers = Peers::new(
+        cluster,
+        directory,
+        cluster_identity.handshake(),
+        policy.clone(),
+        inbox.clone(),
+    )?;
+    let has_started = signals::watch(inbox.clone())?;
+
+    let (done, fatal) = (inbox.clone(), inbox.clone());
+    let data = options.data.as_ref().unwrap_or(&me.data).clone();
+    let (store, stored) = Store::open(
+        &data,
+        &cluster_identity.identity(me),
+        &setup::likely_partitions(cluster, me)?,
+        peers.clone(),
+        move |job| done.push(Arrival::Input(node::Input::Disk(job))),
+        move |error| fatal.push(Arrival::DiskFailed(error)),
+    )?;
+    let topology = setup::topology(cluster, stored.log.topology(), &peers.0)?;
+    let (placement, tuning) = (cluster_identity.placement, Tuning::default());
+    assert!(tuning.replication.keeps_every_rule(), "only a simulated node may lack a safety rule");
+    let id = peers.0.directory.place_in(&topology)?;
+    let config = Config { me: id, ledger_id: cluster.id.as_u128(), placement, tuning };
+    config.partitions_held(&topology).try_for_each(|partition| store.hold(partition))?;
+    let store = Arc::new(store);
+    stop_on_panic();
+    has_started.store(true, Ordering::SeqCst);
+
+    // The ports open only now. While the disk is being read, callers are refused at once and go to
+    // another node.
+    let api_port = listen(&me.api, options.listen, "members")?;
+    let peer_port = listen(&me.peer, options.listen, "peers")?;
+    let verifier = Verifier::start(store.clone());
+    let backend =
+        Backend { inbox: inbox.clone(), store: store.clone(), verifier: verifier.clone() };
+    let (_workers, replies) =
+        api_workers::start(api_port, api_tls, policy, api::ServedLedger::of(cluster), backend)?;
+    peers.follow(id, topology.clone().into());
+    peers.start(peer_port, store.clone());
+    let certificate = me.cert.clone();
+    let expiry =
+        move || Some(config::Certificate::load(&certificate).ok()?.expires.unix_timestamp());
+    spawn("monitor", move || telemetry::keep_watch(&data, expiry));
+    tracing::info!(event = "started", name = me.name, api = me.api, peer = me.peer, "started");
+    // Telling systemd only now makes `systemctl start` fail on a bad configuration. It cannot wait
+    // until the node is ready to serve, because the first node to start has no peers.
+    let _ = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
+
+    let node = Node::start(config, topology, rand::random(), stored, Time::ZERO);
+    // Freeing the ledgers would take seconds, and closing the store could wait for a hung disk.
+    ManuallyDrop::new(EventLoop::new(id, node, inbox, store, replies, verifier, peers)).run()?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// Aborts the process when a thread panics. A node with a dead thread would go on sending
+/// heartbeats, and its peers cope far better with a node that is plainly dead.
+///
+/// The store handles its own panics, while it opens and on its threads, because some mean
+/// corruption that it can repair.
+fn stop_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if !std::thread::current().name().is_some_and(|name| name.starts_with("store-")) {
+            std::process::abort();
+        }
+    }));
+}
+
+/// Raises the limit on open files. With the usual 1,024, members' connections could leave the store
+/// unable to open one.
+fn allow_all_open_files() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+fn listen(address: &str, host: Option<IpAddr>, whom: &str) -> Result<TcpListener> {
+    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    host.zip(port).map_or_else(|| TcpListener::bind(address), TcpListener::bind).with_context(|| {
+        format!("cannot listen for {whom} on {address}; is it this machine's address, and is the port free?")
+    })
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new()
+        .name(name.to_owned())
+        .spawn(work)
+        .expect("the system has room for a thread");
+}

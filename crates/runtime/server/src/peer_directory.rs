@@ -1,0 +1,142 @@
+//! Who this node's peers are at present, and their addresses.
+//!
+//! The cluster file gives the initial nodes' addresses, and the topology gives those of every
+//! machine added since. After the handshake, each end says in which topology version it joined, and
+//! sends its topology. Both then use the newer one, so a node that has been down can recognize a
+//! new machine, and a replaced machine learns that it was replaced.
+//!
+//! Safety does not depend on this, because the node checks every packet for itself.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::sync::{Arc, PoisonError, RwLock};
+
+use config::Cluster;
+use replication::{ChangeRefused, NodeId, Topology};
+use serde::{Deserialize, Serialize};
+use service::MachineChange;
+
+const INTRODUCTION_BYTES_MAX: u32 = 1 << 20;
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct Introduction {
+    since: u64,
+    /// A new machine has none, and asks for one.
+    pub topology: Option<Arc<Topology>>,
+}
+
+/// Why a connection is rejected even though its certificate is valid.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PeerRejected {
+    #[error(
+        "this machine, {0}, has been replaced or removed, and takes no part any more. Disable its service, \
+         and erase its data folder"
+    )]
+    ThisNode(String),
+    #[error("it is not the machine that the cluster now knows as {0}, if there is one")]
+    OtherEnd(String),
+    #[error("its cluster file lists other nodes than this node's")]
+    OtherTopology,
+}
+
+pub(crate) struct PeerDirectory {
+    cluster: Cluster,
+    pub me: config::Node,
+    via: BTreeMap<String, String>,
+    topology: RwLock<Option<Arc<Topology>>>,
+}
+
+impl PeerDirectory {
+    pub fn new(cluster: &Cluster, me: &config::Node, via: &BTreeMap<String, String>) -> Self {
+        Self { cluster: cluster.clone(), me: me.clone(), via: via.clone(), topology: None.into() }
+    }
+
+    /// `None` only until the node starts.
+    pub fn topology(&self) -> Option<Arc<Topology>> {
+        self.topology.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn follow(&self, topology: Arc<Topology>) {
+        *self.topology.write().unwrap_or_else(PoisonError::into_inner) = Some(topology);
+    }
+
+    /// The name of the machine that is this node now, and the address at which to dial it.
+    pub fn locate(&self, node: NodeId) -> Option<(String, String)> {
+        let machine = self.topology()?.machine(node)?.clone();
+        let listed =
+            self.cluster.node(&machine.name).ok().filter(|listed| listed.since == machine.since);
+        let address = listed.map(|it| it.peer.clone()).or(machine.address.map(|it| it.peer))?;
+        Some(self.route(&machine.name, &address))
+    }
+
+    /// The names and addresses of the other data nodes, according to the cluster file alone.
+    pub fn listed(&self) -> impl Iterator<Item = (String, String)> {
+        let others = self.cluster.data_nodes().filter(|node| node.name != self.me.name);
+        others.map(|node| self.route(&node.name, &node.peer))
+    }
+
+    fn route(&self, name: &str, address: &str) -> (String, String) {
+        (name.to_owned(), self.via.get(name).map_or(address, String::as_str).to_owned())
+    }
+
+    /// Refuses a change that would reuse an initial node's address. The node itself refuses
+    /// addresses that are in the topology, but the initial nodes' are not there: each node's
+    /// cluster file may give them differently, and the topology must be the same everywhere. Only
+    /// an operator's call gets this far, because the API refuses a member's.
+    pub fn check_addresses(&self, change: &MachineChange) -> Result<(), ChangeRefused> {
+        let (MachineChange::Replace { name, api, peer, .. }
+        | MachineChange::Add { name, api, peer, .. }) = change
+        else {
+            return Ok(());
+        };
+        let topology = self.topology();
+        let remains = |node: &&config::Node| {
+            topology.iter().any(|it| it.find(&node.name).is_some_and(|id| it.has(id, node.since)))
+        };
+        let mut others =
+            self.cluster.nodes.iter().filter(|node| node.name != *name).filter(remains);
+        let holder =
+            others.find(|node| [&node.api, &node.peer].iter().any(|it| [api, peer].contains(it)));
+        holder.map_or(Ok(()), |node| Err(ChangeRefused::AddressTaken(node.name.clone())))
+    }
+
+    /// Exchanges introductions. Both ends call this, and both write before they read, which cannot
+    /// deadlock because the messages are short.
+    pub fn introduce(&self, stream: &mut (impl Read + Write)) -> io::Result<Introduction> {
+        let ours = Introduction { since: self.me.since, topology: self.topology() };
+        let ours = postcard::to_stdvec(&ours).expect("it is plain data");
+        stream.write_all(&[&(ours.len() as u32).to_le_bytes(), &ours[..]].concat())?;
+        stream.flush()?;
+        let (mut len, mut theirs) = ([0; 4], Vec::new());
+        stream.read_exact(&mut len)?;
+        stream
+            .take(u32::from_le_bytes(len).min(INTRODUCTION_BYTES_MAX).into())
+            .read_to_end(&mut theirs)?;
+        postcard::from_bytes(&theirs)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+
+    /// Which node the holder of a certificate for `name` is.
+    pub fn identify(
+        &self,
+        name: &str,
+        Introduction { since, topology }: &Introduction,
+    ) -> Result<NodeId, PeerRejected> {
+        let ours = self.topology().ok_or(PeerRejected::OtherTopology)?;
+        let later = match topology {
+            Some(theirs) if ours.may_become(theirs) => theirs,
+            Some(theirs) if theirs.version() >= ours.version() && *theirs != ours => {
+                return Err(PeerRejected::OtherTopology);
+            }
+            _ => &ours,
+        };
+        let me = self.place_in(later)?;
+        let peer = later.find(name).filter(|&peer| peer != me && later.has(peer, *since));
+        peer.ok_or_else(|| PeerRejected::OtherEnd(name.to_owned()))
+    }
+
+    pub fn place_in(&self, topology: &Topology) -> Result<NodeId, PeerRejected> {
+        let me = topology.find(&self.me.name).filter(|&me| topology.has(me, self.me.since));
+        me.ok_or_else(|| PeerRejected::ThisNode(self.me.name.clone()))
+    }
+}

@@ -1,0 +1,235 @@
+//! Accepts connections from peers, and starts `dialling` them, on threads that are free to block.
+//!
+//! Each pair of nodes has one link for messages. The node with the lower ID dials it, and both hand
+//! it to their event loops. A state transfer gets a connection of its own, so that it delays no
+//! message.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use config::{Certificate, Cluster, Identity, PolicyFile};
+use ledger::PartitionId;
+use replication::{GroupId, Location, NodeId, Topology};
+use rustls::{ClientConfig, CommonState, ServerConfig, ServerConnection, StreamOwned};
+use store::Store;
+
+use crate::gossip::Gossip;
+use crate::handshake::{Handshake, Purpose, Release};
+use crate::inbox::{Arrival, Inbox};
+use crate::link::Link;
+use crate::peer_directory::{Introduction, PeerDirectory, PeerRejected};
+use crate::releases::Releases;
+use crate::spawn;
+
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const COMPLAINT_GAP: Duration = Duration::from_secs(1);
+const COPY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A handshake is closed once this many later ones have begun, so that unauthenticated clients that
+/// stall cannot keep a peer out.
+const HANDSHAKES_MAX: usize = 256;
+/// The pause between accepts. With `HANDSHAKES_MAX`, it leaves a peer enough time for its handshake
+/// however fast other connections arrive.
+const ACCEPT_GAP: Duration = Duration::from_millis(1);
+
+#[derive(Clone)]
+pub(crate) struct Peers(pub Arc<Host>);
+
+pub(crate) struct Host {
+    pub directory: PeerDirectory,
+    pub handshake: Handshake,
+    pub gossip: Gossip,
+    pub releases: Releases,
+    pub inbox: Arc<Inbox>,
+    /// How many links the event loop has.
+    pub links: AtomicUsize,
+    pub client_tls: Arc<ClientConfig>,
+    server_tls: Arc<ServerConfig>,
+    /// The IDs for which dialling has been started.
+    dialled: Mutex<BTreeSet<NodeId>>,
+    complained: Mutex<Option<Instant>>,
+}
+
+impl Peers {
+    pub fn new(
+        cluster: &Cluster,
+        directory: PeerDirectory,
+        handshake: Handshake,
+        policy: Arc<PolicyFile>,
+        inbox: Arc<Inbox>,
+    ) -> Result<Self> {
+        Ok(Self(Arc::new(Host {
+            handshake,
+            gossip: Gossip::start(policy)?,
+            releases: Releases::default(),
+            inbox,
+            links: 0.into(),
+            server_tls: cluster.peer_server_tls(&directory.me)?,
+            client_tls: cluster.peer_client_tls(&directory.me)?,
+            dialled: Mutex::default(),
+            complained: Mutex::default(),
+            directory,
+        })))
+    }
+
+    /// Call it with each version of the topology, from the first on.
+    pub fn follow(&self, me: NodeId, topology: Arc<Topology>) {
+        let mut dialled = self.0.dialled.lock().expect("nothing panics while holding it");
+        self.0.directory.follow(topology.clone());
+        for peer in topology.nodes().filter(|&peer| peer != me && dialled.insert(peer)) {
+            let (teller, dialler) = (self.0.clone(), self.0.clone());
+            self.0.gossip.on_each_change(move || teller.tell_policy(peer));
+            if peer > me {
+                spawn("dial", move || dialler.keep_linked(peer));
+            }
+        }
+    }
+
+    pub fn start(&self, port: TcpListener, store: Arc<Store>) {
+        self.0.gossip.forward_maintenance(self.0.inbox.clone());
+        let (host, asker) = (self.0.clone(), self.0.clone());
+        spawn("ask", move || asker.ask_when_isolated());
+        spawn("accept", move || {
+            let mut handshakes = VecDeque::<Weak<TcpStream>>::new();
+            loop {
+                sleep(ACCEPT_GAP);
+                let Ok((socket, _)) = port.accept() else { continue };
+                let Ok(unauthenticated) = socket.try_clone().map(Arc::new) else { continue };
+                handshakes.push_back(Arc::downgrade(&unauthenticated));
+                if handshakes.len() > HANDSHAKES_MAX
+                    && let Some(stalled) =
+                        handshakes.pop_front().and_then(|oldest| oldest.upgrade())
+                {
+                    let _ = stalled.shutdown(Shutdown::Both);
+                }
+                let (host, store) = (host.clone(), store.clone());
+                spawn("guest", move || host.accept_peer(socket, unauthenticated, &store));
+            }
+        });
+    }
+}
+
+impl Host {
+    fn accept_peer(&self, socket: TcpStream, unauthenticated: Arc<TcpStream>, store: &Store) {
+        let from = socket.peer_addr();
+        // Connections that merely break are the dialler's to report.
+        if let (Err(error), Ok(from)) = (self.serve(socket, unauthenticated, store), from)
+            && error.kind() == io::ErrorKind::InvalidData
+            && self.may_log_refusal()
+        {
+            tracing::warn!(
+                "rejected a connection from {from} on the peer port: {}",
+                config::explain(&error)
+            );
+        }
+    }
+
+    /// Serves one incoming connection. The accepting thread can close the socket through
+    /// `unauthenticated` until that is dropped.
+    fn serve(
+        &self,
+        socket: TcpStream,
+        unauthenticated: Arc<TcpStream>,
+        store: &Store,
+    ) -> io::Result<()> {
+        set_timeout(&socket, HANDSHAKE_TIMEOUT)?;
+        let tls = ServerConnection::new(self.server_tls.clone()).map_err(io::Error::other)?;
+        let mut stream = StreamOwned::new(tls, socket);
+        let purpose = self
+            .handshake
+            .exchange(&mut stream, None, |it, release| self.note(&it.conn, release))?;
+        let no_peer =
+            || io::Error::new(io::ErrorKind::InvalidData, "it is not one of this node's peers");
+        let (name, purpose) = node_name(&stream.conn).zip(purpose).ok_or_else(no_peer)?;
+        // A replaced machine's certificate is revoked, and it should still learn what has become of
+        // it.
+        let introduction = (purpose != Purpose::Copy)
+            .then(|| self.directory.introduce(&mut stream))
+            .transpose()?;
+        let guard = self.gossip.admit(&stream.conn, &stream.sock)?;
+        drop(unauthenticated);
+        let Some(introduction) = introduction else {
+            self.holds_data(&name).then_some(()).ok_or_else(no_peer)?;
+            return set_timeout(&stream.sock, COPY_TIMEOUT).and_then(|()| store.serve(stream));
+        };
+        let peer = self.identify(&name, &introduction)?;
+        self.gossip.answer(&mut stream)?;
+        if purpose == Purpose::Messages {
+            let (alive, dropped) = mpsc::channel();
+            self.hand_over(
+                peer,
+                Link::new(stream.sock, stream.conn.into(), guard, alive)?,
+                &dropped,
+            );
+        }
+        Ok(())
+    }
+
+    fn holds_data(&self, name: &str) -> bool {
+        let is_in_a_site = |it: Arc<Topology>| {
+            it.find(name).is_some_and(|node| it.location(node) != Location::Witness)
+        };
+        name != self.directory.me.name && self.directory.topology().is_some_and(is_in_a_site)
+    }
+
+    /// Stops this node, if the other end knows that it has been replaced or removed.
+    pub(crate) fn identify(&self, name: &str, introduction: &Introduction) -> io::Result<NodeId> {
+        self.directory.identify(name, introduction).map_err(|rejection| {
+            if matches!(rejection, PeerRejected::ThisNode(_)) {
+                self.inbox.push(Arrival::Retired);
+            }
+            io::Error::new(io::ErrorKind::InvalidData, rejection.to_string())
+        })
+    }
+
+    /// Limits the rate of warnings, because an unknown client or a revoked node may retry many
+    /// times a second for ever.
+    fn may_log_refusal(&self) -> bool {
+        let mut last = self.complained.lock().expect("nothing panics while holding it");
+        let is_due = last.is_none_or(|at| at.elapsed() >= COMPLAINT_GAP);
+        if is_due {
+            *last = Some(Instant::now());
+        }
+        is_due
+    }
+
+    pub(crate) fn note(&self, connection: &CommonState, release: &Release) {
+        node_name(connection).iter().for_each(|name| self.releases.note(name, release));
+    }
+}
+
+fn node_name(connection: &CommonState) -> Option<String> {
+    if let Identity::Node(name) = Certificate::of_peer(connection)?.identity {
+        Some(name)
+    } else {
+        None
+    }
+}
+
+pub(crate) fn set_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_write_timeout(Some(timeout))
+}
+
+impl store::Peers for Peers {
+    fn connect(&self, node: NodeId) -> io::Result<Box<dyn store::Stream>> {
+        let route =
+            self.0.directory.locate(node).ok_or_else(|| io::Error::other("it has been removed"))?;
+        let (stream, guard) = self.0.dial(&route, Purpose::Copy)?;
+        set_timeout(&stream.sock, COPY_TIMEOUT)?;
+        Ok(Box::new(StreamOwned::new(stream.conn, guard)))
+    }
+
+    fn sources(&self, partition: PartitionId) -> Vec<NodeId> {
+        let Some(topology) = self.0.directory.topology() else { return Vec::new() };
+        let Ok(me) = self.0.directory.place_in(&topology) else { return Vec::new() };
+        let replicas = topology.replicas_by_distance(me, GroupId(partition.0));
+        replicas.into_iter().filter(|&node| node != me).collect()
+    }
+}

@@ -1,0 +1,160 @@
+//! Carries out the steps of a disaster recovery on one machine. The `recovery` crate says which,
+//! and in what order.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use config::{Cluster, Loss, Predecessor, Site};
+use recovery::{Folder, Plan, Roster, Step};
+use replication::offline::DiskSummary;
+use replication::{Address, Machine};
+use store::Identity;
+use store::offline::{Claim, Contents};
+use uuid::Uuid;
+
+use crate::setup::{self, ClusterIdentity};
+
+const RIVAL: &str =
+    "another recovery is under way on this machine; let only one operator run the command";
+
+/// Whatever runs the node on this machine, such as systemd.
+pub trait Service {
+    /// Returns once the process has ended.
+    fn stop(&self) -> Result<()>;
+    fn start(&self) -> Result<()>;
+}
+
+pub struct Survivor<'a> {
+    /// The cluster file with which the node starts.
+    pub cluster: &'a Cluster,
+    /// Whether that file is this machine's own. In a lab it is the operator's too, and is changed
+    /// last.
+    pub owns_cluster_file: bool,
+    pub name: &'a str,
+    pub data: &'a Path,
+    pub service: &'a dyn Service,
+}
+
+impl Survivor<'_> {
+    /// Returns the directory as it is afterwards.
+    pub fn perform(&self, step: &Step) -> Result<Folder> {
+        let folder = self.carry_out(step)?;
+        // The verdict and the plan are made from the answers to these two steps. They must not rely
+        // on a log that the node will set aside when it starts and finds a damaged checkpoint.
+        if let Step::Inspect | Step::Seal { .. } = step {
+            store::offline::verify_checkpoints(self.data)?;
+        }
+        Ok(folder)
+    }
+
+    fn carry_out(&self, step: &Step) -> Result<Folder> {
+        let folder = self.describe(store::offline::read(self.data)?)?;
+        if !folder.needs(self.name, step)? {
+            return Ok(folder);
+        }
+        if let Step::Start = step {
+            return self.service.start().map(|()| folder);
+        }
+        if folder.in_use {
+            self.service.stop()?;
+        }
+        // Another run of the command may have changed the directory since it was read without the
+        // lock.
+        let claim = Claim::new(self.data)?;
+        let folder = self.describe(claim.read()?)?;
+        if folder.needs(self.name, step)? {
+            self.change(&claim, &folder, step)?;
+        }
+        self.describe(claim.read()?)
+    }
+
+    fn change(&self, claim: &Claim, folder: &Folder, step: &Step) -> Result<()> {
+        match step {
+            Step::Inspect | Step::Start => Ok(()),
+            Step::Seal { ledger, .. } => Ok(claim.seal(&self.identity(*ledger)?)?),
+            Step::Adopt { .. } if !self.owns_cluster_file => Ok(()),
+            Step::Adopt { plan, is_stored } => {
+                let mut cluster = Cluster::load(&self.cluster.file)?;
+                ensure!(*is_stored || cluster.id <= plan.ledger, RIVAL);
+                adopt(&mut cluster, plan);
+                Ok(cluster.save()?)
+            }
+            Step::Convert(plan) => {
+                ensure!(
+                    !self.owns_cluster_file || Cluster::load(&self.cluster.file)?.id == plan.ledger,
+                    RIVAL
+                );
+                claim.store_plan(&serde_json::to_vec(plan)?)?;
+                if !folder.has_written(plan) {
+                    let me = plan
+                        .start
+                        .topology
+                        .find(self.name)
+                        .context("the plan has no such machine")?;
+                    claim.write_log(folder.disk.conversion(me, &plan.start), self.is_witness()?)?;
+                }
+                Ok(claim.unseal_as(&self.identity(plan.ledger)?)?)
+            }
+        }
+    }
+
+    fn describe(&self, contents: Contents) -> Result<Folder> {
+        let Contents { identity, sealed, in_use, plan, up_to_date, log, checkpoints } = contents;
+        let ledger = identity.as_ref().map(|it| it.cluster.parse()).transpose()?;
+        if let Some((found, ledger)) = identity.zip(ledger) {
+            let expected = self.identity(ledger)?;
+            ensure!(
+                found == expected,
+                "the data folder {} belongs to {found} with [{}], and this machine is {} with [{}]",
+                self.data.display(),
+                found.layout,
+                expected.node,
+                expected.layout
+            );
+        }
+        let plan = plan.map(|json| serde_json::from_slice(&json)).transpose();
+        let plan = plan.context("the file `recovery` in the data folder is damaged")?;
+        // A directory that `init` or `restore` made, and that no node has started on, has not
+        // stored its topology.
+        let has_data = log.bootstrap || !checkpoints.is_empty();
+        let is_founder = has_data && self.cluster.topology_version == 0;
+        let initial_topology =
+            is_founder.then(|| setup::initial_topology(self.cluster)).transpose()?;
+        let disk = DiskSummary::of(log, &checkpoints, self.is_witness()?, initial_topology);
+        Ok(Folder { ledger, sealed, in_use, plan, up_to_date, disk })
+    }
+
+    fn identity(&self, ledger: Uuid) -> Result<Identity> {
+        let me = self.cluster.node(self.name)?;
+        Ok(Identity {
+            cluster: ledger.to_string(),
+            ..ClusterIdentity::new(self.cluster, me)?.identity(me)
+        })
+    }
+
+    fn is_witness(&self) -> Result<bool> {
+        Ok(self.cluster.node(self.name)?.site == Site::Witness)
+    }
+}
+
+/// Makes a cluster file that of the recovered ledger.
+pub fn adopt(cluster: &mut Cluster, plan: &Plan) {
+    let loss = plan
+        .risk
+        .as_ref()
+        .map_or(Loss::Nothing, |risk| risk.since.map_or(Loss::Unknown, Loss::Since));
+    (cluster.id, cluster.predecessor) =
+        (plan.ledger, Some(Predecessor { ledger: plan.old_ledger, loss }));
+}
+
+pub fn roster(cluster: &Cluster) -> Roster {
+    let machine = |node: &config::Node| Machine {
+        name: node.name.clone(),
+        location: setup::location(node.site),
+        since: node.since,
+        address: Some(Address { api: node.api.clone(), peer: node.peer.clone() }),
+        leaving: false,
+    };
+    let machines = cluster.nodes.iter().map(machine).collect();
+    Roster { ledger: cluster.id, version: cluster.topology_version, machines }
+}

@@ -1,0 +1,198 @@
+//! The deduplication index, which finds a transfer ID's decision in the archive. It is a
+//! log-structured merge (LSM) tree: new IDs go into a memtable, which is flushed to immutable
+//! sorted `runs` that have Bloom filters.
+//!
+//! Invariant: every decision below `Memtable::through` is in the memtable or in a run, and an entry
+//! leaves memory only after lookups can see it on disk. Otherwise a lookup could report a used ID
+//! as absent, and the transfer could settle twice.
+//!
+//! Appending to the archive never waits for the index. If the memtable is full or the index is
+//! being rebuilt, the batch is skipped. `through` then stays where it was, and the maintenance
+//! thread reads the rest back from the segments.
+
+mod filter;
+mod merge;
+mod pages;
+mod plan;
+mod run;
+mod runs;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use foldhash::{HashMap, HashMapExt};
+use ledger::{ArchiveBatch, ArchiveOffset, TransferId};
+use parking_lot::{Mutex, RwLock};
+
+pub use runs::Runs;
+
+/// A flush is due at a count drawn at random from this range, so that replicas do not all flush at
+/// the same moment.
+const FLUSH_AT_IDS: std::ops::Range<usize> = 64_000..96_000;
+/// A flush is also due after this many bytes of archive, which bounds what a start must read back.
+const FLUSH_AT_BYTES: u64 = 64 << 20;
+const MEMTABLE_IDS_MAX: usize = 200_000;
+
+/// If the ID has a decision below `through`, it is at one of these offsets.
+pub struct Candidates {
+    pub positions: Vec<ArchiveOffset>,
+    pub through: ArchiveOffset,
+}
+
+type Positions = HashMap<TransferId, ArchiveOffset>;
+
+struct Memtable {
+    through: ArchiveOffset,
+    flushed_through: ArchiveOffset,
+    flush_at_ids: usize,
+    filling: Positions,
+    flushing: Arc<Positions>,
+    /// How many IDs have come since the runs were last merged.
+    unmerged: u64,
+}
+
+impl Memtable {
+    fn after(through: ArchiveOffset) -> Self {
+        let (filling, flushing, unmerged) = Default::default();
+        let flush_at_ids = rand::random_range(FLUSH_AT_IDS);
+        Self { through, flushed_through: through, flush_at_ids, filling, flushing, unmerged }
+    }
+
+    fn get(&self, id: TransferId) -> Option<ArchiveOffset> {
+        self.filling.get(&id).or_else(|| self.flushing.get(&id)).copied()
+    }
+}
+
+pub struct Index {
+    /// Locked for writing only to cut the index back.
+    runs: RwLock<Runs>,
+    /// Never held across I/O.
+    memtable: Mutex<Memtable>,
+    damaged: AtomicBool,
+}
+
+impl Index {
+    pub fn new(runs: Runs) -> Self {
+        Self {
+            memtable: Memtable::after(runs.through()).into(),
+            runs: runs.into(),
+            damaged: false.into(),
+        }
+    }
+
+    pub fn through(&self) -> ArchiveOffset {
+        self.memtable.lock().through
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.memtable.lock().filling.len() >= MEMTABLE_IDS_MAX
+    }
+
+    pub fn prefetch(&self, id: TransferId) {
+        self.runs.try_read().inspect(|runs| runs.prefetch(id));
+    }
+
+    /// `None` if the index cannot say.
+    pub fn find(&self, id: TransferId) -> Option<Candidates> {
+        let runs = self.runs.try_read()?;
+        let memtable = self.memtable.lock();
+        let (position, through) = (memtable.get(id), memtable.through);
+        drop(memtable);
+        let positions = position.map_or_else(|| runs.search(id), |position| Ok(vec![position]));
+        Some(Candidates {
+            positions: positions.inspect_err(|error| self.mark_corrupt(error)).ok()?,
+            through,
+        })
+    }
+
+    /// Whether two IDs have the same hash, so that a search for one rightly leads to the other.
+    pub fn collides(&self, one: TransferId, other: TransferId) -> bool {
+        let runs = self.runs.read();
+        runs.hash(one) == runs.hash(other)
+    }
+
+    /// An offset below which the ID has no decision, if it is not in the memtable and
+    /// `is_not_stored` rules out the runs.
+    pub fn rule_out(
+        &self,
+        id: TransferId,
+        is_not_stored: fn(&Runs, TransferId) -> bool,
+    ) -> Option<ArchiveOffset> {
+        let runs = self.runs.try_read()?;
+        let through =
+            self.memtable.try_lock().filter(|memtable| memtable.get(id).is_none())?.through;
+        is_not_stored(&runs, id).then_some(through)
+    }
+
+    pub fn add(&self, batch: &ArchiveBatch) {
+        let mut memtable = self.memtable.lock();
+        let through = memtable.through;
+        if (batch.start..batch.end()).contains(&through)
+            && memtable.filling.len() < MEMTABLE_IDS_MAX
+        {
+            let new = &batch.decisions
+                [batch.decisions.partition_point(|&(_, position)| position < through)..];
+            memtable.filling.extend(new.iter().copied());
+            memtable.unmerged += new.len() as u64;
+            memtable.through = batch.end();
+        }
+    }
+
+    pub fn is_flush_due(&self) -> bool {
+        let memtable = self.memtable.lock();
+        memtable.filling.len() >= memtable.flush_at_ids
+            || memtable.through.0 - memtable.flushed_through.0 >= FLUSH_AT_BYTES
+    }
+
+    /// Flushes the memtable to a new run, after `sync` has made the archive durable as far as the
+    /// memtable reaches.
+    pub fn flush(&self, sync: impl FnOnce(ArchiveOffset) -> io::Result<()>) -> io::Result<()> {
+        // Room enough that the map does not grow while lookups wait for the lock.
+        let filling = Positions::with_capacity(FLUSH_AT_IDS.end);
+        let (flushing, through) = {
+            let mut memtable = self.memtable.lock();
+            let (flushing, unmerged) =
+                (Arc::new(mem::take(&mut memtable.filling)), memtable.unmerged);
+            *memtable = Memtable {
+                filling,
+                flushing: flushing.clone(),
+                unmerged,
+                ..Memtable::after(memtable.through)
+            };
+            (flushing, memtable.through)
+        };
+        sync(through)?;
+        self.runs.read().add(flushing.iter().map(|(&id, &position)| (id, position)), through)?;
+        self.memtable.lock().flushing = Arc::default();
+        Ok(())
+    }
+
+    pub fn merge(&self) -> io::Result<()> {
+        let new_ids = mem::take(&mut self.memtable.lock().unmerged);
+        self.runs.read().merge(new_ids)
+    }
+
+    /// Asks the maintenance thread to discard the index and rebuild it. An error that is not
+    /// corruption will recur there, and stop the node.
+    pub fn mark_corrupt(&self, error: &io::Error) {
+        if !self.damaged.swap(true, Ordering::SeqCst) {
+            tracing::warn!(%error, "the ID index is damaged; rebuilding it from the archive");
+        }
+    }
+
+    pub fn take_corrupt_mark(&self) -> bool {
+        self.damaged.swap(false, Ordering::SeqCst)
+    }
+
+    /// Forgets every decision from this offset onwards, and perhaps earlier ones too.
+    pub fn truncate(&self, to: ArchiveOffset) -> io::Result<()> {
+        let mut runs = self.runs.write();
+        let cut = runs.truncate(to);
+        *self.memtable.lock() = Memtable::after(runs.through());
+        cut
+    }
+}

@@ -1,0 +1,134 @@
+//! A file of equal-sized pages, each with its own checksum, so that one read both fetches and
+//! verifies.
+//!
+//! The checksum also covers the page's number and the file's random salt, so that an intact page in
+//! the wrong place or the wrong file is detected too.
+//!
+//! Invariant: no byte is returned unchecked. A flipped bit could otherwise hide a used ID.
+
+use std::io;
+use std::num::NonZeroU64;
+
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
+use rustix::fs::{Advice, fadvise};
+
+use crate::error::damage;
+use crate::files::STEP_LEN;
+
+const PAGE_LEN: usize = 4096;
+const WORD_LEN: usize = size_of::<u64>();
+/// The page's last word is its checksum.
+pub const PAGE_WORDS: usize = PAGE_LEN / WORD_LEN - 1;
+pub const STEP_PAGES: u64 = (STEP_LEN / PAGE_LEN) as u64;
+
+pub type Page = [u64; PAGE_WORDS];
+
+pub struct PageFile {
+    pub file: File,
+    pub salt: u64,
+}
+
+/// Advice to the kernel changes only speed, so its errors are passed over.
+impl PageFile {
+    /// Otherwise a merge would read megabytes at a time, and the log's sync would queue behind
+    /// them.
+    pub fn forbid_reading_ahead(&self) {
+        let _ = fadvise(&self.file, 0, None, Advice::Random);
+    }
+
+    /// Has the kernel start to read a page, so that one thread can keep many reads under way.
+    pub fn prefetch(&self, number: u64) {
+        let _ = fadvise(
+            &self.file,
+            number * PAGE_LEN as u64,
+            NonZeroU64::new(PAGE_LEN as u64),
+            Advice::WillNeed,
+        );
+    }
+
+    pub fn read(&self, number: u64) -> io::Result<Page> {
+        let mut bytes = [0; PAGE_LEN];
+        self.file.read_exact_at(&mut bytes, number * PAGE_LEN as u64)?;
+        self.decode(&bytes, number)
+    }
+
+    /// Reads up to one step of these pages.
+    pub fn read_step(&self, numbers: std::ops::Range<u64>) -> io::Result<Vec<Page>> {
+        let mut pages = vec![[0; PAGE_LEN]; (numbers.end - numbers.start).min(STEP_PAGES) as usize];
+        self.file.read_exact_at(pages.as_flattened_mut(), numbers.start * PAGE_LEN as u64)?;
+        pages.iter().zip(numbers).map(|(bytes, number)| self.decode(bytes, number)).collect()
+    }
+
+    pub fn write(&self, first: u64, pages: &[Page]) -> io::Result<()> {
+        let encoded: Vec<_> =
+            pages.iter().zip(first..).map(|(page, number)| self.encode(page, number)).collect();
+        self.file.write_all_at(encoded.as_flattened(), first * PAGE_LEN as u64)
+    }
+
+    fn encode(&self, page: &Page, number: u64) -> [u8; PAGE_LEN] {
+        let mut bytes = [0; PAGE_LEN];
+        let (body, checksum) = bytes.split_at_mut(PAGE_LEN - WORD_LEN);
+        body.as_chunks_mut()
+            .0
+            .iter_mut()
+            .zip(page)
+            .for_each(|(bytes, word)| *bytes = word.to_le_bytes());
+        checksum.copy_from_slice(&self.checksum(body, number));
+        bytes
+    }
+
+    fn decode(&self, bytes: &[u8; PAGE_LEN], number: u64) -> io::Result<Page> {
+        let (body, checksum) = bytes.split_at(PAGE_LEN - WORD_LEN);
+        if checksum != self.checksum(body, number) {
+            return Err(damage(format!(
+                "page {number} of {} is damaged",
+                self.file.path().display()
+            )));
+        }
+        let words = body.as_chunks().0;
+        Ok(std::array::from_fn(|place| u64::from_le_bytes(words[place])))
+    }
+
+    fn checksum(&self, body: &[u8], number: u64) -> [u8; WORD_LEN] {
+        (u64::from(crc32fast::hash(body)) ^ self.salt.wrapping_add(number)).to_le_bytes()
+    }
+}
+
+/// Writes one stretch of a file's pages in order, and pushes them out a step at a time.
+pub struct PageWriter {
+    first_unwritten: u64,
+    unwritten: Vec<Page>,
+}
+
+impl PageWriter {
+    pub fn at(first: u64) -> Self {
+        Self { first_unwritten: first, unwritten: Vec::new() }
+    }
+
+    /// The number of the page that comes next.
+    pub fn next(&self) -> u64 {
+        self.first_unwritten + self.unwritten.len() as u64
+    }
+
+    pub fn push(&mut self, page: &Page, to: &PageFile) -> io::Result<()> {
+        self.unwritten.push(*page);
+        if self.unwritten.len() as u64 == STEP_PAGES {
+            self.flush(to)?;
+            to.file.sync_data()?;
+        }
+        Ok(())
+    }
+
+    pub fn flush(&mut self, to: &PageFile) -> io::Result<()> {
+        to.write(self.first_unwritten, &self.unwritten)?;
+        self.first_unwritten = self.next();
+        self.unwritten.clear();
+        Ok(())
+    }
+}
+
+/// Spreads hashes evenly over `count` places, and keeps their order.
+pub fn spread(hash: u64, count: u64) -> u64 {
+    ((u128::from(hash) * u128::from(count)) >> u64::BITS) as u64
+}

@@ -1,0 +1,241 @@
+//! A sorted run of the LSM tree: one immutable file that lists every decision in one range of the
+//! archive, in the order of the IDs' hashes.
+//!
+//! ```text
+//! header page | filter pages | entry pages: a count, then (hash, offset) in order
+//! ```
+//!
+//! Hashes are evenly distributed, so an entry's *home page* can be computed from its hash, and a
+//! run needs no index of its own. Pages are nine-tenths full on average.
+//!
+//! Invariant: an entry lies beyond its home page only if every page from there up to its own is
+//! full. A search stops at the first page with room, and would otherwise miss the entry.
+
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use fs_err::File;
+use ledger::ArchiveOffset;
+
+use super::filter::{self, Probe};
+use super::pages::{PAGE_WORDS, Page, PageFile, PageWriter, spread};
+use crate::error::damage;
+use crate::files::sync_dir;
+
+const VERSION: u64 = 1;
+const PAGE_ENTRIES_MAX: usize = (PAGE_WORDS - 1) / 2;
+const PAGE_ENTRIES_MEAN: u64 = 230;
+
+/// The hash of an ID, and where its decision is.
+pub type Entry = [u64; 2];
+
+#[derive(Clone, Debug)]
+pub struct Header {
+    /// The key of the hash.
+    pub key: [u64; 2],
+    pub span: Range<ArchiveOffset>,
+    pub ids: u64,
+    /// How many merges lie behind it.
+    pub level: u64,
+}
+
+impl Header {
+    pub fn filter_pages(&self) -> u64 {
+        filter::pages_for(self.ids)
+    }
+
+    fn first_entry_page(&self) -> u64 {
+        1 + self.filter_pages()
+    }
+
+    fn home_page(&self, hash: u64) -> u64 {
+        self.first_entry_page() + spread(hash, self.ids / PAGE_ENTRIES_MEAN + 1)
+    }
+
+    fn path(&self, dir: &Path) -> PathBuf {
+        dir.join(format!("{:016}-{:016}.run", self.span.start.0, self.span.end.0))
+    }
+}
+
+pub struct Run {
+    pub header: Header,
+    pub path: PathBuf,
+    pages: PageFile,
+    page_count: u64,
+}
+
+impl Run {
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(&path)?;
+        let mut pages = PageFile { file, salt: 0 };
+        pages.forbid_reading_ahead();
+        let [VERSION, salt, page_count, key_low, key_high, start, end, ids, level, ..] =
+            pages.read(0)?
+        else {
+            return Err(damage(format!("{} is of another version", path.display())));
+        };
+        pages.salt = salt;
+        let span = ArchiveOffset(start)..ArchiveOffset(end);
+        Ok(Self {
+            header: Header { key: [key_low, key_high], span, ids, level },
+            path,
+            pages,
+            page_count,
+        })
+    }
+
+    pub fn into_file(self) -> File {
+        self.pages.file
+    }
+
+    /// Whether the run may hold this hash. `false` is certain. Without the `filter` in memory, this
+    /// costs one read.
+    pub fn may_hold(&self, hash: u64, filter: Option<&[Page]>) -> io::Result<bool> {
+        let probe = Probe::new(hash, self.header.filter_pages());
+        Ok(match filter {
+            Some(filter) => probe.is_set(&filter[probe.page as usize]),
+            None => probe.is_set(&self.pages.read(1 + probe.page)?),
+        })
+    }
+
+    pub fn prefetch_filter(&self, hash: u64) {
+        self.pages.prefetch(1 + Probe::new(hash, self.header.filter_pages()).page);
+    }
+
+    pub fn prefetch_entries(&self, hash: u64) {
+        self.pages.prefetch(self.header.home_page(hash));
+    }
+
+    pub fn read_filter(&self) -> io::Result<Vec<Page>> {
+        let mut filter = Vec::with_capacity(self.header.filter_pages() as usize);
+        while (filter.len() as u64) < self.header.filter_pages() {
+            filter.extend(
+                self.pages.read_step(1 + filter.len() as u64..self.header.first_entry_page())?,
+            );
+        }
+        Ok(filter)
+    }
+
+    /// Adds the position of every decision whose ID has this hash.
+    pub fn search(&self, hash: u64, found: &mut Vec<ArchiveOffset>) -> io::Result<()> {
+        for number in self.header.home_page(hash)..self.page_count {
+            let page = self.pages.read(number)?;
+            let entries = entries_of(&page);
+            let rest = &entries[entries.partition_point(|entry| entry[0] < hash)..];
+            found.extend(
+                rest.iter()
+                    .take_while(|entry| entry[0] == hash)
+                    .map(|entry| ArchiveOffset(entry[1])),
+            );
+            if entries.len() < PAGE_ENTRIES_MAX || rest.last().is_some_and(|last| last[0] > hash) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn entry_pages(&self) -> Range<u64> {
+        self.header.first_entry_page()..self.page_count
+    }
+
+    /// The entries on the first few of these pages, which are then taken off the range.
+    pub fn read_entries(&self, numbers: &mut Range<u64>) -> io::Result<Vec<Entry>> {
+        let pages = self.pages.read_step(numbers.clone())?;
+        numbers.start += pages.len() as u64;
+        Ok(pages.iter().map(entries_of).collect::<Vec<_>>().concat())
+    }
+}
+
+fn entries_of(page: &Page) -> &[Entry] {
+    &page[1..].as_chunks().0[..page[0] as usize]
+}
+
+/// A run that is being written. It gets its name only once it is whole and durable.
+pub struct Draft {
+    header: Header,
+    pages: PageFile,
+    filter: PageSequence,
+    entries: PageSequence,
+    ids: u64,
+}
+
+/// Pages that are filled one after another.
+struct PageSequence {
+    writer: PageWriter,
+    page: Page,
+}
+
+impl PageSequence {
+    fn at(first: u64) -> Self {
+        Self { writer: PageWriter::at(first), page: [0; PAGE_WORDS] }
+    }
+
+    /// The open page, once that is this one or a later one.
+    fn turn_to(&mut self, number: u64, file: &PageFile) -> io::Result<&mut Page> {
+        while self.writer.next() < number {
+            self.writer.push(&self.page, file)?;
+            self.page.fill(0);
+        }
+        Ok(&mut self.page)
+    }
+
+    fn end_at(&mut self, number: u64, file: &PageFile) -> io::Result<()> {
+        self.turn_to(number, file)?;
+        self.writer.flush(file)
+    }
+}
+
+impl Draft {
+    pub fn begin(dir: &Path, header: Header) -> io::Result<Self> {
+        let path = header.path(dir).with_extension("draft");
+        let file = File::options().write(true).create(true).truncate(true).open(path)?;
+        let (filter, entries) = (PageSequence::at(1), PageSequence::at(header.first_entry_page()));
+        Ok(Self { header, pages: PageFile { file, salt: rand::random() }, filter, entries, ids: 0 })
+    }
+
+    pub fn span(&self) -> &Range<ArchiveOffset> {
+        &self.header.span
+    }
+
+    /// Entries must come in the order of their hashes.
+    pub fn push(&mut self, entry @ [hash, _]: Entry) -> io::Result<()> {
+        let probe = Probe::new(hash, self.header.filter_pages());
+        assert!(self.filter.writer.next() <= 1 + probe.page, "a run's entries are out of order");
+        probe.set(self.filter.turn_to(1 + probe.page, &self.pages)?);
+
+        let is_full = self.entries.page[0] == PAGE_ENTRIES_MAX as u64;
+        let first_with_room = self.entries.writer.next() + u64::from(is_full);
+        let page =
+            self.entries.turn_to(self.header.home_page(hash).max(first_with_room), &self.pages)?;
+        let count = page[0] as usize;
+        page[1..].as_chunks_mut().0[count] = entry;
+        page[0] += 1;
+        self.ids += 1;
+        Ok(())
+    }
+
+    pub fn abandon(self) -> io::Result<()> {
+        fs_err::remove_file(self.pages.file.path())
+    }
+
+    pub fn finish(mut self, dir: &Path) -> io::Result<Run> {
+        let Header { key, ref span, ids, level } = self.header;
+        assert_eq!(self.ids, ids, "a run has lost or gained entries");
+        let page_count = self.entries.writer.next() + 1;
+        self.filter.end_at(self.header.first_entry_page(), &self.pages)?;
+        self.entries.end_at(page_count, &self.pages)?;
+
+        let salt = std::mem::take(&mut self.pages.salt);
+        let fields =
+            [VERSION, salt, page_count, key[0], key[1], span.start.0, span.end.0, ids, level];
+        let mut header = [0; PAGE_WORDS];
+        header[..fields.len()].copy_from_slice(&fields);
+        self.pages.write(0, &[header])?;
+        self.pages.file.sync_data()?;
+        let path = self.header.path(dir);
+        fs_err::rename(self.pages.file.path(), &path)?;
+        sync_dir(dir)?;
+        Run::open(path)
+    }
+}

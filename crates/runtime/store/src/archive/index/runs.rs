@@ -1,0 +1,214 @@
+//! The on-disk part of the LSM tree: a chain of runs, which together cover the archive from its
+//! start.
+//!
+//! There is no manifest. Each run says which range of the archive it covers, and a start follows
+//! the runs for as long as they join up. A lost file therefore shortens the range that the index
+//! vouches for, and cannot make a used ID look new.
+//!
+//! Runs are merged as `plan` says, at the pace at which IDs arrive, so the disk's load stays even
+//! however large they grow. The newest runs' Bloom filters are kept in memory, within a budget.
+
+use std::cmp::Reverse;
+use std::io;
+use std::path::PathBuf;
+
+use ledger::{ArchiveOffset, TransferId};
+use parking_lot::{Mutex, RwLock};
+use siphasher::sip::SipHasher13;
+
+use super::merge::Merge;
+use super::pages::Page;
+use super::run::{Draft, Header, Run};
+use super::{filter, plan};
+use crate::error::is_damage;
+use crate::files::{Reaper, create_dir, sync_dir};
+
+/// With no new IDs a merge still moves this many entries in a step.
+const MERGE_STEP_MIN: u64 = 500;
+
+pub struct Runs {
+    dir: PathBuf,
+    key: [u64; 2],
+    filter_bytes_max: u64,
+    reaper: Reaper,
+    /// Oldest first. It is locked for writing only to swap what is ready, and never across I/O.
+    chain: RwLock<Vec<OpenRun>>,
+    merges: Mutex<Vec<Merge>>,
+}
+
+struct OpenRun {
+    run: Run,
+    filter: Option<Vec<Page>>,
+}
+
+/// Any number of threads may search, while one changes the runs.
+impl Runs {
+    /// Deletes whatever is not part of the chain.
+    pub fn open(dir: PathBuf, filter_bytes_max: u64, reaper: Reaper) -> io::Result<Self> {
+        create_dir(&dir)?;
+        // A killed process may have added or removed a run, and not yet made that durable.
+        sync_dir(&dir)?;
+        let mut runs = Vec::new();
+        for entry in fs_err::read_dir(&dir)? {
+            let path = entry?.path();
+            match path.extension().is_some_and(|it| it == "run").then(|| Run::open(path.clone())) {
+                Some(Ok(run)) => runs.push(run),
+                Some(Err(error)) if !is_damage(&error) => return Err(error),
+                _ => fs_err::remove_file(path)?,
+            }
+        }
+        runs.sort_by_key(|run| (run.header.span.start, Reverse(run.header.span.end)));
+        let key = runs.first().map_or_else(rand::random, |run| run.header.key);
+        let (chain, merges) = Default::default();
+        let (stored, mut strays) =
+            (Self { dir, key, filter_bytes_max, reaper, chain, merges }, Vec::new());
+        for run in runs {
+            let joins = run.header.span.start == stored.through() && run.header.key == key;
+            let link = OpenRun { run, filter: None };
+            if joins { stored.chain.write().push(link) } else { strays.push(link) }
+        }
+        stored.discard(strays).map(|()| stored)
+    }
+
+    /// Every decision below this position is stored.
+    pub fn through(&self) -> ArchiveOffset {
+        self.chain.read().last().map(|link| link.run.header.span.end).unwrap_or_default()
+    }
+
+    /// Where the ID's decision may be. Other IDs can have the same hash.
+    pub fn search(&self, id: TransferId) -> io::Result<Vec<ArchiveOffset>> {
+        let (hash, mut found) = (self.hash(id), Vec::new());
+        for OpenRun { run, filter } in self.chain.read().iter() {
+            if run.may_hold(hash, filter.as_deref())? {
+                run.search(hash, &mut found)?;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Starts the reads of filters that a search for the ID will need, and does not wait for them.
+    pub fn prefetch(&self, id: TransferId) {
+        let (hash, chain) = (self.hash(id), self.chain.read());
+        chain
+            .iter()
+            .filter(|link| link.filter.is_none())
+            .for_each(|link| link.run.prefetch_filter(hash));
+    }
+
+    /// Whether the filters show that the ID is not stored. If not, it starts the reads that
+    /// `search` will need.
+    pub fn rules_out_reading_filters(&self, id: TransferId) -> bool {
+        let (hash, chain) = (self.hash(id), self.chain.read());
+        let may_hold =
+            |link: &&OpenRun| link.run.may_hold(hash, link.filter.as_deref()).unwrap_or(true);
+        chain.iter().filter(may_hold).inspect(|link| link.run.prefetch_entries(hash)).count() == 0
+    }
+
+    /// Whether memory alone shows that the ID is not stored. It never waits.
+    pub fn rules_out(&self, id: TransferId) -> bool {
+        let hash = self.hash(id);
+        let rules_out = |OpenRun { run, filter }: &OpenRun| {
+            filter.is_some() && matches!(run.may_hold(hash, filter.as_deref()), Ok(false))
+        };
+        self.chain.try_read().is_some_and(|chain| chain.iter().all(rules_out))
+    }
+
+    /// Stores all the decisions from the end of the chain up to `through`, atomically and durably.
+    pub fn add(
+        &self,
+        decisions: impl Iterator<Item = (TransferId, ArchiveOffset)>,
+        through: ArchiveOffset,
+    ) -> io::Result<()> {
+        let mut entries: Vec<_> =
+            decisions.map(|(id, position)| [self.hash(id), position.0]).collect();
+        entries.sort_unstable_by_key(|entry| entry[0]);
+        let header = Header {
+            key: self.key,
+            span: self.through()..through,
+            ids: entries.len() as u64,
+            level: 0,
+        };
+        let mut draft = Draft::begin(&self.dir, header)?;
+        entries.into_iter().try_for_each(|entry| draft.push(entry))?;
+        self.link(draft.finish(&self.dir)?)
+    }
+
+    /// Does the merging that so many new IDs call for.
+    pub fn merge(&self, new_ids: u64) -> io::Result<()> {
+        let mut merges = self.merges.lock();
+        let headers: Vec<_> =
+            self.chain.read().iter().map(|link| link.run.header.clone()).collect();
+        let under_way = merges.iter().map(|merge| merge.draft.span().clone()).collect();
+        for span in plan::merges(&headers, under_way, self.filter_bytes_max / filter::BYTES_PER_ID)
+        {
+            let chain = self.chain.read();
+            let runs = chain.iter().map(|link| &link.run);
+            let inputs: Vec<_> = runs.filter(|run| span.contains(&run.header.span.start)).collect();
+            let begun = merges.extract_if(.., |merge| *merge.draft.span() == span).next();
+            let mut merge = begun.map_or_else(|| Merge::begin(&self.dir, &inputs), Ok)?;
+            if merge.advance(&inputs, MERGE_STEP_MIN + plan::pace(&headers, &span) * new_ids)? {
+                drop(chain);
+                self.link(merge.draft.finish(&self.dir)?)?;
+            } else {
+                merges.push(merge);
+            }
+        }
+        self.fit_filters()
+    }
+
+    /// Durably forgets every run that reaches beyond this position.
+    pub fn truncate(&mut self, to: ArchiveOffset) -> io::Result<()> {
+        self.merges.get_mut().drain(..).try_for_each(|merge| merge.draft.abandon())?;
+        let cut = self.chain.write().extract_if(.., |link| link.run.header.span.end > to).collect();
+        self.discard(cut)
+    }
+
+    /// Puts a run in the place of those that it covers. If their filters were in memory, so is its
+    /// own.
+    fn link(&self, run: Run) -> io::Result<()> {
+        let span = run.header.span.clone();
+        let first_from =
+            |chain: &[OpenRun], at| chain.partition_point(|link| link.run.header.span.start < at);
+        let chain = self.chain.read();
+        let covered = first_from(&chain, span.start)..first_from(&chain, span.end);
+        let were_in_memory = chain[covered.clone()].iter().all(|link| link.filter.is_some());
+        drop(chain);
+        let filter = were_in_memory.then(|| run.read_filter()).transpose()?;
+        let replaced = self.chain.write().splice(covered, [OpenRun { run, filter }]).collect();
+        self.discard(replaced)
+    }
+
+    /// Each filter in memory spares a lookup one read, so the smallest come first.
+    fn fit_filters(&self) -> io::Result<()> {
+        let mut bytes = 0;
+        let fits = |link: &&OpenRun| {
+            bytes += link.run.header.filter_pages() * size_of::<Page>() as u64;
+            bytes <= self.filter_bytes_max
+        };
+        let fitting = self.chain.read().iter().rev().take_while(fits).count();
+        let count = self.chain.read().len();
+        for place in 0..count {
+            let wanted = place >= count - fitting;
+            if wanted != self.chain.read()[place].filter.is_some() {
+                let mut filter =
+                    wanted.then(|| self.chain.read()[place].run.read_filter()).transpose()?;
+                std::mem::swap(&mut self.chain.write()[place].filter, &mut filter);
+            }
+        }
+        Ok(())
+    }
+
+    fn discard(&self, links: Vec<OpenRun>) -> io::Result<()> {
+        if !links.is_empty() {
+            links.iter().try_for_each(|link| fs_err::remove_file(&link.run.path))?;
+            sync_dir(&self.dir)?;
+            links.into_iter().for_each(|link| self.reaper.close(link.run.into_file()));
+        }
+        Ok(())
+    }
+
+    /// The hash is keyed, because members choose their IDs and could otherwise crowd one page.
+    pub fn hash(&self, id: TransferId) -> u64 {
+        SipHasher13::new_with_keys(self.key[0], self.key[1]).hash(&id.0.to_le_bytes())
+    }
+}

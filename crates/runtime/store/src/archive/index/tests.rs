@@ -1,0 +1,135 @@
+//! What the store's stories cannot reach in a few seconds: deep merges, crowded pages, a small
+//! budget.
+
+use std::os::unix::fs::FileExt;
+
+use ledger::{ArchiveOffset, TransferId};
+use tempfile::TempDir;
+
+use super::Runs;
+use super::run::{Draft, Header, Run};
+use crate::files::Reaper;
+
+const RUN_IDS: u64 = 700;
+
+fn open(dir: &TempDir, filter_bytes_max: u64) -> Runs {
+    Runs::open(dir.path().into(), filter_bytes_max, Reaper::start().unwrap()).unwrap()
+}
+
+/// ID `n` is decided at position `n`.
+fn grow(runs: &Runs) {
+    let numbers = runs.through().0..runs.through().0 + RUN_IDS;
+    let through = ArchiveOffset(numbers.end);
+    runs.add(numbers.map(|number| (TransferId(number.into()), ArchiveOffset(number))), through)
+        .unwrap();
+    runs.merge(RUN_IDS).unwrap();
+}
+
+fn expect_exactly(runs: &Runs, ids: u64) {
+    assert_eq!(runs.through().0, ids);
+    for number in (0..ids + RUN_IDS).step_by(31) {
+        let (id, position) =
+            (TransferId(number.into()), (number < ids).then_some(ArchiveOffset(number)));
+        assert_eq!(runs.search(id).unwrap(), position.as_slice());
+        assert!(position.is_none() || !runs.rules_out(id));
+        assert!(position.is_none() || !runs.rules_out_reading_filters(id));
+    }
+}
+
+fn files(dir: &TempDir) -> Vec<std::path::PathBuf> {
+    let mut files: Vec<_> =
+        dir.path().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+#[test]
+fn every_id_is_found_through_merges_and_crashes_whatever_the_memory() {
+    for filter_bytes_max in [0, 30_000, u64::MAX] {
+        let dir = TempDir::new().unwrap();
+        let mut runs = open(&dir, filter_bytes_max);
+        for count in 1..=300 {
+            grow(&runs);
+            if count % 17 == 0 {
+                expect_exactly(&runs, count * RUN_IDS);
+                runs = open(&dir, filter_bytes_max);
+            }
+        }
+        expect_exactly(&runs, 300 * RUN_IDS);
+        let is_run = |path: &std::path::PathBuf| path.extension().is_some_and(|it| it == "run");
+        assert!(
+            files(&dir).into_iter().filter(is_run).count() <= 20,
+            "the merges have fallen behind"
+        );
+        let ruled_out =
+            (0..1_000).filter(|number| runs.rules_out(TransferId(u128::MAX - number))).count();
+        assert!(if filter_bytes_max == u64::MAX { ruled_out > 950 } else { ruled_out == 0 });
+    }
+}
+
+#[test]
+fn a_history_that_has_outgrown_memory_stays_in_few_runs() {
+    let dir = TempDir::new().unwrap();
+    let runs = open(&dir, 0);
+    for _ in 0..1_000 {
+        grow(&runs);
+        let runs =
+            files(&dir).into_iter().filter(|path| path.extension().is_some_and(|it| it == "run"));
+        let merged = runs.filter(|path| Run::open(path.clone()).unwrap().header.level > 0);
+        assert!(merged.count() <= 5, "each costs every lookup a read");
+    }
+    expect_exactly(&runs, 1_000 * RUN_IDS);
+    assert!(
+        (0..1_000)
+            .filter(|number| runs.rules_out_reading_filters(TransferId(u128::MAX - number)))
+            .count()
+            > 950
+    );
+}
+
+#[test]
+fn a_damaged_filter_on_disk_rules_nothing_out() {
+    let dir = TempDir::new().unwrap();
+    let runs = open(&dir, 0);
+    grow(&runs);
+    let file = std::fs::File::options().write(true).open(&files(&dir)[0]).unwrap();
+    file.write_all_at(&[0; 4096], 4096).unwrap();
+    assert!(!runs.rules_out_reading_filters(TransferId(7)) && runs.search(TransferId(7)).is_err());
+}
+
+#[test]
+fn a_lost_run_ends_the_chain() {
+    let dir = TempDir::new().unwrap();
+    (0..3).for_each(|_| grow(&open(&dir, 0)));
+    std::fs::remove_file(&files(&dir)[1]).unwrap();
+    expect_exactly(&open(&dir, 0), RUN_IDS);
+    assert_eq!(files(&dir).len(), 1);
+}
+
+#[test]
+fn a_cut_keeps_the_runs_before_it_and_no_other() {
+    let dir = TempDir::new().unwrap();
+    let mut runs = open(&dir, 0);
+    (0..4).for_each(|_| grow(&runs));
+    runs.truncate(ArchiveOffset(3 * RUN_IDS - 1)).unwrap();
+    assert_eq!(files(&dir).len(), 2);
+    (0..9).for_each(|_| grow(&runs));
+    expect_exactly(&open(&dir, 0), 11 * RUN_IDS);
+}
+
+#[test]
+fn hashes_that_are_equal_or_crowd_one_page_are_all_found() {
+    for first in [0, u64::MAX / 2, u64::MAX - 9] {
+        let dir = TempDir::new().unwrap();
+        let header =
+            Header { key: [0; 2], span: ArchiveOffset(0)..ArchiveOffset(1), ids: 1_020, level: 0 };
+        let mut draft = Draft::begin(dir.path(), header).unwrap();
+        (0..1_020).for_each(|number| draft.push([first + number / 170, number]).unwrap());
+        let run = draft.finish(dir.path()).unwrap();
+        for step in 0..8 {
+            let mut found = Vec::new();
+            run.search(first + step, &mut found).unwrap();
+            assert_eq!(found, Vec::from_iter((step * 170..1_020).take(170).map(ArchiveOffset)));
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! One partition's archive: its records in `segments`, and the deduplication index of its transfer
+//! IDs in `index`.
+//!
+//! An append does not wait for an fsync, because the write-ahead log and the checkpoint can produce
+//! any unsynced records again.
+//!
+//! Invariant: the segments are durable as far as the stored checkpoint and the stored index reach.
+//! Otherwise a power loss could remove records that nothing would produce again. A start trusts
+//! that much, and keeps as much more as passes its checksums, which is how an interrupted state
+//! transfer resumes.
+//!
+//! The extra part could belong to a history that a disaster recovery has since discarded. Lookups
+//! and peers are therefore given only the part that a checkpoint or the node has *confirmed*. The
+//! rest is compared with new batches, and replaced where it differs.
+
+mod append;
+mod index;
+pub mod lookups;
+pub mod scans;
+mod segments;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Record, TransferId};
+use node::disk::LookupResult;
+use parking_lot::Mutex;
+
+use crate::data_dir::DataDir;
+use crate::error::{damage, is_damage};
+use crate::files::STEP_LEN;
+pub use append::Generation;
+use index::Index;
+pub use index::{Candidates, Runs};
+pub use segments::Segments;
+
+/// If the index lags further than this behind the archive, a lookup that finds nothing returns
+/// `Unreadable`, because its "absent" would be too stale to use.
+const INDEX_LAG_MAX: u64 = 1 << 20;
+/// The most corrupt places that are remembered. Others are found again once some have been
+/// repaired.
+const DAMAGE_NOTED_MAX: usize = 64;
+
+/// What the index says of an ID.
+pub enum IndexResult {
+    At(Candidates),
+    NotBelow(ArchiveOffset),
+    Unknown,
+}
+
+pub struct Archive {
+    pub partition: PartitionId,
+    segments: Segments,
+    index: Index,
+    /// Held while appending, because the node's batches and a state transfer may append at the same
+    /// time.
+    appending: Mutex<Generation>,
+    /// Held while the index is changed on disk.
+    index_maintenance: Mutex<()>,
+    end: AtomicU64,
+    confirmed: AtomicU64,
+    synced: AtomicU64,
+    /// Where records begin that are in need of repair.
+    damage: Mutex<BTreeSet<ArchiveOffset>>,
+}
+
+impl Archive {
+    /// Fails as damaged if the segments do not reach `checkpointed`.
+    pub fn open(
+        data_dir: &DataDir,
+        partition: PartitionId,
+        checkpointed: ArchiveOffset,
+        runs: Runs,
+    ) -> io::Result<Self> {
+        let segments = Segments::open(data_dir.archive(partition))?;
+        let index = Index::new(runs);
+        let len = segments.unbroken_len()?;
+        if len < checkpointed.max(index.through()).0 {
+            let stranded = segments.files_beyond(len)?;
+            if !stranded.is_empty() {
+                let place = data_dir.set_aside(&stranded)?;
+                tracing::warn!(place = %place.display(), "set aside the segments that follow a missing one");
+            }
+            index.truncate(ArchiveOffset(len))?;
+        }
+        require_len(partition, len, checkpointed)?;
+        let trusted = checkpointed.max(index.through());
+        let (appending, index_maintenance, damage) = Default::default();
+        let [end, confirmed, synced] = [len, checkpointed.0, trusted.0].map(AtomicU64::new);
+        let archive = Self {
+            partition,
+            segments,
+            index,
+            appending,
+            index_maintenance,
+            end,
+            confirmed,
+            synced,
+            damage,
+        };
+        archive.cut_torn_tail(trusted)?;
+        archive.index_from_segments()?;
+        Ok(archive)
+    }
+
+    /// Fails as [`Self::open`] would if a segment is missing or short. It changes nothing and reads
+    /// no segment.
+    pub fn verify_len(
+        data_dir: &DataDir,
+        partition: PartitionId,
+        checkpointed: ArchiveOffset,
+    ) -> io::Result<()> {
+        require_len(
+            partition,
+            Segments::at(data_dir.archive(partition)).unbroken_len()?,
+            checkpointed,
+        )
+    }
+
+    fn cut_torn_tail(&self, mut sound: ArchiveOffset) -> io::Result<()> {
+        while let batch = self.read_valid(sound, self.end())?
+            && !batch.bytes.is_empty()
+        {
+            sound = batch.end();
+        }
+        self.end.store(sound.0, Ordering::SeqCst);
+        self.segments.truncate(sound.0)
+    }
+
+    pub fn end(&self) -> ArchiveOffset {
+        ArchiveOffset(self.end.load(Ordering::SeqCst))
+    }
+
+    pub fn confirmed(&self) -> ArchiveOffset {
+        ArchiveOffset(self.confirmed.load(Ordering::SeqCst))
+    }
+
+    pub fn sync(&self, through: ArchiveOffset) -> io::Result<()> {
+        let synced = self.synced.load(Ordering::SeqCst);
+        if synced < through.0 {
+            self.segments.sync(synced..through.0)?;
+            self.synced.fetch_max(through.0, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Starts the reads that `rule_out_reading_filters` will need, and does not wait for them.
+    pub fn prefetch(&self, id: TransferId) {
+        self.index.prefetch(id);
+    }
+
+    /// Asks the index where the ID may be. It reads no segment: `read_decision` does that.
+    pub fn find(&self, id: TransferId) -> IndexResult {
+        let confirmed = self.confirmed();
+        let Some(Candidates { mut positions, through }) = self.index.find(id) else {
+            return IndexResult::Unknown;
+        };
+        positions.retain(|&position| position < confirmed);
+        match positions[..] {
+            [] => {
+                absent_below(through, confirmed).map_or(IndexResult::Unknown, IndexResult::NotBelow)
+            }
+            _ => IndexResult::At(Candidates { positions, through: through.min(confirmed) }),
+        }
+    }
+
+    /// Returns an offset below which the ID is certainly absent, if memory alone shows that. It
+    /// does for nearly every new ID. This never reads the disk or waits.
+    pub fn rule_out(&self, id: TransferId) -> Option<ArchiveOffset> {
+        let confirmed = self.confirmed();
+        absent_below(self.index.rule_out(id, Runs::rules_out)?, confirmed)
+    }
+
+    /// Like `rule_out`, but it also reads the Bloom filters that are not in memory, and starts the
+    /// reads that `find` will need.
+    pub fn rule_out_reading_filters(&self, id: TransferId) -> Option<ArchiveOffset> {
+        let confirmed = self.confirmed();
+        absent_below(self.index.rule_out(id, Runs::rules_out_reading_filters)?, confirmed)
+    }
+
+    /// Reads the records that the index pointed to, and returns the ID's decision if one of them is
+    /// it.
+    pub fn read_decision(&self, id: TransferId, candidates: Candidates) -> LookupResult {
+        for at in candidates.positions {
+            let end = self.end().0.min(at.0 + Record::LEN_MAX as u64);
+            let bytes = self.segments.read(at.0..end).unwrap_or_default();
+            match Record::decode(&bytes, at) {
+                Ok((Record::Decided(decision), _)) if decision.transfer.id == id => {
+                    return LookupResult::Decided(decision);
+                }
+                Ok((Record::Decided(other), _)) if self.index.collides(id, other.transfer.id) => {
+                    continue;
+                }
+                // The index does not describe this archive, so its "absent" could let an ID settle
+                // twice.
+                Ok(_) => self
+                    .index
+                    .mark_corrupt(&damage("an ID leads to a record that is not its decision")),
+                Err(_) => self.note_damage(at),
+            }
+            return LookupResult::Unreadable;
+        }
+        LookupResult::AbsentBelow(candidates.through)
+    }
+
+    /// Reads up to one step of whole, valid records. The batch is empty at the end of the confirmed
+    /// part, and at a corrupt record, which is noted for repair.
+    pub fn read_confirmed(&self, from: ArchiveOffset) -> io::Result<ArchiveBatch> {
+        self.read(from, self.confirmed())
+    }
+
+    fn read(&self, from: ArchiveOffset, end: ArchiveOffset) -> io::Result<ArchiveBatch> {
+        let batch = self.read_valid(from, end)?;
+        if batch.bytes.is_empty() && from < end {
+            self.note_damage(from);
+        }
+        self.damage.lock().retain(|at| !(from..batch.end()).contains(at));
+        Ok(batch)
+    }
+
+    /// Reads up to one step of the records below `end`, and stops at the first that is corrupt.
+    pub fn read_valid(&self, from: ArchiveOffset, end: ArchiveOffset) -> io::Result<ArchiveBatch> {
+        let end = end.0.clamp(from.0, from.0.saturating_add(STEP_LEN as u64));
+        match self.segments.read(from.0..end) {
+            Err(error) if is_damage(&error) => Ok(ArchiveBatch::at(from)),
+            bytes => Ok(sound_records(from, bytes?)),
+        }
+    }
+
+    pub fn is_index_caught_up(&self) -> bool {
+        self.end() <= self.index.through() && !self.index.is_full()
+    }
+
+    /// Does one step of flushing and compacting the index, and returns whether there may be more to
+    /// do at once. Only one thread may call it.
+    pub fn maintain_index(&self) -> io::Result<bool> {
+        let _maintenance = self.index_maintenance.lock();
+        if self.index.take_corrupt_mark() {
+            self.index.truncate(ArchiveOffset(0))?;
+        }
+        self.index_from_segments()?;
+        let flushes = self.index.is_flush_due();
+        let flushed = if flushes { self.index.flush(|through| self.sync(through)) } else { Ok(()) };
+        match flushed.and_then(|()| self.index.merge()) {
+            Err(error) if is_damage(&error) => self.index.mark_corrupt(&error),
+            other => other?,
+        }
+        Ok(flushes)
+    }
+
+    fn index_from_segments(&self) -> io::Result<()> {
+        while !self.index.is_flush_due()
+            && let batch = self.read(self.index.through(), self.end())?
+            && !batch.bytes.is_empty()
+        {
+            self.index.add(&batch);
+        }
+        Ok(())
+    }
+
+    pub fn note_damage(&self, at: ArchiveOffset) {
+        let mut damage = self.damage.lock();
+        if damage.len() < DAMAGE_NOTED_MAX && damage.insert(at) {
+            tracing::warn!(
+                partition = self.partition.0,
+                byte = at.0,
+                "the archive is damaged; it will be repaired from a peer"
+            );
+        }
+    }
+
+    pub fn has_noted_damage(&self) -> bool {
+        !self.damage.lock().is_empty()
+    }
+
+    /// Damage that is not confirmed needs no repair: the next comparison cuts it off.
+    pub fn damage_to_repair(&self) -> Vec<ArchiveOffset> {
+        self.damage.lock().range(..self.confirmed()).copied().collect()
+    }
+
+    /// Overwrites records with a peer's. Those that were valid get the same bytes again, so
+    /// concurrent readers are not affected.
+    pub fn repair(&self, batch: &ArchiveBatch) -> io::Result<()> {
+        let range = batch.start..batch.end().min(self.confirmed());
+        self.segments
+            .write(range.start.0, &batch.bytes[..(range.end.0 - range.start.0) as usize])?;
+        self.segments.sync(range.start.0..range.end.0)?;
+        self.damage.lock().retain(|at| !range.contains(at));
+        // The damage may go on.
+        self.read_confirmed(range.end).map(drop)
+    }
+}
+
+/// The offset below which an index that reaches `through` can vouch that an ID is absent, or `None`
+/// if it lags too much.
+fn absent_below(through: ArchiveOffset, confirmed: ArchiveOffset) -> Option<ArchiveOffset> {
+    (through.0 + INDEX_LAG_MAX >= confirmed.0).then(|| through.min(confirmed))
+}
+
+/// Keeps the whole records at the start of these bytes whose checksums hold.
+pub fn sound_records(start: ArchiveOffset, mut bytes: Vec<u8>) -> ArchiveBatch {
+    let (mut len, mut decisions) = (0, Vec::new());
+    while let at = ArchiveOffset(start.0 + len as u64)
+        && let Ok((record, record_len)) = Record::decode(&bytes[len..], at)
+    {
+        if let Record::Decided(decision) = record {
+            decisions.push((decision.transfer.id, at));
+        }
+        len += record_len;
+    }
+    bytes.truncate(len);
+    ArchiveBatch { start, bytes, decisions }
+}
+
+fn require_len(partition: PartitionId, len: u64, checkpointed: ArchiveOffset) -> io::Result<()> {
+    if len < checkpointed.0 {
+        return Err(damage(format!(
+            "the archive of partition {} breaks off at byte {len}",
+            partition.0
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! One file of a checkpoint: a header, and then one or more images, each as changes to the one
+//! before.
+
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
+use ledger::{ArchiveOffset, CheckpointImage};
+use replication::Applied;
+use serde::{Deserialize, Serialize};
+
+use crate::control::Pacer;
+use crate::files::{Reaper, sync_incrementally};
+use crate::frame::{self, FrameReader, FrameWriter};
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Header {
+    pub applied: Applied,
+    pub archive_end: ArchiveOffset,
+    pub accounts: u64,
+    /// How far the archive of the file before must reach. It is zero if the file stands alone.
+    pub since: ArchiveOffset,
+    /// How many sets of changes lie over the whole image, in this file and those before it.
+    pub layers: u32,
+}
+
+impl Header {
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.since <= earlier.archive_end && earlier.applied.index <= self.applied.index
+    }
+}
+
+pub struct Draft<'a> {
+    header: Header,
+    pub image: FrameWriter<ThrottledWriter<'a>>,
+    reaper: Reaper,
+}
+
+impl<'a> Draft<'a> {
+    pub fn begin(
+        path: &Path,
+        header: Header,
+        pacer: Pacer<'a>,
+        reaper: Reaper,
+    ) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+        let mut writer = ThrottledWriter { file, len: 0, pacer };
+        frame::write_value(&mut writer, &header)?;
+        Ok(Self { header, image: FrameWriter::new(writer)?, reaper })
+    }
+
+    pub fn finish(self) -> io::Result<CheckpointFile> {
+        let file = Some(self.image.finish()?.file);
+        Ok(CheckpointFile { header: self.header, file, reaper: Some(self.reaper) })
+    }
+}
+
+/// Writes a file at a steady rate, and fsyncs it in small steps.
+pub struct ThrottledWriter<'a> {
+    file: File,
+    len: u64,
+    pacer: Pacer<'a>,
+}
+
+impl Write for ThrottledWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write_all(bytes)?;
+        let written = self.len..self.len + bytes.len() as u64;
+        self.len = written.end;
+        sync_incrementally(&self.file, written)?;
+        self.pacer.spend(bytes.len()).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub struct CheckpointFile {
+    pub header: Header,
+    /// Taken only on drop.
+    file: Option<File>,
+    /// `None` if the file is open only for reading.
+    reaper: Option<Reaper>,
+}
+
+impl CheckpointFile {
+    /// Reads only the header. Only the node that owns the directory may give a reaper, which
+    /// truncates the file once it has been replaced. Another process would truncate it while that
+    /// node was still sending it to a peer.
+    pub fn open(path: &Path, reaper: Option<Reaper>) -> io::Result<Self> {
+        let mut file = File::options().read(true).write(reaper.is_some()).open(path)?;
+        let header = frame::read_value(&mut file).map_err(|error| in_file(&file, error))?;
+        Ok(Self { header, file: Some(file), reaper })
+    }
+
+    pub fn len(&self) -> io::Result<u64> {
+        Ok(self.file().metadata()?.len())
+    }
+
+    pub fn images(&self) -> io::Result<FrameReader<impl Read>> {
+        let mut reader = ReadAt { file: self.file(), offset: 0 };
+        frame::read_bytes(&mut reader)?;
+        FrameReader::new(reader)
+    }
+
+    /// Reads the whole file, but decodes nothing.
+    pub fn verify_checksums(&self) -> io::Result<()> {
+        let verified = self.images().and_then(|mut images| io::copy(&mut images, &mut io::sink()));
+        verified.map(drop).map_err(|error| in_file(self.file(), error))
+    }
+
+    pub fn read_over(&self, mut image: Option<CheckpointImage>) -> io::Result<CheckpointImage> {
+        let read = || {
+            let mut images = self.images()?;
+            loop {
+                let newer = CheckpointImage::read_over(image, &mut images)?;
+                if images.is_at_end()? {
+                    return Ok(newer);
+                }
+                image = Some(newer);
+            }
+        };
+        read().map_err(|error| in_file(self.file(), error))
+    }
+
+    pub fn file(&self) -> &File {
+        self.file.as_ref().expect("it is there until the drop")
+    }
+}
+
+impl Drop for CheckpointFile {
+    fn drop(&mut self) {
+        if let Some((file, reaper)) = self.file.take().zip(self.reaper.as_ref()) {
+            reaper.close(file);
+        }
+    }
+}
+
+fn in_file(file: &File, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", file.path().display()))
+}
+
+/// One of several readers of an open file.
+struct ReadAt<'a> {
+    file: &'a File,
+    offset: u64,
+}
+
+impl Read for ReadAt<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|&len| self.offset += len as u64)
+    }
+}

@@ -1,0 +1,286 @@
+//! The data directory: whose it is, the lock on it, and its layout.
+//!
+//! ```text
+//! identity               the format, the cluster, the node, the layout and any seal, as text
+//! recovery               the plan of the last disaster recovery that converted this directory
+//! up-to-date             when this node last knew that it had every acknowledged transfer
+//! log/                   the write-ahead log of every Raft group
+//! checkpoints/PARTITION  the newest full checkpoint, with the changes since in PARTITION.N
+//! archive/PARTITION/     the archive's segments
+//! index/PARTITION/       the ID index, which is rebuilt if it is deleted
+//! discarded/N/           what has moved to another machine, until it has been freed
+//! damaged/N/             what a start could not trust, kept for the operator
+//! ```
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::fs::TryLockError;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use fs_err::File;
+use ledger::PartitionId;
+use service::Versions;
+
+use crate::Error;
+use crate::files::{create_dir, replace, sync_dir};
+
+/// The format version of everything in the directory. The identity file names the newest version
+/// that may have been written there.
+const FORMAT: Versions = Versions::only(10);
+const ARCHIVES: &str = "archive";
+const IDENTITY: &str = "identity";
+const IDENTITY_DRAFT: &str = "identity.draft";
+const SEALED: &str = "sealed";
+
+/// Whose data a directory holds.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Identity {
+    pub cluster: String,
+    pub node: String,
+    /// One line that describes how the data is partitioned. Under another layout it would be
+    /// misread.
+    pub layout: String,
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "node {} of cluster {}", self.node, self.cluster)
+    }
+}
+
+/// A data directory. Once it is claimed, no other process can claim it until this is dropped.
+pub struct DataDir {
+    pub dir: PathBuf,
+    /// Whether it was missing or empty.
+    pub is_new: bool,
+    _lock: Option<std::fs::File>,
+}
+
+impl DataDir {
+    pub fn claim(dir: &Path, identity: &Identity) -> Result<Self, Error> {
+        let disk = |cause| Error::disk(dir, cause);
+        let dir = std::path::absolute(dir).map_err(disk)?;
+        create_dir(&dir).map_err(disk)?;
+        let lock = lock(&dir)?;
+        let is_new = is_empty(&dir).map_err(disk)?;
+        if is_new {
+            write_identity(&dir, identity, FORMAT.writes, false).map_err(disk)?;
+        }
+        take_over(&dir, identity, FORMAT)?;
+        Ok(Self { dir, is_new, _lock: Some(lock) })
+    }
+
+    /// Claims any node's directory, and changes nothing in it.
+    pub fn visit(dir: &Path) -> Result<(Self, Identity), Error> {
+        let data_dir = Self { dir: dir.to_owned(), is_new: false, _lock: Some(lock(dir)?) };
+        Ok((data_dir, read_identity(dir, FORMAT)?.identity))
+    }
+
+    /// Like `visit`, for a directory that may be missing or empty.
+    pub fn claim_for_recovery(dir: &Path) -> Result<Self, Error> {
+        create_dir(dir).map_err(|cause| Error::disk(dir, cause))?;
+        Ok(Self { _lock: Some(lock(dir)?), ..Self::unlocked(dir) })
+    }
+
+    /// For reading a directory that a node may be using.
+    pub fn unlocked(dir: &Path) -> Self {
+        Self { dir: dir.to_owned(), is_new: false, _lock: None }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        matches!(lock(&self.dir), Err(Error::InUse(_)))
+    }
+
+    /// Whose the directory is, and whether it is sealed. `None` if it is missing or empty.
+    pub fn identity(&self) -> Result<Option<(Identity, bool)>, Error> {
+        if !self.dir.exists()
+            || is_empty(&self.dir).map_err(|cause| Error::disk(&self.dir, cause))?
+        {
+            return Ok(None);
+        }
+        read_identity(&self.dir, FORMAT).map(|found| Some((found.identity, found.sealed)))
+    }
+
+    pub fn set_identity(&self, identity: &Identity, sealed: bool) -> io::Result<()> {
+        write_identity(&self.dir, identity, FORMAT.writes, sealed)
+    }
+
+    pub fn recovery(&self) -> PathBuf {
+        self.dir.join("recovery")
+    }
+
+    pub fn up_to_date(&self) -> PathBuf {
+        self.dir.join("up-to-date")
+    }
+
+    /// The partitions that have an archive or a checkpoint here.
+    pub fn partitions(&self) -> io::Result<BTreeSet<PartitionId>> {
+        let mut partitions = BTreeSet::new();
+        for dir in
+            [self.dir.join(ARCHIVES), self.checkpoints()].into_iter().filter(|dir| dir.exists())
+        {
+            for entry in fs_err::read_dir(dir)? {
+                partitions
+                    .extend(entry?.file_name().to_string_lossy().parse().ok().map(PartitionId));
+            }
+        }
+        Ok(partitions)
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.dir.join("log")
+    }
+
+    pub fn checkpoints(&self) -> PathBuf {
+        self.dir.join("checkpoints")
+    }
+
+    pub fn archive(&self, partition: PartitionId) -> PathBuf {
+        self.dir.join(Self::archive_within(partition))
+    }
+
+    pub fn archive_within(partition: PartitionId) -> PathBuf {
+        Path::new(ARCHIVES).join(partition.0.to_string())
+    }
+
+    pub fn index(&self, partition: PartitionId) -> PathBuf {
+        self.dir.join(format!("index/{}", partition.0))
+    }
+
+    pub fn discarded(&self) -> PathBuf {
+        self.dir.join("discarded")
+    }
+
+    /// Moves each of these directories, in one step, to where it will be deleted.
+    pub fn discard(&self, dirs: &[PathBuf]) -> io::Result<()> {
+        create_dir(&self.discarded())?;
+        for from in dirs.iter().filter(|dir| dir.exists()) {
+            let mut places = (1..).map(|number: u64| self.discarded().join(number.to_string()));
+            fs_err::rename(
+                from,
+                places.find(|place| !place.exists()).expect("the numbers never end"),
+            )?;
+            sync_dir(from.parent().expect("it is inside the folder"))?;
+        }
+        sync_dir(&self.discarded())
+    }
+
+    /// Moves files out of use, in the order given, and returns where they are now. They are not
+    /// deleted, since they may be the last copy of something.
+    pub fn set_aside(&self, paths: &[PathBuf]) -> io::Result<PathBuf> {
+        let mut places = (1..).map(|number| self.dir.join(format!("damaged/{number}")));
+        let place = places.find(|place| !place.exists()).expect("the numbers never end");
+        for from in paths.iter().filter(|path| path.exists()) {
+            let to = place.join(from.strip_prefix(&self.dir).expect("the paths are ours"));
+            let parents =
+                [&to, from].map(|path| path.parent().expect("they are inside the folder"));
+            create_dir(parents[0])?;
+            fs_err::rename(from, &to)?;
+            parents.into_iter().try_for_each(sync_dir)?;
+        }
+        Ok(place)
+    }
+}
+
+fn lock(dir: &Path) -> Result<std::fs::File, Error> {
+    let lock = File::open(dir).map_err(|cause| Error::disk(dir, cause))?.into_file();
+    lock.try_lock().map(|()| lock).map_err(|error| match error {
+        TryLockError::WouldBlock => Error::InUse(dir.to_owned()),
+        TryLockError::Error(cause) => Error::disk(dir, cause),
+    })
+}
+
+/// The root of a new file system counts as empty, and so does a first start that was cut short.
+fn is_empty(dir: &Path) -> io::Result<bool> {
+    let entries = fs_err::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
+    Ok(entries
+        .iter()
+        .all(|entry| entry.file_name() == "lost+found" || entry.file_name() == IDENTITY_DRAFT))
+}
+
+fn write_identity(dir: &Path, identity: &Identity, format: u8, sealed: bool) -> io::Result<()> {
+    let (Identity { cluster, node, layout }, seal) = (identity, if sealed { SEALED } else { "" });
+    let text = format!(
+        "meridian-format {format}\ncluster {cluster}\nnode {node}\nlayout {layout}\n{seal}"
+    );
+    replace(&dir.join(IDENTITY), text.as_bytes())
+}
+
+/// Raises the directory's format before anything is written in a newer one, so that older releases
+/// keep out.
+fn take_over(dir: &Path, identity: &Identity, ours: Versions) -> Result<(), Error> {
+    if check_identity(dir, identity, ours)? < ours.writes {
+        write_identity(dir, identity, ours.writes, false)
+            .map_err(|cause| Error::disk(dir, cause))?;
+    }
+    Ok(())
+}
+
+struct IdentityFile {
+    identity: Identity,
+    format: u8,
+    sealed: bool,
+}
+
+fn read_identity(dir: &Path, ours: Versions) -> Result<IdentityFile, Error> {
+    let text = match fs_err::read(dir.join(IDENTITY)) {
+        Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => String::new(),
+        Err(cause) => return Err(Error::disk(dir, cause)),
+    };
+    let field = |name| {
+        let value = text.lines().find_map(|line| line.strip_prefix(name));
+        value.map(str::to_owned).ok_or_else(|| Error::Foreign(dir.to_owned()))
+    };
+    let found = field("meridian-format ")?;
+    let Some(format) = found.parse().ok().filter(|&format| ours.reads(format)) else {
+        return Err(Error::Format { dir: dir.to_owned(), found, ours });
+    };
+    let identity =
+        Identity { cluster: field("cluster ")?, node: field("node ")?, layout: field("layout ")? };
+    Ok(IdentityFile { identity, format, sealed: text.lines().any(|line| line == SEALED) })
+}
+
+/// Returns the directory's format.
+fn check_identity(dir: &Path, expected: &Identity, ours: Versions) -> Result<u8, Error> {
+    let IdentityFile { identity: found, format, sealed } = read_identity(dir, ours)?;
+    if sealed {
+        return Err(Error::Sealed(dir.to_owned()));
+    }
+    if (&found.cluster, &found.node) != (&expected.cluster, &expected.node) {
+        return Err(Error::WrongOwner {
+            dir: dir.to_owned(),
+            found: found.to_string(),
+            expected: expected.to_string(),
+        });
+    }
+    if found.layout != expected.layout {
+        return Err(Error::Layout {
+            dir: dir.to_owned(),
+            found: found.layout,
+            expected: expected.layout.clone(),
+        });
+    }
+    Ok(format)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upgrade_can_be_rolled_back_until_a_release_writes_what_the_old_one_cannot_read() {
+        let (data_dir, old) = (tempfile::tempdir().unwrap(), Versions::only(1));
+        let (learner, writer) =
+            (Versions { reads_to: 2, ..old }, Versions { writes: 2, reads_to: 2, ..old });
+        let identity =
+            Identity { cluster: "ours".into(), node: "a1".into(), layout: "usual".into() };
+        write_identity(data_dir.path(), &identity, old.writes, false).unwrap();
+        let opens = |release| take_over(data_dir.path(), &identity, release).is_ok();
+
+        assert!(!opens(Versions::only(2)));
+        assert!([learner, old, writer, learner].into_iter().all(opens));
+        assert!(!opens(old));
+    }
+}

@@ -1,0 +1,70 @@
+//! Why a store cannot open or cannot continue, and how corruption is told from a failing disk.
+//!
+//! *Damage* means that bytes are corrupt or missing, which a peer's copy can put right. Any other
+//! error means that this disk cannot be relied on, and stops the node.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+/// Says what is wrong and what to do about it.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "another process is using the data folder {0}; stop it, or give this node its own folder"
+    )]
+    InUse(PathBuf),
+    #[error(
+        "{0} holds files that are not Meridian's; give this node its own data folder, or an empty one"
+    )]
+    Foreign(PathBuf),
+    #[error("{0} already holds a node's data; a new cluster needs an empty folder")]
+    Occupied(PathBuf),
+    #[error(
+        "the data folder {0} is sealed for a recovery that has not finished; run `meridian recover` again"
+    )]
+    Sealed(PathBuf),
+    #[error(
+        "the data folder {dir} is damaged ({cause}); name this machine as lost, or stop its node and move \
+         everything out of the folder, and then run the command again"
+    )]
+    Damaged { dir: PathBuf, cause: io::Error },
+    #[error(
+        "the data folder {dir} belongs to {found}, but this is {expected}; use this node's own folder, or an empty one"
+    )]
+    WrongOwner { dir: PathBuf, found: String, expected: String },
+    #[error(
+        "the data in {dir} was laid out as [{found}], and that cannot change; \
+         restore the cluster file and the placement key, which now give [{expected}]"
+    )]
+    Layout { dir: PathBuf, found: String, expected: String },
+    #[error(
+        "the data folder {dir} has format {found}, and this release, {}, {ours}; nothing was changed, so \
+         run the release that wrote it",
+        service::RELEASE
+    )]
+    Format { dir: PathBuf, found: String, ours: service::Versions },
+    #[error("the disk under {dir} is full; free some space and start the node again ({cause})")]
+    Full { dir: PathBuf, cause: io::Error },
+    #[error(
+        "cannot use the data folder {dir}; check its disk and permissions, and start the node again ({cause})"
+    )]
+    Disk { dir: PathBuf, cause: io::Error },
+}
+
+impl Error {
+    pub(crate) fn disk(dir: &Path, cause: io::Error) -> Self {
+        let dir = dir.to_owned();
+        match cause.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full { dir, cause },
+            _ => Self::Disk { dir, cause },
+        }
+    }
+}
+
+pub(crate) fn damage(what: impl ToString) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, what.to_string())
+}
+
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
+}

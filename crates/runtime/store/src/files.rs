@@ -1,0 +1,94 @@
+//! File operations that are durable, and that do not delay the write-ahead log.
+//!
+//! The log's fsync queues behind whatever else the disk is doing. Large files are therefore written
+//! in small steps, and freed in small steps.
+
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::mpsc::{self, SyncSender};
+use std::time::Duration;
+
+use fs_err::File;
+
+/// How much background work reads, writes or sends at a time.
+pub const STEP_LEN: usize = 256 << 10;
+
+/// Fsyncs a directory, which makes the creation, renaming and removal of its files durable.
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+/// Makes a directory and those above it, and makes their names durable.
+pub fn create_dir(dir: &Path) -> io::Result<()> {
+    let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
+    create_dir(parent)?;
+    fs_err::create_dir_all(dir)?;
+    sync_dir(parent)
+}
+
+/// Replaces a small file atomically and durably, by way of NAME.draft.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let (dir, mut draft) =
+        (path.parent().unwrap_or(path), File::create(path.with_extension("draft"))?);
+    draft.write_all(bytes)?;
+    give_to_owner_of(dir, draft.path())?;
+    draft.sync_all()?;
+    fs_err::rename(draft.path(), path)?;
+    sync_dir(dir)
+}
+
+/// A recovery runs as root, and the node that starts afterwards must be able to use the files that
+/// it made.
+pub fn give_to_owner_of(dir: &Path, path: &Path) -> io::Result<()> {
+    let (owner, made) = (fs_err::metadata(dir)?, fs_err::metadata(path)?);
+    if made.uid() == 0 && owner.uid() != 0 {
+        std::os::unix::fs::chown(path, Some(owner.uid()), Some(owner.gid()))?;
+    }
+    Ok(())
+}
+
+/// Fsyncs a growing file each time that a write completes a step, so that no single fsync has much
+/// to do.
+pub fn sync_incrementally(file: &File, written: Range<u64>) -> io::Result<()> {
+    let [first, last] = [written.start, written.end].map(|offset| offset / STEP_LEN as u64);
+    if first < last { file.sync_data() } else { Ok(()) }
+}
+
+/// Frees the space of dead files a little at a time.
+#[derive(Clone)]
+pub struct Reaper(SyncSender<File>);
+
+impl Reaper {
+    const WAITING_MAX: usize = 64;
+    const STEP_LEN: u64 = 2 << 20;
+    const STEP_GAP: Duration = Duration::from_millis(20);
+
+    /// Starts the thread. It touches only files that have been unlinked, so nobody need wait for it
+    /// to end.
+    pub fn start() -> io::Result<Self> {
+        let (sender, files) = mpsc::sync_channel(Self::WAITING_MAX);
+        // After an error, or with a full queue, closing the file frees it all at once.
+        let work = move || files.into_iter().for_each(|file| drop(Self::shrink(&file)));
+        std::thread::Builder::new().name("store-reap".into()).spawn(work)?;
+        Ok(Self(sender))
+    }
+
+    /// Takes the last handle of a file. If its name was removed, that must be durable already, or a
+    /// power loss could bring back the name with half of the file.
+    pub fn close(&self, file: File) {
+        drop(self.0.try_send(file));
+    }
+
+    pub fn shrink(file: &File) -> io::Result<()> {
+        let metadata = file.metadata()?;
+        if metadata.nlink() == 0 {
+            for step in (0..metadata.len() / Self::STEP_LEN).rev() {
+                file.set_len(step * Self::STEP_LEN)?;
+                std::thread::sleep(Self::STEP_GAP);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,167 @@
+//! A node's durable storage: the write-ahead log (WAL), checkpoints and the archive.
+//!
+//! [`Store`] carries out the jobs of [`node::disk`] on files, with its own threads. A client waits
+//! for only two of them: the log's fsync, and the lookup that deduplicates a transfer ID.
+//! Everything else is paced so that it does not delay those two. See docs/design/storage.md.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `data_dir`, `partitions` | The data directory, and how a start loads it |
+//! | `log` | The write-ahead log: every Raft group's entries and state |
+//! | `checkpoint` | Each partition's newest checkpoint |
+//! | `archive` | Each partition's permanent records, and the LSM tree that indexes their IDs |
+//! | `state_transfer` | Copying from a peer, to catch up or to repair corruption |
+//! | `verify` | Reading everything back, for `meridian verify` |
+//! | `restore_target` | Filling a new data directory from a backup |
+//! | `offline` | Reading, sealing and converting a data directory, for `meridian recover` |
+//! | `relocation` | Partitions that arrive or leave while the node runs |
+//! | `workers`, `maintenance` | The threads |
+
+mod archive;
+mod checkpoint;
+mod control;
+mod data_dir;
+mod error;
+mod files;
+mod frame;
+mod log;
+mod maintenance;
+pub mod offline;
+mod partitions;
+mod relocation;
+mod restore_target;
+mod state_transfer;
+mod verify;
+mod workers;
+
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use ledger::{ArchiveOffset, PartitionId, Proof};
+use node::disk::{Done, Job, Lookup, LookupResult, Stored};
+use service::ReplicaCheck;
+
+pub use archive::sound_records;
+use control::Control;
+use data_dir::DataDir;
+pub use data_dir::Identity;
+pub use error::Error;
+use files::Reaper;
+use log::Log;
+use partitions::{Storage, WITNESS_LOG_FILE_LEN};
+pub use restore_target::RestoreTarget;
+pub use state_transfer::{Peers, Stream};
+pub use verify::{OnStep, check_folder, place_in_archive};
+use workers::Queues;
+
+/// Creates the data directory of one of a new cluster's initial nodes, with the mark that lets it
+/// bootstrap the cluster. The directory must be missing or empty.
+pub fn format(dir: &Path, identity: &Identity) -> Result<(), Error> {
+    let data_dir = DataDir::claim(dir, identity)?;
+    if !data_dir.is_new {
+        return Err(Error::Occupied(data_dir.dir));
+    }
+    let (failed, failure) = std::sync::mpsc::channel();
+    let control = Control::new(data_dir.dir.clone(), drop, move |error| drop(failed.send(error)));
+    let found = || {
+        Log::open(&data_dir.log(), WITNESS_LOG_FILE_LEN, control, Reaper::start()?)?
+            .mark_bootstrap()
+    };
+    found().map_err(|cause| Error::disk(dir, cause))?;
+    failure.try_recv().map_or(Ok(()), Err)
+}
+
+/// A node's open data directory. Share it through an `Arc`. Dropping it abandons unfinished jobs as
+/// a crash would, waits for its threads, and unlocks the directory.
+pub struct Store {
+    storage: Arc<Storage>,
+    /// Taken only on drop.
+    queues: Option<Queues>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Store {
+    /// Opens a data directory, and returns what it holds. One that is missing or empty is
+    /// initialized without the bootstrap mark, so a node that lost its disk cannot start a second
+    /// cluster.
+    ///
+    /// The store opens `partitions`, and any others for which it finds files. Only the witness has
+    /// none.
+    ///
+    /// Both callbacks run on the store's threads and must not block. `on_fatal` is called at most
+    /// once, and no job is reported as finished after it.
+    pub fn open(
+        dir: &Path,
+        identity: &Identity,
+        partitions: &[PartitionId],
+        peers: impl Peers,
+        on_done: impl Fn(Done) + Send + Sync + 'static,
+        on_fatal: impl Fn(Error) + Send + Sync + 'static,
+    ) -> Result<(Self, Stored), Error> {
+        let disk = |cause| Error::disk(dir, cause);
+        let data_dir = DataDir::claim(dir, identity)?;
+        let control = Control::new(data_dir.dir.clone(), on_done, on_fatal);
+        let (storage, stored) =
+            Storage::open(data_dir, partitions, Box::new(peers), control).map_err(disk)?;
+        let mut store = Self { storage: Arc::new(storage), queues: None, threads: Vec::new() };
+        store.queues = Some(Queues::start(&store.storage, &mut store.threads).map_err(disk)?);
+        Ok((store, stored))
+    }
+
+    /// Like `Job::Hold`, for a node that has yet to start.
+    pub fn hold(&self, partition: PartitionId) -> Result<(), Error> {
+        self.storage.hold(partition).map_err(|cause| Error::disk(&self.storage.data_dir.dir, cause))
+    }
+
+    /// Queues a job. This never blocks, and never touches the disk.
+    pub fn submit(&self, job: Job) {
+        self.queues.as_ref().expect("they are there until the drop").submit(job);
+    }
+
+    /// Answers a lookup on the caller's thread if memory alone shows that the ID is new, as it
+    /// nearly always does. It never blocks. Submit the others.
+    pub fn look_up_at_once(&self, lookup: &Lookup) -> Option<LookupResult> {
+        self.storage.of(lookup.partition).archive.rule_out(lookup.id).map(LookupResult::AbsentBelow)
+    }
+
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.storage.all().iter().map(|partition_files| partition_files.archive.partition).collect()
+    }
+
+    /// Checks a partition's checkpoint and finishes its proof, on the caller's thread. It can take
+    /// hours.
+    pub fn check(&self, proof: Proof, bytes_per_second: u64, on_step: &mut OnStep) -> ReplicaCheck {
+        verify::running(&self.storage, proof, bytes_per_second, on_step)
+    }
+
+    /// Records how current this directory is, for a disaster recovery. It may block.
+    pub fn note_up_to_date(&self, note: &replication::offline::UpToDate) -> io::Result<()> {
+        offline::note_up_to_date(&self.storage.data_dir, note)
+    }
+
+    /// Reads the next piece of valid records, for a backup. Returns `None` unless the partition is
+    /// here and has some of the wanted range.
+    pub fn records(&self, partition: PartitionId, wanted: Range<ArchiveOffset>) -> Option<Vec<u8>> {
+        let archive = &self.storage.get(partition)?.archive;
+        let end = Some(wanted.end.min(archive.confirmed()))
+            .filter(|&end| wanted.start < end || wanted.is_empty())?;
+        archive.read_valid(wanted.start, end).ok().map(|batch| batch.bytes)
+    }
+
+    /// Answers a peer that called [`Peers::connect`], on the caller's thread. It can take minutes.
+    pub fn serve(&self, stream: impl Read + Write) -> io::Result<()> {
+        state_transfer::serve(&self.storage, stream)
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.storage.control.halt();
+        self.queues = None;
+        // Their panics were caught and reported.
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}

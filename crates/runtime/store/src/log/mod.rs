@@ -1,0 +1,317 @@
+//! The write-ahead log (WAL): the entries and state of every Raft group, in one raft-engine, so
+//! that one fsync covers them all (group commit).
+//!
+//! The engine imposes two rules. A purge must not run at the same time as a read, so one thread
+//! does both. The engine also caches the last block that each thread read, whichever engine it came
+//! from, so a thread must read from only one `Log` in its life.
+
+mod chunks;
+mod files;
+mod tail;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use raft_engine::internals::{FileId, FileNameExt};
+use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use replication::disk::{Entry, LogRead, LogWrite, StoredGroup, StoredLog};
+use replication::{GroupId, LogId};
+
+use crate::control::Control;
+use crate::error::{damage, is_damage};
+use crate::files::{Reaper, create_dir, sync_dir};
+use crate::partitions::WITNESS_LOG_FILE_LEN;
+use chunks::{Chunk, Chunks};
+use files::LogFiles;
+
+/// Below this many files nothing is purged. Purged files are reused, which makes their syncs
+/// cheaper.
+const FILES_KEPT: u64 = 16;
+/// The engine copies a group's old entries forward once it has held up this many purges in a row.
+const PURGES_TO_FORCE_A_COPY: usize = 10;
+/// A group is quiet if it holds less than this share of what was logged since the last purge.
+const QUIET_SHARE: u64 = 8;
+
+/// The node's own keys are those of a group that cannot exist.
+const NODE: u64 = u16::MAX as u64 + 1;
+const STATE: &[u8] = b"state";
+const COMPACTED_BELOW: &[u8] = b"compacted";
+/// The mark that lets a node bootstrap a new cluster. It is kept in the log so that it is lost with
+/// the log: a node that has lost its log must not bootstrap again.
+const BOOTSTRAP: &[u8] = b"founding";
+
+struct Entries;
+
+impl MessageExt for Entries {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+pub struct Log {
+    engine: Engine<LogFiles>,
+    chunks: Mutex<Chunks>,
+    kept_len: usize,
+    purge_at_len: AtomicUsize,
+    entries_since_purge: AtomicU64,
+}
+
+impl Log {
+    /// Cuts off a torn tail. Damage anywhere else is an error.
+    pub fn open(
+        dir: &Path,
+        file_len: u64,
+        control: Arc<Control>,
+        reaper: Reaper,
+    ) -> io::Result<Self> {
+        Self::open_with(dir, file_len, LogFiles { control, reaper, read_only: false })
+    }
+
+    /// Reads the log as a start would find it, and changes no file, even while its node runs. The
+    /// engine locks the directory that it is given, so it is given `scratch`, filled with links to
+    /// the real files.
+    pub fn read_only(
+        dir: &Path,
+        scratch: &Path,
+        control: Arc<Control>,
+        reaper: Reaper,
+    ) -> io::Result<Self> {
+        for entry in dir.exists().then(|| fs_err::read_dir(dir)).transpose()?.into_iter().flatten()
+        {
+            let entry = entry?;
+            if entry.file_name().to_str().and_then(FileId::parse_file_name).is_some() {
+                fs_err::os::unix::fs::symlink(entry.path(), scratch.join(entry.file_name()))?;
+            }
+        }
+        Self::open_with(
+            scratch,
+            WITNESS_LOG_FILE_LEN,
+            LogFiles { control, reaper, read_only: true },
+        )
+    }
+
+    fn open_with(dir: &Path, file_len: u64, files: LogFiles) -> io::Result<Self> {
+        create_dir(dir)?;
+        let config = Config {
+            dir: dir.to_str().ok_or_else(|| io::Error::other("its path is not UTF-8"))?.to_owned(),
+            batch_compression_threshold: ReadableSize(0),
+            recovery_read_block_size: ReadableSize::kb(256),
+            target_file_size: ReadableSize(file_len),
+            purge_threshold: ReadableSize(file_len * FILES_KEPT),
+            ..Config::default()
+        };
+        let engine = Engine::open_with_file_system(config, files.into()).map_err(to_io)?;
+        sync_dir(dir)?;
+        // The engine counts one file more than its threshold does: that of the copied entries.
+        let kept_len = (file_len * (FILES_KEPT + 1)) as usize;
+        let chunks = Chunks::with_keys(engine.raft_groups()).into();
+        Ok(Self {
+            engine,
+            chunks,
+            kept_len,
+            purge_at_len: kept_len.into(),
+            entries_since_purge: 0.into(),
+        })
+    }
+
+    pub fn mark_bootstrap(&self) -> io::Result<()> {
+        let mut batch = LogBatch::default();
+        batch.put(NODE, BOOTSTRAP.to_vec(), Vec::new()).map_err(to_io)?;
+        self.engine.write(&mut batch, true).map(drop).map_err(to_io)
+    }
+
+    /// Writes and fsyncs, and returns the number of bytes. `batch` is only a buffer to reuse.
+    ///
+    /// Only one thread may call this. The engine would cover concurrent batches with one fsync, and
+    /// a start could then mistake a torn write for corruption.
+    pub fn write(&self, write: LogWrite, batch: &mut LogBatch) -> io::Result<usize> {
+        if let Some(state) = write.node_state {
+            batch.put(NODE, STATE.to_vec(), state).map_err(to_io)?;
+        }
+        for write in write.groups {
+            let group = write.group.0.into();
+            if write.clear {
+                batch.add_command(group, Command::Clean);
+            }
+            self.chunks.lock().write(&write, batch).map_err(to_io)?;
+            self.entries_since_purge.fetch_add(write.entries.len() as u64, Relaxed);
+            if let Some(index) = write.compact_below {
+                batch
+                    .put(group, COMPACTED_BELOW.to_vec(), index.to_le_bytes().into())
+                    .map_err(to_io)?;
+            }
+            batch.put(group, STATE.to_vec(), write.state).map_err(to_io)?;
+        }
+        self.engine.write(batch, true).map_err(to_io)
+    }
+
+    /// A damaged entry counts as no longer stored, so that the peer is sent a checkpoint instead.
+    /// A read ends with the chunk in which it begins.
+    pub fn read(&self, LogRead { group, from, to, bytes_max }: LogRead) -> io::Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        let read = self.read_into(&mut entries, group, from..to, Some(bytes_max));
+        ignore_damage(read).map(|()| entries)
+    }
+
+    /// Returns `true` once when a purge is due, and then not again until the purge has run.
+    pub fn is_purge_due(&self) -> bool {
+        let len = self.engine.get_used_size();
+        self.purge_at_len
+            .fetch_update(Relaxed, Relaxed, |due| (len > due).then_some(usize::MAX))
+            .is_ok()
+    }
+
+    /// Frees the files that hold nothing live, and copies forward the entries of quiet groups.
+    ///
+    /// To the engine, a group holds up a purge if it has entries in the oldest fifth of the files.
+    /// A busy group that keeps a long tail for an absent peer always would, and be copied over and
+    /// over. So the next purge waits until the log has grown by half, when such a group has left
+    /// that fifth.
+    pub fn purge(&self) -> io::Result<()> {
+        let logged = self.entries_since_purge.swap(0, Relaxed);
+        let held = |keys: Vec<u64>| {
+            let groups: BTreeSet<_> =
+                keys.into_iter().filter_map(Chunk::with_key).map(|it| it.group).collect();
+            groups
+                .into_iter()
+                .filter_map(|group| self.span(group))
+                .map(|span| span.end - span.start)
+                .sum::<u64>()
+        };
+        let purge = || {
+            for _ in 0..PURGES_TO_FORCE_A_COPY {
+                let in_the_way = self.engine.purge_expired_files().map_err(to_io)?;
+                if in_the_way.is_empty() || held(in_the_way) > logged / QUIET_SHARE {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        ignore_damage(purge())?;
+        self.purge_at_len.store(self.kept_len.max(self.engine.get_used_size() * 3 / 2), Relaxed);
+        Ok(())
+    }
+
+    /// Returns the entries that follow the checkpoints. A group that has none is listed with
+    /// `None`.
+    pub fn load(&self, checkpoints: &BTreeMap<GroupId, Option<u64>>) -> io::Result<StoredLog> {
+        if let Some((group, _)) =
+            checkpoints.iter().find(|&(&group, &index)| !self.follows_on(group, index))
+        {
+            return Err(damage(format!(
+                "partition {} has a gap between its checkpoint and its log",
+                group.0
+            )));
+        }
+        let mut groups = Vec::new();
+        for number in self.engine.raft_groups() {
+            let (Ok(group), Some(state)) =
+                (number.try_into().map(GroupId), self.engine.get(number, STATE))
+            else {
+                continue;
+            };
+            let mut entries = Vec::new();
+            let span = self.span(group).unwrap_or_default();
+            let from = checkpoints.get(&group).copied().flatten().unwrap_or(0).max(span.start);
+            for chunk in
+                self.chunks.lock().of(group).into_iter().filter(|&it| it >= Chunk::of(group, from))
+            {
+                let start = self.span_of(chunk).map_or(from, |span| span.start.max(from));
+                self.read_into(&mut entries, group, start..span.end, None)?;
+            }
+            groups.push(StoredGroup { group, state, entries });
+        }
+        groups.sort_by_key(|stored| stored.group);
+        let founding = self.engine.get(NODE, BOOTSTRAP).is_some();
+        Ok(StoredLog { bootstrap: founding, node_state: self.engine.get(NODE, STATE), groups })
+    }
+
+    /// Whether the log takes up where this checkpoint leaves off. If not, a file has been lost.
+    fn follows_on(&self, group: GroupId, checkpoint_index: Option<u64>) -> bool {
+        let compacted_below = self.engine.get(group.0.into(), COMPACTED_BELOW);
+        let compacted_below =
+            compacted_below.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes);
+        let first = self.span(group).map(|span| span.start).max(compacted_below);
+        first <= Some(checkpoint_index.unwrap_or(LogId::ORIGIN.index) + 1)
+    }
+
+    /// Deletes the files that were waiting for reuse at a crash, if a gap has made the engine pass
+    /// over them.
+    pub fn remove_forgotten_files(&self) -> io::Result<()> {
+        for entry in fs_err::read_dir(self.engine.path())? {
+            let entry = entry?;
+            let file = entry.file_name().to_str().and_then(FileId::parse_file_name);
+            if file.is_some_and(|file| file.seq < self.engine.file_span(file.queue).0) {
+                fs_err::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The indexes of a group's entries, as far back as they are unbroken.
+    fn span(&self, group: GroupId) -> Option<Range<u64>> {
+        let chunks = self.chunks.lock().of(group);
+        let spans = chunks.into_iter().filter_map(|chunk| self.span_of(chunk));
+        spans.reduce(
+            |older, newer| if older.end == newer.start { older.start..newer.end } else { newer },
+        )
+    }
+
+    fn span_of(&self, chunk: Chunk) -> Option<Range<u64>> {
+        Some(self.engine.first_index(chunk.key())?..self.engine.last_index(chunk.key())? + 1)
+    }
+
+    fn read_into(
+        &self,
+        entries: &mut Vec<Entry>,
+        group: GroupId,
+        wanted: Range<u64>,
+        bytes_max: Option<usize>,
+    ) -> io::Result<()> {
+        let chunk = Chunk::of(group, wanted.start);
+        let end = self.span_of(chunk).map_or(0, |span| wanted.end.min(span.end));
+        if wanted.start >= end {
+            return Ok(());
+        }
+        match self.engine.fetch_entries_to::<Entries>(
+            chunk.key(),
+            wanted.start,
+            end,
+            bytes_max,
+            entries,
+        ) {
+            Ok(_) | Err(raft_engine::Error::EntryCompacted | raft_engine::Error::EntryNotFound) => {
+                Ok(())
+            }
+            Err(error) => Err(to_io(error)),
+        }
+    }
+}
+
+/// Logs corruption in old entries and carries on. The node has long since applied them, and
+/// compaction will drop them.
+fn ignore_damage(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if is_damage(&error) => {
+            tracing::warn!(%error, "an old entry of the log is damaged")
+        }
+        other => other?,
+    }
+    Ok(())
+}
+
+fn to_io(error: raft_engine::Error) -> io::Error {
+    use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
+    match error {
+        Io(error) => error,
+        Corruption(_) | Codec(_) | Protobuf(_) => damage(format!("the log: {error}")),
+        _ => io::Error::other(error),
+    }
+}

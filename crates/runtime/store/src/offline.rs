@@ -1,0 +1,197 @@
+//! Reads, seals and converts a data directory for a disaster recovery.
+//!
+//! Nothing here reads an archive, so the time does not grow with the history. Nothing is deleted
+//! either: a conversion adds one write to the log, and then changes the directory's identity.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use fs_err::File;
+use fs_err::os::unix::fs::FileExt;
+use raft_engine::LogBatch;
+use replication::disk::{LogWrite, StoredLog};
+use replication::offline::UpToDate;
+use replication::{Applied, GroupId};
+
+use crate::archive::Archive;
+use crate::checkpoint::Stack;
+use crate::control::Control;
+use crate::data_dir::DataDir;
+use crate::error::is_damage;
+use crate::files::{Reaper, give_to_owner_of, replace, sync_dir};
+use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
+use crate::log::Log;
+use crate::partitions::{LOG_FILE_LEN, WITNESS_LOG_FILE_LEN};
+use crate::{Error, Identity};
+
+/// A running node may replace a checkpoint and compact its log between our reading of the one and
+/// the other.
+const READINGS_MAX: usize = 5;
+
+/// What a start would find, apart from the accounts and the archives.
+#[derive(Debug, Default)]
+pub struct Contents {
+    /// `None` if the directory is missing or empty.
+    pub identity: Option<Identity>,
+    pub sealed: bool,
+    pub in_use: bool,
+    /// What [`Claim::store_plan`] was last given.
+    pub plan: Option<Vec<u8>>,
+    pub up_to_date: Option<UpToDate>,
+    pub log: StoredLog,
+    pub checkpoints: Vec<(GroupId, Applied)>,
+}
+
+/// Changes nothing, and works while a node is using the directory.
+pub fn read(dir: &Path) -> Result<Contents, Error> {
+    let data_dir = DataDir::unlocked(dir);
+    let in_use = data_dir.is_in_use();
+    retry_if(in_use, || read_folder(&data_dir)).map(|contents| Contents { in_use, ..contents })
+}
+
+/// Finds corruption in the body of a checkpoint, or a gap in the archive below it, either of which
+/// would make a start set the whole log aside. Like [`read`], it changes nothing, and works while a
+/// node is using the directory.
+pub fn verify_checkpoints(dir: &Path) -> Result<(), Error> {
+    let data_dir = DataDir::unlocked(dir);
+    let in_use = data_dir.is_in_use();
+    let verify = |partition| {
+        let Some(stack) = Stack::open(&data_dir.checkpoints(), partition, None)? else {
+            return Ok(());
+        };
+        Archive::verify_len(&data_dir, partition, stack.header().archive_end)?;
+        stack.files().iter().try_for_each(|file| file.verify_checksums())
+    };
+    let verified = std::thread::scope(|scope| {
+        let spawn = |partition| scope.spawn(move || retry_if(in_use, || verify(partition)));
+        let threads: Vec<_> = data_dir.partitions()?.into_iter().map(spawn).collect();
+        threads.into_iter().try_for_each(crate::partitions::join)
+    });
+    verified.map_err(|cause| reading_error(&data_dir, cause))
+}
+
+fn retry_if<T, E>(in_use: bool, read: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let early = std::iter::repeat_with(&read)
+        .take(if in_use { READINGS_MAX - 1 } else { 0 })
+        .find(Result::is_ok);
+    early.unwrap_or_else(read)
+}
+
+fn read_folder(data_dir: &DataDir) -> Result<Contents, Error> {
+    let Some((identity, sealed)) = data_dir.identity()? else { return Ok(Contents::default()) };
+    let read = || {
+        // This comes before the log, so that it never speaks for entries that the reading lacks.
+        let up_to_date =
+            read_if_present(&data_dir.up_to_date())?.and_then(|bytes| parse_note(&bytes).ok());
+        let (reaper, scratch) = (Reaper::start()?, tempfile::tempdir()?);
+        let (mut indexes, mut checkpoints) = (BTreeMap::new(), Vec::new());
+        for partition in data_dir.partitions()? {
+            let stack = Stack::open(&data_dir.checkpoints(), partition, None)?;
+            let (group, applied) =
+                (GroupId(partition.0), stack.map(|it| it.header().applied.clone()));
+            indexes.insert(group, applied.as_ref().map(|applied| applied.index));
+            checkpoints.extend(applied.map(|applied| (group, applied)));
+        }
+        let control = Control::new(data_dir.dir.clone(), drop, drop);
+        let log =
+            Log::read_only(&std::path::absolute(data_dir.log())?, scratch.path(), control, reaper)?;
+        let (log, plan) = (log.load(&indexes)?, read_if_present(&data_dir.recovery())?);
+        Ok(Contents {
+            identity: Some(identity),
+            sealed,
+            in_use: false,
+            plan,
+            up_to_date,
+            log,
+            checkpoints,
+        })
+    };
+    on_its_own_thread(read).map_err(|cause| reading_error(data_dir, cause))
+}
+
+fn reading_error(data_dir: &DataDir, cause: io::Error) -> Error {
+    match is_damage(&cause) {
+        true => Error::Damaged { dir: data_dir.dir.clone(), cause },
+        false => Error::disk(&data_dir.dir, cause),
+    }
+}
+
+/// The right to change a directory. No node can start on it while this lives.
+pub struct Claim(DataDir);
+
+impl Claim {
+    /// Fails if a node is using the directory. A missing directory is created.
+    pub fn new(dir: &Path) -> Result<Self, Error> {
+        DataDir::claim_for_recovery(dir).map(Self)
+    }
+
+    pub fn read(&self) -> Result<Contents, Error> {
+        read_folder(&self.0)
+    }
+
+    /// From now on no node starts on this directory, until [`Self::unseal_as`].
+    pub fn seal(&self, identity: &Identity) -> Result<(), Error> {
+        self.0.set_identity(identity, true).map_err(|cause| self.error(cause))
+    }
+
+    pub fn store_plan(&self, plan: &[u8]) -> Result<(), Error> {
+        replace(&self.0.recovery(), plan).map_err(|cause| self.error(cause))
+    }
+
+    pub fn write_log(&self, write: LogWrite, is_witness: bool) -> Result<(), Error> {
+        let (failed, failure) = std::sync::mpsc::channel();
+        let control = Control::new(self.0.dir.clone(), drop, move |error| drop(failed.send(error)));
+        let file_len = if is_witness { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
+        let write = || {
+            Log::open(&self.0.log(), file_len, control, Reaper::start()?)?
+                .write(write, &mut LogBatch::default())
+        };
+        on_its_own_thread(write).map_err(|cause| self.error(cause))?;
+        failure.try_recv().map_or(Ok(()), Err)
+    }
+
+    /// Gives the directory to another ledger and removes the seal, in one atomic step.
+    pub fn unseal_as(&self, identity: &Identity) -> Result<(), Error> {
+        let unseal = || {
+            let (dir, log) = (&self.0.dir, self.0.log());
+            give_to_owner_of(dir, &log)?;
+            fs_err::read_dir(&log)?.try_for_each(|entry| give_to_owner_of(dir, &entry?.path()))?;
+            self.0.set_identity(identity, false)
+        };
+        unseal().map_err(|cause| self.error(cause))
+    }
+
+    fn error(&self, cause: io::Error) -> Error {
+        Error::disk(&self.0.dir, cause)
+    }
+}
+
+/// The note is synced, because a recovery often follows a power loss, and without the note it must
+/// say that transfers of any age may be lost. A torn note fails its checksum, and so only
+/// overstates the loss too.
+pub(crate) fn note_up_to_date(data_dir: &DataDir, note: &UpToDate) -> io::Result<()> {
+    let mut frames = FrameWriter::new(Vec::new())?;
+    write_value(&mut frames, note)?;
+    let file =
+        File::options().write(true).create(true).truncate(false).open(data_dir.up_to_date())?;
+    let is_new = file.metadata()?.len() == 0;
+    file.write_all_at(&frames.finish()?, 0)?;
+    file.sync_data()?;
+    if is_new { sync_dir(&data_dir.dir) } else { Ok(()) }
+}
+
+/// The end of an earlier, longer note may follow.
+fn parse_note(bytes: &[u8]) -> io::Result<UpToDate> {
+    read_value(&mut FrameReader::new(bytes)?)
+}
+
+fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    path.try_exists()?.then(|| fs_err::read(path)).transpose()
+}
+
+/// A thread may read from only one log in its life, and the log's engine answers some damage with a
+/// panic.
+fn on_its_own_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+    std::thread::scope(|scope| crate::partitions::join(scope.spawn(work)))
+}

@@ -1,0 +1,207 @@
+//! Everything that a store holds, and how a start loads it.
+//!
+//! The log, the checkpoints and the archives must agree. If one is corrupt or missing, the node
+//! cannot know what it has voted for or acknowledged. It then starts as if its disk were empty,
+//! which replication's restart recovery makes safe.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::thread::{self, ScopedJoinHandle};
+use std::{io, iter};
+
+use ledger::{ArchiveOffset, PartitionId};
+use node::disk::{Checkpoint, Stored};
+use parking_lot::{Mutex, RwLock};
+use replication::GroupId;
+use replication::disk::StoredLog;
+
+use crate::Peers;
+use crate::archive::{Archive, Runs};
+use crate::checkpoint::Checkpoints;
+use crate::control::Control;
+use crate::data_dir::DataDir;
+use crate::error::{damage, is_damage};
+use crate::files::Reaper;
+use crate::log::Log;
+
+/// The memory for all of a node's ID filters, which is enough for 270 million IDs. Older ones are
+/// read.
+const FILTER_BYTES_MAX: u64 = 512 << 20;
+/// Filling fresh memory on more threads stalls whatever shares the machine, and saves about a
+/// second.
+const LOADERS: usize = 2;
+pub const LOG_FILE_LEN: u64 = 64 << 20;
+/// The witness logs no payloads, and its directory should stay small.
+pub const WITNESS_LOG_FILE_LEN: u64 = 256 << 10;
+
+/// One partition's files, apart from the log that all partitions share.
+pub struct PartitionFiles {
+    pub archive: Archive,
+    pub checkpoints: Checkpoints,
+}
+
+/// The state that all of a store's threads share.
+pub struct Storage {
+    pub control: Arc<Control>,
+    pub peers: Box<dyn Peers>,
+    pub log: Log,
+    by_partition: RwLock<BTreeMap<PartitionId, Arc<PartitionFiles>>>,
+    /// The memory for Bloom filters that each partition may use.
+    filter_bytes_max: u64,
+    reaper: Reaper,
+    /// Last, so that the directory is freed only after its files are closed.
+    pub data_dir: DataDir,
+}
+
+impl Storage {
+    /// Opens `expected`, and any other partition of which the directory has files.
+    pub fn open(
+        data_dir: DataDir,
+        expected: &[PartitionId],
+        peers: Box<dyn Peers>,
+        control: Arc<Control>,
+    ) -> io::Result<(Self, Stored)> {
+        let mut partitions = data_dir.partitions()?;
+        partitions.extend(expected);
+        let (filter_bytes_max, reaper) =
+            (FILTER_BYTES_MAX / partitions.len().max(1) as u64, Reaper::start()?);
+        let loader = Loader {
+            data_dir: &data_dir,
+            partitions,
+            filter_bytes_max,
+            control: &control,
+            reaper: reaper.clone(),
+        };
+        let (log, by_partition, stored) = match loader.load() {
+            Err(error) if is_damage(&error) => {
+                // The log is moved first. A crash then leaves checkpoints without a log, which is a
+                // valid state: a state transfer to an empty disk leaves the same.
+                let place = data_dir.set_aside(&[
+                    data_dir.up_to_date(),
+                    data_dir.log(),
+                    data_dir.checkpoints(),
+                ])?;
+                tracing::error!(
+                    "the data folder is damaged ({error}). This node starts as from an empty disk, and will \
+                     catch up from its peers. Its old files are in {}; delete them once it has caught up",
+                    place.display()
+                );
+                loader.load()?
+            }
+            loaded => loaded?,
+        };
+        control.check()?;
+        log.remove_forgotten_files()?;
+        let by_partition = by_partition.into();
+        Ok((Self { control, peers, log, by_partition, filter_bytes_max, reaper, data_dir }, stored))
+    }
+
+    pub fn get(&self, partition: PartitionId) -> Option<Arc<PartitionFiles>> {
+        self.by_partition.read().get(&partition).cloned()
+    }
+
+    pub fn of(&self, partition: PartitionId) -> Arc<PartitionFiles> {
+        self.get(partition).expect("a job names only partitions that the node holds")
+    }
+
+    pub fn all(&self) -> Vec<Arc<PartitionFiles>> {
+        self.by_partition.read().values().cloned().collect()
+    }
+
+    /// Creates a partition's empty files, unless it has some.
+    pub fn hold(&self, partition: PartitionId) -> io::Result<()> {
+        if self.get(partition).is_none() {
+            let Self { data_dir, filter_bytes_max, control, reaper, .. } = self;
+            let checkpoints =
+                Checkpoints::open(&data_dir.checkpoints(), partition, reaper.clone())?;
+            let (partitions, filter_bytes_max, reaper) =
+                (BTreeSet::new(), *filter_bytes_max, reaper.clone());
+            let loader = Loader { data_dir, partitions, filter_bytes_max, control, reaper };
+            let (partition_files, _) = loader.load_partition(partition, checkpoints)?;
+            self.by_partition.write().insert(partition, partition_files.into());
+        }
+        Ok(())
+    }
+
+    pub fn take(&self, partition: PartitionId) -> Option<Arc<PartitionFiles>> {
+        self.by_partition.write().remove(&partition)
+    }
+}
+
+struct Loader<'a> {
+    data_dir: &'a DataDir,
+    partitions: BTreeSet<PartitionId>,
+    filter_bytes_max: u64,
+    control: &'a Arc<Control>,
+    reaper: Reaper,
+}
+
+impl Loader<'_> {
+    /// Reads the log and the partitions side by side.
+    fn load(&self) -> io::Result<(Log, BTreeMap<PartitionId, Arc<PartitionFiles>>, Stored)> {
+        let open = |&partition| {
+            Ok((
+                partition,
+                Checkpoints::open(&self.data_dir.checkpoints(), partition, self.reaper.clone())?,
+            ))
+        };
+        let checkpoints =
+            self.partitions.iter().map(open).collect::<io::Result<BTreeMap<_, _>>>()?;
+        let indexes = checkpoints.iter().map(|(partition, checkpoints)| {
+            (GroupId(partition.0), checkpoints.newest().map(|newest| newest.header().applied.index))
+        });
+        let indexes = indexes.collect();
+        let waiting = Mutex::new(checkpoints.into_iter());
+        let load_partitions = || -> io::Result<Vec<_>> {
+            let taken = iter::from_fn(|| waiting.lock().next());
+            taken
+                .map(|(partition, checkpoints)| self.load_partition(partition, checkpoints))
+                .collect()
+        };
+        thread::scope(|scope| {
+            let log = scope.spawn(|| self.load_log(&indexes));
+            let loaders: Vec<_> = (0..LOADERS).map(|_| scope.spawn(load_partitions)).collect();
+            let loaded: Vec<_> = loaders.into_iter().map(join).collect();
+            let (log, stored_log) = join(log)?;
+            let (mut by_partition, mut checkpoints) = (BTreeMap::new(), Vec::new());
+            let loaded = loaded.into_iter().collect::<io::Result<Vec<_>>>()?;
+            for (partition_files, checkpoint) in loaded.into_iter().flatten() {
+                by_partition.insert(partition_files.archive.partition, Arc::new(partition_files));
+                checkpoints.extend(checkpoint);
+            }
+            Ok((log, by_partition, Stored { log: stored_log, checkpoints }))
+        })
+    }
+
+    fn load_log(
+        &self,
+        checkpoint_indexes: &BTreeMap<GroupId, Option<u64>>,
+    ) -> io::Result<(Log, StoredLog)> {
+        let file_len = if self.partitions.is_empty() { WITNESS_LOG_FILE_LEN } else { LOG_FILE_LEN };
+        let log =
+            Log::open(&self.data_dir.log(), file_len, self.control.clone(), self.reaper.clone())?;
+        let stored = log.load(checkpoint_indexes)?;
+        Ok((log, stored))
+    }
+
+    fn load_partition(
+        &self,
+        partition: PartitionId,
+        checkpoints: Checkpoints,
+    ) -> io::Result<(PartitionFiles, Option<Checkpoint>)> {
+        let newest = checkpoints.newest();
+        let checkpointed =
+            newest.as_ref().map_or(ArchiveOffset(0), |newest| newest.header().archive_end);
+        let runs =
+            Runs::open(self.data_dir.index(partition), self.filter_bytes_max, self.reaper.clone())?;
+        let archive = Archive::open(self.data_dir, partition, checkpointed, runs)?;
+        let checkpoint = newest.map(|newest| newest.load(partition)).transpose()?;
+        Ok((PartitionFiles { archive, checkpoints }, checkpoint))
+    }
+}
+
+/// Joins a thread, and treats its panic as corruption, because raft-engine panics on some corrupt
+/// files.
+pub fn join<T>(thread: ScopedJoinHandle<io::Result<T>>) -> io::Result<T> {
+    thread.join().unwrap_or_else(|_| Err(damage("a file cannot be parsed")))
+}

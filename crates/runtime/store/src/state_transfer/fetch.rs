@@ -1,0 +1,218 @@
+//! Catches a partition up to a peer's newest checkpoint.
+//!
+//! The archive is copied first and the checkpoint last. Copying the archive can take minutes, and a
+//! checkpoint chosen before that could by then be older than the start of the peer's log. The
+//! archive is appended to in the ordinary way, so whatever a crash leaves of it need only be
+//! compared, and not copied again.
+
+use std::io::{self, Read, Write};
+use std::time::{Duration, Instant};
+
+use ledger::{ArchiveOffset, PartitionId, Record};
+use node::disk::{Checkpoint, Done};
+use replication::NodeId;
+
+use super::{Offer, Request, Stream, receive_records};
+use crate::archive::Generation;
+use crate::checkpoint::{Author, Stack};
+use crate::control::{Control, Pacer};
+use crate::error::is_damage;
+use crate::files::STEP_LEN;
+use crate::frame::{self, FrameReader};
+use crate::partitions::{PartitionFiles, Storage};
+
+const PROGRESS_GAP: Duration = Duration::from_millis(250);
+const INDEX_POLL_GAP: Duration = Duration::from_millis(10);
+/// A source that grows as fast as it can be copied would be chased for ever.
+const ROUNDS_MAX: usize = 4;
+
+/// Fetches a partition from a peer. An `Err` means that this node's own disk failed. Trouble with
+/// the peer is reported as `Done::FetchFailed`.
+pub fn fetch(storage: &Storage, partition: PartitionId, from: NodeId) -> io::Result<()> {
+    let (control, partition_files) = (&*storage.control, &*storage.of(partition));
+    let progress =
+        Progress { control, partition, bytes_done: 0, bytes_total: 0, report_at: Instant::now() };
+    let connected = storage.peers.connect(from).map_err(Peer);
+    let (generation, agreed) =
+        (partition_files.archive.generation(), partition_files.archive.confirmed());
+    let fetched = connected.and_then(|stream| {
+        Fetch { control, partition_files, stream, progress, generation, agreed }.run()
+    });
+    control.done(match fetched {
+        Ok(checkpoint) => Done::Fetched(Box::new(checkpoint)),
+        Err(Disk(error)) => return Err(error),
+        Err(Peer(error)) => {
+            tracing::warn!(partition = partition.0, from = from.0, %error, "could not fetch a checkpoint");
+            partition_files.checkpoints.remove_draft(Author::Peer)?;
+            Done::FetchFailed(partition)
+        }
+    });
+    Ok(())
+}
+
+enum Failure {
+    Peer(io::Error),
+    Disk(io::Error),
+}
+use Failure::{Disk, Peer};
+
+struct Fetch<'a> {
+    control: &'a Control,
+    partition_files: &'a PartitionFiles,
+    stream: Box<dyn Stream>,
+    progress: Progress<'a>,
+    /// In this generation, our archive is the same as the source's up to `agreed`.
+    generation: Generation,
+    agreed: ArchiveOffset,
+}
+
+impl Fetch<'_> {
+    fn run(mut self) -> Result<Checkpoint, Failure> {
+        let PartitionFiles { archive, checkpoints } = self.partition_files;
+        for _ in 0..ROUNDS_MAX {
+            let offer = self.ask(Request::Offer(archive.partition)).map_err(Peer)?;
+            self.check_history(offer.header.archive_end).map_err(Peer)?;
+            if offer.header.archive_end <= self.agreed {
+                break;
+            }
+            self.copy_archive(offer.header.archive_end)?;
+        }
+        let offer = self.ask(Request::Checkpoint(archive.partition)).map_err(Peer)?;
+        let draft = self.copy_checkpoint(offer)?;
+        self.copy_archive(draft.header().archive_end)?;
+        // The source only logs a connection that ends without this.
+        drop(frame::write_value(&mut self.stream, &Request::Close));
+        let blame = |error| if is_damage(&error) { Peer(error) } else { Disk(error) };
+        let checkpoint = draft.load(archive.partition).map_err(blame)?;
+        if !archive.confirm_copy(draft.header().archive_end, self.generation) {
+            return Err(Peer(overtaken()));
+        }
+        let installed = checkpoints.install(draft, archive).map_err(Disk)?;
+        if installed { Ok(checkpoint) } else { Err(Peer(outdated())) }
+    }
+
+    fn ask(&mut self, request: Request) -> io::Result<Offer> {
+        frame::write_value(&mut self.stream, &request)?;
+        let offer: Option<Offer> = frame::read_value(&mut self.stream)?;
+        let offer = offer.ok_or_else(|| io::Error::other("the peer has no checkpoint yet"))?;
+        let stored = self.partition_files.checkpoints.newest();
+        if stored.is_some_and(|stored| stored.header().applied.index > offer.header.applied.index) {
+            return Err(outdated());
+        }
+        let archive_len =
+            offer.header.archive_end.0.saturating_sub(self.partition_files.archive.end().0);
+        self.progress.bytes_total =
+            self.progress.bytes_done.saturating_add(archive_len).saturating_add(offer.len);
+        self.progress.advance(0);
+        Ok(offer)
+    }
+
+    fn copy_archive(&mut self, to: ArchiveOffset) -> Result<(), Failure> {
+        self.skip_matching_prefix(to)?;
+        let archive = &self.partition_files.archive;
+        let request = Request::Archive { partition: archive.partition, from: self.agreed, to };
+        frame::write_value(&mut self.stream, &request).map_err(Peer)?;
+        while self.agreed < to {
+            let batch = receive_records(&mut self.stream, self.agreed).map_err(Peer)?;
+            let appended = archive.append_copy(&batch, self.generation).map_err(Disk)?;
+            (self.generation, self.agreed) =
+                (appended.ok_or_else(|| Peer(overtaken()))?, batch.end());
+            self.progress.advance(batch.bytes.len());
+            self.wait_for_index().map_err(Disk)?;
+        }
+        Ok(())
+    }
+
+    /// Every step is compared, since two histories may differ in the middle and end alike.
+    fn skip_matching_prefix(&mut self, to: ArchiveOffset) -> Result<(), Failure> {
+        let archive = &self.partition_files.archive;
+        while let end = archive.read_valid(self.agreed, archive.end().min(to)).map_err(Disk)?.end()
+            && end > self.agreed
+            && self.is_same(self.agreed, end).map_err(Peer)?
+        {
+            self.agreed = end;
+            self.progress.advance(0);
+            self.control.check().map_err(Disk)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the source disagrees with the end of our confirmed records, which must never be
+    /// replaced.
+    fn check_history(&mut self, offered: ArchiveOffset) -> io::Result<()> {
+        let to = self.agreed.min(offered);
+        let is_same =
+            self.is_same(ArchiveOffset(to.0.saturating_sub(Record::LEN_MAX as u64)), to)?;
+        if is_same { Ok(()) } else { Err(self.partition_files.archive.other_history()) }
+    }
+
+    fn is_same(&mut self, from: ArchiveOffset, to: ArchiveOffset) -> io::Result<bool> {
+        let archive = &self.partition_files.archive;
+        frame::write_value(
+            &mut self.stream,
+            &Request::Fingerprint { partition: archive.partition, from, to },
+        )?;
+        let theirs: Option<u128> = frame::read_value(&mut self.stream)?;
+        Ok(theirs.is_some() && theirs == archive.fingerprint(from..to))
+    }
+
+    /// Keeps the copy from outrunning the index, unless that is itself waiting for a repair.
+    fn wait_for_index(&mut self) -> io::Result<()> {
+        let archive = &self.partition_files.archive;
+        while !archive.is_index_caught_up() && !archive.has_noted_damage() {
+            self.control.pause(INDEX_POLL_GAP)?;
+            self.progress.advance(0);
+        }
+        self.control.check()
+    }
+
+    fn copy_checkpoint(&mut self, offer: Offer) -> Result<Stack, Failure> {
+        let unpaced = Pacer::new(self.control, u64::MAX);
+        let mut draft = self
+            .partition_files
+            .checkpoints
+            .draft(Author::Peer, offer.header, unpaced)
+            .map_err(Disk)?;
+        let mut image = FrameReader::new(&mut self.stream).map_err(Peer)?;
+        let mut step = vec![0; STEP_LEN];
+        while let len @ 1.. = image.read(&mut step).map_err(Peer)? {
+            draft.image.write_all(&step[..len]).map_err(Disk)?;
+            self.progress.advance(len);
+        }
+        draft.finish().map(Stack::from).map_err(Disk)
+    }
+}
+
+/// Tells the node how far a fetch has come, but not too often.
+struct Progress<'a> {
+    control: &'a Control,
+    partition: PartitionId,
+    bytes_done: u64,
+    bytes_total: u64,
+    report_at: Instant,
+}
+
+impl Progress<'_> {
+    fn advance(&mut self, bytes: usize) {
+        self.bytes_done += bytes as u64;
+        if Instant::now() >= self.report_at {
+            self.report_at = Instant::now() + PROGRESS_GAP;
+            let Self { partition, bytes_done, .. } = *self;
+            self.control.done(Done::Fetching {
+                partition,
+                bytes_done,
+                bytes_total: self.bytes_total.max(bytes_done),
+            });
+        }
+    }
+}
+
+fn outdated() -> io::Error {
+    io::Error::other("the peer's checkpoint is older than the one stored here")
+}
+
+fn overtaken() -> io::Error {
+    io::Error::other(
+        "the peer's archive conflicts with records that this node has written meanwhile",
+    )
+}

@@ -1,0 +1,51 @@
+//! Replaces an archive's corrupt records with a peer's.
+//!
+//! A peer whose files were mixed up with those of an earlier ledger may have a different history,
+//! with valid records at the same offsets. Its records are therefore accepted only if they change
+//! none of our valid ones.
+
+use std::io;
+
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
+use replication::NodeId;
+
+use super::{Peers, Request, receive_records};
+use crate::archive::Archive;
+use crate::frame;
+
+/// Repairs one place, and returns whether there was one that some peer could supply.
+pub fn repair(archive: &Archive, peers: &dyn Peers) -> io::Result<bool> {
+    let partition = archive.partition;
+    for at in archive.damage_to_repair() {
+        for source in peers.sources(partition) {
+            if let Ok(batch) = ask(peers, source, partition, at)
+                && !archive.changes_a_valid_record(&batch)
+            {
+                archive.repair(&batch)?;
+                tracing::info!(
+                    partition = partition.0,
+                    byte = at.0,
+                    from = source.0,
+                    "repaired the archive"
+                );
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+fn ask(
+    peers: &dyn Peers,
+    source: NodeId,
+    partition: PartitionId,
+    from: ArchiveOffset,
+) -> io::Result<ArchiveBatch> {
+    let mut stream = peers.connect(source)?;
+    frame::write_value(
+        &mut stream,
+        &Request::Archive { partition, from, to: ArchiveOffset(from.0 + 1) },
+    )?;
+    let batch = receive_records(&mut stream, from)?;
+    frame::write_value(&mut stream, &Request::Close).map(|()| batch)
+}

@@ -1,0 +1,91 @@
+//! Answers a peer that is fetching or repairing.
+
+use std::io::{self, Read, Write};
+
+use ledger::ArchiveOffset;
+
+use super::{BYTES_PER_SECOND, Offer, Request};
+use crate::archive::Archive;
+use crate::checkpoint::{Header, Stack};
+use crate::control::Pacer;
+use crate::files::STEP_LEN;
+use crate::frame::{self, FrameWriter};
+use crate::partitions::Storage;
+
+pub fn serve(storage: &Storage, mut stream: impl Read + Write) -> io::Result<()> {
+    let mut pacer = Pacer::new(&storage.control, BYTES_PER_SECOND);
+    let partition_files = |partition| {
+        storage.get(partition).ok_or_else(|| io::Error::other("no such partition here"))
+    };
+    loop {
+        match frame::read_value(&mut stream)? {
+            Request::Offer(partition) => {
+                send_offer(&mut stream, partition_files(partition)?.checkpoints.newest().as_ref())?;
+            }
+            Request::Checkpoint(partition) => {
+                let newest = partition_files(partition)?.checkpoints.newest();
+                send_offer(&mut stream, newest.as_ref())?;
+                if let Some(newest) = newest {
+                    send_images(&mut stream, &newest, &mut pacer)?;
+                }
+            }
+            Request::Archive { partition, from, to } => {
+                send_records(
+                    &mut stream,
+                    &partition_files(partition)?.archive,
+                    from..to,
+                    &mut pacer,
+                )?;
+            }
+            Request::Fingerprint { partition, from, to } => {
+                let archive = &partition_files(partition)?.archive;
+                let is_proper =
+                    from <= to && to <= archive.confirmed() && to.0 - from.0 <= STEP_LEN as u64;
+                frame::write_value(
+                    &mut stream,
+                    &is_proper.then(|| archive.fingerprint(from..to)).flatten(),
+                )?;
+            }
+            Request::Close => return Ok(()),
+        }
+    }
+}
+
+/// The files' images are sent one after another, and make one file at the other end.
+fn send_offer(stream: &mut impl Write, newest: Option<&Stack>) -> io::Result<()> {
+    let offer = |stack: &Stack| {
+        let header = Header { since: ArchiveOffset(0), ..stack.header().clone() };
+        stack.len().map(|len| Offer { header, len })
+    };
+    frame::write_value(stream, &newest.map(offer).transpose()?)
+}
+
+fn send_images(stream: &mut impl Write, checkpoint: &Stack, pacer: &mut Pacer) -> io::Result<()> {
+    let (mut sent, mut step) = (FrameWriter::new(stream)?, vec![0; STEP_LEN]);
+    for file in checkpoint.files() {
+        let mut images = file.images()?;
+        while let len @ 1.. = images.read(&mut step)? {
+            sent.write_all(&step[..len])?;
+            pacer.spend(len)?;
+        }
+    }
+    sent.finish().map(drop)
+}
+
+fn send_records(
+    stream: &mut impl Write,
+    archive: &Archive,
+    mut wanted: std::ops::Range<ArchiveOffset>,
+    pacer: &mut Pacer,
+) -> io::Result<()> {
+    while !wanted.is_empty() {
+        let batch = archive.read_confirmed(wanted.start)?;
+        frame::write_bytes(stream, &batch.bytes)?;
+        if batch.bytes.is_empty() {
+            break;
+        }
+        pacer.spend(batch.bytes.len())?;
+        wanted.start = batch.end();
+    }
+    Ok(())
+}

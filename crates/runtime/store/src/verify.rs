@@ -1,0 +1,191 @@
+//! Reads a replica's checkpoint and archive back for `meridian verify`, in a running store or a
+//! stopped one.
+//!
+//! Files are opened again by name, read-only, so that the check sees what a restart would see.
+
+use std::io::{self, Read, Seek};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use fs_err::File;
+use ledger::{ArchiveOffset, CheckpointImage, DamagedRecord, PartitionId, Proof};
+use service::{Damage, ReplicaCheck, StoredPart};
+
+use crate::Error;
+use crate::archive::{Archive, Segments};
+use crate::checkpoint::{self, Header};
+use crate::control::{Control, Pacer};
+use crate::data_dir::DataDir;
+use crate::error::is_damage;
+use crate::frame::{self, FrameReader};
+use crate::partitions::Storage;
+
+/// The image to verify may be a little ahead of the archive. If it stays ahead for all these steps,
+/// the disk is stuck.
+const APPEND_WAIT_STEP: Duration = Duration::from_millis(20);
+const APPEND_WAIT_STEPS_MAX: usize = 1500;
+
+/// Called for each step that is read. Returning an error cancels the check.
+pub type OnStep<'a> = dyn FnMut(StoredPart, usize) -> io::Result<()> + 'a;
+
+pub fn running(
+    storage: &Storage,
+    proof: Proof,
+    bytes_per_second: u64,
+    on_step: &mut OnStep,
+) -> ReplicaCheck {
+    let mut pacer = Pacer::new(&storage.control, bytes_per_second);
+    let on_step = &mut |part, len| pacer.spend(len).and_then(|()| on_step(part, len));
+    let partition = proof.partition();
+    Reader::new(&storage.data_dir, partition, on_step).check(|reader| {
+        let partition_files =
+            storage.get(partition).ok_or_else(|| io::Error::other("it is no longer here"))?;
+        let (_held, files) = partition_files.checkpoints.open_afresh();
+        for (place, file) in files.into_iter().enumerate() {
+            reader.read_checkpoint_file(place, file, |_, images| {
+                io::copy(images, &mut io::sink()).map(drop)
+            })?;
+        }
+        wait_for_appends(&storage.control, &partition_files.archive, proof.archive_end())?;
+        let damaged = reader.read_archive(proof)?;
+        damaged.into_iter().for_each(|at| partition_files.archive.note_damage(at));
+        Ok(())
+    })
+}
+
+fn wait_for_appends(control: &Control, archive: &Archive, end: ArchiveOffset) -> io::Result<()> {
+    for _ in 0..APPEND_WAIT_STEPS_MAX {
+        if archive.confirmed() >= end {
+            return Ok(());
+        }
+        control.pause(APPEND_WAIT_STEP)?;
+    }
+    Err(io::Error::other("its archive is not being written"))
+}
+
+/// Checks each partition of a stopped node up to its checkpoint, since a start produces the rest
+/// again from the log. It changes nothing, and keeps the node from starting meanwhile. Also returns
+/// the node's name.
+pub fn check_folder(
+    dir: &Path,
+    on_step: &mut OnStep,
+) -> Result<(String, Vec<ReplicaCheck>), Error> {
+    let (data_dir, identity) = DataDir::visit(dir)?;
+    let partitions = data_dir.partitions().map_err(|cause| Error::disk(dir, cause))?;
+    let check = |partition| {
+        Reader::new(&data_dir, partition, on_step).check(|reader| {
+            match reader.read_checkpoint()? {
+                _ if !reader.check.damage.is_empty() => Ok(()),
+                Some(image) => reader.read_archive(Proof::of_image(image)).map(drop),
+                None => {
+                    Err(io::Error::other("it has no checkpoint yet, and so no balances on disk"))
+                }
+            }
+        })
+    };
+    Ok((identity.node, partitions.into_iter().map(check).collect()))
+}
+
+/// The file that holds a byte of an archive, within the data directory, and the offset there.
+pub fn place_in_archive(partition: PartitionId, at: ArchiveOffset) -> (String, u64) {
+    let (file, offset) = Segments::at(DataDir::archive_within(partition)).place_of(at.0);
+    (file.display().to_string(), offset)
+}
+
+struct Reader<'a, 'b> {
+    data_dir: &'a DataDir,
+    on_step: &'a mut OnStep<'b>,
+    check: ReplicaCheck,
+}
+
+impl<'a, 'b> Reader<'a, 'b> {
+    fn new(data_dir: &'a DataDir, partition: PartitionId, on_step: &'a mut OnStep<'b>) -> Self {
+        Self {
+            data_dir,
+            on_step,
+            check: ReplicaCheck { partition, damage: Vec::new(), evidence: None, trouble: None },
+        }
+    }
+
+    fn check(mut self, work: impl FnOnce(&mut Self) -> io::Result<()>) -> ReplicaCheck {
+        self.check.trouble = work(&mut self).err().map(|error| error.to_string());
+        self.check
+    }
+
+    /// Returns where the first damaged record is, if there is one.
+    fn read_archive(&mut self, mut proof: Proof) -> io::Result<Option<ArchiveOffset>> {
+        let partition = self.check.partition;
+        let segments = Segments::at(self.data_dir.archive(partition));
+        while let Some(range) = proof.wanted() {
+            if let Err(DamagedRecord(at)) = proof.read(&segments.read_what_exists(range.clone())?) {
+                let (file, offset) = place_in_archive(partition, at);
+                self.check.damage.push(Damage { part: StoredPart::Archive, file, offset });
+                return Ok(Some(at));
+            }
+            let reached = proof.wanted().map_or(range.end, |next| next.start);
+            (self.on_step)(StoredPart::Archive, (reached - range.start) as usize)?;
+        }
+        self.check.evidence = Some(proof.finish());
+        Ok(None)
+    }
+
+    /// Like a start, it passes over what is left of an older stack.
+    fn read_checkpoint(&mut self) -> io::Result<Option<CheckpointImage>> {
+        let (mut image, mut below, mut goes_on) = (None, None::<Header>, true);
+        for place in 0.. {
+            let path = self.checkpoint_path(place);
+            if !goes_on || !self.check.damage.is_empty() || !path.try_exists()? {
+                break;
+            }
+            self.read_checkpoint_file(place, File::open(path), |header, images| {
+                goes_on = below.replace(header.clone()).is_none_or(|below| header.follows(&below));
+                while goes_on && !images.is_at_end()? {
+                    image = Some(CheckpointImage::read_over(image.take(), images)?);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(image)
+    }
+
+    fn read_checkpoint_file(
+        &mut self,
+        place: usize,
+        file: io::Result<File>,
+        read: impl FnOnce(Header, &mut FrameReader<Metered<'_, 'b>>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut offset = 0;
+        let read = file.and_then(|mut file| {
+            let header = frame::read_value(&mut file)?;
+            offset = file.stream_position()?;
+            let mut images = FrameReader::new(Metered { file, on_step: self.on_step })?;
+            read(header, &mut images).inspect_err(|_| offset += images.checked_len())
+        });
+        match read {
+            Err(error) if is_damage(&error) => {
+                let path = self.checkpoint_path(place);
+                let file =
+                    path.strip_prefix(&self.data_dir.dir).unwrap_or(&path).display().to_string();
+                self.check.damage.push(Damage { part: StoredPart::Checkpoint, file, offset });
+                Ok(())
+            }
+            other => other,
+        }
+    }
+
+    fn checkpoint_path(&self, place: usize) -> PathBuf {
+        checkpoint::path(&self.data_dir.checkpoints(), self.check.partition, place)
+    }
+}
+
+struct Metered<'a, 'b> {
+    file: File,
+    on_step: &'a mut OnStep<'b>,
+}
+
+impl Read for Metered<'_, '_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = self.file.read(buffer)?;
+        (self.on_step)(StoredPart::Checkpoint, len).map(|()| len)
+    }
+}

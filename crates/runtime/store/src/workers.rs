@@ -1,0 +1,231 @@
+//! The threads that carry out the node's disk jobs. Each kind of job has its own thread, so that
+//! none waits behind a slower kind.
+//!
+//! The queues are unbounded, because `submit` must not block. Backpressure is applied by the node,
+//! which limits the jobs that it has outstanding. A thread ends when its queue is closed or the
+//! store halts.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::{self, JoinHandle, Thread};
+use std::time::{Duration, Instant};
+
+use ledger::{ArchiveBatch, CheckpointImage, PartitionId};
+use node::disk::{Done, Job, Lookup};
+use raft_engine::LogBatch;
+use replication::disk::{LogRead, LogWrite};
+use replication::{Applied, NodeId};
+
+use crate::archive::lookups::{look_up, read_decisions};
+use crate::archive::scans::{self, Scans};
+use crate::control::Pacer;
+use crate::partitions::Storage;
+use crate::relocation::{self, Move};
+use crate::{maintenance, state_transfer};
+
+/// The appender sleeps this long after each round, so that batches gather without waking it. A scan
+/// wakes it at once.
+const APPEND_GAP: Duration = Duration::from_millis(10);
+const ARCHIVED_REPORT_LEN: u64 = 1 << 20;
+/// The rate allowed to checkpoints on top of the log's own rate. They write less than the log does,
+/// so this keeps up.
+const CHECKPOINT_BYTES_PER_SECOND: u64 = 4_000_000;
+
+enum ReaderJob {
+    Read(LogRead),
+    Purge,
+}
+
+enum AppenderJob {
+    Append(PartitionId, ArchiveBatch),
+    /// A checkpoint passes through the appender, so that it starts only after the batches before it
+    /// have been written.
+    Checkpoint(CheckpointJob),
+    /// Scans pass through the appender for the same reason.
+    Read(Scans),
+    Move(Move),
+}
+
+type CheckpointJob = (PartitionId, Applied, Box<CheckpointImage>);
+
+pub struct Queues {
+    log_writes: Sender<LogWrite>,
+    log_reads: Sender<ReaderJob>,
+    appends: Sender<AppenderJob>,
+    appender: Thread,
+    lookups: Sender<Vec<Lookup>>,
+    fetches: Sender<(PartitionId, NodeId)>,
+}
+
+impl Queues {
+    pub fn start(storage: &Arc<Storage>, threads: &mut Vec<JoinHandle<()>>) -> io::Result<Self> {
+        let mut pool = ThreadPool { storage, threads };
+        pool.spawn("store-index", maintenance::maintain_indexes)?;
+        pool.spawn("store-scrub", maintenance::scrub_and_repair)?;
+        let log_reads = pool.queue("store-log-read", read_log)?;
+        let purges = log_reads.clone();
+        let checkpoints = pool.queue("store-checkpoint", write_checkpoints)?;
+        let decision_reads = pool.queue("store-recall", read_decisions)?;
+        let readers =
+            [pool.queue("store-history", scans::serve)?, pool.queue("store-feed", scans::serve)?];
+        let sweeper = pool.queue("store-sweep", relocation::sweep)?;
+        let moves = pool
+            .queue("store-move", move |storage, jobs| relocation::serve(storage, jobs, &sweeper))?;
+        let appends = pool.queue("store-append", move |storage, jobs| {
+            append(storage, jobs, &checkpoints, &readers, &moves)
+        })?;
+        Ok(Self {
+            appender: pool.threads.last().expect("it was just started").thread().clone(),
+            log_writes: pool
+                .queue("store-log", move |storage, jobs| write_log(storage, jobs, &purges))?,
+            log_reads,
+            appends,
+            lookups: pool.queue("store-lookup", move |storage, jobs| {
+                look_up(storage, jobs, &decision_reads)
+            })?,
+            fetches: pool.queue("store-fetch", fetch)?,
+        })
+    }
+
+    pub fn submit(&self, job: Job) {
+        match job {
+            Job::WriteLog(write) => enqueue(&self.log_writes, write),
+            Job::ReadLog(read) => enqueue(&self.log_reads, ReaderJob::Read(read)),
+            Job::Archive(partition, batch) => {
+                enqueue(&self.appends, AppenderJob::Append(partition, batch))
+            }
+            Job::LookUp(lookups) => enqueue(&self.lookups, lookups),
+            Job::ReadArchive(scans) => {
+                enqueue(&self.appends, AppenderJob::Read(scans));
+                self.appender.unpark();
+            }
+            Job::Checkpoint { partition, applied, image } => {
+                enqueue(&self.appends, AppenderJob::Checkpoint((partition, applied, image.into())));
+            }
+            Job::Hold(partition) => {
+                enqueue(&self.appends, AppenderJob::Move(Move::Hold(partition)))
+            }
+            Job::Release(partition) => {
+                enqueue(&self.appends, AppenderJob::Move(Move::Release(partition)))
+            }
+            Job::Fetch { partition, from } => enqueue(&self.fetches, (partition, from)),
+        }
+    }
+}
+
+/// A queue is closed only if the store has halted, and then no job is finished anyway.
+fn enqueue<T>(queue: &Sender<T>, job: T) {
+    drop(queue.send(job));
+}
+
+struct ThreadPool<'a> {
+    storage: &'a Arc<Storage>,
+    threads: &'a mut Vec<JoinHandle<()>>,
+}
+
+impl ThreadPool<'_> {
+    fn spawn(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&Storage) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let storage = self.storage.clone();
+        self.threads.push(self.storage.control.spawn(name, move || work(&storage))?);
+        Ok(())
+    }
+
+    fn queue<T: Send + 'static>(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&Storage, Receiver<T>) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Sender<T>> {
+        let (sender, jobs) = mpsc::channel();
+        self.spawn(name, move |storage| work(storage, jobs)).map(|()| sender)
+    }
+}
+
+fn write_log(
+    storage: &Storage,
+    writes: Receiver<LogWrite>,
+    reader: &Sender<ReaderJob>,
+) -> io::Result<()> {
+    let mut batch = LogBatch::default();
+    for write in writes {
+        storage.control.check()?;
+        let began = Instant::now();
+        let len = storage.log.write(write, &mut batch)?;
+        storage.control.logged.fetch_add(len as u64, Ordering::Relaxed);
+        storage.control.done(Done::LogWritten(began.elapsed()));
+        if storage.log.is_purge_due() {
+            enqueue(reader, ReaderJob::Purge);
+        }
+    }
+    Ok(())
+}
+
+fn read_log(storage: &Storage, jobs: Receiver<ReaderJob>) -> io::Result<()> {
+    for job in jobs {
+        storage.control.check()?;
+        match job {
+            ReaderJob::Read(read) => {
+                storage.control.done(Done::LogRead(read, storage.log.read(read)?))
+            }
+            ReaderJob::Purge => storage.log.purge()?,
+        }
+    }
+    Ok(())
+}
+
+fn append(
+    storage: &Storage,
+    jobs: Receiver<AppenderJob>,
+    checkpoints: &Sender<CheckpointJob>,
+    [history, feed]: &[Sender<Scans>; 2],
+    moves: &Sender<Move>,
+) -> io::Result<()> {
+    while let Ok(first) = jobs.recv() {
+        let mut scans = Scans::new();
+        for job in std::iter::once(first).chain(jobs.try_iter()) {
+            match job {
+                AppenderJob::Append(partition, batch) => {
+                    storage.of(partition).archive.append(&batch)?;
+                    if batch.start.0 / ARCHIVED_REPORT_LEN < batch.end().0 / ARCHIVED_REPORT_LEN {
+                        storage.control.done(Done::Archived(partition, batch.end()));
+                    }
+                }
+                AppenderJob::Checkpoint(job) => enqueue(checkpoints, job),
+                AppenderJob::Move(job) => enqueue(moves, job),
+                AppenderJob::Read(more) => scans.extend(more),
+            }
+        }
+        let (live, others) = scans.into_iter().partition::<Scans, _>(|(read, _)| read.live);
+        [(feed, live), (history, others)]
+            .into_iter()
+            .filter(|(_, it)| !it.is_empty())
+            .for_each(|(to, it)| enqueue(to, it));
+        thread::park_timeout(APPEND_GAP);
+        storage.control.check()?;
+    }
+    Ok(())
+}
+
+fn write_checkpoints(storage: &Storage, jobs: Receiver<CheckpointJob>) -> io::Result<()> {
+    for (partition, applied, image) in jobs {
+        let (partition_files, index) = (&storage.of(partition), applied.index);
+        let pacer = Pacer::ahead_of_log(&storage.control, CHECKPOINT_BYTES_PER_SECOND);
+        partition_files.checkpoints.write(applied, *image, &partition_files.archive, pacer)?;
+        storage.control.done(Done::Checkpointed { partition, index });
+    }
+    Ok(())
+}
+
+/// Fetches one partition at a time, which bounds both the rate and the memory.
+fn fetch(storage: &Storage, jobs: Receiver<(PartitionId, NodeId)>) -> io::Result<()> {
+    for (partition, from) in jobs {
+        storage.control.check()?;
+        state_transfer::fetch(storage, partition, from)?;
+    }
+    Ok(())
+}

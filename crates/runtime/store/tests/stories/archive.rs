@@ -1,0 +1,257 @@
+//! An ID that was decided is never said to be absent, whatever happens to the files.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ledger::{CallRef, FeedRequest, Scan, ScanResult};
+use node::disk::{ArchiveRead, Done, Job, LookupResult};
+
+use crate::books::Settled;
+use crate::machine::{Machine, PARTITION, cut, files_in, flip, len_of, open_books, wait_until};
+
+const FIRST_SEGMENT: &str = "archive/0/000000000000.segment";
+/// Enough that some of the index is on disk.
+const MANY: usize = 100_000;
+
+fn sample(decisions: &[Settled], gap: usize) -> Vec<Settled> {
+    decisions.iter().step_by(gap).copied().collect()
+}
+
+fn runs(machine: &Machine) -> Vec<PathBuf> {
+    let files = fs::read_dir(machine.path("index/0")).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == "run")).collect()
+}
+
+fn wait_for_a_run(machine: &Machine) -> PathBuf {
+    wait_until("the index has a run", || !runs(machine).is_empty());
+    runs(machine).into_iter().min().unwrap()
+}
+
+#[test]
+fn every_id_is_found_while_the_index_is_flushed_and_merged_and_after_a_crash() {
+    for counting_ids in [false, true] {
+        let (mut machine, mut books, mut decisions) = Machine::with_history(1);
+        books.counting_ids = counting_ids;
+        decisions.extend(sample(&machine.settle(&mut books, MANY), 97));
+        let first_run = wait_for_a_run(&machine);
+        while first_run.exists() {
+            assert!(decisions.len() < 50_000, "the first run is never merged");
+            decisions.extend(sample(&machine.settle(&mut books, 20_000), 97));
+            machine.expect_to_recall(&decisions);
+        }
+        machine.checkpoint(&books, 20);
+        machine.restart();
+        machine.expect_to_recall(&decisions);
+        machine.expect_archive_end(books.ledger.archive_end());
+    }
+}
+
+#[test]
+fn the_node_hears_how_far_the_archive_has_come() {
+    let (machine, mut books, _) = Machine::with_history(1);
+    let (batch, _) = books.settle(20_000);
+    machine.submit(Job::Archive(PARTITION, batch.clone()));
+    assert!(
+        matches!(machine.next_or_progress(), Ok(Done::Archived(PARTITION, end)) if end == batch.end())
+    );
+    assert_eq!(machine.look_up([books.fresh_id()]), [LookupResult::AbsentBelow(batch.end())]);
+}
+
+#[test]
+fn a_torn_tail_is_cut_off_and_the_replay_makes_the_same_bytes_again() {
+    let tears: [fn(&Path, u64); 2] = [cut, flip];
+    for tear in tears {
+        let (mut machine, mut books, kept) = Machine::with_history(50);
+        let (unsynced, replayed) = books.settle(50);
+        machine.submit(Job::Archive(PARTITION, unsynced.clone()));
+        machine.expect_archive_end(unsynced.end());
+        let whole = machine.archive_bytes();
+        machine.crash();
+        let (torn, torn_at) = replayed[20];
+        tear(&machine.path(FIRST_SEGMENT), torn_at.0 + 7);
+
+        machine.start();
+        assert_eq!(
+            machine.look_up([torn.transfer.id]),
+            [LookupResult::AbsentBelow(unsynced.start)]
+        );
+        assert_eq!(len_of(&machine.path(FIRST_SEGMENT)), torn_at.0);
+        machine.submit(Job::Archive(PARTITION, unsynced));
+        machine.expect_to_recall(&[kept, replayed].concat());
+        assert!(machine.archive_bytes() == whole);
+    }
+}
+
+#[test]
+fn a_missing_index_is_rebuilt() {
+    let (mut machine, books, decisions) = Machine::with_history(3 * MANY);
+    machine.crash();
+    fs::remove_dir_all(machine.path("index")).unwrap();
+    machine.start();
+    machine.expect_to_recall(&decisions);
+    machine.expect_archive_end(books.ledger.archive_end());
+}
+
+#[test]
+fn no_flipped_bit_in_the_index_makes_an_id_absent() {
+    let (mut machine, mut books, mut decisions) = Machine::with_history(MANY);
+    wait_for_a_run(&machine);
+    decisions.extend(machine.settle(&mut books, MANY));
+    machine.checkpoint(&books, 20);
+    wait_until("it has a second", || runs(&machine).len() > 1);
+    machine.crash();
+    let index = machine.path("index");
+    let sound: Vec<_> =
+        files_in(&index).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect();
+    for (bytes, path) in &sound {
+        // Each field of the header, then places in the filter and in the entries, from both ends.
+        let (fields, gaps) = ((0..72).step_by(8), (0..21).step_by(2).map(|power| 1 << power));
+        let places = gaps.flat_map(|gap| [gap, bytes.len().saturating_sub(gap)]);
+        let offsets = fields.chain(places).filter(|&offset| offset < bytes.len());
+        for offset in offsets.map(|offset| offset as u64).collect::<BTreeSet<_>>() {
+            flip(path, offset);
+            machine.start();
+            machine.expect_to_recall(&sample(&decisions, 101));
+            machine.crash();
+            files_in(&index).iter().for_each(|path| fs::remove_file(path).unwrap());
+            sound.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        }
+    }
+}
+
+#[test]
+fn an_index_that_leads_to_the_decisions_of_other_ids_is_rebuilt() {
+    // The two archives have their decisions at the same positions, under different IDs.
+    let [(mut machine, ours), (stranger, theirs)] = [false, true].map(|counting_ids| {
+        let (mut machine, mut books, _) = Machine::with_history(1);
+        books.counting_ids = counting_ids;
+        // Ours is the longer, because a start discards an index that reaches beyond the archive.
+        let decisions = machine.settle(&mut books, if counting_ids { MANY } else { MANY + 100 });
+        wait_for_a_run(&machine);
+        machine.checkpoint(&books, 20);
+        machine.crash();
+        (machine, decisions)
+    });
+    assert_eq!(ours[0].1, theirs[0].1);
+    fs::remove_dir_all(machine.path("index")).unwrap();
+    fs::rename(stranger.path("index"), machine.path("index")).unwrap();
+
+    machine.start();
+    assert_eq!(machine.look_up([theirs[0].0.transfer.id]), [LookupResult::Unreadable]);
+    let (first, _) = ours[0];
+    wait_until("the index is rebuilt", || {
+        machine.look_up([first.transfer.id]) == [LookupResult::Decided(first)]
+    });
+    machine.expect_to_recall(&sample(&ours, 101));
+}
+
+#[test]
+fn a_damaged_decision_is_unreadable_until_a_peer_repairs_it() {
+    let ((machine, _, decisions), (peer, ..)) =
+        (Machine::with_history(5_000), Machine::with_history(5_000));
+    let (damaged, at) = decisions[4_000];
+    flip(&machine.path(FIRST_SEGMENT), at.0 + 20);
+    assert_eq!(machine.look_up([damaged.transfer.id]), [LookupResult::Unreadable]);
+
+    machine.connect_to(&peer);
+    machine.expect_to_recall(&decisions);
+    assert!(machine.archive_bytes() == peer.archive_bytes());
+}
+
+#[test]
+fn a_feed_stops_at_a_damaged_posting_until_a_peer_repairs_it() {
+    let ((machine, books, decisions), (peer, ..)) =
+        (Machine::with_history(400), Machine::with_history(400));
+    let postings_read = || {
+        let request = FeedRequest {
+            member: 1.try_into().unwrap(),
+            after: Default::default(),
+            room: 1_000,
+            share: 1,
+        };
+        let read = ArchiveRead {
+            partition: PARTITION,
+            origin: CallRef(0),
+            member: request.member,
+            live: true,
+        };
+        let job =
+            Job::ReadArchive(vec![(read, Scan::Feed(books.ledger.plan_feed(request).unwrap()))]);
+        let Done::ArchiveRead(mut done) = machine.run(job) else { panic!("another job was done") };
+        let ScanResult::Feed(excerpt) = done.remove(0).1? else { panic!("it is no feed") };
+        Some(excerpt.movements.len())
+    };
+    assert_eq!(postings_read(), Some(800));
+    // A decision follows its credit, and comes before its debit.
+    flip(&machine.path(FIRST_SEGMENT), decisions[300].1.0 - 10);
+    assert_eq!(postings_read(), None);
+
+    machine.connect_to(&peer);
+    wait_until("it is repaired", || postings_read() == Some(800));
+}
+
+#[test]
+fn the_scrub_repairs_damage_that_nobody_has_read() {
+    let ((mut machine, ..), (peer, ..)) =
+        (Machine::with_history(10_000), Machine::with_history(10_000));
+    machine.crash();
+    let segment = machine.path(FIRST_SEGMENT);
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[300_000..900_000].fill(0);
+    fs::write(&segment, bytes).unwrap();
+    flip(&segment, len_of(&segment) - 1);
+
+    machine.connect_to(&peer);
+    assert_eq!(machine.start().checkpoints.len(), 1);
+    wait_until("it is repaired", || machine.archive_bytes() == peer.archive_bytes());
+}
+
+#[test]
+fn an_index_is_not_rebuilt_past_damage_that_may_hide_an_id() {
+    let ((mut machine, _, decisions), (peer, ..)) =
+        (Machine::with_history(500), Machine::with_history(500));
+    machine.crash();
+    let (hidden, at) = decisions[100];
+    flip(&machine.path(FIRST_SEGMENT), at.0 + 5);
+    fs::remove_dir_all(machine.path("index")).unwrap();
+
+    machine.start();
+    assert_eq!(machine.look_up([hidden.transfer.id]), [LookupResult::AbsentBelow(at)]);
+    machine.connect_to(&peer);
+    machine.expect_to_recall(&decisions);
+}
+
+#[test]
+fn an_index_that_knows_more_than_its_archive_is_thrown_away() {
+    let (mut machine, (mut books, opened)) = (Machine::founder(&[PARTITION]), open_books());
+    machine.submit(Job::Archive(PARTITION, opened));
+    let decisions = machine.settle(&mut books, MANY);
+    wait_for_a_run(&machine);
+    machine.crash();
+    fs::remove_dir_all(machine.path("archive")).unwrap();
+
+    machine.start();
+    let (mut books, opened) = open_books();
+    books.counting_ids = true;
+    machine.submit(Job::Archive(PARTITION, opened));
+    machine.expect_to_recall(&machine.settle(&mut books, 10));
+    machine.expect_archive_end(books.ledger.archive_end());
+    assert_eq!(
+        machine.look_up([decisions[0].0.transfer.id]),
+        [LookupResult::AbsentBelow(books.ledger.archive_end())]
+    );
+}
+
+#[test]
+fn no_repair_is_taken_from_an_archive_that_nothing_has_confirmed() {
+    let ((machine, ..), (mut peer, ..)) = (Machine::with_history(100), Machine::with_history(100));
+    peer.crash();
+    fs::remove_file(peer.path("checkpoints/0")).unwrap();
+    peer.start();
+    flip(&machine.path(FIRST_SEGMENT), 0);
+    machine.connect_to(&peer);
+    // It asks a second time only if the first answer has not repaired it.
+    wait_until("it has asked twice", || machine.wire.connections() > 1);
+    assert!(machine.archive_bytes() != peer.archive_bytes());
+}

@@ -1,0 +1,168 @@
+//! A start finds the newest whole checkpoint, or admits that it knows nothing.
+
+use std::fs;
+
+use ledger::Partition;
+use node::disk::{Job, Stored};
+use replication::disk::GroupWrite;
+
+use crate::books::Books;
+use crate::fetching::newcomer_at;
+use crate::machine::{Machine, PARTITION, cut, entries, files_in, flip, len_of};
+
+fn checkpoint_index(stored: &Stored) -> Option<u64> {
+    stored.checkpoints.first().map(|checkpoint| checkpoint.applied.index)
+}
+
+#[test]
+fn the_newest_checkpoint_is_kept_whatever_the_order() {
+    let (mut machine, mut books, _) = Machine::with_history(50);
+    let older = books.checkpoint(15);
+    machine.settle(&mut books, 50);
+    machine.checkpoint(&books, 20);
+    machine.run(older);
+
+    let stored = machine.restart();
+    assert_eq!(checkpoint_index(&stored), Some(20));
+    let (loaded, account) = (&stored.checkpoints[0].ledger, books.settle(1).1[0].0.transfer.debit);
+    assert_eq!(loaded.account_count(), 100);
+    assert_eq!(
+        loaded.account(account).unwrap().balance.0 - 2_500,
+        books.ledger.account(account).unwrap().balance.0
+    );
+}
+
+#[test]
+fn a_crash_while_writing_a_checkpoint_leaves_the_one_before() {
+    let (mut machine, ..) = Machine::with_history(50);
+    machine.crash();
+    fs::write(machine.path("checkpoints/0.draft"), "half of a checkpoint").unwrap();
+    assert_eq!(checkpoint_index(&machine.start()), Some(10));
+    assert!(!machine.path("checkpoints/0.draft").exists());
+}
+
+#[test]
+fn a_node_that_has_lost_part_of_its_state_starts_as_from_an_empty_disk() {
+    let mishaps: [fn(&Machine); 6] = [
+        |machine| flip(&machine.path("checkpoints/0"), 13),
+        |machine| flip(&machine.path("checkpoints/0"), 1_000),
+        |machine| cut(&machine.path("checkpoints/0"), len_of(&machine.path("checkpoints/0")) - 8),
+        |machine| fs::remove_file(machine.path("checkpoints/0")).unwrap(),
+        |machine| cut(&machine.path("archive/0/000000000000.segment"), 500),
+        |machine| fs::remove_dir_all(machine.path("archive")).unwrap(),
+    ];
+    for (number, mishap) in mishaps.into_iter().enumerate() {
+        let (mut machine, ..) = Machine::with_history(50);
+        machine.log([GroupWrite { compact_below: Some(10), ..entries(0, 1..12, 1) }]);
+        machine.crash();
+        mishap(&machine);
+
+        for stored in [machine.start(), machine.restart()] {
+            let knows_nothing = !stored.log.bootstrap
+                && stored.log.groups.is_empty()
+                && stored.checkpoints.is_empty();
+            assert!(knows_nothing, "after mishap {number}");
+        }
+        assert!(machine.path("damaged/1/log").exists());
+    }
+}
+
+#[test]
+fn a_checkpoint_that_is_older_than_the_log_reaches_is_not_trusted() {
+    let (mut machine, books, _) = Machine::with_history(50);
+    let old = fs::read(machine.path("checkpoints/0")).unwrap();
+    machine.checkpoint(&books, 20);
+    machine.log([GroupWrite { compact_below: Some(20), ..entries(0, 1..22, 1) }]);
+    machine.crash();
+    files_in(&machine.path("checkpoints")).iter().for_each(|file| fs::remove_file(file).unwrap());
+    fs::write(machine.path("checkpoints/0"), old).unwrap();
+    assert_eq!(checkpoint_index(&machine.start()), None);
+}
+
+#[test]
+fn a_log_that_is_compacted_to_its_end_follows_on_from_the_checkpoint() {
+    let (mut machine, ..) = Machine::with_history(1);
+    machine.log([GroupWrite { compact_below: Some(11), ..entries(0, 1..11, 1) }]);
+    assert!(machine.restart().log.groups[0].entries.is_empty());
+    machine.log([entries(0, 11..13, 1)]);
+    let stored = machine.restart();
+    assert_eq!(stored.log.groups[0].entries, entries(0, 11..13, 1).entries);
+    assert_eq!(stored.checkpoints.len(), 1);
+}
+
+/// A founder whose checkpoint 20 is far larger than what a few transfers change.
+fn with_many_accounts() -> (Machine, Books) {
+    let (machine, mut books) = (Machine::founder(&[PARTITION]), Books::new(PARTITION));
+    machine.submit(Job::Archive(PARTITION, books.open(50_000)));
+    machine.checkpoint(&books, 20);
+    (machine, books)
+}
+
+fn go_on(machine: &Machine, books: &mut Books, index: u64) {
+    machine.submit(Job::Archive(PARTITION, books.open(300)));
+    machine.settle(books, 20);
+    machine.checkpoint(books, index);
+}
+
+fn is_same(one: &Partition, other: &Partition) -> bool {
+    let [mut ones, mut others] = [Vec::new(), Vec::new()];
+    one.image().write_to(&mut ones).and(other.image().write_to(&mut others)).unwrap();
+    ones == others
+}
+
+#[test]
+fn most_checkpoints_hold_only_changes_and_any_can_be_started_from_or_fetched() {
+    let (mut machine, mut books) = with_many_accounts();
+    let (mut peer, mut most_files) = (newcomer_at(&machine), 0);
+    for index in 21..50 {
+        go_on(&machine, &mut books, index);
+        let files = files_in(&machine.path("checkpoints"));
+        assert!(files[1..].iter().all(|changes| len_of(changes) < len_of(&files[0]) / 10));
+        most_files = most_files.max(files.len());
+        assert!(is_same(&machine.restart().checkpoints[0].ledger, &books.ledger));
+        peer.connect_to(&machine);
+        assert!(is_same(&peer.fetch().unwrap().ledger, &books.ledger));
+        assert!(is_same(&peer.restart().checkpoints[0].ledger, &books.ledger));
+    }
+    assert!((5..15).contains(&most_files));
+}
+
+#[test]
+fn opening_accounts_does_not_make_the_old_ones_be_written_again() {
+    let (mut machine, mut books) = with_many_accounts();
+    for index in 21..24 {
+        machine.submit(Job::Archive(PARTITION, books.open(50_000)));
+        machine.checkpoint(&books, index);
+    }
+    assert_eq!(files_in(&machine.path("checkpoints")).len(), 4);
+    assert!(is_same(&machine.restart().checkpoints[0].ledger, &books.ledger));
+}
+
+#[test]
+fn changes_that_a_crash_leaves_beside_a_later_whole_image_are_passed_over() {
+    let (mut machine, mut books) = with_many_accounts();
+    go_on(&machine, &mut books, 21);
+    let (changes, mut index) = (fs::read(machine.path("checkpoints/0.1")).unwrap(), 21);
+    while machine.path("checkpoints/0.1").exists() {
+        index += 1;
+        go_on(&machine, &mut books, index);
+    }
+    machine.crash();
+    fs::write(machine.path("checkpoints/0.1"), changes).unwrap();
+    assert_eq!(checkpoint_index(&machine.start()), Some(index));
+}
+
+#[test]
+fn changes_that_are_damaged_or_lost_are_not_passed_over() {
+    let mishaps: [fn(&std::path::Path); 2] =
+        [|path| flip(path, 1_000), |path| fs::remove_file(path).unwrap()];
+    for mishap in mishaps {
+        let (mut machine, mut books) = with_many_accounts();
+        (21..23).for_each(|index| go_on(&machine, &mut books, index));
+        machine.log([GroupWrite { compact_below: Some(23), ..entries(0, 1..25, 1) }]);
+        machine.crash();
+        mishap(&machine.path("checkpoints/0.1"));
+        assert_eq!(checkpoint_index(&machine.start()), None);
+        assert!(machine.path("damaged/1/checkpoints/0.2").exists());
+    }
+}

@@ -1,0 +1,357 @@
+//! What the log has acknowledged is there after a crash, and the log stays small.
+
+use std::path::PathBuf;
+
+use ledger::PartitionId;
+use meridian_store::{Error, offline};
+use node::disk::{Done, Job, Stored};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use replication::GroupId;
+use replication::disk::{GroupWrite, LogRead, LogWrite};
+
+use crate::machine::{Machine, cut, entries, files_in, flip, len_of, overwrite};
+
+/// The index and term of each of a group's entries.
+fn found(stored: &Stored, group: u16) -> Vec<(u64, u64)> {
+    let group = stored.log.groups.iter().find(|stored| stored.group == GroupId(group)).unwrap();
+    group.entries.iter().map(|entry| (entry.index, entry.term)).collect()
+}
+
+fn read(machine: &Machine, from: u64, to: u64, bytes_max: usize) -> Vec<u64> {
+    let read = LogRead { group: GroupId(0), from, to, bytes_max };
+    let Done::LogRead(_, entries) = machine.run(Job::ReadLog(read)) else {
+        panic!("a read was asked for")
+    };
+    entries.iter().map(|entry| entry.index).collect()
+}
+
+/// The newest file of appended entries (`raftlog`), or of entries that were copied forward
+/// (`rewrite`).
+fn newest_file(machine: &Machine, kind: &str) -> PathBuf {
+    files_in(&machine.path("log"))
+        .into_iter()
+        .rfind(|file| file.extension() == Some(kind.as_ref()))
+        .unwrap()
+}
+
+/// Both a recovery and a start must find the damage, and the start must keep the file as it was.
+#[track_caller]
+fn expect_damage(mut machine: Machine, file: PathBuf) {
+    let damaged = std::fs::read(&file).unwrap();
+    let reading = offline::read(&machine.path("")).map(drop);
+    assert!(matches!(reading, Err(Error::Damaged { .. })), "{reading:?}");
+
+    let stored = machine.start();
+    assert!(!stored.log.bootstrap && stored.log.groups.is_empty());
+    assert!(
+        std::fs::read(machine.path("damaged/1/log").join(file.file_name().unwrap())).unwrap()
+            == damaged
+    );
+}
+
+/// Logs enough for several purges, so that files are reused. Returns the index that group 0 has
+/// reached.
+fn log_past_purges(machine: &Machine) -> u64 {
+    for first in (1..20_000).step_by(100) {
+        machine
+            .log([GroupWrite { compact_below: Some(first), ..entries(0, first..first + 100, 1) }]);
+        assert_eq!(read(machine, first, first + 1, 0), [first]);
+    }
+    20_001
+}
+
+#[test]
+fn replacing_compacting_and_clearing_survive_a_crash() {
+    let mut machine = Machine::founder(&[]);
+    machine.run(Job::WriteLog(LogWrite { node_state: Some(b"grant".into()), groups: Vec::new() }));
+    machine.log([entries(0, 1..6, 1), entries(1, 1..6, 1), entries(2, 5..9, 1)]);
+    machine.log([entries(0, 3..5, 2), entries(0, 4..5, 3)]);
+    machine.log([GroupWrite { compact_below: Some(5), ..entries(1, 6..7, 2) }]);
+    machine.log([GroupWrite { clear: true, ..entries(2, 2..3, 4) }]);
+
+    let stored = machine.restart();
+    assert_eq!(stored.log.node_state.as_deref(), Some(&b"grant"[..]));
+    assert_eq!(found(&stored, 0), [(1, 1), (2, 1), (3, 2), (4, 3)]);
+    assert_eq!(found(&stored, 1), [(5, 1), (6, 2)]);
+    assert_eq!(found(&stored, 2), [(2, 4)]);
+    assert_eq!(stored.log.groups.iter().map(|group| group.state[0]).collect::<Vec<_>>(), [3, 2, 4]);
+}
+
+#[test]
+fn a_read_gives_at_least_one_entry_and_none_that_is_gone() {
+    let machine = Machine::founder(&[]);
+    machine.log([GroupWrite { compact_below: Some(3), ..entries(0, 1..9, 1) }]);
+    assert_eq!(read(&machine, 3, 6, usize::MAX), [3, 4, 5]);
+    assert_eq!(read(&machine, 3, 9, 2_500), [3, 4]);
+    assert_eq!(read(&machine, 3, 9, 0), [3]);
+    assert_eq!(read(&machine, 7, u64::MAX, usize::MAX), [7, 8]);
+    assert_eq!(read(&machine, 2, 9, usize::MAX), [0; 0]);
+    assert_eq!(read(&machine, 9, 10, usize::MAX), [0; 0]);
+}
+
+#[test]
+fn a_start_gives_the_entries_from_the_checkpoint_on() {
+    let (mut machine, ..) = Machine::with_history(1);
+    machine.log([entries(0, 1..12, 1)]);
+    assert_eq!(found(&machine.restart(), 0), [(10, 1), (11, 1)]);
+}
+
+#[test]
+fn a_torn_write_is_dropped_whole_and_the_log_goes_on() {
+    for (torn_by, is_cut) in [(1, true), (1_500, true), (3, false), (1_500, false)] {
+        let mut machine = Machine::founder(&[]);
+        machine.log([entries(0, 1..3, 1), entries(1, 1..2, 1)]);
+        machine.log([entries(0, 3..4, 2), entries(1, 2..3, 2)]);
+        machine.crash();
+        let file = &files_in(&machine.path("log"))[0];
+        (if is_cut { cut } else { flip })(file, len_of(file) - torn_by);
+
+        let stored = machine.start();
+        assert_eq!((found(&stored, 0), found(&stored, 1)), (vec![(1, 1), (2, 1)], vec![(1, 1)]));
+        machine.log([entries(0, 3..4, 3)]);
+        assert_eq!(found(&machine.restart(), 0), [(1, 1), (2, 1), (3, 3)]);
+    }
+}
+
+#[test]
+fn a_damaged_log_is_set_aside_and_the_node_starts_as_from_an_empty_disk() {
+    let mut machine = Machine::founder(&[]);
+    (0..8).for_each(|write| machine.log([entries(0, 1 + write * 100..101 + write * 100, 1)]));
+    machine.crash();
+    let file = &files_in(&machine.path("log"))[0];
+    flip(file, 50_000);
+    let damaged = std::fs::read(file).unwrap();
+
+    let stored = machine.start();
+    assert!(!stored.log.bootstrap && stored.log.groups.is_empty());
+    assert_eq!(std::fs::read(&files_in(&machine.path("damaged/1/log"))[0]).unwrap(), damaged);
+}
+
+#[test]
+fn a_lost_page_before_the_last_write_is_not_taken_for_a_torn_write() {
+    // The first page holds the file's header.
+    for page in [0, 1, 7] {
+        let mut machine = Machine::founder(&[]);
+        (1..40).for_each(|index| machine.log([entries(0, index..index + 1, 1)]));
+        machine.crash();
+        let file = newest_file(&machine, "raftlog");
+        overwrite(&file, page * 4096, &[0; 4096]);
+        expect_damage(machine, file);
+    }
+}
+
+#[test]
+fn damage_to_the_last_write_of_an_older_file_is_not_taken_for_a_torn_write() {
+    let mut machine = Machine::founder(&[]);
+    machine.log([entries(1, 1..301, 1)]);
+    machine.log([entries(0, 1..2, 1)]);
+    machine.crash();
+    let file = machine.path("log/0000000000000001.raftlog");
+    assert_ne!(file, newest_file(&machine, "raftlog"));
+    flip(&file, 50_000);
+    expect_damage(machine, file);
+}
+
+#[test]
+fn damage_to_entries_that_were_copied_forward_is_not_taken_for_a_torn_write() {
+    let mut machine = Machine::founder(&[]);
+    machine.log([entries(1, 1..11, 1)]);
+    log_past_purges(&machine);
+    machine.log([entries(2, 1..11, 1)]);
+    log_past_purges(&machine);
+    machine.crash();
+    let file = newest_file(&machine, "rewrite");
+    overwrite(&file, 69, &[0; 512]);
+    expect_damage(machine, file);
+}
+
+/// The torn write is followed by intact batches from the file's earlier use, and any of its pages
+/// may be missing.
+#[test]
+fn a_torn_write_in_a_reused_file_is_not_taken_for_damage() {
+    for lost_page in [0, 1, 2] {
+        let mut machine = Machine::founder(&[]);
+        let mut next = log_past_purges(&machine);
+        let full = newest_file(&machine, "raftlog");
+        while newest_file(&machine, "raftlog") == full {
+            machine.log([entries(0, next..next + 1, 1)]);
+            next += 1;
+        }
+        let file = newest_file(&machine, "raftlog");
+        let before = std::fs::read(&file).unwrap();
+        assert!(before.len() > 250_000, "the file is a reused one");
+        machine.log([entries(0, next..next + 10, 2)]);
+        let mut torn = std::fs::read(&file).unwrap();
+        machine.crash();
+        let page = lost_page * 4096..(lost_page + 1) * 4096;
+        torn[page.clone()].copy_from_slice(&before[page]);
+        std::fs::write(&file, torn).unwrap();
+
+        offline::read(&machine.path("")).unwrap();
+        let stored = machine.start();
+        assert!(stored.log.bootstrap);
+        assert_eq!(found(&stored, 0).last(), Some(&(next - 1, 1)));
+    }
+}
+
+#[test]
+fn no_damage_to_the_headers_of_a_log_file_keeps_the_node_from_starting() {
+    for offset in 50..90 {
+        let mut machine = Machine::founder(&[]);
+        machine.log([entries(0, 1..9, 1)]);
+        machine.crash();
+        let file = &files_in(&machine.path("log"))[0];
+        // A real crash leaves the room that the engine had allocated ahead.
+        cut(file, len_of(file) + 4096);
+        flip(file, offset);
+        machine.start();
+    }
+}
+
+#[test]
+fn a_log_whose_first_header_was_lost_with_the_power_keeps_what_is_written_later() {
+    let mut machine = Machine::founder(&[]);
+    machine.crash();
+    files_in(&machine.path("log")).iter().for_each(|file| cut(file, 0));
+    machine.start();
+    machine.log([entries(0, 1..3, 1)]);
+    assert_eq!(found(&machine.restart(), 0), [(1, 1), (2, 1)]);
+}
+
+#[test]
+fn a_damaged_entry_is_never_sent_to_a_peer() {
+    let machine = Machine::founder(&[]);
+    machine.log([entries(0, 1..9, 1)]);
+    flip(&files_in(&machine.path("log"))[0], 4_000);
+    assert_eq!(read(&machine, 1, 9, usize::MAX), [0; 0]);
+}
+
+#[test]
+fn a_quiet_group_keeps_its_entries_but_does_not_keep_the_log_growing() {
+    let mut machine = Machine::founder(&[]);
+    machine.log([entries(1, 1..101, 1)]);
+    for first in (1..40_000).step_by(100) {
+        machine
+            .log([GroupWrite { compact_below: Some(first), ..entries(0, first..first + 100, 1) }]);
+        // Reads share a thread with purges, so this also lets each purge finish.
+        assert_eq!(read(&machine, first, first + 1, 0), [first]);
+    }
+    let len: u64 = files_in(&machine.path("log")).iter().map(|file| len_of(file)).sum();
+    assert!(len < 10 << 20, "40 MB were logged, and {len} bytes are still there");
+
+    let stored = machine.restart();
+    assert!(stored.log.bootstrap);
+    assert_eq!((found(&stored, 0).len(), found(&stored, 1).len()), (100, 100));
+}
+
+/// Were its mark of compaction to return, a start would see a gap where the checkpoint has gone.
+#[test]
+fn the_log_of_a_partition_that_has_left_stays_cleared_though_it_had_been_copied_forward() {
+    let (mut machine, mut firsts) = (Machine::founder(&[]), (1..).step_by(100));
+    let mut log_past_a_purge = |machine: &Machine| {
+        for first in firsts.by_ref().take(200) {
+            machine.log([GroupWrite {
+                compact_below: Some(first),
+                ..entries(0, first..first + 100, 1)
+            }]);
+            assert_eq!(read(machine, first, first + 1, 0), [first]);
+        }
+    };
+    machine.log([GroupWrite { compact_below: Some(50), ..entries(1, 1..101, 1) }]);
+    log_past_a_purge(&machine);
+    machine.log([GroupWrite { clear: true, ..entries(1, 0..0, 2) }]);
+    machine.restart();
+    log_past_a_purge(&machine);
+
+    machine.partitions = vec![PartitionId(1)];
+    let stored = machine.restart();
+    assert!(stored.log.bootstrap && found(&stored, 1).is_empty());
+}
+
+#[test]
+fn a_long_tail_that_is_kept_for_an_absent_peer_is_not_written_twice() {
+    let machine = Machine::founder(&[]);
+    for first in (1..20_000_u64).step_by(50) {
+        let compact_below = first.checked_sub(3_000);
+        machine.log(
+            [0, 1]
+                .map(|group| GroupWrite { compact_below, ..entries(group, first..first + 50, 1) }),
+        );
+        assert_eq!(read(&machine, first, first + 1, 0), [first]);
+        let files = files_in(&machine.path("log"));
+        let len = |kind| {
+            files
+                .iter()
+                .filter(|file| file.to_str().unwrap().ends_with(kind))
+                .map(|file| len_of(file))
+                .sum()
+        };
+        let [appended, copied]: [u64; 2] = ["raftlog", "rewrite"].map(len);
+        assert!(
+            appended < 12 << 20 && copied < 1 << 20,
+            "6 MB are live: {appended} and {copied} bytes"
+        );
+    }
+}
+
+#[test]
+fn files_that_were_waiting_for_reuse_at_a_crash_are_not_left_behind() {
+    let mut machine = Machine::founder(&[]);
+    for first in (1..1_500).step_by(300) {
+        machine
+            .log([GroupWrite { compact_below: Some(first), ..entries(0, first..first + 300, 1) }]);
+    }
+    machine.crash();
+    // As a purge leaves them: the oldest kept under its name for reuse, and the next deleted.
+    let files = files_in(&machine.path("log"));
+    let [kept, deleted] = [1, 2].map(|number| machine.path(&format!("log/{number:016}.raftlog")));
+    assert!(files.contains(&kept));
+    std::fs::remove_file(deleted).unwrap();
+
+    assert_eq!(found(&machine.start(), 0).len(), 300);
+    assert!(!kept.exists());
+}
+
+/// The writes straddle chunks, files and purges, and one group is often quiet enough to be copied
+/// forward.
+#[test]
+fn the_log_is_what_was_written_through_any_mix_of_overwrites_compactions_and_crashes() {
+    for seed in 0..4 {
+        let (mut dice, mut machine) = (StdRng::seed_from_u64(seed), Machine::founder(&[]));
+        let mut logs = [(); 2].map(|()| (1, Vec::new()));
+        for term in 1..=120 {
+            let group = u16::from(dice.random_ratio(1, 12));
+            let (base, log) = &mut logs[usize::from(group)];
+            let (clear, end) = (dice.random_ratio(1, 15), *base + log.len() as u64);
+            if clear {
+                *base = dice.random_range(*base..end + 3_000);
+            }
+            let kept = if clear { 0 } else { log.len() };
+            let kept = if dice.random_ratio(1, 3) { dice.random_range(0..=kept) } else { kept };
+            let first = *base + kept as u64;
+            let counts =
+                [1, dice.random_range(1..2_500), (first + 1).next_multiple_of(1_024) - first];
+            let write = entries(group, first..first + counts[dice.random_range(0..3)], term);
+            log.splice(kept.., write.entries.clone());
+            let dropped =
+                [0, 0, dice.random_range(0..=log.len()), log.len()][dice.random_range(0..4)];
+            *base += log.drain(..dropped).len() as u64;
+            machine.log([GroupWrite {
+                clear,
+                compact_below: (dropped > 0).then_some(*base),
+                ..write
+            }]);
+            assert_eq!(read(&machine, logs[0].0 - 1, u64::MAX, 0), [0; 0]);
+
+            if term % 10 == 0 {
+                for stored in machine.restart().log.groups {
+                    assert!(
+                        stored.entries == logs[usize::from(stored.group.0)].1,
+                        "seed {seed}, term {term}"
+                    );
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! A recovery can read a folder that a node is using. It changes nothing there, and it checks the
+//! checkpoints.
+
+use std::mem::MaybeUninit;
+
+use meridian_store::{Error, offline};
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+
+use crate::machine::{Machine, files_in, flip, len_of};
+
+#[test]
+fn damage_to_the_body_of_any_file_of_a_checkpoint_is_found() {
+    let (mut machine, mut books, _) = Machine::with_history(10);
+    machine.settle(&mut books, 1);
+    machine.checkpoint(&books, 20);
+    machine.crash();
+    let files = files_in(&machine.path("checkpoints"));
+    assert_eq!(files.len(), 2);
+    for file in files {
+        offline::verify_checkpoints(&machine.path("")).unwrap();
+        flip(&file, len_of(&file) - 12);
+        assert!(matches!(
+            offline::verify_checkpoints(&machine.path("")),
+            Err(Error::Damaged { .. })
+        ));
+        flip(&file, len_of(&file) - 12);
+    }
+}
+
+#[test]
+fn a_missing_segment_of_the_archive_is_found() {
+    let (mut machine, ..) = Machine::with_history(10);
+    machine.crash();
+    offline::verify_checkpoints(&machine.path("")).unwrap();
+    files_in(&machine.path("archive/0"))
+        .into_iter()
+        .for_each(|file| std::fs::remove_file(file).unwrap());
+    assert!(matches!(offline::verify_checkpoints(&machine.path("")), Err(Error::Damaged { .. })));
+}
+
+/// Whoever has a checkpoint open for writing truncates it once it is replaced, though the node may
+/// still be sending it.
+#[test]
+fn a_reading_opens_no_checkpoint_for_writing() {
+    let (machine, ..) = Machine::with_history(10);
+    let watcher = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&watcher, machine.path("checkpoints"), WatchFlags::CLOSE_WRITE).unwrap();
+
+    assert_eq!(offline::read(&machine.path("")).unwrap().checkpoints.len(), 1);
+    offline::verify_checkpoints(&machine.path("")).unwrap();
+
+    let mut buffer = [MaybeUninit::uninit(); 1024];
+    let event = inotify::Reader::new(&watcher, &mut buffer).next().map(|event| event.events());
+    assert_eq!(event, Err(rustix::io::Errno::AGAIN));
+}

@@ -1,0 +1,130 @@
+//! Counts and times the calls that enter at this node. Summed over the nodes, each is counted once.
+
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use ledger::Outcome;
+use prometheus::{
+    Histogram, IntCounter, IntCounterVec, register_histogram, register_int_counter_vec,
+};
+use service::{Call, Reply, RetryReason};
+
+use crate::hottest;
+
+/// Fine up to the contract's 20 ms, which is itself a bound, so that the share over it is exact.
+pub(crate) const BOUNDS_MS: [u16; 26] = [
+    1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 14, 16, 18, 20, 25, 30, 50, 75, 100, 150, 200, 300, 500,
+    1000, 2000,
+];
+
+pub(crate) static COUNTS: LazyLock<Counts> =
+    LazyLock::new(|| Counts::register().expect("names are unique"));
+
+pub(crate) struct Counts {
+    pub settled: IntCounter,
+    pub declined: IntCounter,
+    replayed: IntCounter,
+    conflict: IntCounter,
+    forbidden: IntCounter,
+    pub retry: IntCounter,
+    pub transfer_time: Histogram,
+    pub read_time: Histogram,
+    retries: IntCounterVec,
+}
+
+impl Counts {
+    fn register() -> prometheus::Result<Self> {
+        let bounds = || BOUNDS_MS.map(|millis| f64::from(millis) / 1e3).to_vec();
+        let transfers = register_int_counter_vec!(
+            "meridian_transfers_total",
+            "Well-formed transfers answered here. A repeat of a decided ID counts as replayed.",
+            &["outcome"]
+        )?;
+        let [settled, declined, replayed, conflict, forbidden, retry] =
+            ["settled", "declined", "replayed", "conflict", "forbidden", "retry"]
+                .map(|outcome| transfers.with_label_values(&[outcome]));
+        Ok(Self {
+            settled,
+            declined,
+            replayed,
+            conflict,
+            forbidden,
+            retry,
+            transfer_time: register_histogram!(
+                "meridian_transfer_duration_seconds",
+                "From a transfer's arrival at this node to its final answer.",
+                bounds()
+            )?,
+            read_time: register_histogram!(
+                "meridian_read_duration_seconds",
+                "From a balance read's arrival at this node to its final answer.",
+                bounds()
+            )?,
+            retries: register_int_counter_vec!(
+                "meridian_retries_total",
+                "Calls of any kind that were answered with retry.",
+                &["reason"]
+            )?,
+        })
+    }
+
+    fn transfers(&self, reply: &Reply) -> &IntCounter {
+        match reply {
+            Reply::Decided { replayed: true, .. } => &self.replayed,
+            Reply::Decided { outcome: Outcome::Settled, .. } => &self.settled,
+            Reply::Decided { .. } => &self.declined,
+            Reply::Conflict => &self.conflict,
+            Reply::Retry(_) => &self.retry,
+            _ => &self.forbidden,
+        }
+    }
+
+    pub fn retries(&self, reason: RetryReason) -> IntCounter {
+        let name = serde_json::to_value(reason).unwrap_or_default();
+        self.retries.with_label_values(&[name.as_str().unwrap_or("other")])
+    }
+}
+
+/// Goes with one call, from its arrival to its reply.
+#[derive(Clone, Copy, Debug)]
+pub struct Timer {
+    kind: Kind,
+    arrived: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Transfer,
+    Read,
+    Other,
+}
+
+impl Timer {
+    pub fn start(call: &Call, arrived: Instant) -> Self {
+        let kind = match call {
+            Call::Transfer(transfer) => {
+                hottest::consider(transfer);
+                Kind::Transfer
+            }
+            Call::Balance(_) => Kind::Read,
+            _ => Kind::Other,
+        };
+        Self { kind, arrived }
+    }
+
+    pub fn stop(self, reply: &Reply) {
+        let counts = &*COUNTS;
+        if self.kind == Kind::Transfer {
+            counts.transfers(reply).inc();
+        }
+        // A refusal is quick, and would flatter the times just when they are at their worst.
+        match (reply, self.kind) {
+            (Reply::Retry(reason), _) => counts.retries(*reason).inc(),
+            (_, Kind::Transfer) => {
+                counts.transfer_time.observe(self.arrived.elapsed().as_secs_f64())
+            }
+            (_, Kind::Read) => counts.read_time.observe(self.arrived.elapsed().as_secs_f64()),
+            (_, Kind::Other) => {}
+        }
+    }
+}

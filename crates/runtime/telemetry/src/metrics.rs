@@ -1,0 +1,116 @@
+//! The text of `/metrics`: all that is in the process's registry, and the node's status as gauges.
+//!
+//! The gauges are made afresh for each scrape, so that none is stale and none costs anything in
+//! between.
+
+use prometheus::{GaugeVec, Opts, Registry, TextEncoder};
+use service::{Mode, NodeStatus, RetryReason, Status};
+
+use crate::calls::COUNTS;
+
+const MODES: [(&str, Mode); 4] = [
+    ("normal", Mode::Normal),
+    ("degraded", Mode::Degraded),
+    ("recovering", Mode::Recovering),
+    ("unavailable", Mode::Unavailable),
+];
+
+pub fn metrics(status: Option<&Status>) -> String {
+    // A counter that appears with its first count hides that count from `rate`.
+    COUNTS.retries(RetryReason::Overloaded);
+    let gauges = Gauges::default();
+    if let Some(status) = status {
+        gauges.of_cluster(status);
+        gauges.of_peers(status);
+        gauges.of_partitions(status);
+    }
+    let families = [gauges.0.gather(), prometheus::gather()].concat();
+    TextEncoder::new().encode_to_string(&families).expect("a registry yields no empty family")
+}
+
+#[derive(Default)]
+struct Gauges(Registry);
+
+impl Gauges {
+    fn of_cluster(&self, status: &Status) {
+        let site = status
+            .nodes
+            .iter()
+            .find(|node| node.name == status.seen_by)
+            .map_or("", |node| &node.site);
+        self.add("node_info", "This node and its version.", &["node", "site", "version"])
+            .with_label_values(&[&status.seen_by, site, env!("CARGO_PKG_VERSION")])
+            .set(1.0);
+        self.one("ready", "1 if /readyz succeeds.", status.is_ready().into());
+        self.one("grant_epoch", "Grows with each grant.", status.grant_epoch as f64);
+        let modes = self.add("mode", "1 for the cluster's mode, as this node sees it.", &["mode"]);
+        for (name, mode) in MODES {
+            modes.with_label_values(&[name]).set((status.mode == mode).into());
+        }
+        let grant =
+            self.add("grant", "1 for the site that holds the witness's grant.", &["holder"]);
+        for site in ["a", "b"] {
+            grant.with_label_values(&[site]).set((status.grant.as_deref() == Some(site)).into());
+        }
+    }
+
+    fn of_peers(&self, status: &Status) {
+        let each = |name, help, value: fn(&NodeStatus) -> Option<f64>| {
+            let gauge = self.add(name, help, &["peer", "peer_site"]);
+            for (node, value) in status.nodes.iter().filter_map(|node| Some((node, value(node)?))) {
+                gauge.with_label_values(&[&node.name, &node.site]).set(value);
+            }
+        };
+        each("peer_up", "1 if the peer completes round trips with this node.", |node| {
+            Some(node.up.into())
+        });
+        each("peer_ready", "1 if the peer is up, may vote, and is level.", |node| {
+            Some(node.ready.into())
+        });
+        each(
+            "peer_entries_behind",
+            "Log entries that the peer lacks, over all its partitions.",
+            |node| Some(node.entries_behind as f64),
+        );
+        each("peer_round_trip_seconds", "From this node to the peer and back.", |node| {
+            Some(node.round_trip_us? as f64 / 1e6)
+        });
+        each(
+            "peer_disk_sync_seconds",
+            "A moving average of the syncs of the peer's log.",
+            |node| Some(node.disk_sync_us? as f64 / 1e6),
+        );
+    }
+
+    fn of_partitions(&self, status: &Status) {
+        let count = |test: &dyn Fn(Option<&str>) -> bool| {
+            status.partitions.iter().filter(|partition| test(partition.leader.as_deref())).count()
+                as f64
+        };
+        self.one(
+            "partitions_led",
+            "Partitions that this node leads.",
+            count(&|it| it == Some(&status.seen_by)),
+        );
+        self.one(
+            "partitions_leaderless",
+            "Partitions with no leader in reach.",
+            count(&|it| it.is_none()),
+        );
+        let term = self.add("partition_term", "Grows with each election.", &["partition"]);
+        for partition in &status.partitions {
+            term.with_label_values(&[partition.id.to_string()]).set(partition.term as f64);
+        }
+    }
+
+    fn one(&self, name: &str, help: &str, value: f64) {
+        self.add(name, help, &[]).with_label_values::<&str>(&[]).set(value);
+    }
+
+    fn add(&self, name: &str, help: &str, labels: &[&str]) -> GaugeVec {
+        let gauge = GaugeVec::new(Opts::new(name, help).namespace("meridian"), labels)
+            .expect("a valid name");
+        self.0.register(Box::new(gauge.clone())).expect("the name is unique");
+        gauge
+    }
+}

@@ -1,0 +1,127 @@
+//! The last five minutes, second by second, so that a console that has just been opened can show
+//! them.
+//!
+//! Times are kept as counts between bounds, since those add up over nodes and percentiles do not.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus::core::Metric;
+use prometheus::register_int_gauge;
+use serde::Serialize;
+use service::Status;
+
+use crate::calls::{BOUNDS_MS, COUNTS};
+use crate::hottest::{self, Hot, Sample};
+use crate::log::{self, Event};
+use crate::unix_time;
+
+const SECONDS_KEPT: usize = 300;
+const SECONDS_SAMPLED: usize = 5;
+
+static SECONDS: Mutex<VecDeque<Second>> = Mutex::new(VecDeque::new());
+static SAMPLES: Mutex<VecDeque<Vec<Sample>>> = Mutex::new(VecDeque::new());
+
+/// One node's part of what the console shows.
+#[derive(Serialize)]
+pub struct Recent {
+    status: Box<Status>,
+    now_ms: u64,
+    bounds_ms: &'static [u16],
+    seconds: Vec<Second>,
+    hottest: Vec<Hot>,
+    events: Vec<Event>,
+}
+
+/// What was answered here in the second that began `at` that Unix time.
+#[derive(Clone, Default, Serialize)]
+struct Second {
+    at: u64,
+    settled: u64,
+    declined: u64,
+    retry: u64,
+    reads: u64,
+    /// For each bound, and then for infinity: the transfers that took no longer.
+    within: Vec<u64>,
+}
+
+impl Second {
+    fn all_so_far() -> Self {
+        let times = COUNTS.transfer_time.metric();
+        let times = times.get_histogram();
+        let within = times.get_bucket().iter().map(|bucket| bucket.cumulative_count());
+        Self {
+            at: unix_time().as_secs(),
+            settled: COUNTS.settled.get(),
+            declined: COUNTS.declined.get(),
+            retry: COUNTS.retry.get(),
+            reads: COUNTS.read_time.get_sample_count(),
+            within: within.chain([times.get_sample_count()]).collect(),
+        }
+    }
+
+    fn until(self, later: &Self) -> Self {
+        Self {
+            at: self.at,
+            settled: later.settled - self.settled,
+            declined: later.declined - self.declined,
+            retry: later.retry - self.retry,
+            reads: later.reads - self.reads,
+            within: later
+                .within
+                .iter()
+                .zip(self.within)
+                .map(|(later, before)| later - before)
+                .collect(),
+        }
+    }
+}
+
+/// Wakes as each second ends, and never returns. `data` is the node's data folder.
+pub fn keep_watch(data: &Path, certificate_expiry: impl Fn() -> Option<i64>) {
+    let gauge = |name, help| register_int_gauge!(name, help).expect("the name is unique");
+    let free = gauge("meridian_disk_free_bytes", "Room left on the disk of the data folder.");
+    let size = gauge("meridian_disk_size_bytes", "The size of the disk of the data folder.");
+    let expiry = gauge(
+        "meridian_certificate_expiry_seconds",
+        "When this node's certificate ends, in Unix time.",
+    );
+    let mut before = Second::all_so_far();
+    loop {
+        if let Ok(disk) = rustix::fs::statvfs(data) {
+            free.set(disk.f_bavail.saturating_mul(disk.f_frsize) as i64);
+            size.set(disk.f_blocks.saturating_mul(disk.f_frsize) as i64);
+        }
+        if let Some(at) = certificate_expiry() {
+            expiry.set(at);
+        }
+        std::thread::sleep(Duration::from_secs(1) - Duration::new(0, unix_time().subsec_nanos()));
+        let now = Second::all_so_far();
+        keep(&SECONDS, SECONDS_KEPT, before.until(&now));
+        keep(&SAMPLES, SECONDS_SAMPLED, hottest::take_samples());
+        before = now;
+    }
+}
+
+fn keep<T>(latest: &Mutex<VecDeque<T>>, most: usize, newest: T) {
+    let mut latest = latest.lock();
+    if latest.len() == most {
+        latest.pop_front();
+    }
+    latest.push_back(newest);
+}
+
+/// What has happened from the Unix time `since` on.
+pub fn recent(status: Box<Status>, since: u64) -> Recent {
+    let samples = SAMPLES.lock().clone();
+    Recent {
+        status,
+        now_ms: unix_time().as_millis() as u64,
+        bounds_ms: &BOUNDS_MS,
+        seconds: SECONDS.lock().iter().filter(|second| second.at >= since).cloned().collect(),
+        hottest: hottest::rank(samples.iter().flatten(), samples.len()),
+        events: log::events_since(since),
+    }
+}

@@ -1,0 +1,102 @@
+//! Signs a cluster's certificates.
+//!
+//! Invariant: only a node's certificate is good for serving. So no member can pose as a node, even
+//! one that controls the network.
+
+use std::fs;
+use std::path::Path;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DnType,
+    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+};
+use time::{Duration, OffsetDateTime};
+use uuid::Uuid;
+
+use crate::error::OfFile;
+use crate::{Cluster, Error, Identity, Serial};
+
+const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
+/// How long a certificate lasts, unless the operator says otherwise.
+pub const CERTIFICATE_DAYS: u16 = 5 * 365;
+/// A certificate is good at once, even on a machine whose clock is behind.
+const BACKDATING: Duration = Duration::days(1);
+
+pub(crate) struct Authority(Issuer<'static, KeyPair>);
+
+/// A certificate and its private key, as PEM text.
+pub(crate) struct Issued {
+    pub cert: String,
+    pub key: String,
+}
+
+impl Authority {
+    pub fn generate(cluster: Uuid) -> Result<(Self, Issued), Error> {
+        let mut terms =
+            terms(format!("Meridian cluster {cluster}"), Vec::new(), AUTHORITY_LIFETIME)?;
+        terms.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        terms.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key = KeyPair::generate()?;
+        let issued = Issued { cert: terms.self_signed(&key)?.pem(), key: key.serialize_pem() };
+        Ok((Self(Issuer::new(terms, key)), issued))
+    }
+
+    pub fn load(Cluster { ca, ca_key, .. }: &Cluster) -> Result<Self, Error> {
+        const ACTION: &str = "issue certificates without";
+        let key = KeyPair::from_pem(&fs::read_to_string(ca_key).of_file(ACTION, ca_key)?);
+        let cert = fs::read_to_string(ca).of_file(ACTION, ca)?;
+        Issuer::from_ca_cert_pem(&cert, key.of_file(ACTION, ca_key)?).of_file(ACTION, ca).map(Self)
+    }
+
+    pub fn issue(
+        &self,
+        identity: &Identity,
+        hosts: Vec<String>,
+        days: u16,
+    ) -> Result<(Serial, Issued), Error> {
+        let key = KeyPair::generate()?;
+        let (serial, cert) = self.sign(identity, hosts, days, &key)?;
+        Ok((serial, Issued { cert, key: key.serialize_pem() }))
+    }
+
+    /// Only the key is taken from the request. Whatever name or rights it asks for are ignored.
+    pub fn grant(
+        &self,
+        identity: &Identity,
+        request: &Path,
+        days: u16,
+    ) -> Result<(Serial, String), Error> {
+        const ACTION: &str = "read the certificate request";
+        let text = fs::read_to_string(request).of_file(ACTION, request)?;
+        let request = CertificateSigningRequestParams::from_pem(&text).of_file(ACTION, request)?;
+        self.sign(identity, Vec::new(), days, &request.public_key)
+    }
+
+    fn sign(
+        &self,
+        identity: &Identity,
+        hosts: Vec<String>,
+        days: u16,
+        key: &impl PublicKeyData,
+    ) -> Result<(Serial, String), Error> {
+        let mut terms = terms(identity.to_string(), hosts, Duration::days(days.into()))?;
+        let serial = Serial::random();
+        terms.serial_number = Some(serial.0.to_be_bytes().to_vec().into());
+        terms.is_ca = IsCa::ExplicitNoCa;
+        terms.use_authority_key_identifier_extension = true;
+        terms.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        terms.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if matches!(identity, Identity::Node(_)) {
+            terms.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        Ok((serial, terms.signed_by(key, &self.0)?.pem()))
+    }
+}
+
+fn terms(name: String, hosts: Vec<String>, lifetime: Duration) -> Result<CertificateParams, Error> {
+    let mut terms = CertificateParams::new(hosts)?;
+    terms.distinguished_name.push(DnType::CommonName, name);
+    terms.not_before = OffsetDateTime::now_utc() - BACKDATING;
+    terms.not_after = OffsetDateTime::now_utc() + lifetime;
+    Ok(terms)
+}

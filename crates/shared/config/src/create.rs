@@ -1,0 +1,94 @@
+//! Creates a cluster's files, in folders named for who gets them.
+//!
+//! ```text
+//! cluster.json  ca.pem    everyone; no secrets
+//! nodes/NAME/             that machine alone: its certificate, its key and its data
+//! sites/placement.key     the machines of the two sites, and not the witness
+//! operator/NAME.pem .key  that operator alone
+//! issued/                 operators: a copy of every certificate; no secrets
+//! members/N.pem  N.key    that member alone
+//! authority/ca.key        nobody: it can make any certificate, so it belongs offline
+//! ```
+
+use std::num::NonZeroU16;
+use std::path::{self, Path};
+
+use crate::authority::{Authority, CERTIFICATE_DAYS};
+use crate::error::OfFile;
+use crate::files::{PUBLIC, SECRET, replace};
+use crate::node::check_layout;
+use crate::{Cluster, Credentials, Error, Identity, NodePlan, new_ledger_id};
+
+impl Cluster {
+    /// Writes the cluster file `file`, and beside it the certificates and keys. It overwrites
+    /// nothing. The nodes' data folders are named, and left for the caller to found.
+    pub fn create(
+        file: &Path,
+        partitions: NonZeroU16,
+        nodes: Vec<NodePlan>,
+    ) -> Result<Self, Error> {
+        let cluster = Self::reserve(file, partitions, nodes)?;
+        cluster.found_authority()?;
+        cluster.complete(rand::random())
+    }
+
+    /// Fails unless the layout is good and its places are free. It writes nothing.
+    pub(crate) fn reserve(
+        file: &Path,
+        partitions: NonZeroU16,
+        nodes: Vec<NodePlan>,
+    ) -> Result<Self, Error> {
+        let cluster =
+            Self::lay_out(&path::absolute(file).of_file("create", file)?, partitions, nodes);
+        check_layout(&cluster)?;
+        let own = [
+            &cluster.file,
+            &cluster.ca,
+            &cluster.ca_key,
+            &cluster.placement_key,
+            &cluster.operator.key,
+        ];
+        let of_nodes = cluster.nodes.iter().flat_map(|node| [&node.key, &node.data]);
+        if let Some(taken) = own.into_iter().chain(of_nodes).find(|path| path.exists()) {
+            return Err(Error::Exists(taken.clone()));
+        }
+        Ok(cluster)
+    }
+
+    pub(crate) fn found_authority(&self) -> Result<(), Error> {
+        let (authority, issued) = Authority::generate(self.id)?;
+        replace(&self.ca_key, &issued.key, SECRET)?;
+        replace(&self.ca, &issued.cert, PUBLIC)?;
+        let nodes = self.nodes.iter().map(|node| Identity::Node(node.name.clone()));
+        let mut holders = nodes.chain([Identity::Operator(Default::default())]);
+        holders
+            .try_for_each(|holder| self.issue_by(&authority, &holder, CERTIFICATE_DAYS).map(drop))
+    }
+
+    pub(crate) fn complete(self, placement_key: [u8; 16]) -> Result<Self, Error> {
+        replace(
+            &self.placement_key,
+            &format!("{:032x}\n", u128::from_be_bytes(placement_key)),
+            SECRET,
+        )?;
+        self.save().map(|()| self)
+    }
+
+    fn lay_out(file: &Path, partitions: NonZeroU16, nodes: Vec<NodePlan>) -> Self {
+        let beside = |name: &str| file.with_file_name(name);
+        Self {
+            file: file.to_owned(),
+            id: new_ledger_id(None),
+            predecessor: None,
+            partitions,
+            ca: beside("ca.pem"),
+            ca_key: beside("authority").join("ca.key"),
+            placement_key: beside("sites").join("placement.key"),
+            operator: Credentials::named(&beside("operator"), "operator"),
+            acting_operator: None,
+            topology_version: 0,
+            nodes: nodes.into_iter().map(|plan| plan.lay_out(file)).collect(),
+            members: Default::default(),
+        }
+    }
+}

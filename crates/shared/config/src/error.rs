@@ -1,0 +1,49 @@
+//! What can be wrong with a cluster's files.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+use ledger::MemberId;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "{0}. This cluster file is the old ledger's. Get the new one from the operator, or adopt the new ledger \
+         with `meridian machines refresh`"
+    )]
+    LedgerChanged(#[from] crate::LedgerChanged),
+    #[error("cannot {action} {}: {problem}", path.display())]
+    File { action: &'static str, path: PathBuf, problem: String },
+    #[error("{} already exists, and a cluster is created only once; choose an empty folder", .0.display())]
+    Exists(PathBuf),
+    #[error("{0}")]
+    Layout(String),
+    #[error("the cluster has no node named {name:?}; its nodes are {known}")]
+    UnknownNode { name: String, known: String },
+    #[error(
+        "member {0} has no certificate in the cluster file; run `meridian certs issue --member {0}`"
+    )]
+    UnknownMember(MemberId),
+    #[error(
+        "there is no key at {0}; run this on a machine that has one, and say whose with --as NAME or --member N"
+    )]
+    KeyElsewhere(PathBuf),
+    #[cfg(feature = "authority")]
+    #[error("cannot make a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+}
+
+/// Names the file in any error about it.
+pub(crate) trait OfFile<T> {
+    fn of_file(self, action: &'static str, path: &Path) -> Result<T, Error>;
+}
+
+impl<T, E: Display> OfFile<T> for Result<T, E> {
+    fn of_file(self, action: &'static str, path: &Path) -> Result<T, Error> {
+        self.map_err(|problem| Error::File {
+            action,
+            path: path.to_owned(),
+            problem: problem.to_string(),
+        })
+    }
+}

@@ -1,0 +1,141 @@
+//! Reads and writes the cluster file.
+//!
+//! In the file a path may be relative to the file, so that its folder can be copied anywhere. In
+//! memory every path is absolute, so that nobody has to remember to resolve one.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::num::NonZeroU16;
+use std::path::{self, Path, PathBuf};
+
+use ledger::{MemberId, Placement};
+use serde::{Deserialize, Serialize};
+use service::Caller;
+use uuid::Uuid;
+
+use crate::error::OfFile;
+use crate::files::{PUBLIC, replace};
+use crate::node::check_layout;
+use crate::{Error, Node, Predecessor, Site};
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Cluster {
+    /// Where this was loaded from, and is saved to.
+    #[serde(skip)]
+    pub file: PathBuf,
+    /// The ledger ID. It tells this cluster's data folders, nodes and answers from any other's.
+    pub id: Uuid,
+    /// Present if this ledger was recovered or restored from another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<Predecessor>,
+    pub partitions: NonZeroU16,
+    /// The certificate that signed all the others.
+    pub ca: PathBuf,
+    /// Needed only to issue certificates.
+    pub ca_key: PathBuf,
+    /// Needed only by the nodes of the two sites.
+    pub placement_key: PathBuf,
+    /// The operator that the cluster was created with. Others have their files in `operator/`.
+    pub operator: Credentials,
+    /// See [`Self::acting_as`].
+    #[serde(skip)]
+    pub acting_operator: Option<Credentials>,
+    /// The version of the topology that `nodes` shows. At 0 their order gives each its number and
+    /// its replicas.
+    #[serde(default)]
+    pub topology_version: u64,
+    pub nodes: Vec<Node>,
+    /// Needed only to act as a member. Nodes trust the certificate, and never read this list.
+    #[serde(default)]
+    pub members: BTreeMap<MemberId, Credentials>,
+}
+
+/// The PEM files of a certificate and its private key.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct Credentials {
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+impl Credentials {
+    pub(crate) fn named(folder: &Path, name: &str) -> Self {
+        Self { cert: folder.join(format!("{name}.pem")), key: folder.join(format!("{name}.key")) }
+    }
+}
+
+impl Cluster {
+    pub fn load(file: &Path) -> Result<Self, Error> {
+        const ACTION: &str = "read the cluster file";
+        let text = fs::read(file).of_file(ACTION, file)?;
+        let mut cluster: Self = serde_json::from_slice(&text).of_file(ACTION, file)?;
+        check_layout(&cluster).of_file(ACTION, file)?;
+        cluster.file = path::absolute(file).of_file(ACTION, file)?;
+        let folder = cluster.folder().to_owned();
+        cluster.paths().for_each(|path| *path = folder.join(&path));
+        Ok(cluster)
+    }
+
+    /// Replaces the file in one step, so that a reader or a crash finds either the old or the new.
+    pub fn save(&self) -> Result<(), Error> {
+        let mut portable = self.clone();
+        for path in portable.paths() {
+            if let Ok(relative) = path.strip_prefix(self.folder()) {
+                *path = relative.to_owned();
+            }
+        }
+        let json = serde_json::to_string_pretty(&portable).of_file("write", &self.file)?;
+        replace(&self.file, &(json + "\n"), PUBLIC)
+    }
+
+    /// The folder of the cluster file.
+    pub fn folder(&self) -> &Path {
+        self.file.parent().unwrap_or(&self.file)
+    }
+
+    /// Where a recovery keeps this file as it was under an earlier ledger ID.
+    pub fn file_of_earlier_ledger(&self, ledger: Uuid) -> PathBuf {
+        self.file.with_extension(format!("{ledger}.json"))
+    }
+
+    pub fn node(&self, name: &str) -> Result<&Node, Error> {
+        self.nodes.iter().find(|node| node.name == name).ok_or_else(|| Error::UnknownNode {
+            name: name.to_owned(),
+            known: self.nodes.iter().map(|node| node.name.as_str()).collect::<Vec<_>>().join(", "),
+        })
+    }
+
+    /// Every node but the witness.
+    pub fn data_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.site != Site::Witness)
+    }
+
+    pub fn credentials(&self, caller: Caller) -> Result<&Credentials, Error> {
+        match caller {
+            Caller::Operator => Ok(self.acting_operator.as_ref().unwrap_or(&self.operator)),
+            Caller::Member(member) => self.members.get(&member).ok_or(Error::UnknownMember(member)),
+        }
+    }
+
+    /// Reads the secret that places accounts and IDs in partitions.
+    pub fn placement(&self) -> Result<Placement, Error> {
+        const ACTION: &str = "read the placement key";
+        let text = fs::read_to_string(&self.placement_key).of_file(ACTION, &self.placement_key)?;
+        let digits = Some(text.trim()).filter(|digits| digits.len() == 32);
+        let key = digits.and_then(|digits| u128::from_str_radix(digits, 16).ok());
+        let key =
+            key.ok_or("it is not 32 hexadecimal digits").of_file(ACTION, &self.placement_key)?;
+        Ok(Placement { key: key.to_be_bytes(), partitions: self.partitions })
+    }
+
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let callers = self.members.values_mut().chain([&mut self.operator]);
+        [&mut self.ca, &mut self.ca_key, &mut self.placement_key]
+            .into_iter()
+            .chain(callers.flat_map(|caller| [&mut caller.cert, &mut caller.key]))
+            .chain(
+                self.nodes
+                    .iter_mut()
+                    .flat_map(|node| [&mut node.cert, &mut node.key, &mut node.data]),
+            )
+    }
+}

@@ -1,0 +1,47 @@
+//! Writes small files whole.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+
+use crate::Error;
+use crate::error::OfFile;
+
+pub(crate) const PUBLIC: u32 = 0o644;
+#[cfg(feature = "authority")]
+pub(crate) const SECRET: u32 = 0o600;
+
+/// A reader, or a start after a power loss, finds either the old or the new.
+pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
+    let replace = || -> io::Result<()> {
+        let draft = draft(path, text, mode)?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        File::open(folder_of(path))?.sync_all()
+    };
+    replace().of_file("write", path)
+}
+
+/// The same for a reader, but without the wait for the disk. For what can be made again.
+#[cfg(feature = "authority")]
+pub(crate) fn replace_unsynced(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
+    draft(path, text, mode)
+        .and_then(|draft| Ok(draft.persist(path)?))
+        .map(drop)
+        .of_file("write", path)
+}
+
+fn draft(path: &Path, text: &str, mode: u32) -> io::Result<NamedTempFile> {
+    fs::create_dir_all(folder_of(path))?;
+    let mut draft = NamedTempFile::new_in(folder_of(path))?;
+    draft.write_all(text.as_bytes())?;
+    draft.as_file().set_permissions(Permissions::from_mode(mode))?;
+    Ok(draft)
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}

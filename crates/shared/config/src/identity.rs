@@ -1,0 +1,46 @@
+//! Whom a certificate names.
+
+use std::fmt;
+
+use ledger::{MemberId, OperatorName};
+use service::Caller;
+
+/// Written in a certificate's common name, as `member 7`, `operator alice` or `node a1`.
+#[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Identity {
+    Member(MemberId),
+    Operator(OperatorName),
+    Node(String),
+}
+
+impl Identity {
+    pub(crate) fn parse(name: &str) -> Option<Self> {
+        match name.split_once(' ') {
+            Some(("member", number)) => {
+                number.parse::<u64>().ok()?.try_into().ok().map(Self::Member)
+            }
+            Some(("node", name)) => Some(Self::Node(name.to_owned())),
+            Some(("operator", name)) => name.parse().ok().map(Self::Operator),
+            _ => None,
+        }
+    }
+
+    /// Its rights on the API port. A node has none.
+    pub fn caller(&self) -> Option<Caller> {
+        match *self {
+            Self::Member(member) => Some(Caller::Member(member)),
+            Self::Operator(_) => Some(Caller::Operator),
+            Self::Node(_) => None,
+        }
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Member(member) => write!(formatter, "member {member}"),
+            Self::Operator(name) => write!(formatter, "operator {name}"),
+            Self::Node(name) => write!(formatter, "node {name}"),
+        }
+    }
+}

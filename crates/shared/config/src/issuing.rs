@@ -1,0 +1,138 @@
+//! Issues certificates to a cluster's members, operators and nodes, and keeps a register of them.
+//!
+//! A holder's files have its newest certificate. Those before it stay good until they are revoked,
+//! so that it can change over in its own time. The register is what finds them again.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ledger::{MemberId, OperatorName};
+
+use crate::authority::{Authority, CERTIFICATE_DAYS, Issued};
+use crate::error::OfFile;
+use crate::files::{PUBLIC, SECRET, replace_unsynced};
+use crate::node::check_layout;
+use crate::{Certificate, Cluster, Credentials, Error, Identity, NodePlan, Serial};
+
+impl Cluster {
+    /// Gives a certificate to each of `members` that has none, and saves the cluster file.
+    pub fn issue_members(
+        &mut self,
+        members: impl IntoIterator<Item = MemberId>,
+    ) -> Result<(), Error> {
+        let lacking = members.into_iter().filter(|member| !self.members.contains_key(member));
+        self.issue(&lacking.map(Identity::Member).collect(), CERTIFICATE_DAYS)
+    }
+
+    /// Puts a new key and certificate in each holder's files, and saves the cluster file.
+    pub fn issue(&mut self, holders: &BTreeSet<Identity>, days: u16) -> Result<(), Error> {
+        let authority = Authority::load(self)?;
+        for holder in holders {
+            let files = self.issue_by(&authority, holder, days)?;
+            if let Identity::Member(member) = holder {
+                self.members.insert(*member, files);
+            }
+        }
+        self.save()
+    }
+
+    /// Certifies the key in a member's own request, so that nobody else ever holds it. Saves the
+    /// cluster file.
+    pub fn grant(
+        &mut self,
+        member: MemberId,
+        request: &Path,
+        days: u16,
+    ) -> Result<Credentials, Error> {
+        let holder = Identity::Member(member);
+        let (serial, cert) = Authority::load(self)?.grant(&holder, request, days)?;
+        let files = self.files_of(&holder)?;
+        self.enrol(serial, &cert)?;
+        replace_unsynced(&files.cert, &cert, PUBLIC)?;
+        self.members.insert(member, files.clone());
+        self.save().map(|()| files)
+    }
+
+    /// Fails unless this machine could join, in place of any of its name, and be given a
+    /// certificate here.
+    pub fn check_newcomer(&self, plan: &NodePlan) -> Result<(), Error> {
+        let mut next = self.clone();
+        next.nodes.retain(|node| node.name != plan.name);
+        next.nodes.push(plan.clone().lay_out(&self.file));
+        check_layout(&next).and_then(|()| Authority::load(self).map(drop))
+    }
+
+    fn enrol(&self, serial: Serial, cert: &str) -> Result<(), Error> {
+        replace_unsynced(&self.register().join(format!("{serial}.pem")), cert, PUBLIC)
+    }
+
+    pub(crate) fn issue_by(
+        &self,
+        authority: &Authority,
+        to: &Identity,
+        days: u16,
+    ) -> Result<Credentials, Error> {
+        let hosts = if let Identity::Node(name) = to {
+            self.node(name)?.certified_names()
+        } else {
+            Vec::new()
+        };
+        let (serial, Issued { cert, key }) = authority.issue(to, hosts, days)?;
+        let files = self.files_of(to)?;
+        self.enrol(serial, &cert)?;
+        replace_unsynced(&files.key, &key, SECRET)?;
+        replace_unsynced(&files.cert, &cert, PUBLIC)?;
+        Ok(files)
+    }
+
+    pub fn has_issued_to(&self, holder: &Identity) -> bool {
+        match holder {
+            Identity::Member(member) => self.members.contains_key(member),
+            Identity::Operator(name) => self.files_of_operator(*name).cert.exists(),
+            Identity::Node(name) => self.node(name).is_ok(),
+        }
+    }
+
+    /// Where a holder's newest certificate is, or would be.
+    pub fn files_of(&self, holder: &Identity) -> Result<Credentials, Error> {
+        Ok(match holder {
+            Identity::Member(member) => self.members.get(member).cloned().unwrap_or_else(|| {
+                Credentials::named(&self.folder().join("members"), &member.to_string())
+            }),
+            Identity::Operator(name) => self.files_of_operator(*name),
+            Identity::Node(name) => self.node(name)?.credentials(),
+        })
+    }
+
+    /// Makes this the operator whose certificate is used. The cluster file is not changed by it.
+    pub fn acting_as(self, name: OperatorName) -> Self {
+        Self { acting_operator: Some(self.files_of_operator(name)), ..self }
+    }
+
+    /// Every certificate that was issued from this folder, by holder and then by expiry.
+    pub fn issued(&self) -> Result<Vec<Certificate>, Error> {
+        const ACTION: &str = "read the register of certificates";
+        let register = self.register();
+        let mut issued = Vec::new();
+        for entry in fs::read_dir(&register).of_file(ACTION, &register)? {
+            let path = entry.of_file(ACTION, &register)?.path();
+            if path.extension().is_some_and(|extension| extension == "pem") {
+                issued.push(Certificate::load(&path)?);
+            }
+        }
+        issued.sort_by_key(|it| (it.identity.clone(), it.expires, it.serial));
+        Ok(issued)
+    }
+
+    fn files_of_operator(&self, name: OperatorName) -> Credentials {
+        if name == OperatorName::default() {
+            return self.operator.clone();
+        }
+        Credentials::named(&self.folder().join("operator"), &name.to_string())
+    }
+
+    pub(crate) fn register(&self) -> PathBuf {
+        self.folder().join("issued")
+    }
+}

@@ -1,0 +1,211 @@
+//! The cluster's files, and who gets in where.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+
+use meridian_config::{
+    Certificate, Cluster, Credentials, Error, Identity, Loss, NodePlan, Predecessor, Site,
+};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+use service::Caller;
+use tempfile::TempDir;
+
+fn plans() -> Vec<NodePlan> {
+    let plan = |name: &str| NodePlan {
+        name: name.into(),
+        site: name[..1].parse().unwrap_or(Site::Witness),
+        api: format!("{name}.example.com:7400"),
+        peer: format!("[fd00::{}]:7401", name.replace("witness", "c")),
+    };
+    ["a1", "a2", "a3", "b1", "b2", "b3", "witness"].map(plan).into()
+}
+
+fn create_in(folder: &TempDir, plans: Vec<NodePlan>) -> Result<Cluster, Error> {
+    Cluster::create(&folder.path().join("prod/cluster.json"), 6.try_into().unwrap(), plans)
+}
+
+/// With a certificate for member 7.
+fn create() -> (TempDir, Cluster) {
+    let folder = TempDir::new().unwrap();
+    let mut cluster = create_in(&folder, plans()).unwrap();
+    cluster.issue_members([7.try_into().unwrap()]).unwrap();
+    (folder, cluster)
+}
+
+fn member() -> Caller {
+    Caller::Member(7.try_into().unwrap())
+}
+
+#[test]
+fn a_restored_ledger_s_id_is_greater_than_both_the_backup_s_and_the_old_cluster_file_s() {
+    let (folder, old) = create();
+    let ahead = uuid::Uuid::from_u128(0xf << 124);
+    for (name, of_backup, of_file) in [("one", ahead, old.id), ("two", old.id, ahead)] {
+        let origin = Predecessor { ledger: of_backup, loss: Loss::Since(1_767_225_600) };
+        let (file, old) =
+            (folder.path().join(name).join("cluster.json"), Cluster { id: of_file, ..old.clone() });
+        Cluster::create_successor(&file, old.placement().unwrap(), plans(), origin, Some(&old))
+            .unwrap();
+        let new = Cluster::load(&file).unwrap();
+        assert!(new.id > ahead);
+        assert_eq!(new.predecessor, Some(origin));
+    }
+}
+
+fn handshake(
+    client: Arc<ClientConfig>,
+    name: ServerName<'static>,
+    server: Arc<ServerConfig>,
+) -> Option<Identity> {
+    handshake_of(client, name, server).map(|certificate| certificate.identity)
+}
+
+/// What the server takes for the client's certificate, if both ends finish the handshake.
+fn handshake_of(
+    client: Arc<ClientConfig>,
+    name: ServerName<'static>,
+    server: Arc<ServerConfig>,
+) -> Option<Certificate> {
+    let mut from = Connection::from(ClientConnection::new(client, name).unwrap());
+    let mut to = Connection::from(ServerConnection::new(server).unwrap());
+    for _ in 0..3 {
+        let mut bytes = Vec::new();
+        while from.wants_write() {
+            from.write_tls(&mut bytes).unwrap();
+        }
+        let mut bytes = &bytes[..];
+        while !bytes.is_empty() {
+            to.read_tls(&mut bytes).unwrap();
+            to.process_new_packets().ok()?;
+        }
+        std::mem::swap(&mut from, &mut to);
+    }
+    Certificate::of_peer(&from)
+}
+
+#[test]
+fn members_and_operators_get_into_the_api_port_and_nobody_else() {
+    let ((_ours, cluster), (_theirs, other)) = (create(), create());
+    let a1 = &cluster.nodes[0];
+    let visit = |credentials: &Credentials| {
+        let client = Cluster { operator: credentials.clone(), ..cluster.clone() }
+            .api_client_tls(Caller::Operator);
+        handshake(
+            client.unwrap(),
+            "a1.example.com".try_into().unwrap(),
+            cluster.api_server_tls(a1).unwrap(),
+        )
+    };
+    assert_eq!(visit(&cluster.operator), Some(Identity::Operator(Default::default())));
+    assert_eq!(visit(cluster.credentials(member()).unwrap()).unwrap().caller(), Some(member()));
+    assert_eq!(visit(&Credentials { cert: a1.cert.clone(), key: a1.key.clone() }), None);
+    assert_eq!(visit(&other.operator), None);
+}
+
+#[test]
+fn only_this_clusters_nodes_get_into_the_peer_port() {
+    let ((_ours, cluster), (_theirs, other)) = (create(), create());
+    let (a1, b1) = (&cluster.nodes[0], &cluster.nodes[3]);
+    let dial = |from, name| {
+        handshake(
+            cluster.peer_client_tls(from).unwrap(),
+            name,
+            cluster.peer_server_tls(a1).unwrap(),
+        )
+    };
+    assert_eq!(dial(b1, a1.server_name()), Some(Identity::Node("b1".into())));
+    assert!(dial(b1, "fd00::a1".try_into().unwrap()).is_some());
+    assert_eq!(dial(b1, cluster.nodes[1].server_name()), None, "a1 passed for a2");
+    assert_eq!(dial(&other.nodes[3], a1.server_name()), None);
+
+    let impostors = [Caller::Operator, member()].map(|caller| {
+        let Credentials { cert, key } = cluster.credentials(caller).unwrap().clone();
+        meridian_config::Node { cert, key, ..b1.clone() }
+    });
+    impostors.iter().for_each(|impostor| assert_eq!(dial(impostor, a1.server_name()), None));
+}
+
+#[test]
+fn a_node_refuses_to_serve_with_a_certificate_that_is_not_its_own() {
+    let ((_ours, cluster), (_theirs, other)) = (create(), create());
+    let error = |node| cluster.api_server_tls(node).unwrap_err().to_string();
+    assert!(error(&other.nodes[0]).contains("another cluster's"));
+    let misnamed = meridian_config::Node { name: "a2".into(), ..cluster.nodes[0].clone() };
+    assert!(error(&misnamed).contains("not issued to the node a2"));
+}
+
+#[test]
+fn the_folder_can_be_moved_and_still_issues_certificates() {
+    let (folder, before) = create();
+    let placement = before.placement().unwrap();
+    fs::rename(before.folder(), folder.path().join("moved")).unwrap();
+    let mut cluster = Cluster::load(&folder.path().join("moved/cluster.json")).unwrap();
+    assert_eq!((cluster.id, cluster.placement().unwrap()), (before.id, placement));
+
+    let key_of_7 =
+        |cluster: &Cluster| fs::read(&cluster.credentials(member()).unwrap().key).unwrap();
+    let old_key = key_of_7(&cluster);
+    cluster.issue_members([7, 8].map(|member| member.try_into().unwrap())).unwrap();
+    assert_eq!(key_of_7(&cluster), old_key);
+    assert_eq!(Cluster::load(&cluster.file).unwrap(), cluster);
+}
+
+#[test]
+fn secrets_are_private_and_never_overwritten() {
+    let (folder, cluster) = create();
+    let member = &cluster.credentials(member()).unwrap().key;
+    for secret in [
+        &cluster.ca_key,
+        &cluster.placement_key,
+        &cluster.operator.key,
+        &cluster.nodes[0].key,
+        member,
+    ] {
+        assert_eq!(fs::metadata(secret).unwrap().permissions().mode() & 0o077, 0, "{secret:?}");
+    }
+    let placement = cluster.placement().unwrap();
+    fs::remove_file(&cluster.file).unwrap();
+    assert!(matches!(create_in(&folder, plans()), Err(Error::Exists(_))));
+    assert_eq!(cluster.placement().unwrap(), placement);
+}
+
+#[test]
+fn a_bad_layout_is_explained_before_anything_is_written() {
+    let refused = |complaint: &str, spoil: fn(&mut Vec<NodePlan>)| {
+        let (folder, mut plans) = (TempDir::new().unwrap(), plans());
+        spoil(&mut plans);
+        let error = create_in(&folder, plans).unwrap_err().to_string();
+        assert!(error.contains(complaint), "{error}");
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+    };
+    refused("site a needs at least 3", |plans| drop(plans.remove(0)));
+    refused("exactly one witness", |plans| drop(plans.pop()));
+    refused("two nodes are named a2", |plans| plans[0].name = "a2".into());
+    refused("cannot name a node", |plans| plans[0].name = "../a1".into());
+    refused("write HOST:PORT", |plans| plans[0].api = "10.0.0.1".into());
+    refused("write HOST:PORT", |plans| plans[0].api = "fd00::1:7400".into());
+    refused("used twice", |plans| plans[0].peer = plans[1].api.clone());
+}
+
+#[test]
+fn a_node_takes_up_its_new_certificate_but_not_half_of_it_nor_anothers() {
+    let (_folder, mut cluster) = create();
+    let (a1, a2) = (cluster.nodes[0].clone(), cluster.nodes[1].clone());
+    let (dialler, host) =
+        (cluster.peer_client_tls(&a1).unwrap(), cluster.peer_server_tls(&a2).unwrap());
+    let presented = || handshake_of(dialler.clone(), a2.server_name(), host.clone()).unwrap();
+    let first = presented();
+    cluster.issue(&[first.identity.clone()].into(), 30).unwrap();
+    let second = presented();
+    assert!(second == Certificate::load(&a1.cert).unwrap() && second.serial != first.serial);
+
+    for (from, to) in [(&a2.key, &a1.key), (&a2.cert, &a1.cert)] {
+        fs::copy(from, to).unwrap();
+        assert_eq!(presented(), second);
+    }
+    assert!(
+        [first, second].iter().all(|certificate| cluster.issued().unwrap().contains(certificate))
+    );
+}

@@ -1,0 +1,54 @@
+//! Copies of the policy agree, and outlast a restart.
+
+use std::num::NonZeroU32;
+
+use meridian_config::{Amendment, Policy, PolicyFile, Stamp};
+use serde_json::{Value, json};
+
+fn amended(policy: &Policy, at_ms: u64, amendment: Value) -> Policy {
+    let (mut policy, amendment) =
+        (policy.clone(), serde_json::from_value::<Amendment>(amendment).unwrap());
+    policy.amend(amendment, Stamp { at_ms, by: Default::default() });
+    policy
+}
+
+fn merged(one: &Policy, other: &Policy) -> Policy {
+    let mut merged = one.clone();
+    merged.merge(other.clone());
+    merged
+}
+
+#[test]
+fn both_sides_of_a_cut_keep_their_revocations_and_a_slow_clock_still_replaces_a_limit() {
+    let limits =
+        json!({ "limits": { "7": { "reads_per_s": 5 }, "default": { "transfers_per_s": 9 } } });
+    let before = amended(&Policy::default(), 1_000, limits);
+    let here = amended(&before, 2_000, json!({ "revoke": ["A".repeat(32), "B".repeat(32)] }));
+    let there = amended(
+        &before,
+        3,
+        json!({ "revoke": ["b".repeat(32)], "limits": { "7": { "reads_per_s": 2 } } }),
+    );
+    let healed = merged(&here, &there);
+    assert_eq!(healed, merged(&there, &here));
+    assert_eq!(healed, merged(&healed, &before));
+    assert_eq!(healed.revoked.len(), 2);
+    let limit = healed.limit_of(7.try_into().unwrap());
+    assert_eq!(
+        (limit.reads_per_s, limit.transfers_per_s),
+        (NonZeroU32::new(2), NonZeroU32::new(9))
+    );
+}
+
+#[test]
+fn the_file_outlasts_a_restart_and_a_damaged_one_is_not_believed() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let open = || PolicyFile::open(folder.path()).unwrap();
+    let policy = amended(&Policy::default(), 1, json!({ "revoke": ["A".repeat(32)] }));
+    open().change(|ours| ours.merge(policy.clone())).unwrap();
+    assert_eq!(*open().current(), policy);
+
+    let path = folder.path().join("policy");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("AA", "AB")).unwrap();
+    assert_eq!(*open().current(), Policy::default());
+}

@@ -1,0 +1,39 @@
+//! What a node's API and its clients must agree on: the protocol buffers, the errors, the text
+//! forms of IDs and money, and the limits of a connection.
+//!
+//! Both ends use this code, so they cannot disagree. A bank links it with the Rust client, so it
+//! must not depend on any part of the server.
+
+mod machines;
+mod problem;
+mod protobuf;
+pub mod text;
+
+use std::time::Duration;
+
+pub use machines::machine_change;
+pub use problem::{Class, Problem};
+pub use protobuf::{
+    decode_call, decode_feed_query, decode_reply, encode_call, encode_reply, feed_query,
+    open_accounts, statement_query,
+};
+
+/// The types and stubs that are generated from `proto/meridian/v1/ledger.proto`.
+pub mod proto {
+    tonic::include_proto!("meridian.v1");
+}
+
+/// The most calls in one message of a stream, and the most transfers in one HTTP batch.
+pub const BATCH_MAX: usize = 1_000;
+
+/// The most calls that one connection may have unanswered, or answered and not yet collected.
+pub const IN_FLIGHT_MAX: usize = 16_384;
+
+/// HTTP/2's window for a whole connection, at both ends. `h2` hangs up once its unread small
+/// frames, at up to 256 bytes each, fill half of it. This leaves room for a frame for each call
+/// that may be in flight, so that the backlog after a stall is not taken for an attack.
+pub const CONNECTION_WINDOW: u32 = 2 * 256 * IN_FLIGHT_MAX as u32;
+
+/// A live feed sends an empty page this often, so that a client can tell a quiet feed from a failed
+/// node.
+pub const SIGN_OF_LIFE: Duration = Duration::from_secs(1);

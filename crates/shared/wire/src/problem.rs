@@ -1,0 +1,120 @@
+//! Why a request came to nothing, in the same words on both protocols.
+//!
+//! Programs act on `reason`, so a reason is never renamed.
+
+use ledger::Invalid;
+use serde::Serialize;
+use service::{BadCursor, RetryReason};
+
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    #[serde(skip)]
+    pub class: Class,
+    pub reason: &'static str,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Class {
+    Invalid,
+    Revoked,
+    Forbidden,
+    NotFound,
+    WrongMethod,
+    Conflict,
+    Retry,
+    RateLimited,
+}
+
+impl Problem {
+    pub fn new(class: Class, reason: &'static str, message: impl Into<String>) -> Self {
+        Self { class, reason, message: message.into() }
+    }
+
+    pub fn invalid(reason: &'static str, message: impl Into<String>) -> Self {
+        Self::new(Class::Invalid, reason, message)
+    }
+
+    pub fn too_many(what: &str, most: usize) -> Self {
+        Self::invalid("batch_too_large", format!("a batch holds at most {most} {what}"))
+    }
+
+    pub fn conflict() -> Self {
+        let message = "this ID was used with other content; nothing was done for this request";
+        Self::new(Class::Conflict, "id_already_used", message)
+    }
+
+    pub fn forbidden() -> Self {
+        let message = "a member may debit and read its own accounts, and nothing else";
+        Self::new(Class::Forbidden, "forbidden", message)
+    }
+
+    pub fn unknown_account() -> Self {
+        Self::new(Class::NotFound, "unknown_account", "there is no such account")
+    }
+
+    pub fn unknown_transfer() -> Self {
+        Self::new(Class::NotFound, "unknown_transfer", "no transfer has used this ID so far")
+    }
+
+    pub fn unknown_cutoff() -> Self {
+        Self::new(Class::NotFound, "unknown_cutoff", "no such cut-off has been taken")
+    }
+
+    pub fn machines_refused(why: Box<str>) -> Self {
+        Self::new(Class::Conflict, "machines_refused", why)
+    }
+
+    /// Says which part of the request is meant.
+    pub fn within(self, part: impl std::fmt::Display) -> Self {
+        Self { message: format!("{part}: {}", self.message), ..self }
+    }
+}
+
+impl From<Invalid> for Problem {
+    fn from(invalid: Invalid) -> Self {
+        let reason = match invalid {
+            Invalid::Account => "invalid_account",
+            Invalid::Amount => "invalid_amount",
+            Invalid::Limit => "invalid_overdraft_limit",
+            Invalid::Member => "invalid_member",
+            Invalid::OpeningPastLimit => "opening_past_limit",
+            Invalid::SameAccount => "same_account",
+        };
+        Self::invalid(reason, invalid.to_string())
+    }
+}
+
+impl From<BadCursor> for Problem {
+    fn from(why: BadCursor) -> Self {
+        match why {
+            BadCursor::Invalid => Self::invalid(
+                "invalid_cursor",
+                "this cursor was not given out for this query; use a page's `next` unchanged",
+            ),
+            BadCursor::Lost => {
+                let message = "a recovery, or a restore from a backup, has given up this cursor's place; go \
+                               back to an earlier cursor, and reconcile";
+                Self::new(Class::Conflict, "cursor_lost", message)
+            }
+        }
+    }
+}
+
+impl From<RetryReason> for Problem {
+    fn from(retry: RetryReason) -> Self {
+        let reason = match retry {
+            RetryReason::Overloaded => "overloaded",
+            RetryReason::OtherSiteServes => "other_site_serves",
+            RetryReason::NoQuorum => "no_quorum",
+            RetryReason::OutcomeUnknown => "outcome_unknown",
+            RetryReason::Witness => "witness",
+            RetryReason::Draining => "draining",
+            RetryReason::RateLimited => "rate_limited",
+        };
+        let class =
+            if retry == RetryReason::RateLimited { Class::RateLimited } else { Class::Retry };
+        Self::new(class, reason, retry.message())
+    }
+}

@@ -1,0 +1,262 @@
+//! Calls and replies as protocol buffers, in both directions, so that node and client cannot
+//! disagree.
+
+mod office;
+mod pages;
+
+use bytes::Bytes;
+use ledger::{
+    Account, AccountStatus, AdminAction, AdminOp, Balance, CutoffNumber, DeclineReason, Invalid,
+    Opening, OpeningResult, Outcome, Refusal, Transfer, TransferId,
+};
+use service::{Call, OPENINGS_MAX, RETRY_AFTER, Reply, RetryReason};
+
+pub use self::pages::{decode_feed_query, feed_query, statement_query};
+use crate::Problem;
+use crate::machines::machine_change;
+use crate::proto::{self, account, call, changed, declined, opened, reply, retry};
+
+pub fn encode_call(call: &Call) -> call::Kind {
+    match call {
+        Call::Transfer(transfer) => call::Kind::Transfer(encode_transfer(transfer)),
+        Call::Balance(account) => {
+            call::Kind::Account(proto::AccountQuery { account: account.get() })
+        }
+        Call::Lookup(id) => call::Kind::Lookup(proto::TransferQuery { id: encode_id(*id) }),
+        Call::Feed(query) => call::Kind::Feed(query.into()),
+        Call::Statement(query) => call::Kind::Statement(pages::encode_statement_query(query)),
+        Call::OpenAccounts(openings, _) => call::Kind::Openings(proto::Openings {
+            openings: openings.iter().map(encode_opening).collect(),
+        }),
+        Call::Status => call::Kind::Status(proto::StatusQuery {}),
+        Call::ChangeMachines(change) => call::Kind::MachineChange(proto::MachineChange {
+            json: serde_json::to_string(change).expect("a change is plain data"),
+        }),
+        Call::AdminOp(order) => office::encode_order(order),
+        Call::Cutoff(number) => {
+            call::Kind::Cutoff(proto::CutoffQuery { cutoff: number.unwrap_or_default().0 })
+        }
+        &Call::Audit { after, limit } => call::Kind::Audit(proto::AuditQuery { after, limit }),
+    }
+}
+
+pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
+    Ok(
+        match call.ok_or_else(|| {
+            Problem::invalid("unknown_call", "this node knows no such kind of call")
+        })? {
+            call::Kind::Transfer(transfer) => Call::Transfer(decode_transfer(transfer)?),
+            call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
+            call::Kind::Openings(proto::Openings { openings }) => {
+                open_accounts(openings, decode_opening)?
+            }
+            call::Kind::Lookup(query) => Call::Lookup(decode_id(&query.id)?),
+            call::Kind::Feed(query) => Call::Feed(pages::decode_feed_query(query)?),
+            call::Kind::Statement(query) => pages::decode_statement_query(query)?,
+            call::Kind::Status(_) => Call::Status,
+            call::Kind::MachineChange(change) => machine_change(change.json.as_bytes())?,
+            call::Kind::TakeCutoff(order) => {
+                Call::AdminOp(AdminOp::new(decode_id(&order.id)?, AdminAction::CutOff).into())
+            }
+            call::Kind::Cutoff(query) => {
+                Call::Cutoff((query.cutoff > 0).then_some(CutoffNumber(query.cutoff)))
+            }
+            call::Kind::Change(change) => {
+                let (id, change) = office::decode_change(change)?;
+                Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())
+            }
+            call::Kind::Audit(proto::AuditQuery { after, limit }) => Call::Audit { after, limit },
+        },
+    )
+}
+
+fn encode_transfer(&Transfer { id, debit, credit, amount, .. }: &Transfer) -> proto::Transfer {
+    proto::Transfer {
+        id: encode_id(id),
+        debit: debit.get(),
+        credit: credit.get(),
+        amount: amount.get(),
+    }
+}
+
+fn decode_transfer(
+    proto::Transfer { id, debit, credit, amount }: proto::Transfer,
+) -> Result<Transfer, Problem> {
+    Ok(Transfer::new(decode_id(&id)?, debit.try_into()?, credit.try_into()?, amount.try_into()?)?)
+}
+
+fn encode_id(id: TransferId) -> Bytes {
+    Bytes::copy_from_slice(&id.0.to_be_bytes())
+}
+
+fn decode_id(id: &[u8]) -> Result<TransferId, Problem> {
+    let id = id.try_into().map_err(|_| Problem::invalid("invalid_id", "an ID is 16 bytes"))?;
+    Ok(TransferId(u128::from_be_bytes(id)))
+}
+
+/// One bad opening spoils the call, which then says which it was.
+pub fn open_accounts<T, E: Into<Problem>>(
+    openings: Vec<T>,
+    read: impl Fn(T) -> Result<Opening, E>,
+) -> Result<Call, Problem> {
+    if openings.len() > OPENINGS_MAX {
+        return Err(Problem::too_many("accounts", OPENINGS_MAX));
+    }
+    let read = |(place, opening)| {
+        read(opening).map_err(|error| error.into().within(format!("item {place}")))
+    };
+    (1..).zip(openings).map(read).collect::<Result<_, _>>().map(Call::open_accounts)
+}
+
+fn encode_opening(opening: &Opening) -> proto::Opening {
+    proto::Opening {
+        account: opening.account.get(),
+        member: opening.member.get().into(),
+        opening_balance: opening.balance.0,
+        overdraft_limit: opening.limit.get(),
+    }
+}
+
+fn decode_opening(opening: proto::Opening) -> Result<Opening, Invalid> {
+    Opening::new(
+        opening.account.try_into()?,
+        u64::from(opening.member).try_into()?,
+        Balance(opening.opening_balance),
+        opening.overdraft_limit.try_into()?,
+    )
+}
+
+pub fn encode_reply(reply: Reply) -> reply::Kind {
+    match reply {
+        Reply::Decided { outcome: Outcome::Settled, replayed } => {
+            reply::Kind::Settled(proto::Settled { replayed })
+        }
+        Reply::Decided { outcome: Outcome::Declined(reason), replayed } => {
+            reply::Kind::Declined(proto::Declined { replayed, reason: reason.number() })
+        }
+        Reply::Conflict => reply::Kind::Conflict(Problem::conflict().into()),
+        Reply::Account(account) => reply::Kind::Account(proto::Account {
+            account: account.id.get(),
+            member: account.member.get().into(),
+            balance: account.balance.0,
+            overdraft_limit: account.limit.get(),
+            status: account.status.number(),
+        }),
+        Reply::UnknownAccount => reply::Kind::UnknownAccount(Problem::unknown_account().into()),
+        Reply::Decision(decision) => reply::Kind::Decision(pages::encode_decision(*decision)),
+        Reply::UnknownTransfer => reply::Kind::UnknownTransfer(Problem::unknown_transfer().into()),
+        Reply::Feed(page) => reply::Kind::Feed(pages::encode_feed(*page)),
+        Reply::Statement(page) => reply::Kind::Statement(pages::encode_statement(*page)),
+        Reply::BadCursor(why) => reply::Kind::BadCursor(Problem::from(why).into()),
+        Reply::Opened(results) => reply::Kind::Opened(proto::Opened {
+            effects: results.into_iter().map(Numbered::number).collect(),
+        }),
+        Reply::Status(status) => {
+            reply::Kind::StatusJson(serde_json::to_string(&status).expect("a status is plain data"))
+        }
+        Reply::MachinesChanged(status) => reply::Kind::MachinesChanged(
+            serde_json::to_string(&status).expect("a status is plain data"),
+        ),
+        Reply::MachinesRefused(why) => {
+            reply::Kind::MachinesRefused(Problem::machines_refused(why).into())
+        }
+        Reply::Changed { refusal, replayed } => reply::Kind::Changed(proto::Changed {
+            replayed,
+            refusal: refusal.map(Numbered::number),
+        }),
+        Reply::Cutoff(cutoff) => reply::Kind::Cutoff(office::encode_cutoff(&cutoff)),
+        Reply::UnknownCutoff => reply::Kind::UnknownCutoff(Problem::unknown_cutoff().into()),
+        Reply::Audit(entries) => reply::Kind::Audit(proto::AuditPage {
+            entries: entries.into_iter().map(office::encode_entry).collect(),
+        }),
+        Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
+        Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {
+            reason: reason.number(),
+            retry_after_ms: if reason == RetryReason::RateLimited {
+                RETRY_AFTER.as_millis() as u32
+            } else {
+                0
+            },
+        }),
+    }
+}
+
+/// `None` for a reply that this version cannot read, or that no well-formed call can get.
+pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
+    Some(match reply? {
+        reply::Kind::Settled(proto::Settled { replayed }) => {
+            Reply::Decided { outcome: Outcome::Settled, replayed }
+        }
+        reply::Kind::Declined(proto::Declined { replayed, reason }) => {
+            Reply::Decided { outcome: Outcome::Declined(Numbered::of(reason)?), replayed }
+        }
+        reply::Kind::Conflict(_) => Reply::Conflict,
+        reply::Kind::Account(account) => Reply::Account(Account {
+            id: account.account.try_into().ok()?,
+            member: u64::from(account.member).try_into().ok()?,
+            balance: Balance(account.balance),
+            limit: account.overdraft_limit.try_into().ok()?,
+            status: Numbered::of(account.status)?,
+        }),
+        reply::Kind::UnknownAccount(_) => Reply::UnknownAccount,
+        reply::Kind::Opened(opened) => {
+            Reply::Opened(opened.effects.into_iter().map(Numbered::of).collect::<Option<_>>()?)
+        }
+        reply::Kind::StatusJson(json) => Reply::Status(serde_json::from_str(&json).ok()?),
+        reply::Kind::MachinesChanged(json) => {
+            Reply::MachinesChanged(serde_json::from_str(&json).ok()?)
+        }
+        reply::Kind::MachinesRefused(why) => Reply::MachinesRefused(why.message.into()),
+        reply::Kind::Changed(proto::Changed { replayed, refusal }) => {
+            Reply::Changed { refusal: office::decode_refusal(refusal)?, replayed }
+        }
+        reply::Kind::Cutoff(cutoff) => Reply::Cutoff(office::decode_cutoff(cutoff)?.into()),
+        reply::Kind::UnknownCutoff(_) => Reply::UnknownCutoff,
+        reply::Kind::Audit(page) => {
+            Reply::Audit(page.entries.into_iter().map(office::decode_entry).collect::<Option<_>>()?)
+        }
+        reply::Kind::Forbidden(_) => Reply::Forbidden,
+        // A reason from a newer version still means "send it again".
+        reply::Kind::Retry(retry) => {
+            Reply::Retry(Numbered::of(retry.reason).unwrap_or(RetryReason::OutcomeUnknown))
+        }
+        reply::Kind::Decision(decision) => pages::decode_decision(decision)?,
+        reply::Kind::UnknownTransfer(_) => Reply::UnknownTransfer,
+        reply::Kind::Feed(page) => pages::decode_feed(page)?,
+        reply::Kind::Statement(page) => pages::decode_statement(page)?,
+        reply::Kind::BadCursor(problem) => pages::decode_bad_cursor(&problem),
+        reply::Kind::Invalid(_) => return None,
+    })
+}
+
+impl From<Problem> for proto::Problem {
+    fn from(Problem { reason, message, .. }: Problem) -> Self {
+        Self { reason: reason.to_owned(), message }
+    }
+}
+
+/// An enum of ours that the protocol has too, with variants of the same names.
+trait Numbered: Sized {
+    fn number(self) -> i32;
+    fn of(number: i32) -> Option<Self>;
+}
+
+macro_rules! numbered {
+    ($ours:ty, $wire:ty: $($variant:ident),+) => {
+        impl Numbered for $ours {
+            fn number(self) -> i32 {
+                match self { $(Self::$variant => <$wire>::$variant.into()),+ }
+            }
+
+            fn of(number: i32) -> Option<Self> {
+                [$(Self::$variant),+].into_iter().find(|variant| variant.number() == number)
+            }
+        }
+    };
+}
+
+numbered!(AccountStatus, account::Status: Open, Blocked, Closed, Suspended);
+numbered!(DeclineReason, declined::Reason: InsufficientFunds, UnknownAccount, AccountBlocked, AccountClosed, Overflow);
+numbered!(OpeningResult, opened::Effect: Opened, AlreadyOpen, Conflict);
+numbered!(Refusal, changed::Refusal: UnknownAccount, AccountBlocked, AccountClosed, NotEmpty, LimitInUse, Overflow);
+numbered!(RetryReason, retry::Reason: Overloaded, OtherSiteServes, NoQuorum, OutcomeUnknown, Witness, RateLimited, Draining);

@@ -1,0 +1,142 @@
+//! Operators' orders, cut-offs and the audit log as protocol buffers.
+
+use ledger::{
+    AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry, Change, Cutoff,
+    CutoffNumber, MemberId, Position, Refusal,
+};
+
+use super::{Numbered, decode_id, encode_id};
+use crate::Problem;
+use crate::proto::{self, audit_entry, call, change};
+
+pub(super) fn encode_order(order: &AdminOp) -> call::Kind {
+    match order.action {
+        AdminAction::CutOff => {
+            call::Kind::TakeCutoff(proto::CutoffOrder { id: encode_id(order.id) })
+        }
+        AdminAction::Change(change) => call::Kind::Change(encode_change(order.id, change)),
+    }
+}
+
+fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
+    let action = match change {
+        Change::Block(account) => change::Action::Block(account.get()),
+        Change::Unblock(account) => change::Action::Unblock(account.get()),
+        Change::Close(account) => change::Action::Close(account.get()),
+        Change::SetLimit(account, limit) => change::Action::SetLimit(proto::NewLimit {
+            account: account.get(),
+            overdraft_limit: limit.get(),
+        }),
+        Change::Fund(account, amount) => {
+            change::Action::Fund(proto::Funding { account: account.get(), amount: amount.get() })
+        }
+        Change::Suspend(member) => change::Action::Suspend(member.get().into()),
+        Change::Reinstate(member) => change::Action::Reinstate(member.get().into()),
+    };
+    proto::Change { id: encode_id(id), action: Some(action) }
+}
+
+pub(super) fn decode_change(
+    proto::Change { id, action }: proto::Change,
+) -> Result<(AdminOpId, Change), Problem> {
+    let action = action
+        .ok_or_else(|| Problem::invalid("unknown_action", "this node knows no such change"))?;
+    let change = match action {
+        change::Action::Block(account) => Change::Block(account.try_into()?),
+        change::Action::Unblock(account) => Change::Unblock(account.try_into()?),
+        change::Action::Close(account) => Change::Close(account.try_into()?),
+        change::Action::SetLimit(new) => {
+            Change::SetLimit(new.account.try_into()?, new.overdraft_limit.try_into()?)
+        }
+        change::Action::Fund(funding) => {
+            Change::Fund(funding.account.try_into()?, funding.amount.try_into()?)
+        }
+        change::Action::Suspend(member) => Change::Suspend(u64::from(member).try_into()?),
+        change::Action::Reinstate(member) => Change::Reinstate(u64::from(member).try_into()?),
+    };
+    Ok((decode_id(&id)?, change))
+}
+
+/// `None` for a refusal that this version does not know, which must not pass for no refusal.
+pub(super) fn decode_refusal(refusal: Option<i32>) -> Option<Option<Refusal>> {
+    refusal.map_or(Some(None), |number| Numbered::of(number).map(Some))
+}
+
+pub(super) fn encode_cutoff(cutoff: &Cutoff) -> proto::Cutoff {
+    let position = |(member, position): (&MemberId, &Position)| proto::Position {
+        member: member.get().into(),
+        balance: position.balance.to_string(),
+        opening_balance: position.opening_balance.to_string(),
+    };
+    proto::Cutoff {
+        cutoff: cutoff.number.0,
+        asked_at_unix_ms: cutoff.asked_at_unix_ms,
+        total: cutoff.total.to_string(),
+        issuer: cutoff.issuer.map(|issuer| issuer.to_string()),
+        positions: cutoff.positions.iter().map(position).collect(),
+    }
+}
+
+pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<Cutoff> {
+    let position = |it: &proto::Position| {
+        let position = Position {
+            balance: it.balance.parse().ok()?,
+            opening_balance: it.opening_balance.parse().ok()?,
+        };
+        Some((u64::from(it.member).try_into().ok()?, position))
+    };
+    Some(Cutoff {
+        number: CutoffNumber(cutoff.cutoff),
+        asked_at_unix_ms: cutoff.asked_at_unix_ms,
+        total: cutoff.total.parse().ok()?,
+        issuer: cutoff.issuer.map(|issuer| issuer.parse()).transpose().ok()?,
+        positions: cutoff.positions.iter().map(position).collect::<Option<_>>()?,
+    })
+}
+
+pub(super) fn encode_entry(
+    AuditEntry { number, signature, deed }: AuditEntry,
+) -> proto::AuditEntry {
+    let deed = match deed {
+        AuditAction::Changed { id, change, refusal } => {
+            audit_entry::Deed::Changed(audit_entry::Changed {
+                change: Some(encode_change(id, change)),
+                refusal: refusal.map(Numbered::number),
+            })
+        }
+        AuditAction::CutOff { id, cutoff } => {
+            audit_entry::Deed::CutOff(audit_entry::CutOff { id: encode_id(id), cutoff: cutoff.0 })
+        }
+        AuditAction::Opened { count, lowest, highest } => {
+            audit_entry::Deed::Opened(audit_entry::Opened {
+                count,
+                lowest: lowest.get(),
+                highest: highest.get(),
+            })
+        }
+    };
+    let operator = signature.operator.to_string();
+    proto::AuditEntry { number, operator, asked_at_unix_ms: signature.at_unix_ms, deed: Some(deed) }
+}
+
+pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
+    let deed = match entry.deed? {
+        audit_entry::Deed::Changed(changed) => {
+            let (id, change) = decode_change(changed.change?).ok()?;
+            AuditAction::Changed { id, change, refusal: decode_refusal(changed.refusal)? }
+        }
+        audit_entry::Deed::CutOff(it) => {
+            AuditAction::CutOff { id: decode_id(&it.id).ok()?, cutoff: CutoffNumber(it.cutoff) }
+        }
+        audit_entry::Deed::Opened(audit_entry::Opened { count, lowest, highest }) => {
+            AuditAction::Opened {
+                count,
+                lowest: lowest.try_into().ok()?,
+                highest: highest.try_into().ok()?,
+            }
+        }
+    };
+    let signature =
+        Attribution { operator: entry.operator.parse().ok()?, at_unix_ms: entry.asked_at_unix_ms };
+    Some(AuditEntry { number: entry.number, signature, deed })
+}

@@ -1,0 +1,171 @@
+//! Lookups, feeds and statements as protocol buffers.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use ledger::{
+    AccountId, Balance, CutoffNumber, Decision, MemberId, Movement, Outcome, Period, Rest,
+};
+use service::{
+    BadCursor, Call, Cursor, FeedPage, FeedQuery, PAGE_MAX, Reply, StatementPage, StatementQuery,
+};
+
+use super::{Numbered, decode_id, decode_transfer, encode_transfer};
+use crate::Problem;
+use crate::proto::{self, decision};
+
+/// Twice what a feed of the most partitions can need.
+const CURSOR_LEN_MAX: usize = 10_000;
+
+/// Both protocols come through here. A limit of 0, or one too large, gets the largest page.
+pub fn feed_query(member: MemberId, after: String, limit: u64) -> Result<FeedQuery, Problem> {
+    Ok(FeedQuery { member, after: cursor(after)?, limit: page_limit(limit) })
+}
+
+/// Likewise. A cut-off of 0 leaves out nothing.
+pub fn statement_query(
+    account: AccountId,
+    [after, through]: [u64; 2],
+    from: String,
+    limit: u64,
+) -> Result<StatementQuery, Problem> {
+    if (1..after).contains(&through) {
+        return Err(Problem::invalid(
+            "invalid_period",
+            "the period ends with an earlier cut-off than it begins",
+        ));
+    }
+    let period = Period {
+        after: CutoffNumber(after),
+        through: (through > 0).then_some(CutoffNumber(through)),
+    };
+    Ok(StatementQuery { account, period, cursor: cursor(from)?, limit: page_limit(limit) })
+}
+
+fn cursor(text: String) -> Result<Cursor, Problem> {
+    if text.len() <= CURSOR_LEN_MAX { Ok(Cursor(text)) } else { Err(BadCursor::Invalid.into()) }
+}
+
+fn page_limit(asked: u64) -> u16 {
+    u16::try_from(asked).ok().filter(|limit| (1..PAGE_MAX).contains(limit)).unwrap_or(PAGE_MAX)
+}
+
+impl From<&FeedQuery> for proto::FeedQuery {
+    fn from(FeedQuery { member, after, limit }: &FeedQuery) -> Self {
+        Self { member: member.get().into(), after: after.0.clone(), limit: (*limit).into() }
+    }
+}
+
+pub fn decode_feed_query(query: proto::FeedQuery) -> Result<FeedQuery, Problem> {
+    feed_query(u64::from(query.member).try_into()?, query.after, query.limit.into())
+}
+
+pub(super) fn encode_statement_query(query: &StatementQuery) -> proto::StatementQuery {
+    proto::StatementQuery {
+        account: query.account.get(),
+        after_cutoff: query.period.after.0,
+        through_cutoff: query.period.through.unwrap_or_default().0,
+        cursor: query.cursor.0.clone(),
+        limit: query.limit.into(),
+    }
+}
+
+pub(super) fn decode_statement_query(query: proto::StatementQuery) -> Result<Call, Problem> {
+    let cutoffs = [query.after_cutoff, query.through_cutoff];
+    let query =
+        statement_query(query.account.try_into()?, cutoffs, query.cursor, query.limit.into())?;
+    Ok(Call::Statement(Box::new(query)))
+}
+
+pub(super) fn encode_decision(Decision { transfer, outcome }: Decision) -> proto::Decision {
+    let outcome = match outcome {
+        Outcome::Settled => decision::Outcome::Settled(proto::Settled::default()),
+        Outcome::Declined(reason) => decision::Outcome::Declined(proto::Declined {
+            reason: reason.number(),
+            replayed: false,
+        }),
+    };
+    proto::Decision { transfer: Some(encode_transfer(&transfer)), outcome: Some(outcome) }
+}
+
+pub(super) fn decode_decision(decision: proto::Decision) -> Option<Reply> {
+    let outcome = match decision.outcome? {
+        decision::Outcome::Settled(_) => Outcome::Settled,
+        decision::Outcome::Declined(declined) => Outcome::Declined(Numbered::of(declined.reason)?),
+    };
+    Some(Reply::Decision(Box::new(Decision {
+        transfer: decode_transfer(decision.transfer?).ok()?,
+        outcome,
+    })))
+}
+
+pub(super) fn encode_feed(
+    FeedPage { postings, next, more, complete_through }: FeedPage,
+) -> proto::FeedPage {
+    let postings = encode_postings(&postings);
+    proto::FeedPage { postings, next: next.0, more, complete_through: complete_through.0 }
+}
+
+pub(super) fn decode_feed(page: proto::FeedPage) -> Option<Reply> {
+    Some(Reply::Feed(Box::new(FeedPage {
+        postings: decode_postings(page.postings)?,
+        next: Cursor(page.next),
+        more: page.more,
+        complete_through: CutoffNumber(page.complete_through),
+    })))
+}
+
+pub(super) fn encode_statement(
+    StatementPage { postings, rest }: StatementPage,
+) -> proto::StatementPage {
+    let (next, opening_balance) = match rest {
+        Rest::From(cursor) => (cursor.0, None),
+        Rest::OpeningBalance(balance) => (String::new(), Some(balance.0)),
+    };
+    proto::StatementPage { postings: encode_postings(&postings), next, opening_balance }
+}
+
+pub(super) fn decode_statement(page: proto::StatementPage) -> Option<Reply> {
+    let rest = page
+        .opening_balance
+        .map(Balance)
+        .map_or(Rest::From(Cursor(page.next)), Rest::OpeningBalance);
+    Some(Reply::Statement(Box::new(StatementPage {
+        postings: decode_postings(page.postings)?,
+        rest,
+    })))
+}
+
+pub(super) fn decode_bad_cursor(problem: &proto::Problem) -> Reply {
+    let is_lost = problem.reason == Problem::from(BadCursor::Lost).reason;
+    Reply::BadCursor(if is_lost { BadCursor::Lost } else { BadCursor::Invalid })
+}
+
+fn encode_postings(postings: &[Movement]) -> Vec<proto::Posting> {
+    // The IDs share one allocation.
+    let mut ids = BytesMut::with_capacity(16 * postings.len());
+    postings.iter().for_each(|posting| ids.put_u128(posting.transfer.0));
+    let mut ids = Bytes::from(ids);
+    let encode = |posting: &Movement| proto::Posting {
+        transfer: ids.split_to(16),
+        account: posting.account.get(),
+        amount: posting.change,
+        balance: posting.balance.0,
+        cutoff: posting.cutoff.0,
+        funding: posting.counterparty.is_none(),
+        counterparty: posting.counterparty.map_or(0, AccountId::get),
+    };
+    postings.iter().map(encode).collect()
+}
+
+fn decode_postings(postings: Vec<proto::Posting>) -> Option<Vec<Movement>> {
+    let decode = |posting: proto::Posting| {
+        Some(Movement {
+            transfer: decode_id(&posting.transfer).ok()?,
+            account: posting.account.try_into().ok()?,
+            change: posting.amount,
+            balance: Balance(posting.balance),
+            cutoff: CutoffNumber(posting.cutoff),
+            counterparty: posting.counterparty.try_into().ok(),
+        })
+    };
+    postings.into_iter().map(decode).collect()
+}

@@ -1,0 +1,64 @@
+//! IDs, accounts and money as text: one strict reading for JSON, CSV and the command line.
+//!
+//! A number is ASCII digits and nothing else, after a minus sign if it is a balance. Whatever two
+//! programs might read differently ("+5", "5.0", "1e3", " 5") is refused.
+
+use ledger::{
+    AccountId, Amount, Balance, CutoffNumber, Invalid, MemberId, OverdraftLimit, TransferId,
+};
+use uuid::Uuid;
+use uuid::fmt::Hyphenated;
+
+use crate::Problem;
+
+pub fn id(text: &str) -> Result<TransferId, Problem> {
+    let message =
+        "an ID is 128 bits in the form of a UUID, such as 975835de-1c97-46ce-8000-0a0000000001";
+    let uuid = text.parse::<Hyphenated>().map_err(|_| Problem::invalid("invalid_id", message))?;
+    Ok(TransferId(uuid.as_uuid().as_u128()))
+}
+
+pub fn of_id(id: TransferId) -> String {
+    Uuid::from_u128(id.0).to_string()
+}
+
+pub fn account(text: &str) -> Result<AccountId, Problem> {
+    whole(text, Invalid::Account)
+}
+
+pub fn amount(text: &str) -> Result<Amount, Problem> {
+    whole(text, Invalid::Amount)
+}
+
+pub fn limit(text: &str) -> Result<OverdraftLimit, Problem> {
+    whole(text, Invalid::Limit)
+}
+
+pub fn member(text: &str) -> Result<MemberId, Problem> {
+    whole(text, Invalid::Member)
+}
+
+pub fn balance(text: &str) -> Result<Balance, Problem> {
+    let message = "a balance is a whole number of minor units that fits in 64 bits with its sign";
+    number(text).map(Balance).ok_or_else(|| Problem::invalid("invalid_balance", message))
+}
+
+/// `None` stands for the latest.
+pub fn cutoff_or_latest(text: &str) -> Result<Option<CutoffNumber>, Problem> {
+    match number(text) {
+        Some(number @ 1..) => Ok(Some(CutoffNumber(number))),
+        _ if text == "latest" => Ok(None),
+        _ => {
+            Err(Problem::invalid("invalid_cutoff", "a cut-off is a whole number from 1, or latest"))
+        }
+    }
+}
+
+fn whole<T: TryFrom<u64, Error = Invalid>>(text: &str, otherwise: Invalid) -> Result<T, Problem> {
+    Ok(number::<u64>(text).ok_or(otherwise)?.try_into()?)
+}
+
+/// The standard library is as strict as we are, but for the plus sign.
+pub fn number<T: std::str::FromStr>(text: &str) -> Option<T> {
+    text.parse().ok().filter(|_| !text.starts_with('+'))
+}

@@ -1,0 +1,291 @@
+//! Everything that happened to one account: its limit and the total (P3), and its declines (P6).
+//! No money may move while it is blocked, closed or suspended.
+
+use ledger::{AccountId, AccountStatus, Change, MemberId, Opening, OverdraftLimit, Transfer};
+
+use super::changes;
+use super::cutoffs::Gains;
+use super::orders::Amendment;
+use super::reads::{self, Read};
+use super::shards::Shards;
+use super::take_while;
+use super::terms::{Span, Terms};
+use super::timeline::{Leg, Timeline};
+use crate::{Promise, Request, Time, Verdict};
+
+/// A decline whose reason is a claim about the balance of `account`.
+#[derive(Clone, Copy, Debug)]
+struct Decline {
+    account: AccountId,
+    transfer: Transfer,
+    sent: Time,
+    answered: Time,
+}
+
+/// What the first pass hands to the second.
+#[derive(Debug, Default)]
+pub(super) struct Books {
+    shards: Shards<Book>,
+    pub terms: Terms,
+    /// What has come from the issuer since the openings.
+    funded: i128,
+}
+
+#[derive(Debug, Default)]
+struct Book {
+    openings: Vec<Opening>,
+    legs: Vec<Leg>,
+    declines: Vec<Decline>,
+    reads: Vec<Read>,
+    amendments: Vec<Amendment>,
+}
+
+impl Books {
+    pub fn open(&mut self, opening: Opening) {
+        self.of(opening.account).openings.push(opening);
+    }
+
+    pub fn owners_by_shard(&self) -> impl Iterator<Item = foldhash::HashMap<AccountId, MemberId>> {
+        self.shards.iter().map(|book| {
+            book.openings.iter().map(|opening| (opening.account, opening.member)).collect()
+        })
+    }
+
+    pub fn openings_by_shard(&self) -> impl Iterator<Item = &[Opening]> {
+        self.shards.iter().map(|book| &*book.openings)
+    }
+
+    /// Enters a transfer that settled; or, if it was never acknowledged, one that may have.
+    pub fn enter(&mut self, transfer: Transfer, sent: Time, acknowledged: Time) {
+        let amount = transfer.amount.get().cast_signed();
+        for (account, change) in [(transfer.debit, -amount), (transfer.credit, amount)] {
+            self.of(account).legs.push(Leg { account, change, sent, acknowledged });
+        }
+    }
+
+    /// `account` is the debit for a lack of funds, and the credit for an overflow.
+    pub fn enter_decline(
+        &mut self,
+        account: AccountId,
+        transfer: Transfer,
+        sent: Time,
+        answered: Time,
+    ) {
+        self.of(account).declines.push(Decline { account, transfer, sent, answered });
+    }
+
+    pub fn enter_read(&mut self, read: Read) {
+        self.of(read.account).reads.push(read);
+    }
+
+    pub fn enter_amendment(&mut self, amendment: Amendment) {
+        let Amendment { change, span, refusal } = amendment;
+        if refusal.is_none() {
+            self.terms.enter(&amendment);
+        }
+        if let (Change::Fund(account, amount), None) = (change, refusal) {
+            let change = amount.get().cast_signed();
+            self.of(account).legs.push(Leg {
+                account,
+                change,
+                sent: span.from,
+                acknowledged: span.to,
+            });
+            self.funded += if span.to == Time::NEVER { 0 } else { i128::from(change) };
+        }
+        if let Some(account) = change.account() {
+            self.of(account).amendments.push(amendment);
+        }
+    }
+
+    pub fn judge(self, gains: &mut Gains, verdict: &mut Verdict) {
+        let mut timeline = Timeline::default();
+        let moved = self
+            .shards
+            .into_iter()
+            .map(|book| book.judge(&self.terms, &mut timeline, gains, verdict));
+        let drift = moved.sum::<i128>() - self.funded;
+        if drift != 0 && verdict.checked.accounts_reconciled == verdict.checked.accounts_moved {
+            verdict.report(
+                Promise::P3,
+                format_args!(
+                    "the last reads differ from the opening total and the fundings by {drift:+}"
+                ),
+            );
+        }
+    }
+
+    fn of(&mut self, account: AccountId) -> &mut Book {
+        self.shards.of(account.get())
+    }
+}
+
+impl Book {
+    /// Returns how far the accounts that were read at the end have moved in all.
+    fn judge(
+        mut self,
+        terms: &Terms,
+        timeline: &mut Timeline,
+        gains: &mut Gains,
+        verdict: &mut Verdict,
+    ) -> i128 {
+        self.sort(verdict);
+        let (mut legs, mut declines, mut reads) = (&*self.legs, &*self.declines, &*self.reads);
+        let mut openings = self.openings.iter().peekable();
+        let (mut amendments, mut drift) = (&*self.amendments, 0);
+        while let Some(id) = next_account(legs, declines, reads, amendments) {
+            let legs = take_while(&mut legs, |leg| leg.account == id);
+            let declines = take_while(&mut declines, |decline| decline.account == id);
+            let reads = take_while(&mut reads, |read| read.account == id);
+            let amendments =
+                take_while(&mut amendments, |amendment| amendment.change.account() == Some(id));
+            while openings.next_if(|opening| opening.account < id).is_some() {}
+            let opening = openings.next_if(|opening| opening.account == id);
+            reads.iter().for_each(|read| read.judge_terms(opening, terms, verdict));
+            timeline.load(legs);
+            let account =
+                opening.map(|opening| Account { opening, legs, timeline, terms, amendments });
+            amendments
+                .iter()
+                .for_each(|amendment| changes::judge(amendment, account.as_ref(), verdict));
+            let Some(account) = account else { continue };
+            gains.enter(account.opening.member, legs);
+            account.judge_status(verdict);
+            account.judge_limit(verdict);
+            declines.iter().for_each(|decline| account.judge_decline(decline, verdict));
+            reads::judge_balances(&account, reads, verdict);
+            drift += account.reconcile(reads, verdict);
+        }
+        drift
+    }
+
+    fn sort(&mut self, verdict: &mut Verdict) {
+        self.openings.sort_unstable_by_key(|opening| opening.account);
+        self.legs.sort_unstable_by_key(|leg| (leg.account, leg.sent));
+        self.declines.sort_unstable_by_key(|decline| (decline.account, decline.sent));
+        self.reads.sort_unstable_by_key(|read| (read.account, read.sent));
+        self.amendments.sort_by_key(|amendment| amendment.change.account());
+        for [one, next] in self.openings.array_windows() {
+            if one.account == next.account && one != next {
+                verdict.report(
+                    Promise::Recording,
+                    format_args!("account {} opens on two sets of terms", one.account),
+                );
+            }
+        }
+    }
+}
+
+fn next_account(
+    legs: &[Leg],
+    declines: &[Decline],
+    reads: &[Read],
+    amendments: &[Amendment],
+) -> Option<AccountId> {
+    let leg = legs.first().map(|leg| leg.account);
+    let decline = declines.first().map(|decline| decline.account);
+    let read = reads.first().map(|read| read.account);
+    let amendment = amendments.first().and_then(|amendment| amendment.change.account());
+    [leg, decline, read, amendment].into_iter().flatten().min()
+}
+
+pub(super) struct Account<'a> {
+    pub opening: &'a Opening,
+    /// In the order of their sending.
+    pub legs: &'a [Leg],
+    pub timeline: &'a Timeline,
+    pub terms: &'a Terms,
+    pub amendments: &'a [Amendment],
+}
+
+impl Account<'_> {
+    /// What the account could spend at the start, under this limit.
+    fn funds(&self, limit: Option<OverdraftLimit>) -> i128 {
+        self.opening.balance.spendable(limit.expect("some limit always stands"))
+    }
+
+    pub fn may_be(&self, status: AccountStatus, span: Span) -> bool {
+        self.terms.may_be(self.opening.account, self.opening.member, status, span)
+    }
+
+    fn judge_status(&self, verdict: &mut Verdict) {
+        for leg in self.legs.iter().filter(|leg| leg.acknowledged != Time::NEVER) {
+            let span = Span { from: leg.sent, to: leg.acknowledged };
+            if !self.may_be(AccountStatus::Open, span) {
+                let explanation = format_args!(
+                    "account {} moved by {:+} {span}, when it was not open",
+                    leg.account, leg.change
+                );
+                return verdict.report(Promise::Changes, explanation);
+            }
+        }
+    }
+
+    /// At each acknowledgement, even the kindest order must leave the balance in range.
+    fn judge_limit(&self, verdict: &mut Verdict) {
+        let account = self.opening.account;
+        for &Leg { acknowledged, .. } in
+            self.legs.iter().filter(|leg| leg.acknowledged != Time::NEVER)
+        {
+            let (_, possible) = self.timeline.possible_by(acknowledged);
+            let (_, certain) = self.timeline.certain_before(Time(acknowledged.0 + 1));
+            let limit = self
+                .terms
+                .limits(self.opening, Span { from: acknowledged, to: acknowledged })
+                .max();
+            let short = certain.debits - possible.credits - self.funds(limit);
+            if short > 0 {
+                let explanation = format_args!(
+                    "by {acknowledged}, account {account} was at least {short} past its limit"
+                );
+                return verdict.report(Promise::P3, explanation);
+            }
+            if self.overflows(certain.credits - possible.debits) {
+                return verdict.report(
+                    Promise::P3,
+                    format_args!("by {acknowledged}, account {account} had overflowed"),
+                );
+            }
+        }
+    }
+
+    pub fn overflows(&self, change: i128) -> bool {
+        i128::from(self.opening.balance.0) + change > i64::MAX.into()
+    }
+
+    fn judge_decline(&self, decline: &Decline, verdict: &mut Verdict) {
+        let Decline { account, transfer, sent, answered } = *decline;
+        let (request, amount) = (Request::Transfer(transfer), i128::from(transfer.amount.get()));
+        let (_, possible) = self.timeline.possible_by(answered);
+        if account == transfer.debit {
+            let (_, certain) = self.timeline.certain_before(sent);
+            let limit = self.terms.limits(self.opening, Span { from: sent, to: answered }).min();
+            let funds = self.funds(limit) + certain.credits - possible.debits;
+            if amount <= funds {
+                let explanation = format_args!(
+                    "{request}, first sent at {sent}, was declined for funds at {answered}, \
+                     though at least {funds} could be spent throughout"
+                );
+                verdict.report(Promise::P6, explanation);
+            }
+        } else if !self.overflows(possible.credits + amount) {
+            // No debit counted here: one that is acknowledged may still be reserved, and take up
+            // room.
+            let explanation =
+                format_args!("{request} was declined for overflow at {answered}, though it fits");
+            verdict.report(Promise::Answers, explanation);
+        }
+    }
+
+    /// How far the account has moved in all, if a read began after every leg was acknowledged.
+    fn reconcile(&self, reads: &[Read], verdict: &mut Verdict) -> i128 {
+        let last = reads.iter().rev().find_map(|read| Some((read.sent, read.balance()?)));
+        let closing =
+            last.filter(|&(sent, _)| self.timeline.certain_before(sent).0 == self.legs.len());
+        if !self.legs.is_empty() {
+            verdict.checked.accounts_moved += 1;
+            verdict.checked.accounts_reconciled += u64::from(closing.is_some());
+        }
+        closing.map_or(0, |(_, balance)| i128::from(balance.0) - i128::from(self.opening.balance.0))
+    }
+}

@@ -1,0 +1,67 @@
+//! Whether a change could be made to its account, or else whether the reason for refusing it was
+//! true.
+
+use ledger::{AccountStatus, Change, Refusal};
+
+use super::accounts::Account;
+use super::orders::Amendment;
+use super::terms::Span;
+use crate::{Promise, Time, Verdict};
+
+/// `account` is `None` if it does not exist.
+pub(super) fn judge(amendment: &Amendment, account: Option<&Account<'_>>, verdict: &mut Verdict) {
+    let &Amendment { change, span, refusal } = amendment;
+    let is_possible = match (account, refusal) {
+        _ if span.to == Time::NEVER => true,
+        (None, _) => refusal == Some(Refusal::UnknownAccount),
+        (Some(account), None) => account.allows(change, span),
+        (Some(account), Some(reason)) => account.may_refuse(change, reason, span),
+    };
+    if !is_possible {
+        verdict.report(
+            Promise::Changes,
+            format_args!("{amendment}, which cannot be true of that account"),
+        );
+    }
+}
+
+impl Account<'_> {
+    fn allows(&self, change: Change, span: Span) -> bool {
+        let (least, most) = self.balance_bounds(span);
+        match change {
+            Change::Close(_) => least <= 0 && 0 <= most,
+            Change::SetLimit(_, limit) if most + i128::from(limit.get()) < 0 => false,
+            // A funding is a leg like any credit, and is judged as one.
+            _ => !self.is_closed_before(span.from),
+        }
+    }
+
+    fn may_refuse(&self, change: Change, reason: Refusal, span: Span) -> bool {
+        let (least, most) = self.balance_bounds(span);
+        match (reason, change) {
+            (Refusal::AccountClosed, _) => self.may_be(AccountStatus::Closed, span),
+            (Refusal::AccountBlocked, Change::Fund(..)) => {
+                self.terms.may_be_barred(self.opening.account, self.opening.member, span)
+            }
+            (Refusal::NotEmpty, Change::Close(_)) => (least, most) != (0, 0),
+            (Refusal::LimitInUse, Change::SetLimit(_, limit)) => {
+                least + i128::from(limit.get()) < 0
+            }
+            (Refusal::Overflow, Change::Fund(_, amount)) => self
+                .overflows(self.timeline.possible_by(span.to).1.credits + i128::from(amount.get())),
+            _ => false,
+        }
+    }
+
+    fn is_closed_before(&self, time: Time) -> bool {
+        let closes = |it: &Amendment| matches!(it.change, Change::Close(_)) && it.refusal.is_none();
+        self.amendments.iter().any(|amendment| closes(amendment) && amendment.span.to < time)
+    }
+
+    fn balance_bounds(&self, span: Span) -> (i128, i128) {
+        let ((_, certain), (_, possible)) =
+            (self.timeline.certain_before(span.from), self.timeline.possible_by(span.to));
+        let opening = i128::from(self.opening.balance.0);
+        (opening + certain.credits - possible.debits, opening + possible.credits - certain.debits)
+    }
+}

@@ -1,0 +1,77 @@
+//! P5: while the link is cut, at most one site accepts transfers.
+//!
+//! Only an ID that nobody had sent before the cut counts. An older one may have been decided in
+//! time for both sites to know, and either may then repeat its outcome.
+
+use super::ids::Submission;
+use crate::{Fault, Promise, Time, Verdict};
+
+/// Ordered so that of two changes at one instant the healing prevails, which favours the ledger.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(super) struct LinkChange {
+    at: Time,
+    heals: bool,
+}
+
+impl LinkChange {
+    pub fn of(at: Time, fault: &Fault) -> Option<Self> {
+        match fault {
+            Fault::LinkCut => Some(Self { at, heals: false }),
+            Fault::LinkHealed => Some(Self { at, heals: true }),
+            Fault::Other(_) => None,
+        }
+    }
+}
+
+struct Cut {
+    from: Time,
+    until: Time,
+    answers: u64,
+    /// One of those answers from each site.
+    examples: [Option<Submission>; 2],
+}
+
+/// In order, and disjoint.
+pub(super) struct Cuts(Vec<Cut>);
+
+impl Cuts {
+    pub fn new(mut changes: Vec<LinkChange>) -> Self {
+        changes.sort_unstable();
+        let mut cuts = Vec::<Cut>::new();
+        for LinkChange { at, heals } in changes {
+            match (cuts.last_mut().filter(|cut| cut.until == Time::NEVER), heals) {
+                (Some(cut), true) => cut.until = at,
+                (None, false) => {
+                    cuts.push(Cut { from: at, until: Time::NEVER, answers: 0, examples: [None; 2] })
+                }
+                _ => {}
+            }
+        }
+        Self(cuts)
+    }
+
+    /// Takes all the attempts under one ID, in the order of their sending.
+    pub fn observe(&mut self, same_id: &[Submission]) {
+        let begun = self.0.partition_point(|cut| cut.from < same_id[0].sent);
+        let Some(cut) = self.0[..begun].last_mut() else { return };
+        for submission in same_id {
+            if submission.proves_a_decision() && submission.answered < cut.until {
+                cut.answers += 1;
+                cut.examples[submission.site as usize].get_or_insert(*submission);
+            }
+        }
+    }
+
+    pub fn judge(self, verdict: &mut Verdict) {
+        for Cut { from, answers, examples, .. } in self.0 {
+            verdict.checked.cuts += 1;
+            verdict.checked.answers_in_cuts += answers;
+            if let [Some(at_a), Some(at_b)] = examples {
+                verdict.report(
+                    Promise::P5,
+                    format_args!("in the cut that began at {from}: {at_a}; {at_b}"),
+                );
+            }
+        }
+    }
+}

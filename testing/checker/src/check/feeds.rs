@@ -1,0 +1,175 @@
+//! A feed has each of its member's postings once, each account's in order, and nothing else.
+//!
+//! Account by account, each balance must follow from the one before, which finds a gap or a repeat
+//! at once. ID by ID, each posting must be a leg of a settled transfer, and at the end no leg may
+//! be missing.
+
+use std::fmt;
+
+use ledger::{CutoffNumber, MemberId, Movement, Opening, Outcome, Transfer};
+use uuid::Uuid;
+
+use super::accounts::Books;
+use super::past::Story;
+use super::shards::Shards;
+use crate::{Page, Promise, Request, Time, Verdict};
+
+/// A posting, and where in whose feed it was seen.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sighting {
+    pub posting: Movement,
+    pub seen: Time,
+    member: MemberId,
+    place: (u32, u16),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Feeds {
+    by_account: Shards<Vec<Sighting>>,
+    pages: Vec<Summary>,
+}
+
+#[derive(Debug)]
+struct Summary {
+    member: MemberId,
+    number: u32,
+    earliest_cutoff: Option<CutoffNumber>,
+    complete_through: CutoffNumber,
+    is_last: bool,
+}
+
+impl Feeds {
+    pub fn record(&mut self, page: &Page) {
+        let Page { member, number, answered: seen, complete_through, is_last, .. } = *page;
+        for (line, &posting) in page.postings.iter().enumerate() {
+            let sighting = Sighting { posting, seen, member, place: (number, line as u16) };
+            self.by_account.of(posting.account.get()).push(sighting);
+        }
+        let earliest_cutoff = page.postings.iter().map(|posting| posting.cutoff).min();
+        self.pages.push(Summary { member, number, earliest_cutoff, complete_through, is_last });
+    }
+
+    /// Returns the transfers' postings by ID, and the members whose feeds were read to the end,
+    /// sorted.
+    pub fn judge(
+        mut self,
+        books: &Books,
+        verdict: &mut Verdict,
+    ) -> (Shards<Vec<Sighting>>, Vec<MemberId>) {
+        self.pages.sort_unstable_by_key(|page| (page.member, page.number));
+        self.pages
+            .chunk_by(|one, next| one.member == next.member)
+            .for_each(|it| judge_cutoffs(it, verdict));
+        let mut by_id = Shards::<Vec<Sighting>>::default();
+        for (mut shard, openings) in self.by_account.into_iter().zip(books.openings_by_shard()) {
+            shard.sort_unstable_by_key(|it| (it.posting.account, it.member, it.place));
+            let openings: foldhash::HashMap<_, _> =
+                openings.iter().filter(|_| !shard.is_empty()).map(|it| (it.account, it)).collect();
+            for run in shard.chunk_by(|one, next| one.posting.account == next.posting.account) {
+                judge_account(run, openings.get(&run[0].posting.account).copied(), verdict);
+            }
+            for sighting in shard.into_iter().filter(|it| it.posting.counterparty.is_some()) {
+                by_id.of(sighting.posting.transfer.0).push(sighting);
+            }
+        }
+        let mut ended: Vec<_> =
+            self.pages.iter().filter(|page| page.is_last).map(|page| page.member).collect();
+        ended.dedup();
+        verdict.checked.feeds_ended = ended.len() as u64;
+        (by_id, ended)
+    }
+}
+
+fn judge_cutoffs(pages: &[Summary], verdict: &mut Verdict) {
+    let mut complete = CutoffNumber(0);
+    for &Summary { member, number, earliest_cutoff, complete_through, .. } in pages {
+        if let Some(cutoff) = earliest_cutoff.filter(|&cutoff| cutoff <= complete) {
+            let explanation = format_args!(
+                "member {member}'s feed was complete through cut-off {complete}, yet its page {number} has a \
+                 posting of cut-off {cutoff}"
+            );
+            verdict.report(Promise::Feeds, explanation);
+        }
+        complete = complete.max(complete_through);
+    }
+}
+
+fn judge_account(sightings: &[Sighting], opening: Option<&Opening>, verdict: &mut Verdict) {
+    let mut before = opening.map_or(0, |opening| opening.balance.0);
+    verdict.checked.postings += sightings.len() as u64;
+    for sighting @ Sighting { posting, member, .. } in sightings {
+        if opening.is_none_or(|opening| opening.member != *member) {
+            verdict.report(Promise::Feeds, format_args!("{sighting}, whose account that is not"));
+            continue;
+        }
+        if before.checked_add(posting.change) != Some(posting.balance.0) {
+            verdict.report(
+                Promise::Feeds,
+                format_args!("{sighting}, which does not follow from {before}"),
+            );
+        }
+        before = posting.balance.0;
+    }
+}
+
+/// The story's sightings are in the order of their amounts, so the debit is first.
+pub(super) fn judge_legs(story: &Story, ended: &[MemberId], verdict: &mut Verdict) {
+    let decision = story.decision();
+    let explains = |transfer: Transfer| {
+        decision.is_none_or(|known| (known.transfer, known.outcome) == (transfer, Outcome::Settled))
+            && story.sightings.iter().all(|sighting| sighting.is_leg_of(transfer))
+    };
+    let mut report = |words: fmt::Arguments| verdict.report(Promise::Feeds, words);
+    let first_seen = story.sightings.iter().min_by_key(|sighting| sighting.seen);
+    let cause =
+        first_seen.and_then(|first| story.causes(first.seen).find(|it| explains(it.transfer)));
+    if let (Some(first), None) = (first_seen, cause) {
+        return report(format_args!("{first}, but no such transfer can have settled by then"));
+    }
+    for [one, next] in story.sightings.array_windows() {
+        if one.posting.change == next.posting.change || one.posting.cutoff != next.posting.cutoff {
+            report(format_args!("{one}; and also {next}"));
+        }
+    }
+    let Some(settled) = cause.or_else(|| story.settled()) else { return };
+    let Transfer { debit, credit, .. } = settled.transfer;
+    for (account, owner) in [(debit, settled.debit_owner), (credit, settled.credit_owner)] {
+        if let Some(member) = owner.filter(|owner| ended.binary_search(owner).is_ok())
+            && !story.sightings.iter().any(|sighting| sighting.posting.account == account)
+        {
+            let request = Request::Transfer(settled.transfer);
+            report(format_args!(
+                "{request} settled, and member {member}'s feed lacks it for account {account}"
+            ));
+        }
+    }
+}
+
+impl Sighting {
+    fn is_leg_of(&self, Transfer { debit, credit, amount, .. }: Transfer) -> bool {
+        let Movement { account, counterparty, change, .. } = self.posting;
+        let amount = amount.get().cast_signed();
+        [(debit, Some(credit), -amount), (credit, Some(debit), amount)].contains(&(
+            account,
+            counterparty,
+            change,
+        ))
+    }
+}
+
+impl fmt::Display for Sighting {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            posting: Movement { transfer, account, change, balance, cutoff, .. },
+            seen,
+            member,
+            ..
+        } = self;
+        let (id, balance) = (Uuid::from_u128(transfer.0), balance.0);
+        write!(
+            formatter,
+            "{id} ({change:+} to account {account}, leaving {balance}, in cut-off {cutoff}) came at {seen} in \
+             the feed of member {member}"
+        )
+    }
+}

@@ -1,0 +1,226 @@
+//! Everything that was said about one ID: P2, who may debit, and the reasons that need no balance.
+//!
+//! A transfer can take effect from its *first* sending by someone entitled to send it, and has done
+//! so by its *first* answer. Those two times are all that the accounts are told about its retries.
+
+use std::fmt;
+
+use ledger::{AccountId, AccountStatus, DeclineReason, MemberId, Outcome, Transfer};
+use service::Caller;
+
+use super::accounts::Books;
+use super::terms::Span;
+use crate::{Answer, Promise, Request, Site, Time, Verdict};
+
+/// An attempt at a transfer, packed for tens of millions.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Submission {
+    pub transfer: Transfer,
+    pub caller: Caller,
+    pub site: Site,
+    pub sent: Time,
+    pub answered: Time,
+    pub told: Told,
+    /// These two are looked up once the whole history is in.
+    pub debit_owner: Option<MemberId>,
+    pub credit_owner: Option<MemberId>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Told {
+    Nothing,
+    Decided { outcome: Outcome, replayed: bool },
+    Conflict,
+    Forbidden,
+}
+
+impl Submission {
+    pub fn new(
+        caller: Caller,
+        site: Site,
+        transfer: Transfer,
+        sent: Time,
+        answer: Option<(Time, Answer)>,
+    ) -> Self {
+        let (answered, told) = match answer {
+            Some((at, Answer::Decided { outcome, replayed })) => {
+                (at, Told::Decided { outcome, replayed })
+            }
+            Some((at, Answer::Conflict)) => (at, Told::Conflict),
+            Some((at, Answer::Forbidden)) => (at, Told::Forbidden),
+            _ => (Time::NEVER, Told::Nothing),
+        };
+        Self { transfer, caller, site, sent, answered, told, debit_owner: None, credit_owner: None }
+    }
+
+    /// Whether its answer could come only from a decision that the cluster had saved.
+    pub fn proves_a_decision(&self) -> bool {
+        matches!(self.told, Told::Decided { .. } | Told::Conflict)
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        if let Told::Decided { outcome, .. } = self.told { Some(outcome) } else { None }
+    }
+
+    pub fn is_entitled(&self) -> bool {
+        self.debit_owner
+            .map_or(self.caller == Caller::Operator, |owner| self.caller.acts_for(owner))
+    }
+
+    fn has_both_accounts(&self) -> bool {
+        self.debit_owner.is_some() && self.credit_owner.is_some()
+    }
+}
+
+impl fmt::Display for Submission {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { transfer, caller, site, sent, answered, told, .. } = *self;
+        let (request, caller) = (Request::Transfer(transfer), crate::event::name(caller));
+        write!(
+            formatter,
+            "{request}, sent by {caller} to site {site:?} at {sent}, was told at {answered} "
+        )?;
+        match told {
+            Told::Nothing => write!(formatter, "nothing"),
+            Told::Decided { outcome, replayed: true } => write!(formatter, "{outcome:?}, replayed"),
+            Told::Decided { outcome, replayed: false } => write!(formatter, "{outcome:?}"),
+            Told::Conflict | Told::Forbidden => write!(formatter, "{told:?}"),
+        }
+    }
+}
+
+/// `same_id` holds all the attempts under one ID, in the order of their sending.
+pub(super) fn judge(same_id: &[Submission], books: &mut Books, verdict: &mut Verdict) {
+    for submission in same_id {
+        judge_entitlement(submission, verdict);
+    }
+    let decided = same_id.iter().filter_map(|submission| Some((submission, submission.outcome()?)));
+    let Some((first, outcome)) = decided.min_by_key(|(submission, _)| submission.answered) else {
+        return judge_undecided(same_id, books, verdict);
+    };
+    let mut entitled = same_id.iter().filter(|submission| submission.is_entitled());
+    let earliest = entitled.find(|submission| submission.transfer == first.transfer);
+    let sent = earliest.map_or(first.sent, |earliest| earliest.sent.min(first.sent));
+    judge_repeats(same_id, first, verdict);
+    for conflict in conflicts(same_id) {
+        if conflict.transfer == first.transfer || conflict.answered < sent {
+            verdict.report(
+                Promise::P2,
+                format_args!("{conflict}, with nothing to conflict with: {first}"),
+            );
+        }
+    }
+    judge_outcome(first, outcome, sent, books, verdict);
+}
+
+/// A stranger may be told of a true conflict as well, since that reveals nothing of any account.
+fn judge_entitlement(submission: &Submission, verdict: &mut Verdict) {
+    verdict.checked.forbidden += u64::from(submission.told == Told::Forbidden);
+    verdict.checked.conflicts += u64::from(submission.told == Told::Conflict);
+    match (submission.told, submission.is_entitled()) {
+        (Told::Forbidden, true) => {
+            verdict
+                .report(Promise::Answers, format_args!("{submission}, but may debit that account"));
+        }
+        (Told::Decided { .. }, false) => {
+            verdict.report(
+                Promise::Answers,
+                format_args!("{submission}, but may not debit that account"),
+            );
+        }
+        _ => {}
+    }
+}
+
+fn judge_repeats(same_id: &[Submission], first: &Submission, verdict: &mut Verdict) {
+    let mut original = None;
+    for submission in same_id {
+        let Told::Decided { outcome, replayed } = submission.told else { continue };
+        verdict.checked.repeats += u64::from(!std::ptr::eq(submission, first));
+        if submission.transfer != first.transfer || Some(outcome) != first.outcome() {
+            verdict.report(Promise::P2, format_args!("two outcomes: {first}; {submission}"));
+        } else if !replayed
+            && let Some(other) =
+                original.replace(submission).or((first.answered < submission.sent).then_some(first))
+        {
+            verdict.report(Promise::P2, format_args!("carried out twice: {other}; {submission}"));
+        }
+    }
+}
+
+fn judge_outcome(
+    first: &Submission,
+    outcome: Outcome,
+    sent: Time,
+    books: &mut Books,
+    verdict: &mut Verdict,
+) {
+    let Submission { transfer, answered, .. } = *first;
+    let Outcome::Declined(reason) = outcome else {
+        verdict.checked.settled += 1;
+        if !first.has_both_accounts() {
+            verdict.report(
+                Promise::P3,
+                format_args!("{first}, but one of its accounts does not exist"),
+            );
+        }
+        return books.enter(transfer, sent, answered);
+    };
+    verdict.checked.declined += 1;
+    verdict.checked.declined_for_funds += u64::from(reason == DeclineReason::InsufficientFunds);
+    verdict.checked.declined_for_status +=
+        u64::from(matches!(reason, DeclineReason::AccountBlocked | DeclineReason::AccountClosed));
+    let span = Span { from: sent, to: answered };
+    let either = |test: &dyn Fn(AccountId, MemberId) -> bool| {
+        let sides = [(transfer.debit, first.debit_owner), (transfer.credit, first.credit_owner)];
+        sides.iter().any(|&(id, owner)| owner.is_some_and(|owner| test(id, owner)))
+    };
+    match reason {
+        DeclineReason::UnknownAccount if !first.has_both_accounts() => {}
+        DeclineReason::InsufficientFunds if first.debit_owner.is_some() => {
+            books.enter_decline(transfer.debit, transfer, sent, answered)
+        }
+        DeclineReason::Overflow if first.credit_owner.is_some() => {
+            books.enter_decline(transfer.credit, transfer, sent, answered)
+        }
+        DeclineReason::AccountBlocked
+            if either(&|id, owner| books.terms.may_be_barred(id, owner, span)) => {}
+        DeclineReason::AccountClosed
+            if either(&|id, owner| books.terms.may_be(id, owner, AccountStatus::Closed, span)) => {}
+        _ => verdict
+            .report(Promise::Answers, format_args!("{first}, which is not true of its accounts")),
+    }
+}
+
+/// Nobody was told an outcome, so each content that no conflict rules out may have settled.
+fn judge_undecided(same_id: &[Submission], books: &mut Books, verdict: &mut Verdict) {
+    let first_conflict = conflicts(same_id).min_by_key(|conflict| conflict.answered);
+    let decided_by = first_conflict.map_or(Time::NEVER, |conflict| conflict.answered);
+    let mut ruled_out: Vec<_> = conflicts(same_id).map(|conflict| conflict.transfer).collect();
+    ruled_out.sort_unstable();
+    let mut candidates: Vec<_> = same_id
+        .iter()
+        .filter(|submission| submission.sent <= decided_by && submission.is_entitled())
+        .filter(|submission| ruled_out.binary_search(&submission.transfer).is_err())
+        .map(|submission| (submission.transfer, submission.sent, submission.has_both_accounts()))
+        .collect();
+    candidates.sort_unstable();
+    candidates.dedup_by_key(|(transfer, ..)| *transfer);
+
+    if let (Some(conflict), []) = (first_conflict, &*candidates) {
+        verdict.report(
+            Promise::P2,
+            format_args!("{conflict}, but no other content can have used its ID"),
+        );
+    }
+    verdict.checked.unresolved += u64::from(!candidates.is_empty());
+    for (transfer, sent, has_both_accounts) in candidates {
+        if has_both_accounts {
+            books.enter(transfer, sent, Time::NEVER);
+        }
+    }
+}
+
+fn conflicts(same_id: &[Submission]) -> impl Iterator<Item = &Submission> {
+    same_id.iter().filter(|submission| submission.told == Told::Conflict)
+}

@@ -1,0 +1,52 @@
+//! A lookup tells the truth, to the two members and operators only, and brings nothing about.
+
+use service::Caller;
+use uuid::Uuid;
+
+use super::ids::Submission;
+use super::past::Story;
+use crate::{Found, Lookup, Promise, Verdict, event};
+
+pub(super) fn judge(lookup: &Lookup, story: &Story, verdict: &mut Verdict) {
+    let Lookup { caller, id, sent, answered, found } = *lookup;
+    verdict.checked.lookups += 1;
+    verdict.checked.lookups_of_nothing += u64::from(found == Found::Nothing);
+    if let Some(fault) = fault(lookup, story) {
+        let (id, caller) = (Uuid::from_u128(id.0), event::name(caller));
+        let explanation = format_args!(
+            "a lookup of {id} by {caller}, sent at {sent}, found {found:?} at {answered}, {fault}"
+        );
+        verdict.report(Promise::Lookups, explanation);
+    }
+}
+
+fn fault(&Lookup { caller, sent, answered, found, .. }: &Lookup, story: &Story) -> Option<String> {
+    let decision = story.decision();
+    // If nobody learnt the decision, any content that was sent in time may hold the ID.
+    let mut holders = story
+        .causes(answered)
+        .filter(|it| decision.is_none_or(|known| known.transfer == it.transfer));
+    match found {
+        Found::Nothing => {
+            let taken = story.known_taken();
+            (taken < sent).then(|| format!("though the ID was known at {taken} to be taken"))
+        }
+        Found::Forbidden => holders.all(|holder| is_party(caller, holder)).then(|| {
+            "though no transfer that is not the caller's business can have held the ID".into()
+        }),
+        Found::Decision(told) if Some(told) != decision => {
+            Some(format!("though another was told {decision:?}"))
+        }
+        Found::Decision(_) => match holders.next() {
+            None => Some("though nobody who may had sent that transfer".into()),
+            Some(holder) => {
+                (!is_party(caller, holder)).then(|| "which is not the caller's business".into())
+            }
+        },
+    }
+}
+
+fn is_party(caller: Caller, transfer: &Submission) -> bool {
+    let mut owners = [transfer.debit_owner, transfer.credit_owner].into_iter().flatten();
+    caller == Caller::Operator || owners.any(|owner| caller.acts_for(owner))
+}

@@ -1,0 +1,165 @@
+//! Judges a history in two passes, each a sort and a scan.
+//!
+//! The first goes ID by ID (`ids`, `cuts`, `past`), and boils each one's attempts down to what it
+//! did to two accounts, and between which times. The second goes account by account (`accounts`,
+//! `reads`). Operators' `orders` are few, and are judged before both: they say what each account's
+//! `terms` can have been. Nothing searches for one order of everything: no promise asks for one,
+//! and there may be none.
+//!
+//! Invariant: every doubt favours the ledger. A transfer whose outcome nobody learnt may take
+//! effect at any time after its sending, or never. So a violation is a proof, never a suspicion.
+
+mod accounts;
+mod changes;
+mod cutoffs;
+mod cuts;
+mod feeds;
+mod ids;
+mod lookups;
+mod orders;
+mod past;
+mod reads;
+mod shards;
+mod terms;
+mod timeline;
+
+use self::accounts::Books;
+use self::cutoffs::{Cutoffs, FeedSums};
+use self::cuts::{Cuts, LinkChange};
+use self::ids::Submission;
+use self::past::Past;
+use self::reads::Read;
+use self::shards::Shards;
+use crate::{AdminAttempt, Answer, Attempt, Event, Promise, Request, Time, Verdict};
+
+type Submissions = Shards<Vec<Submission>>;
+
+/// Takes a history's events in any order, cheaply, and judges them at the end.
+#[derive(Debug, Default)]
+pub struct Checker {
+    by_debit: Submissions,
+    books: Books,
+    past: Past,
+    link_changes: Vec<LinkChange>,
+    office: Vec<AdminAttempt>,
+    is_whole_ledger: bool,
+    feed_sums: FeedSums,
+    verdict: Verdict,
+}
+
+impl Checker {
+    pub fn record(&mut self, event: &Event) {
+        match event {
+            Event::Opening(opening) => self.books.open(*opening),
+            Event::Attempt(attempt) => self.record_attempt(attempt),
+            Event::Office(attempt) => self.office.push(AdminAttempt::clone(attempt)),
+            Event::WholeLedger => self.is_whole_ledger = true,
+            Event::Lookup(lookup) => self.past.lookups.of(lookup.id.0).push(*lookup),
+            Event::Page(page) => {
+                self.past.feeds.record(page);
+                self.feed_sums.record(page);
+            }
+            Event::Fault(at, fault) => self.link_changes.extend(LinkChange::of(*at, fault)),
+        }
+    }
+
+    pub fn verdict(self) -> Verdict {
+        let Self {
+            by_debit,
+            mut books,
+            past,
+            link_changes,
+            office,
+            is_whole_ledger,
+            feed_sums,
+            mut verdict,
+        } = self;
+        let mut cutoffs = Cutoffs::default();
+        orders::judge(&office, &mut cutoffs, &mut verdict)
+            .into_iter()
+            .for_each(|it| books.enter_amendment(it));
+        office.iter().for_each(|attempt| cutoffs.judge_fetch(attempt, &mut verdict));
+        let mut gains = cutoffs.into_gains(is_whole_ledger, &mut verdict);
+        let mut cuts = Cuts::new(link_changes);
+        let judges = past.judges(&books, &mut verdict);
+        for (mut shard, judge_past) in look_up_accounts(by_debit, &books).into_iter().zip(judges) {
+            shard.sort_unstable_by_key(|submission| (submission.transfer.id, submission.sent));
+            judge_past(&shard, &mut verdict);
+            for same_id in shard.chunk_by(|one, next| one.transfer.id == next.transfer.id) {
+                ids::judge(same_id, &mut books, &mut verdict);
+                cuts.observe(same_id);
+            }
+        }
+        cuts.judge(&mut verdict);
+        books.judge(&mut gains, &mut verdict);
+        gains.judge(&feed_sums, &mut verdict);
+        verdict
+    }
+
+    fn record_attempt(&mut self, attempt: &Attempt) {
+        let Attempt { caller, site, request, sent, answer } = *attempt;
+        let answer =
+            answer.filter(|&(answered, answer)| self.is_conclusive(attempt, answered, answer));
+        self.verdict.checked.attempts += 1;
+        self.verdict.checked.inconclusive += u64::from(answer.is_none());
+        match request {
+            Request::Transfer(transfer) => {
+                let submission = Submission::new(caller, site, transfer, sent, answer);
+                self.by_debit.of(transfer.debit.get()).push(submission);
+            }
+            Request::Balance(account) => {
+                if let Some(answer) = answer {
+                    self.books.enter_read(Read::new(caller, account, sent, answer));
+                }
+            }
+        }
+    }
+
+    /// Whether an answer says anything about its request. One that makes no sense is reported here.
+    fn is_conclusive(&mut self, attempt: &Attempt, answered: Time, answer: Answer) -> bool {
+        let Attempt { request, sent, .. } = attempt;
+        if answered < *sent {
+            let explanation =
+                format_args!("{request} was sent at {sent}, after its answer at {answered}");
+            self.verdict.report(Promise::Recording, explanation);
+            return false;
+        }
+        match (request, answer) {
+            (_, Answer::Retry(_)) => false,
+            (_, Answer::Forbidden)
+            | (Request::Transfer(_), Answer::Decided { .. } | Answer::Conflict)
+            | (Request::Balance(_), Answer::UnknownAccount) => true,
+            (Request::Balance(asked), Answer::Account(told)) if told.id == *asked => true,
+            _ => {
+                let explanation =
+                    format_args!("{request} got another call's answer at {answered}: {answer:?}");
+                self.verdict.report(Promise::Answers, explanation);
+                false
+            }
+        }
+    }
+}
+
+/// Passes each submission through the shards of its two accounts, and leaves it in that of its ID.
+fn look_up_accounts(by_debit: Submissions, books: &Books) -> Submissions {
+    let (mut by_credit, mut by_id) = (Submissions::default(), Submissions::default());
+    for (shard, owners) in by_debit.into_iter().zip(books.owners_by_shard()) {
+        for mut submission in shard {
+            submission.debit_owner = owners.get(&submission.transfer.debit).copied();
+            by_credit.of(submission.transfer.credit.get()).push(submission);
+        }
+    }
+    for (shard, owners) in by_credit.into_iter().zip(books.owners_by_shard()) {
+        for mut submission in shard {
+            submission.credit_owner = owners.get(&submission.transfer.credit).copied();
+            by_id.of(submission.transfer.id.0).push(submission);
+        }
+    }
+    by_id
+}
+
+fn take_while<'a, T>(items: &mut &'a [T], belongs: impl Fn(&T) -> bool) -> &'a [T] {
+    let (taken, rest) = items.split_at(items.iter().take_while(|item| belongs(item)).count());
+    *items = rest;
+    taken
+}

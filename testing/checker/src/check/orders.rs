@@ -1,0 +1,156 @@
+//! Everything that was said about one order's ID: it has one outcome, and only operators give
+//! orders.
+//!
+//! As with a transfer, an order can take effect from its first sending, and has done so by its
+//! first answer. So a late repeat that took effect again shows as an account that does not behave
+//! as it should.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use ledger::{AdminAction, AdminOpId, Change, Refusal};
+use service::Caller;
+use uuid::Uuid;
+
+use super::cutoffs::Cutoffs;
+use super::terms::Span;
+use crate::{AdminAnswer, AdminAttempt, AdminRequest, Promise, Time, Verdict};
+
+/// A change that was made or refused; or, if its span never ends, one that may have been made.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Amendment {
+    pub change: Change,
+    pub span: Span,
+    pub refusal: Option<Refusal>,
+}
+
+impl fmt::Display for Amendment {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let outcome = self.refusal.map_or("done".into(), |reason| format!("refused as {reason:?}"));
+        write!(formatter, "the order to {} was {outcome} {}", self.change, self.span)
+    }
+}
+
+struct Giving<'a> {
+    action: AdminAction,
+    sent: Time,
+    answer: Option<(Time, &'a AdminAnswer)>,
+}
+
+pub(super) fn judge(
+    attempts: &[AdminAttempt],
+    cutoffs: &mut Cutoffs,
+    verdict: &mut Verdict,
+) -> Vec<Amendment> {
+    let mut by_id = BTreeMap::<AdminOpId, Vec<Giving>>::new();
+    for attempt in attempts {
+        let answer = attempt.answer.as_ref().map(|(at, answer)| (*at, answer));
+        let answer = answer.filter(|&(at, answer)| fits(attempt, at, answer, verdict));
+        if let (AdminRequest::Order(id, action), Caller::Operator) =
+            (attempt.request, attempt.caller)
+        {
+            by_id.entry(id).or_default().push(Giving { action, sent: attempt.sent, answer });
+        }
+    }
+    let mut amendments = Vec::new();
+    for (id, same_id) in by_id {
+        for (action, span, answer) in outcomes(id, &same_id, verdict) {
+            match (action, answer) {
+                (AdminAction::CutOff, Some(AdminAnswer::Cutoff(cutoff))) => {
+                    cutoffs.taken(cutoff, span, verdict)
+                }
+                (AdminAction::CutOff, _) => {}
+                (AdminAction::Change(change), Some(&AdminAnswer::Changed { refusal, .. })) => {
+                    verdict.checked.changes += 1;
+                    verdict.checked.changes_refused += u64::from(refusal.is_some());
+                    amendments.push(Amendment { change, span, refusal });
+                }
+                (AdminAction::Change(change), _) => {
+                    amendments.push(Amendment { change, span, refusal: None })
+                }
+            }
+        }
+    }
+    amendments
+}
+
+/// Whether this caller can be given this kind of answer to this request. If not, that is reported.
+fn fits(attempt: &AdminAttempt, at: Time, answer: &AdminAnswer, verdict: &mut Verdict) -> bool {
+    use AdminAnswer::*;
+    let &AdminAttempt { caller, request, sent, .. } = attempt;
+    let fits = match request {
+        AdminRequest::Fetch(_) => matches!(answer, Cutoff(_) | UnknownCutoff),
+        AdminRequest::Order(..) if caller != Caller::Operator => *answer == Forbidden,
+        AdminRequest::Order(_, AdminAction::CutOff) => matches!(answer, Cutoff(_) | Conflict),
+        AdminRequest::Order(_, AdminAction::Change(_)) => {
+            matches!(answer, Changed { .. } | Conflict)
+        }
+    };
+    if at < sent {
+        verdict.report(
+            Promise::Recording,
+            format_args!("{request:?} was sent at {sent}, after its answer at {at}"),
+        );
+    } else if !fits {
+        let caller = crate::event::name(caller);
+        verdict.report(
+            Promise::Answers,
+            format_args!("{caller} sent {request:?} at {sent}, and got {answer:?}"),
+        );
+    }
+    fits && at >= sent
+}
+
+/// What was done under the ID and when. If nobody was told, then each thing that may have been.
+fn outcomes<'a>(
+    id: AdminOpId,
+    same_id: &[Giving<'a>],
+    verdict: &mut Verdict,
+) -> Vec<(AdminAction, Span, Option<&'a AdminAnswer>)> {
+    let mut report = |what: &str| {
+        verdict.report(Promise::Changes, format_args!("order {} {what}", Uuid::from_u128(id.0)));
+    };
+    let first_sent =
+        |action| same_id.iter().filter(|it| it.action == action).map(|it| it.sent).min();
+    let answered = same_id.iter().filter_map(|giving| Some((giving, giving.answer?)));
+    let (conflicts, told): (Vec<_>, Vec<_>) =
+        answered.partition(|(_, (_, it))| **it == AdminAnswer::Conflict);
+    let first = told.iter().min_by_key(|(_, (at, _))| *at);
+    for (conflict, (at, _)) in &conflicts {
+        let may_hold_id = |it: &Giving| {
+            it.sent <= *at && first.is_none_or(|(first, _)| first.action == it.action)
+        };
+        if !same_id.iter().any(|it| it.action != conflict.action && may_hold_id(it)) {
+            report(&format!("was told at {at} of a conflict, with nothing to conflict with"));
+        }
+    }
+    let Some(&(first, (to, answer))) = first else {
+        return same_id
+            .iter()
+            .map(|it| (it.action, Span { from: it.sent, to: Time::NEVER }, None))
+            .collect();
+    };
+    let agrees = |other: &AdminAnswer| match (answer, other) {
+        (
+            AdminAnswer::Changed { refusal: one, .. },
+            AdminAnswer::Changed { refusal: other, .. },
+        ) => one == other,
+        _ => answer == other,
+    };
+    if let Some((_, (at, _))) =
+        told.iter().find(|(it, (_, other))| it.action != first.action || !agrees(other))
+    {
+        report(&format!("had one outcome at {to}, and another at {at}"));
+    }
+    let mut originals = told
+        .iter()
+        .filter(|(_, (_, it))| matches!(it, AdminAnswer::Changed { replayed: false, .. }));
+    if originals.next().is_some_and(|(giving, _)| giving.sent > to) || originals.next().is_some() {
+        report("was carried out twice");
+    }
+    vec![(
+        first.action,
+        Span { from: first_sent(first.action).unwrap_or(first.sent), to },
+        Some(answer),
+    )]
+}

@@ -1,0 +1,105 @@
+//! Holds what lookups and feeds said of an ID against what was submitted under it.
+
+use ledger::{Decision, MemberId, Outcome};
+
+use super::accounts::Books;
+use super::feeds::{self, Feeds, Sighting};
+use super::ids::Submission;
+use super::lookups;
+use super::shards::Shards;
+use crate::{Found, Lookup, Time, Verdict};
+
+#[derive(Debug, Default)]
+pub(super) struct Past {
+    pub lookups: Shards<Vec<Lookup>>,
+    pub feeds: Feeds,
+}
+
+/// All that a history has under one ID.
+pub(super) struct Story<'a> {
+    /// In the order of their sending.
+    pub submissions: &'a [Submission],
+    pub lookups: &'a [Lookup],
+    pub sightings: &'a [Sighting],
+}
+
+impl Past {
+    /// Judges the feeds by themselves, and returns a judge for each shard of submissions, sorted by
+    /// ID.
+    pub fn judges(
+        self,
+        books: &Books,
+        verdict: &mut Verdict,
+    ) -> impl Iterator<Item = impl FnOnce(&[Submission], &mut Verdict) + use<>> + use<> {
+        let (sightings, ended) = self.feeds.judge(books, verdict);
+        self.lookups.into_iter().zip(sightings).map(move |(lookups, sightings)| {
+            let ended = ended.clone();
+            move |submissions: &[Submission], verdict: &mut Verdict| {
+                judge_shard(submissions, lookups, sightings, &ended, verdict);
+            }
+        })
+    }
+}
+
+/// `ended` is the members whose feeds were read to the end, sorted.
+fn judge_shard(
+    mut submissions: &[Submission],
+    mut lookups: Vec<Lookup>,
+    mut sightings: Vec<Sighting>,
+    ended: &[MemberId],
+    verdict: &mut Verdict,
+) {
+    lookups.sort_unstable_by_key(|lookup| (lookup.id, lookup.answered));
+    sightings.sort_unstable_by_key(|sighting| (sighting.posting.transfer, sighting.posting.change));
+    let (mut lookups, mut sightings) = (&*lookups, &*sightings);
+    loop {
+        let submitted = submissions.first().map(|it| it.transfer.id);
+        let others =
+            [lookups.first().map(|it| it.id), sightings.first().map(|it| it.posting.transfer)];
+        let Some(id) = others.into_iter().flatten().chain(submitted).min() else { return };
+        let story = Story {
+            submissions: super::take_while(&mut submissions, |it| it.transfer.id == id),
+            lookups: super::take_while(&mut lookups, |it| it.id == id),
+            sightings: super::take_while(&mut sightings, |it| it.posting.transfer == id),
+        };
+        story.lookups.iter().for_each(|lookup| lookups::judge(lookup, &story, verdict));
+        feeds::judge_legs(&story, ended, verdict);
+    }
+}
+
+impl Story<'_> {
+    /// What anyone was told of the ID's decision. If they were told different things, that is
+    /// reported.
+    pub fn decision(&self) -> Option<Decision> {
+        let told =
+            |it: &Submission| Some(Decision { transfer: it.transfer, outcome: it.outcome()? });
+        let found = |it: &Lookup| {
+            if let Found::Decision(decision) = it.found { Some(decision) } else { None }
+        };
+        self.submissions.iter().find_map(told).or_else(|| self.lookups.iter().find_map(found))
+    }
+
+    /// The submissions that could have brought a decision about by `time`.
+    pub fn causes(&self, time: Time) -> impl Iterator<Item = &Submission> {
+        self.submissions.iter().filter(move |it| it.sent <= time && it.is_entitled())
+    }
+
+    /// The first time at which someone knew that the ID was taken.
+    pub fn known_taken(&self) -> Time {
+        let answers =
+            self.submissions.iter().filter(|it| it.proves_a_decision()).map(|it| it.answered);
+        let lookups =
+            self.lookups.iter().filter(|it| it.found != Found::Nothing).map(|it| it.answered);
+        answers
+            .chain(lookups)
+            .chain(self.sightings.iter().map(|it| it.seen))
+            .min()
+            .unwrap_or(Time::NEVER)
+    }
+
+    /// A submission of the transfer that is known to have settled.
+    pub fn settled(&self) -> Option<&Submission> {
+        let decision = self.decision().filter(|decision| decision.outcome == Outcome::Settled)?;
+        self.submissions.iter().find(|it| it.transfer == decision.transfer)
+    }
+}

@@ -1,0 +1,283 @@
+//! A history as JSON lines, for people, `grep` and recorders written in other languages.
+//!
+//! The words are those of the HTTP interface, and so is the habit of writing accounts and money as
+//! decimal strings. Times are in nanoseconds. A `caller` is a member's number, or null for the
+//! operator.
+//! ```text
+//! {"event":"opening","account":"12","member":7,"balance":"900","overdraft_limit":"0"}
+//! {"event":"transfer","caller":7,"site":"a","id":"…","debit":"12","credit":"34","amount":"500","sent":10,"answer":{"at":25,"outcome":"settled","replayed":false}}
+//! {"event":"read","caller":null,"site":"b","account":"12","sent":30,"answer":null}
+//! {"event":"link_cut","at":40}
+//! ```
+
+use std::io::{self, BufRead, Read, Write};
+
+use ledger::{
+    Account, AccountId, AccountStatus, Balance, DeclineReason, Invalid, MemberId, Opening, Outcome,
+    Transfer, TransferId,
+};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+use service::{Caller, RetryReason};
+use uuid::Uuid;
+
+use crate::office_lines::OfficeLine;
+use crate::past_lines::{LookupLine, PageLine};
+use crate::{Answer, Attempt, Event, Fault, ReadError, Request, Site, Time};
+
+const LINE_LEN_MAX: u64 = 1 << 20;
+
+pub fn write_line(event: &Event, output: &mut impl Write) -> io::Result<()> {
+    serde_json::to_writer(&mut *output, &Line::from(event))?;
+    output.write_all(b"\n")
+}
+
+pub fn read_lines(mut input: impl BufRead) -> impl Iterator<Item = Result<Event, ReadError>> {
+    let mut text = Vec::new();
+    (1..).map_while(move |number| {
+        text.clear();
+        match input.by_ref().take(LINE_LEN_MAX).read_until(b'\n', &mut text) {
+            Ok(0) => None,
+            Ok(_) => Some(parse(&text).map_err(|error| ReadError::Line(number, error.to_string()))),
+            Err(error) => Some(Err(error.into())),
+        }
+    })
+}
+
+fn parse(text: &[u8]) -> Result<Event, Box<dyn std::error::Error>> {
+    Ok(serde_json::from_slice::<Line>(text.trim_ascii_end())?.try_into()?)
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case", deny_unknown_fields)]
+enum Line {
+    Opening(Terms),
+    Transfer(TransferLine),
+    Read(ReadLine),
+    Office(OfficeLine),
+    WholeLedger,
+    Lookup(LookupLine),
+    Page(PageLine),
+    LinkCut { at: Time },
+    LinkHealed { at: Time },
+    Note { at: Time, text: String },
+}
+
+#[serde_as]
+#[derive(Deserialize, Serialize)]
+struct Terms {
+    #[serde_as(as = "DisplayFromStr")]
+    account: u64,
+    member: MemberId,
+    #[serde_as(as = "DisplayFromStr")]
+    balance: i64,
+    #[serde_as(as = "DisplayFromStr")]
+    overdraft_limit: u64,
+}
+
+#[serde_as]
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+struct TransferLine {
+    caller: Option<MemberId>,
+    site: Site,
+    id: Uuid,
+    #[serde_as(as = "DisplayFromStr")]
+    debit: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    credit: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    amount: u64,
+    sent: Time,
+    answer: Option<Timed<Told>>,
+}
+
+#[serde_as]
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+struct ReadLine {
+    caller: Option<MemberId>,
+    site: Site,
+    #[serde_as(as = "DisplayFromStr")]
+    account: u64,
+    sent: Time,
+    answer: Option<Timed<Told>>,
+}
+
+/// An answer, with when it came.
+#[derive(Deserialize, Serialize)]
+pub(crate) struct Timed<Answer> {
+    pub at: Time,
+    #[serde(flatten)]
+    pub told: Answer,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+enum Told {
+    Settled {
+        replayed: bool,
+    },
+    Declined {
+        reason: DeclineReason,
+        replayed: bool,
+    },
+    Conflict,
+    Account {
+        #[serde(flatten)]
+        terms: Terms,
+        status: AccountStatus,
+    },
+    UnknownAccount,
+    Forbidden,
+    Retry {
+        reason: RetryReason,
+    },
+    Unrelated,
+}
+
+impl From<&Event> for Line {
+    fn from(event: &Event) -> Self {
+        match *event {
+            Event::Opening(Opening { account, member, balance, limit, .. }) => {
+                Self::Opening(Terms {
+                    account: account.get(),
+                    member,
+                    balance: balance.0,
+                    overdraft_limit: limit.get(),
+                })
+            }
+            Event::Attempt(Attempt { caller, site, request, sent, answer }) => {
+                let caller = if let Caller::Member(member) = caller { Some(member) } else { None };
+                let answer = answer.map(|(at, answer)| Timed { at, told: answer.into() });
+                match request {
+                    Request::Balance(account) => {
+                        Self::Read(ReadLine { caller, site, account: account.get(), sent, answer })
+                    }
+                    Request::Transfer(Transfer { id, debit, credit, amount, .. }) => {
+                        let (id, debit, credit, amount) =
+                            (Uuid::from_u128(id.0), debit.get(), credit.get(), amount.get());
+                        Self::Transfer(TransferLine {
+                            caller,
+                            site,
+                            id,
+                            debit,
+                            credit,
+                            amount,
+                            sent,
+                            answer,
+                        })
+                    }
+                }
+            }
+            Event::Office(ref attempt) => Self::Office(attempt.as_ref().into()),
+            Event::WholeLedger => Self::WholeLedger,
+            Event::Lookup(lookup) => Self::Lookup(lookup.into()),
+            Event::Page(ref page) => Self::Page(page.into()),
+            Event::Fault(at, Fault::LinkCut) => Self::LinkCut { at },
+            Event::Fault(at, Fault::LinkHealed) => Self::LinkHealed { at },
+            Event::Fault(at, Fault::Other(ref text)) => Self::Note { at, text: text.clone() },
+        }
+    }
+}
+
+impl TryFrom<Line> for Event {
+    type Error = Invalid;
+
+    fn try_from(line: Line) -> Result<Self, Invalid> {
+        let attempt =
+            |caller: Option<MemberId>, site, request, sent, answer: Option<Timed<Told>>| {
+                let caller = caller.map_or(Caller::Operator, Caller::Member);
+                let answer =
+                    answer.map(|answer| Ok((answer.at, answer.told.try_into()?))).transpose()?;
+                Ok(Self::Attempt(Attempt { caller, site, request, sent, answer }))
+            };
+        match line {
+            Line::Opening(Terms { account, member, balance, overdraft_limit }) => Opening::new(
+                account.try_into()?,
+                member,
+                Balance(balance),
+                overdraft_limit.try_into()?,
+            )
+            .map(Self::Opening),
+            Line::Transfer(TransferLine {
+                caller,
+                site,
+                id,
+                debit,
+                credit,
+                amount,
+                sent,
+                answer,
+            }) => {
+                let transfer = Transfer::new(
+                    TransferId(id.as_u128()),
+                    debit.try_into()?,
+                    credit.try_into()?,
+                    amount.try_into()?,
+                )?;
+                attempt(caller, site, Request::Transfer(transfer), sent, answer)
+            }
+            Line::Read(ReadLine { caller, site, account, sent, answer }) => {
+                attempt(caller, site, Request::Balance(account.try_into()?), sent, answer)
+            }
+            Line::Office(line) => Ok(Self::Office(Box::new(line.try_into()?))),
+            Line::WholeLedger => Ok(Self::WholeLedger),
+            Line::Lookup(line) => line.try_into().map(Self::Lookup),
+            Line::Page(line) => line.try_into().map(Self::Page),
+            Line::LinkCut { at } => Ok(Self::Fault(at, Fault::LinkCut)),
+            Line::LinkHealed { at } => Ok(Self::Fault(at, Fault::LinkHealed)),
+            Line::Note { at, text } => Ok(Self::Fault(at, Fault::Other(text))),
+        }
+    }
+}
+
+impl From<Answer> for Told {
+    fn from(answer: Answer) -> Self {
+        match answer {
+            Answer::Decided { outcome: Outcome::Settled, replayed } => Self::Settled { replayed },
+            Answer::Decided { outcome: Outcome::Declined(reason), replayed } => {
+                Self::Declined { reason, replayed }
+            }
+            Answer::Conflict => Self::Conflict,
+            Answer::Account(Account { id, member, balance, limit, status }) => {
+                let terms = Terms {
+                    account: id.get(),
+                    member,
+                    balance: balance.0,
+                    overdraft_limit: limit.get(),
+                };
+                Self::Account { terms, status }
+            }
+            Answer::UnknownAccount => Self::UnknownAccount,
+            Answer::Forbidden => Self::Forbidden,
+            Answer::Retry(reason) => Self::Retry { reason },
+            Answer::Unrelated => Self::Unrelated,
+        }
+    }
+}
+
+impl TryFrom<Told> for Answer {
+    type Error = Invalid;
+
+    fn try_from(told: Told) -> Result<Self, Invalid> {
+        Ok(match told {
+            Told::Settled { replayed } => Self::Decided { outcome: Outcome::Settled, replayed },
+            Told::Declined { reason, replayed } => {
+                Self::Decided { outcome: Outcome::Declined(reason), replayed }
+            }
+            Told::Conflict => Self::Conflict,
+            Told::Account {
+                terms: Terms { account, member, balance, overdraft_limit },
+                status,
+            } => {
+                let (id, limit) = (AccountId::try_from(account)?, overdraft_limit.try_into()?);
+                Self::Account(Account { id, member, balance: Balance(balance), limit, status })
+            }
+            Told::UnknownAccount => Self::UnknownAccount,
+            Told::Forbidden => Self::Forbidden,
+            Told::Retry { reason } => Self::Retry(reason),
+            Told::Unrelated => Self::Unrelated,
+        })
+    }
+}

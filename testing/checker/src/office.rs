@@ -1,0 +1,79 @@
+//! The part of a history that is about operators' orders and cut-offs.
+
+use ledger::{AdminAction, AdminOp, AdminOpId, Cutoff, CutoffNumber, Refusal};
+use serde::{Deserialize, Serialize};
+use service::{Call, Caller, Reply};
+
+use crate::Time;
+
+/// One sending of one such request to one node.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct AdminAttempt {
+    pub caller: Caller,
+    pub request: AdminRequest,
+    pub sent: Time,
+    /// `None` after `retry` or silence.
+    pub answer: Option<(Time, AdminAnswer)>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum AdminRequest {
+    Order(AdminOpId, AdminAction),
+    /// With no number, the latest.
+    Fetch(Option<CutoffNumber>),
+}
+
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub enum AdminAnswer {
+    Changed {
+        refusal: Option<Refusal>,
+        replayed: bool,
+    },
+    Cutoff(Cutoff),
+    UnknownCutoff,
+    Conflict,
+    Forbidden,
+    /// A reply to some other kind of call.
+    Unrelated,
+}
+
+impl AdminAttempt {
+    /// `None` for any other kind of call.
+    pub fn of(
+        caller: Caller,
+        call: &Call,
+        sent: Time,
+        reply: Option<(Time, &Reply)>,
+    ) -> Option<Self> {
+        let request = match call {
+            Call::AdminOp(order) => AdminRequest::Order(order.id, order.action),
+            Call::Cutoff(number) => AdminRequest::Fetch(*number),
+            _ => return None,
+        };
+        let answer = reply.and_then(|(at, reply)| Some((at, AdminAnswer::of(reply)?)));
+        Some(Self { caller, request, sent, answer })
+    }
+}
+
+impl From<AdminRequest> for Call {
+    fn from(request: AdminRequest) -> Self {
+        match request {
+            AdminRequest::Order(id, action) => Self::AdminOp(AdminOp::new(id, action).into()),
+            AdminRequest::Fetch(number) => Self::Cutoff(number),
+        }
+    }
+}
+
+impl AdminAnswer {
+    fn of(reply: &Reply) -> Option<Self> {
+        Some(match *reply {
+            Reply::Changed { refusal, replayed } => Self::Changed { refusal, replayed },
+            Reply::Cutoff(ref cutoff) => Self::Cutoff(Cutoff::clone(cutoff)),
+            Reply::UnknownCutoff => Self::UnknownCutoff,
+            Reply::Conflict => Self::Conflict,
+            Reply::Forbidden => Self::Forbidden,
+            Reply::Retry(_) => return None,
+            _ => Self::Unrelated,
+        })
+    }
+}

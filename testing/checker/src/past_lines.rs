@@ -1,0 +1,163 @@
+//! Lookups and pages as JSON lines.
+//! ```text
+//! {"event":"lookup","caller":7,"id":"…","sent":10,"at":25,"found":{"decision":{"debit":"12","credit":"34","amount":"500","declined":null}}}
+//! {"event":"lookup","caller":9,"id":"…","sent":10,"at":25,"found":"forbidden"}
+//! {"event":"page","member":7,"number":0,"at":30,"complete_through":"0","last":false,"postings":[…]}
+//! ```
+
+use ledger::{
+    Balance, CutoffNumber, Decision, DeclineReason, Invalid, MemberId, Movement, Outcome, Transfer,
+    TransferId,
+};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+use service::Caller;
+use uuid::Uuid;
+
+use crate::{Found, Lookup, Page, Time};
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct LookupLine {
+    caller: Option<MemberId>,
+    id: Uuid,
+    sent: Time,
+    at: Time,
+    found: FoundLine,
+}
+
+#[serde_as]
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum FoundLine {
+    Decision {
+        #[serde_as(as = "DisplayFromStr")]
+        debit: u64,
+        #[serde_as(as = "DisplayFromStr")]
+        credit: u64,
+        #[serde_as(as = "DisplayFromStr")]
+        amount: u64,
+        declined: Option<DeclineReason>,
+    },
+    Nothing,
+    Forbidden,
+}
+
+#[serde_as]
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PageLine {
+    member: MemberId,
+    number: u32,
+    at: Time,
+    #[serde_as(as = "DisplayFromStr")]
+    complete_through: u64,
+    last: bool,
+    postings: Vec<PostingLine>,
+}
+
+/// As the HTTP interface gives it.
+#[serde_as]
+#[derive(Deserialize, Serialize)]
+struct PostingLine {
+    transfer: Uuid,
+    #[serde_as(as = "DisplayFromStr")]
+    account: u64,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    counterparty: Option<u64>,
+    #[serde_as(as = "DisplayFromStr")]
+    amount: i64,
+    #[serde_as(as = "DisplayFromStr")]
+    balance: i64,
+    #[serde_as(as = "DisplayFromStr")]
+    cutoff: u64,
+}
+
+impl From<Lookup> for LookupLine {
+    fn from(Lookup { caller, id, sent, answered, found }: Lookup) -> Self {
+        let found = match found {
+            Found::Decision(Decision { transfer, outcome }) => FoundLine::Decision {
+                debit: transfer.debit.get(),
+                credit: transfer.credit.get(),
+                amount: transfer.amount.get(),
+                declined: if let Outcome::Declined(reason) = outcome { Some(reason) } else { None },
+            },
+            Found::Nothing => FoundLine::Nothing,
+            Found::Forbidden => FoundLine::Forbidden,
+        };
+        let caller = if let Caller::Member(member) = caller { Some(member) } else { None };
+        Self { caller, id: Uuid::from_u128(id.0), sent, at: answered, found }
+    }
+}
+
+impl TryFrom<LookupLine> for Lookup {
+    type Error = Invalid;
+
+    fn try_from(LookupLine { caller, id, sent, at, found }: LookupLine) -> Result<Self, Invalid> {
+        let id = TransferId(id.as_u128());
+        let found = match found {
+            FoundLine::Decision { debit, credit, amount, declined } => Found::Decision(Decision {
+                transfer: Transfer::new(
+                    id,
+                    debit.try_into()?,
+                    credit.try_into()?,
+                    amount.try_into()?,
+                )?,
+                outcome: declined.map_or(Outcome::Settled, Outcome::Declined),
+            }),
+            FoundLine::Nothing => Found::Nothing,
+            FoundLine::Forbidden => Found::Forbidden,
+        };
+        Ok(Self {
+            caller: caller.map_or(Caller::Operator, Caller::Member),
+            id,
+            sent,
+            answered: at,
+            found,
+        })
+    }
+}
+
+impl From<&Page> for PageLine {
+    fn from(page: &Page) -> Self {
+        let line = |posting: &Movement| PostingLine {
+            transfer: Uuid::from_u128(posting.transfer.0),
+            account: posting.account.get(),
+            counterparty: posting.counterparty.map(|account| account.get()),
+            amount: posting.change,
+            balance: posting.balance.0,
+            cutoff: posting.cutoff.0,
+        };
+        let Page { member, number, answered: at, complete_through, is_last: last, .. } = *page;
+        let postings = page.postings.iter().map(line).collect();
+        Self { member, number, at, complete_through: complete_through.0, last, postings }
+    }
+}
+
+impl TryFrom<PageLine> for Page {
+    type Error = Invalid;
+
+    fn try_from(line: PageLine) -> Result<Self, Invalid> {
+        let posting = |line: PostingLine| {
+            Ok(Movement {
+                transfer: TransferId(line.transfer.as_u128()),
+                account: line.account.try_into()?,
+                counterparty: line.counterparty.map(TryInto::try_into).transpose()?,
+                change: line.amount,
+                balance: Balance(line.balance),
+                cutoff: CutoffNumber(line.cutoff),
+            })
+        };
+        let PageLine { member, number, at: answered, complete_through, last: is_last, postings } =
+            line;
+        let postings = postings.into_iter().map(posting).collect::<Result<_, _>>()?;
+        Ok(Self {
+            member,
+            number,
+            answered,
+            postings,
+            complete_through: CutoffNumber(complete_through),
+            is_last,
+        })
+    }
+}

@@ -1,0 +1,233 @@
+//! What the checker found, and how much it had to go on.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+const EXAMPLES_MAX: usize = 5;
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum Promise {
+    /// The recorder's own promise. If it is broken, the rest of the verdict means little.
+    Recording,
+    P2,
+    P3,
+    P4,
+    P5,
+    P6,
+    /// A refusal's reason is true, and only an account's owner may debit or read it.
+    Answers,
+    /// A change takes effect once, in order with the transfers around it, or is refused for a true
+    /// reason.
+    Changes,
+    /// A cut-off is of one instant, adds up to zero, and is the same whenever it is fetched.
+    Cutoffs,
+    Lookups,
+    Feeds,
+}
+
+impl Promise {
+    const ALL: [Self; 11] = [
+        Self::P2,
+        Self::P3,
+        Self::P4,
+        Self::P5,
+        Self::P6,
+        Self::Answers,
+        Self::Changes,
+        Self::Cutoffs,
+        Self::Lookups,
+        Self::Feeds,
+        Self::Recording,
+    ];
+
+    fn wording(self) -> &'static str {
+        match self {
+            Self::P2 => "P2 each ID has one outcome",
+            Self::P3 => "P3 money is conserved and no limit is passed",
+            Self::P4 => "P4 a read reflects every acknowledged transfer, once",
+            Self::P5 => "P5 only one site accepts transfers during a cut",
+            Self::P6 => "P6 no false decline",
+            Self::Answers => "refusals are true, and only owners debit or read",
+            Self::Changes => "an operator's change binds once, and in order",
+            Self::Cutoffs => "a cut-off is one instant, and adds up to zero",
+            Self::Lookups => "a lookup tells the truth, to the two members only",
+            Self::Feeds => "a feed has its member's postings, each once",
+            Self::Recording => "the history agrees with itself",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]
+pub struct Violations {
+    pub count: u64,
+    /// The first few found, in words.
+    pub examples: Vec<String>,
+}
+
+/// What was really checked, so that a pass on nothing shows.
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]
+pub struct Coverage {
+    pub attempts: u64,
+    /// Attempts that met `retry` or silence.
+    pub inconclusive: u64,
+    /// IDs, not attempts.
+    pub settled: u64,
+    /// IDs, not attempts.
+    pub declined: u64,
+    pub declined_for_funds: u64,
+    /// IDs that may have taken effect, and whose outcome nobody was told.
+    pub unresolved: u64,
+    /// Outcomes told again, each compared with the first.
+    pub repeats: u64,
+    pub conflicts: u64,
+    pub forbidden: u64,
+    /// Reads that returned a balance.
+    pub reads: u64,
+    /// Those with so few transfers in flight that they were checked to the unit, not only bounded.
+    pub reads_exact: u64,
+    /// Accounts in which money moved, or may have.
+    pub accounts_moved: u64,
+    /// Those that were read after all their transfers were acknowledged.
+    pub accounts_reconciled: u64,
+    pub lookups: u64,
+    pub lookups_of_nothing: u64,
+    /// Seen in feeds.
+    pub postings: u64,
+    /// Feeds that were read to their end, and so checked for what is missing there.
+    pub feeds_ended: u64,
+    pub cuts: u64,
+    /// Final answers to transfers that were first sent, and answered, within one cut.
+    pub answers_in_cuts: u64,
+    /// IDs, not attempts.
+    pub changes: u64,
+    pub changes_refused: u64,
+    /// Transfers that were declined for a block, a suspension or a closed account.
+    pub declined_for_status: u64,
+    pub cutoffs: u64,
+    pub cutoffs_fetched: u64,
+    /// Members' positions that were held against their transfers.
+    pub positions: u64,
+    /// Those with a complete feed or with no transfer in flight, which were checked to the unit.
+    pub positions_exact: u64,
+}
+
+impl Coverage {
+    fn evidence(&self, promise: Promise) -> String {
+        match promise {
+            Promise::P2 => format!(
+                "{} settled, {} declined, {} unresolved; {} repeats, {} conflicts",
+                self.settled, self.declined, self.unresolved, self.repeats, self.conflicts
+            ),
+            Promise::P3 => {
+                format!(
+                    "{} accounts moved, {} read at the end",
+                    self.accounts_moved, self.accounts_reconciled
+                )
+            }
+            Promise::P4 => {
+                format!("{} reads, {} of them to the unit", self.reads, self.reads_exact)
+            }
+            Promise::P5 => {
+                format!("{} cuts, {} final answers within them", self.cuts, self.answers_in_cuts)
+            }
+            Promise::P6 => format!("{} declines for funds", self.declined_for_funds),
+            Promise::Answers => {
+                format!(
+                    "{} other declines, {} forbidden",
+                    self.declined - self.declined_for_funds,
+                    self.forbidden
+                )
+            }
+            Promise::Changes => format!(
+                "{} changes, {} refused; {} transfers barred",
+                self.changes, self.changes_refused, self.declined_for_status
+            ),
+            Promise::Cutoffs => format!(
+                "{} taken, {} fetched; {} positions, {} to the unit",
+                self.cutoffs, self.cutoffs_fetched, self.positions, self.positions_exact
+            ),
+            Promise::Lookups => {
+                format!(
+                    "{} lookups, {} of them found nothing",
+                    self.lookups, self.lookups_of_nothing
+                )
+            }
+            Promise::Feeds => {
+                format!("{} postings, {} feeds read to the end", self.postings, self.feeds_ended)
+            }
+            Promise::Recording => {
+                format!("{} attempts, {} inconclusive", self.attempts, self.inconclusive)
+            }
+        }
+    }
+
+    fn exercises(&self, promise: Promise) -> bool {
+        0 < match promise {
+            Promise::P2 => self.settled + self.declined,
+            Promise::P3 => self.accounts_moved,
+            Promise::P4 => self.reads,
+            Promise::P5 => self.cuts,
+            Promise::P6 => self.declined_for_funds,
+            Promise::Answers => self.attempts - self.inconclusive,
+            Promise::Changes => self.changes,
+            Promise::Cutoffs => self.cutoffs,
+            Promise::Lookups => self.lookups,
+            Promise::Feeds => self.postings,
+            Promise::Recording => self.attempts,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]
+pub struct Verdict {
+    /// Only the promises that were broken.
+    pub broken: BTreeMap<Promise, Violations>,
+    pub checked: Coverage,
+}
+
+impl Verdict {
+    pub fn violations(&self) -> u64 {
+        self.broken.values().map(|violations| violations.count).sum()
+    }
+
+    pub(crate) fn report(&mut self, promise: Promise, explanation: fmt::Arguments<'_>) {
+        let violations = self.broken.entry(promise).or_default();
+        violations.count += 1;
+        if violations.examples.len() < EXAMPLES_MAX {
+            violations.examples.push(explanation.to_string());
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for promise in Promise::ALL {
+            let violations = self.broken.get(&promise);
+            let mark = match violations {
+                Some(_) => "BROKEN",
+                None if self.checked.exercises(promise) => "kept",
+                None => "untested",
+            };
+            writeln!(
+                formatter,
+                "{mark:<9}{:<54}{}",
+                promise.wording(),
+                self.checked.evidence(promise)
+            )?;
+            let Some(Violations { count, examples }) = violations else { continue };
+            for example in examples {
+                writeln!(formatter, "         - {example}")?;
+            }
+            if let more @ 1.. = count - examples.len() as u64 {
+                writeln!(formatter, "         - and {more} more")?;
+            }
+        }
+        match self.violations() {
+            0 => write!(formatter, "No violation."),
+            1 => write!(formatter, "1 violation."),
+            count => write!(formatter, "{count} violations."),
+        }
+    }
+}

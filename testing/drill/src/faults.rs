@@ -1,0 +1,106 @@
+//! What a script can do to its lab. Each act is marked on the timeline and noted in the history.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use checker::Fault;
+use lab::{Lab, Link, Machine, Target};
+use service::Status;
+
+use crate::trial::Trial;
+
+/// Long enough for every node to notice a fault, and for the watch to hear that it has.
+pub(crate) const NOTICE: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum BadDisk {
+    Empty,
+    Restored,
+}
+
+impl Trial {
+    pub fn lab(&self) -> Result<Lab> {
+        self.stage.lab.clone().context("this drill needs a lab")
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        self.stage.watch.status().context("no node answers")
+    }
+
+    pub fn kill(&mut self, target: Target) -> Result<()> {
+        self.stage.expect_gone(target);
+        self.mark(format!("killed {target}"));
+        self.lab()?.kill(target)
+    }
+
+    pub fn pause(&mut self, target: Target) -> Result<()> {
+        self.mark(format!("paused {target}"));
+        self.lab()?.pause(target)
+    }
+
+    pub fn cut(&mut self, link: Link) -> Result<()> {
+        self.mark(format!("cut {link}"));
+        self.lab()?.cut(link)?;
+        if [link, link.reversed()].contains(&Link::BETWEEN_SITES) && !self.sites_are_cut {
+            self.sites_are_cut = true;
+            self.stage.load.note(Fault::LinkCut);
+        }
+        Ok(())
+    }
+
+    pub fn cut_one_way(&mut self, link: Link) -> Result<()> {
+        self.mark(format!("cut what {} sends to {}", link.0, link.1));
+        self.lab()?.cut_one_way(link)
+    }
+
+    pub fn heal_sites(&mut self) -> Result<()> {
+        self.note_sites_healed();
+        self.lab()?.heal(Link::BETWEEN_SITES)
+    }
+
+    fn note_sites_healed(&mut self) {
+        if std::mem::take(&mut self.sites_are_cut) {
+            self.stage.load.note(Fault::LinkHealed);
+        }
+    }
+
+    /// Heals, resumes and starts everything.
+    pub fn mend(&mut self, words: impl Into<String>) -> Result<()> {
+        self.stage.look_now();
+        self.mark(words);
+        self.note_sites_healed();
+        self.lab()?.restore()?;
+        self.stage.expected = self.lab()?.roster()?.all().collect();
+        Ok(())
+    }
+
+    /// Waits until every node reports normal service, and marks that.
+    pub fn see_normal(&mut self) -> Result<()> {
+        self.await_normal()?;
+        self.mark("normal service");
+        Ok(())
+    }
+
+    /// Brings a machine back with a disk that has forgotten something, and waits until it has
+    /// caught up. The cluster must be whole, since the design tolerates one such disk at a time.
+    pub fn spoil_disk(&mut self, machine: Machine, disk: BadDisk) -> Result<()> {
+        let (lab, target) = (self.lab()?, Target::One(machine));
+        if disk == BadDisk::Restored {
+            self.kill(target)?;
+            lab.copy_disk(machine)?;
+            self.mend(format!("copied the disk of {machine}, and started it"))?;
+            self.wait(NOTICE);
+            self.await_normal()?;
+        }
+        self.kill(target)?;
+        match disk {
+            BadDisk::Empty => lab.wipe(target)?,
+            BadDisk::Restored => lab.restore_disk(machine)?,
+        }
+        self.wait(NOTICE / 2);
+        let words =
+            if disk == BadDisk::Empty { "an empty disk" } else { "the old copy of its disk" };
+        self.mend(format!("started {machine} on {words}"))?;
+        self.see_normal()
+    }
+}

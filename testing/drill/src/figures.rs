@@ -1,0 +1,244 @@
+//! What a run measured. Serialised, this is `meridian bench --json` and `meridian drill --json`.
+
+use std::time::Duration;
+
+use checker::Verdict;
+use lab::Usage;
+use load::{Latencies, Timeline};
+use serde::{Serialize, Serializer};
+
+use crate::overload::SurgeFigures;
+use crate::plot::Plot;
+use crate::recover::RecoverFigures;
+use crate::restore::RestoreFigures;
+use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
+
+const WINDOW: Duration = Duration::from_secs(10);
+
+/// Latencies are of new transfers unless named otherwise. What could not be measured is `None`.
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    pub seed: u64,
+    pub accounts: u64,
+    pub generators: u16,
+    pub load_s: f64,
+    pub seconds: f64,
+    pub transfers: u64,
+    pub offered_per_s: u64,
+    pub final_per_s: u64,
+    pub declined_share: f64,
+    /// What the busiest account of the moment took, from a sample of the transfers that were
+    /// decided.
+    pub hot_debit_share: Option<f64>,
+    pub hot_credit_share: Option<f64>,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    pub max_ms: Option<f64>,
+    pub worst_10s_p99_ms: Option<f64>,
+    /// One for each ten seconds in turn, to show a drift.
+    pub p50_ms_by_10s: Vec<Option<f64>>,
+    pub p99_ms_by_10s: Vec<Option<f64>>,
+    pub read_p50_ms: Option<f64>,
+    pub read_p99_ms: Option<f64>,
+    pub read_p999_ms: Option<f64>,
+    /// With feeds followed: from a transfer's acknowledgement until its credit is in the paid
+    /// member's feed.
+    pub feed_p50_ms: Option<f64>,
+    pub feed_p99_ms: Option<f64>,
+    pub resubmissions: u64,
+    pub resubmission_p99_ms: Option<f64>,
+    /// Attempts at a transfer that met `retry` or silence.
+    pub retries: u64,
+    pub unanswered: u64,
+    pub cpu_us_per_transfer: Option<f64>,
+    pub disk_bytes_written_per_transfer: Option<u64>,
+    pub node_rss_bytes_max: Option<u64>,
+    pub lab_disk_bytes_max: Option<u64>,
+    pub floor_p50_ms: Option<f64>,
+    pub floor_p999_ms: Option<f64>,
+    /// How long after their time requests left. It is part of every latency, and is the generator's
+    /// fault unless an outage has filled its window.
+    pub sent_late_p99_ms: Option<f64>,
+    pub sent_late_p999_ms: Option<f64>,
+    /// How much longer other generators' attempts look to the checker, for want of one clock. It
+    /// may miss an answer that is stale by less. Latencies are not affected.
+    pub widened_p50_ms: Option<f64>,
+    pub widened_p99_ms: Option<f64>,
+    /// Planned changes of leader count too.
+    pub elections: u64,
+    pub grants: u64,
+    #[serde(flatten)]
+    pub fault: Option<FaultFigures>,
+    #[serde(flatten)]
+    pub cutoffs: Option<CutoffFigures>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub flood: Option<load::FloodFigures>,
+    #[serde(flatten)]
+    pub surge: Option<SurgeFigures>,
+    #[serde(flatten)]
+    pub restore: Option<RestoreFigures>,
+    #[serde(flatten)]
+    pub recover: Option<RecoverFigures>,
+    pub violations: u64,
+    /// Targets of speed or size that were not met.
+    pub missed: Vec<String>,
+    /// Whatever else went wrong: a crash, a request never answered, no return to normal.
+    pub failures: Vec<String>,
+    pub verdict: Verdict,
+    #[serde(skip)]
+    pub plot: Plot,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FaultFigures {
+    /// The longest, from the fault to the end of the run. The way back counts too.
+    pub outage_ms: u64,
+    pub outage_began_s: f64,
+    pub recovered_ms: Option<u64>,
+    /// From starting the absent site until every node reports normal service.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub catch_up_s: Option<f64>,
+    pub events: Vec<Mark>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Mark {
+    #[serde(rename = "at_s", serialize_with = "in_seconds")]
+    pub at: Duration,
+    pub what: String,
+}
+
+pub(crate) struct Observations {
+    pub settings: Settings,
+    pub generators: u16,
+    pub load_time: Duration,
+    pub span: Duration,
+    pub timeline: Timeline,
+    pub cutoffs: Option<CutoffFigures>,
+    pub floor: Latencies,
+    pub feed_lags: Latencies,
+    pub usage: Option<Usage>,
+    pub elections: u64,
+    pub grants: u64,
+    pub marks: Vec<Mark>,
+    pub surge: Option<SurgeFigures>,
+    pub missed: Vec<String>,
+    pub failures: Vec<String>,
+    pub verdict: Verdict,
+}
+
+impl Figures {
+    pub(crate) fn new(seen: Observations) -> Self {
+        let Observations {
+            settings,
+            span,
+            mut timeline,
+            mut floor,
+            mut feed_lags,
+            usage,
+            marks,
+            verdict,
+            ..
+        } = seen;
+        let all = Duration::ZERO..Duration::MAX;
+        let [mut transfers, mut reads, mut repeats] =
+            [Timeline::transfers, Timeline::reads, Timeline::repeats]
+                .map(|kind| kind(&timeline, all.clone()));
+        let count = transfers.count().max(1);
+        let [hot_debit_share, hot_credit_share] =
+            timeline.hot_shares().map(|share| Some((share? * 1e3).round() / 1e3));
+        let by_window = |share| {
+            let starts = (0..).map(|number| WINDOW * number).take_while(|&start| start < span);
+            starts
+                .map(|start| timeline.transfers(start..start + WINDOW).quantile(share).map(ms))
+                .collect()
+        };
+        let (p50_ms_by_10s, p99_ms_by_10s) = (by_window(0.5), by_window(0.99));
+        Self {
+            seed: settings.seed,
+            accounts: settings.accounts,
+            generators: seen.generators,
+            load_s: seconds(seen.load_time),
+            seconds: seconds(span),
+            transfers: transfers.count(),
+            offered_per_s: (transfers.count() as f64 / span.as_secs_f64()).round() as u64,
+            final_per_s: timeline.final_rate(Duration::ZERO..span).round() as u64,
+            declined_share: (timeline.declined * 10_000 / count) as f64 / 10_000.0,
+            hot_debit_share,
+            hot_credit_share,
+            p50_ms: transfers.quantile(0.5).map(ms),
+            p99_ms: transfers.quantile(0.99).map(ms),
+            p999_ms: transfers.quantile(0.999).map(ms),
+            max_ms: transfers.quantile(1.0).map(ms),
+            worst_10s_p99_ms: timeline.worst_p99(WINDOW, span).map(ms),
+            p50_ms_by_10s,
+            p99_ms_by_10s,
+            read_p50_ms: reads.quantile(0.5).map(ms),
+            read_p99_ms: reads.quantile(0.99).map(ms),
+            read_p999_ms: reads.quantile(0.999).map(ms),
+            feed_p50_ms: feed_lags.quantile(0.5).map(ms),
+            feed_p99_ms: feed_lags.quantile(0.99).map(ms),
+            resubmissions: repeats.count(),
+            resubmission_p99_ms: repeats.quantile(0.99).map(ms),
+            retries: timeline.retries,
+            unanswered: timeline.unanswered,
+            cpu_us_per_transfer: usage
+                .map(|usage| (usage.cpu.as_nanos() / 100 / u128::from(count)) as f64 / 10.0),
+            disk_bytes_written_per_transfer: usage.map(|usage| usage.disk_bytes_written / count),
+            node_rss_bytes_max: usage.map(|usage| usage.rss_bytes_max),
+            lab_disk_bytes_max: usage.map(|usage| usage.disk_bytes_held_max),
+            floor_p50_ms: floor.quantile(0.5).map(ms),
+            floor_p999_ms: floor.quantile(0.999).map(ms),
+            sent_late_p99_ms: timeline.lateness.quantile(0.99).map(ms),
+            sent_late_p999_ms: timeline.lateness.quantile(0.999).map(ms),
+            widened_p50_ms: timeline.widening.quantile(0.5).map(ms),
+            widened_p99_ms: timeline.widening.quantile(0.99).map(ms),
+            elections: seen.elections,
+            grants: seen.grants,
+            plot: Plot::new(&timeline, span, &marks),
+            fault: FaultFigures::new(&timeline, span, marks),
+            cutoffs: seen.cutoffs,
+            flood: None,
+            restore: None,
+            recover: None,
+            surge: seen.surge,
+            violations: verdict.violations(),
+            missed: seen.missed,
+            failures: seen.failures,
+            verdict,
+        }
+    }
+
+    pub fn passed(&self) -> bool {
+        self.violations == 0 && self.missed.is_empty() && self.failures.is_empty()
+    }
+}
+
+impl FaultFigures {
+    fn new(timeline: &Timeline, end: Duration, marks: Vec<Mark>) -> Option<Self> {
+        let after_fault = marks.first()?.at..end;
+        let outage = timeline.longest_outage(after_fault.clone());
+        Some(Self {
+            outage_ms: outage.end.saturating_sub(outage.start).as_millis() as u64,
+            outage_began_s: seconds(outage.start),
+            recovered_ms: timeline
+                .recovery(after_fault, LATENCY_LIMIT)
+                .map(|time| time.as_millis() as u64),
+            catch_up_s: None,
+            events: marks,
+        })
+    }
+}
+
+pub(crate) fn ms(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1e3
+}
+
+pub(crate) fn seconds(time: Duration) -> f64 {
+    time.as_millis() as f64 / 1e3
+}
+
+fn in_seconds<S: Serializer>(time: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64(seconds(*time))
+}

@@ -1,0 +1,342 @@
+//! The drill `recover`: disasters under load that the cluster cannot survive by itself, and
+//! `meridian recover`.
+//!
+//! The load never stops, and `load::recovery` says how its history is judged. The feeds are read
+//! from their beginning once the last recovery is over.
+
+use std::fmt::{self, Display, Formatter};
+use std::process::Stdio;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use checker::Answer;
+use client::Endpoint;
+use config::{Cluster, Loss, Site};
+use lab::{Link, Target};
+use load::{Acknowledged, Job};
+use serde::Serialize;
+use serde_json::Value;
+use service::{Caller, Mode, Status};
+
+use crate::drills::{await_status, leader};
+use crate::faults::NOTICE;
+use crate::figures::seconds;
+use crate::stage::GLANCE;
+use crate::trial::Trial;
+use crate::{Figures, Stage};
+
+/// The longest time from the command until every partition has settled a new transfer.
+const SERVICE_BACK_MAX: Duration = Duration::from_secs(60);
+/// The calm before a disaster, and the time for which site A serves alone, are each this fraction
+/// of the span.
+const PAUSES: u32 = 12;
+/// The old machines are asked in so many rounds, each of so many calls, with a pause of
+/// `NOTICE / 3` between.
+const QUESTIONING_ROUNDS: usize = 10;
+const QUESTIONS: usize = 100;
+/// For an old machine to read its disk, and for the load to drain after a recovery.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Disaster {
+    /// Every machine loses power, and one voter does not come back. No transfer may be lost
+    PowerLoss,
+    /// The sites are cut apart, and site A serves alone and is then lost. Its last transfers are
+    /// lost with it
+    LostHolder,
+    /// Site B is evicted and keeps up, and site A is then lost
+    Evicted,
+}
+
+/// The first three sum up `recoveries`, of which they take the longest time and the total numbers.
+#[derive(Debug, Serialize)]
+pub struct RecoverFigures {
+    pub command_to_service_s: Option<f64>,
+    pub transfers_lost: usize,
+    pub transfers_repaired: usize,
+    pub recoveries: Vec<Recovery>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Recovery {
+    pub disaster: Disaster,
+    /// What the command said could be lost.
+    pub verdict: String,
+    /// From the start of the command until it ended, and until every partition had settled a new
+    /// transfer.
+    pub command_s: f64,
+    pub command_to_service_s: f64,
+    /// The transfers that the command told the members to send again.
+    pub sent_again: usize,
+    /// Those of them that a lookup did not find in the new ledger.
+    pub transfers_lost: usize,
+    /// The lost transfers that have an outcome again, and those of them whose outcome is not the
+    /// first one.
+    pub transfers_repaired: usize,
+    pub outcomes_changed: usize,
+    /// The calls that the old machines answered with `retry`. Any other answer fails the drill.
+    pub refused_by_old_machines: usize,
+}
+
+pub(crate) fn run(mut stage: Stage, only: Option<Disaster>) -> Result<Figures> {
+    ensure!(
+        stage.settings.owns_lab,
+        "this drill gives up machines, so it must make its own cluster"
+    );
+    let settings = &mut stage.settings;
+    ensure!(
+        !settings.changes && settings.cutoff_every.is_none(),
+        "this drill takes no operator's orders"
+    );
+    settings.feeds = false;
+    stage.load.expect_recoveries();
+    let disasters = only.map_or(vec![Disaster::PowerLoss, Disaster::LostHolder], |it| vec![it]);
+    let (workload, mut recoveries) = (stage.workload(), Vec::new());
+    let mut trial = Trial::start(stage, workload)?;
+    if let Err(error) = script(&mut trial, &disasters, &mut recoveries) {
+        trial.stage.failures.push(format!("{error:#}"));
+        let _ = trial.mend("gave up, and mended everything");
+    }
+    let mut figures = trial.finish()?;
+    let slowest = recoveries.iter().map(|it| it.command_to_service_s).reduce(f64::max);
+    if slowest > Some(seconds(SERVICE_BACK_MAX)) {
+        figures
+            .missed
+            .push(format!("service was not back within {SERVICE_BACK_MAX:?} of the command"));
+    }
+    let recover = RecoverFigures {
+        command_to_service_s: slowest,
+        transfers_lost: recoveries.iter().map(|it| it.transfers_lost).sum(),
+        transfers_repaired: recoveries.iter().map(|it| it.transfers_repaired).sum(),
+        recoveries,
+    };
+    Ok(Figures { recover: Some(recover), ..figures })
+}
+
+fn script(trial: &mut Trial, disasters: &[Disaster], recoveries: &mut Vec<Recovery>) -> Result<()> {
+    let pause = NOTICE.max(trial.stage.settings.span / PAUSES);
+    for &disaster in disasters {
+        trial.wait(pause);
+        let old = trial.stage.cluster.clone();
+        let lost = strike(trial, disaster, pause)?;
+        recoveries.push(recover(trial, disaster, lost)?);
+        let recovery = recoveries.last_mut().expect("it has just been added");
+        match disaster {
+            Disaster::PowerLoss => {
+                ensure!(recovery.sent_again == 0, "the command said: {}", recovery.verdict)
+            }
+            Disaster::LostHolder => {
+                ensure!(recovery.transfers_lost > 0, "the disaster lost no transfer")
+            }
+            Disaster::Evicted => {}
+        }
+
+        trial.mend(format!("started {lost} with the old disks"))?;
+        recovery.refused_by_old_machines = question(trial, &old, lost)?;
+        trial.kill(lost)?;
+        trial.lab()?.wipe(lost)?;
+        trial.mend(format!("started {lost} with empty disks"))?;
+        if disaster == Disaster::Evicted {
+            operate(trial, &["evict", "b", "--undo"])?;
+        }
+        trial.see_normal()?;
+        await_backlog(trial)?;
+    }
+    let calm_from = trial.now();
+    trial.wait(pause);
+    trial.require_pace(calm_from..trial.now());
+    trial.stream.stop();
+    trial.follow_feeds()
+}
+
+/// Returns the machines that are lost, once every survivor says that it cannot serve.
+fn strike(trial: &mut Trial, disaster: Disaster, pause: Duration) -> Result<Target> {
+    let (lab, site_a) = (trial.lab()?, "a".parse()?);
+    let lost = if disaster == Disaster::PowerLoss { Target::One(leader(trial)?) } else { site_a };
+    let survivors: Vec<_> =
+        lab.roster()?.all().filter(|&machine| !lost.includes(machine)).collect();
+    if disaster == Disaster::PowerLoss {
+        trial.kill(Target::All)?;
+        trial.mark(format!("started every machine but {lost}"));
+        survivors.iter().try_for_each(|&machine| lab.start(Target::One(machine)))?;
+    } else {
+        if disaster == Disaster::Evicted {
+            operate(trial, &["evict", "b"])?;
+        } else {
+            trial.cut(Link::BETWEEN_SITES)?;
+        }
+        let serves_alone =
+            |it: &Status| it.mode == Mode::Degraded && it.grant.as_deref() == Some("a");
+        await_status(trial, "site A serving alone", serves_alone)?;
+        trial.wait(pause);
+        trial.kill(lost)?;
+        trial.heal_sites()?;
+    }
+    let is_waiting = |trial: &Trial| {
+        let views = trial.stage.watch.views();
+        // The witness has no view.
+        views.len() + 1 == survivors.len()
+            && views.iter().all(|view| view.mode == Mode::Unavailable)
+    };
+    wait_for(trial, "the survivors to say that they cannot serve", is_waiting)?;
+    trial.wait(NOTICE);
+    Ok(lost)
+}
+
+/// Runs the command, and then does what it tells the members to do.
+fn recover(trial: &mut Trial, disaster: Disaster, lost: Target) -> Result<Recovery> {
+    trial.stage.expect_gone(Target::All);
+    let began = trial.now();
+    let report = operate(trial, &["recover", "--lost", &lost.name(), "--yes"])?;
+    let command_time = trial.now() - began;
+    let new = trial.lab()?.cluster()?;
+    let predecessor = new.predecessor.filter(|it| it.ledger == trial.stage.cluster.id);
+    let loss =
+        predecessor.with_context(|| format!("the command founded no new ledger: {report}"))?.loss;
+    ensure!(
+        report["may_lose_transfers"] == (loss != Loss::Nothing)
+            && report["resend_since"].as_str() == loss.resend_since().as_deref(),
+        "the cluster file says that {loss}, and the command said {report}"
+    );
+    let acknowledged = trial.stage.load.follow_recovery(new.id, loss)?;
+    trial.stage.expected = trial.lab()?.roster()?.all().filter(|&it| !lost.includes(it)).collect();
+    trial.stage.cluster = new;
+    trial.mark("the members go on in the new ledger");
+
+    let outage_end = |trial: &Trial| trial.stream.timeline().longest_outage(began..trial.now()).end;
+    wait_for(trial, "service in every partition", |trial| {
+        outage_end(trial) + NOTICE < trial.now()
+    })?;
+    let mut recovery = Recovery {
+        disaster,
+        verdict: report["verdict"].as_str().unwrap_or_default().to_owned(),
+        command_s: seconds(command_time),
+        command_to_service_s: seconds(outage_end(trial) - began),
+        sent_again: acknowledged.in_doubt.len(),
+        transfers_lost: 0,
+        transfers_repaired: 0,
+        outcomes_changed: 0,
+        refused_by_old_machines: 0,
+    };
+    await_backlog(trial)?;
+    repair(trial, &acknowledged, &mut recovery)?;
+    Ok(recovery)
+}
+
+/// The lookups come first, because a transfer that is sent again is no longer missing. The checker
+/// judges them.
+fn repair(trial: &mut Trial, acknowledged: &Acknowledged, recovery: &mut Recovery) -> Result<()> {
+    let Stage { load, cluster, progress, .. } = &trial.stage;
+    progress("looking up what the old ledger had acknowledged");
+    load.look_up_all(cluster, acknowledged.latest_kept[..].into())?;
+    let lost = load.look_up_all(cluster, acknowledged.in_doubt.keys().copied().collect())?;
+    trial.stage.send_at_once(&acknowledged.to_resend(), "sending again what may have been lost")?;
+    let outcomes = trial.stage.load.new_outcomes(acknowledged);
+    let repaired =
+        || lost.iter().filter_map(|id| Some((acknowledged.in_doubt[id].1, *outcomes.get(id)?)));
+    (recovery.transfers_lost, recovery.transfers_repaired) = (lost.len(), repaired().count());
+    recovery.outcomes_changed = repaired().filter(|(first, second)| first != second).count();
+    ensure!(
+        recovery.transfers_repaired == lost.len(),
+        "a lost transfer has no outcome in the new ledger"
+    );
+    Ok(())
+}
+
+/// Calls the lost machines as a member would that has not heard of the recovery. Returns how many
+/// calls they refused.
+///
+/// Half of the calls repeat the beginning of the run, which the old disks could answer alone. The
+/// rest are new.
+fn question(trial: &mut Trial, old: &Cluster, lost: Target) -> Result<usize> {
+    let Stage { population, settings, .. } = &trial.stage;
+    let new_jobs = load::Workload::new(population.clone(), !settings.seed, settings.rate);
+    let jobs: Vec<_> =
+        trial.stage.workload().take(QUESTIONS / 2).chain(new_jobs).take(QUESTIONS).collect();
+    let is_lost = |name: &str| name.parse().is_ok_and(|machine| lost.includes(machine));
+    let nodes = old.nodes.iter().filter(|node| node.site != Site::Witness && is_lost(&node.name));
+    let endpoints = nodes.map(|node| Endpoint::new(old, node, Caller::Operator));
+    let endpoints = endpoints.collect::<Result<Vec<_>, _>>()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listen =
+        |_: &Trial| endpoints.iter().all(|endpoint| runtime.block_on(endpoint.connect()).is_ok());
+    wait_for(trial, "the old machines to read their disks", listen)?;
+    for _ in 0..QUESTIONING_ROUNDS {
+        for endpoint in &endpoints {
+            let refused = async { tokio::time::timeout(PATIENCE, refuses(endpoint, &jobs)).await? };
+            runtime
+                .block_on(refused)
+                .with_context(|| format!("the old machine {}", endpoint.name))?;
+        }
+        trial.wait(NOTICE / 3);
+    }
+    Ok(QUESTIONING_ROUNDS * endpoints.len() * jobs.len())
+}
+
+async fn refuses(endpoint: &Endpoint, jobs: &[Job]) -> Result<()> {
+    let (calls, mut replies) = endpoint.connect().await?;
+    (0..).zip(jobs).try_for_each(|(tag, job)| calls.send(tag, job.request.into()))?;
+    let mut refused = 0;
+    while refused < jobs.len() {
+        for (tag, reply) in replies.next().await? {
+            if !matches!(Answer::from(&reply), Answer::Retry(_)) {
+                bail!("it gave a final answer to {}: {reply:?}", jobs[tag as usize].request);
+            }
+            refused += 1;
+        }
+    }
+    Ok(())
+}
+
+/// Runs `meridian` with these words, as the operator would, and returns its report.
+fn operate(trial: &mut Trial, words: &[&str]) -> Result<Value> {
+    let line = format!("meridian {}", words.join(" "));
+    trial.mark(format!("ran {line}"));
+    let mut command = trial.lab()?.operator_command(words);
+    let output = thread::scope(|scope| {
+        let running = scope.spawn(|| command.arg("--json").stdin(Stdio::null()).output());
+        while !running.is_finished() {
+            trial.wait(GLANCE);
+        }
+        running.join().expect("waiting for a process does not panic")
+    })?;
+    let report = String::from_utf8_lossy(&output.stdout);
+    ensure!(output.status.success(), "`{line}` failed: {report}");
+    Ok(serde_json::from_str(&report)?)
+}
+
+/// Waits until the transfers that fell due during the outage have been answered.
+fn await_backlog(trial: &mut Trial) -> Result<()> {
+    wait_for(trial, "the load to be answered on time", |trial| {
+        trial.stream.timeline().transfers(trial.now() - NOTICE..trial.now() - NOTICE / 3).count()
+            > 0
+    })
+}
+
+fn wait_for(trial: &mut Trial, what: &str, has_come: impl Fn(&Trial) -> bool) -> Result<()> {
+    let deadline = trial.now() + PATIENCE;
+    while !has_come(trial) {
+        ensure!(trial.now() < deadline && !trial.stream.is_finished(), "waited in vain for {what}");
+        trial.wait(GLANCE);
+    }
+    Ok(())
+}
+
+impl Display for Recovery {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Self {
+            command_to_service_s: time, sent_again, transfers_lost, transfers_repaired, ..
+        } = self;
+        let Self { disaster, outcomes_changed, refused_by_old_machines: refused, .. } = self;
+        let disaster = clap::ValueEnum::to_possible_value(disaster).expect("none is hidden");
+        write!(
+            out,
+            "{}: service {time:.1} s after the command; {sent_again} transfers sent again, of which \
+             {transfers_lost} were lost and {transfers_repaired} repaired ({outcomes_changed} with another \
+             outcome); the old machines refused all {refused} calls",
+            disaster.get_name()
+        )
+    }
+}

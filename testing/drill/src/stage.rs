@@ -1,0 +1,185 @@
+//! Everything that is made ready before the clock starts: a cluster, its accounts, and their
+//! clients.
+
+use std::fs::File;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use client::{Client, Tally};
+use config::Cluster;
+use lab::{Lab, Machine, Meter, Roster, Target, Watch};
+use ledger::Opening;
+use load::{Brief, Crew, Job, Load, Pace, Population, Recording, Shape, Stream, Workload};
+use service::Caller;
+use tokio::runtime::Runtime;
+
+const METER_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const GLANCE: Duration = Duration::from_millis(50);
+
+/// Hears a line about what is going on, many times a second.
+pub type Progress = Box<dyn Fn(&str)>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// New transfers a second.
+    pub rate: u64,
+    pub span: Duration,
+    pub accounts: u64,
+    pub shape: Shape,
+    pub seed: u64,
+    /// Whether every bank follows its feed, and some look transfers up.
+    pub feeds: bool,
+    /// Whether the lab was made for this run, so that nobody else uses it or does things to it.
+    pub owns_lab: bool,
+    pub cutoff_every: Option<Duration>,
+    /// Whether an operator keeps changing the busiest accounts.
+    pub changes: bool,
+}
+
+pub struct Stage {
+    pub(crate) cluster: Cluster,
+    pub(crate) settings: Settings,
+    pub(crate) population: Population,
+    pub(crate) load: Load,
+    pub(crate) crew: Crew,
+    pub(crate) watch: Watch,
+    /// `None` for a cluster on other machines.
+    pub(crate) lab: Option<Lab>,
+    pub(crate) meter: Option<Meter>,
+    pub(crate) load_time: Duration,
+    pub(crate) progress: Progress,
+    /// The machines that should be running, as far as this run is responsible for them.
+    pub(crate) expected: Vec<Machine>,
+    /// What has gone wrong, other than wrong answers and slow ones.
+    pub(crate) failures: Vec<String>,
+    last_metered: Instant,
+    brief: Brief,
+}
+
+impl Stage {
+    /// Opens accounts that nobody has used, so whatever the cluster did before cannot matter.
+    pub fn set(
+        cluster: &Cluster,
+        lab: Option<Lab>,
+        settings: Settings,
+        history: Option<File>,
+        progress: Progress,
+    ) -> Result<Self> {
+        let accounts_seed = if settings.owns_lab { settings.seed } else { rand::random() };
+        let population = Population::new(accounts_seed, settings.accounts).shaped(settings.shape);
+        let owned = lab.as_ref().filter(|_| settings.owns_lab).map(Lab::roster).transpose()?;
+        let started = Instant::now();
+        open_accounts(cluster, population.openings(), settings.accounts, &progress)?;
+        let Settings { rate, span, accounts, shape, seed, .. } = settings;
+        Ok(Self {
+            brief: Brief { cluster: cluster.id, accounts_seed, accounts, shape, seed, rate, span },
+            cluster: cluster.clone(),
+            crew: Crew::default(),
+            load_time: started.elapsed(),
+            load: Load::new(cluster, population.clone(), Recording::On(history))?,
+            watch: Watch::start(cluster)?,
+            meter: lab.clone().map(Meter::new),
+            expected: owned.into_iter().flat_map(Roster::all).collect(),
+            failures: Vec::new(),
+            last_metered: Instant::now(),
+            settings,
+            population,
+            lab,
+            progress,
+        })
+    }
+
+    /// Shares the run with the generators that join at `port`, until they are this many in all.
+    pub fn gather_crew(&mut self, port: &TcpListener, generators: u16) -> Result<()> {
+        self.crew = Crew::gather(port, generators, self.brief, &self.progress)?;
+        Ok(())
+    }
+
+    pub(crate) fn workload(&self) -> Workload {
+        Workload::new(self.population.clone(), self.settings.seed, self.settings.rate)
+            .share(self.crew.share())
+    }
+
+    /// Call it before killing `target`, so that its counters are read and its death is no crash.
+    pub(crate) fn expect_gone(&mut self, target: Target) {
+        self.look_now();
+        self.expected.retain(|&machine| !target.includes(machine));
+    }
+
+    /// Reads the meter and looks for crashes, unless that was done a moment ago.
+    pub(crate) fn look_around(&mut self) {
+        if self.last_metered.elapsed() >= METER_INTERVAL {
+            self.look_now();
+        }
+    }
+
+    pub(crate) fn look_now(&mut self) {
+        self.last_metered = Instant::now();
+        self.meter.iter_mut().for_each(Meter::sample);
+        let Some(lab) = &self.lab else { return };
+        self.expected.retain(|&machine| {
+            let crash = lab.ensure_running(Target::One(machine)).err();
+            self.failures
+                .extend(crash.as_ref().map(|crash| format!("nobody killed it, but {crash:#}")));
+            crash.is_none()
+        });
+    }
+
+    /// Sends what was put off, and then reads the accounts back.
+    pub(crate) fn audit(&mut self, put_off: &[Job]) -> Result<()> {
+        self.send_at_once(put_off, "sending what was put off")?;
+        let (stream, len) = self.load.audit()?;
+        self.see_through(stream, len, "reading the accounts back")
+    }
+
+    /// Sends these jobs as fast as the cluster answers, and waits for them.
+    pub(crate) fn send_at_once(&mut self, jobs: &[Job], task: &str) -> Result<()> {
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        let due: Arc<[_]> = jobs.iter().map(|&job| Job { due: Duration::ZERO, ..job }).collect();
+        let stream =
+            self.load.offer((0..due.len()).map(move |place| due[place]), Pace::closed_loop())?;
+        self.see_through(stream, jobs.len() as u64, task)
+    }
+
+    /// Waits for a stream of `len` jobs to finish.
+    pub(crate) fn see_through(&mut self, stream: Stream, len: u64, task: &str) -> Result<()> {
+        while !stream.is_finished() {
+            let ended = stream.timeline().ended;
+            (self.progress)(&format!("{task}: {ended} of {len}"));
+            self.look_around();
+            thread::sleep(GLANCE);
+        }
+        let timeline = stream.finish()?;
+        ensure!(
+            timeline.unanswered == 0,
+            "{task}: {} requests were never answered",
+            timeline.unanswered
+        );
+        Ok(())
+    }
+}
+
+/// Opens `len` accounts as the operator. It is safe to do again.
+pub fn open_accounts(
+    cluster: &Cluster,
+    openings: impl Iterator<Item = Opening>,
+    len: u64,
+    progress: &dyn Fn(&str),
+) -> Result<()> {
+    let client = Client::new(cluster, Caller::Operator, client::Options::default())?;
+    let show = |tally: &Tally| progress(&format!("opening accounts: {} of {len}", tally.done()));
+    let tally = Runtime::new()?.block_on(client::import(&client, openings, show))?;
+    if let Some(first) = tally.conflicting.first() {
+        bail!(
+            "{} of the accounts, such as {first}, are already open on other terms",
+            tally.conflicts
+        );
+    }
+    ensure!(tally.done() == len, "the list of accounts changed while it was being opened");
+    Ok(())
+}

@@ -1,0 +1,168 @@
+//! A run's figures, for people.
+
+use std::fmt::{self, Display, Formatter};
+
+use crate::Figures;
+use crate::overload::SurgeFigures;
+
+impl Display for Figures {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(out, "{}", self.plot)?;
+        for (name, words) in self.rows() {
+            writeln!(out, "{name:<11}{words}")?;
+        }
+        writeln!(out, "\n{}", self.verdict)?;
+        if self.violations > 0 {
+            writeln!(
+                out,
+                "A run that breaks a promise has no speed: disregard the figures above."
+            )?;
+        }
+        self.missed.iter().try_for_each(|words| writeln!(out, "MISSED   {words}"))?;
+        self.failures.iter().try_for_each(|words| writeln!(out, "FAILED   {words}"))?;
+        write!(out, "{}", if self.passed() { "Passed." } else { "Did not pass." })
+    }
+}
+
+impl Figures {
+    fn rows(&self) -> Vec<(&str, String)> {
+        let Self {
+            seed, accounts, load_s, seconds, offered_per_s, final_per_s, resubmissions, ..
+        } = self;
+        let Self { retries, elections, grants, .. } = self;
+        let [p50, p99, p999, max, worst] =
+            [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms, self.worst_10s_p99_ms]
+                .map(millis);
+        let declined = self.declined_share * 100.0;
+        let [debits, credits] =
+            [self.hot_debit_share, self.hot_credit_share].map(|it| it.unwrap_or(0.0) * 100.0);
+        let mut rows = vec![
+            (
+                "Run",
+                format!(
+                    "{seconds:.1} s with seed {seed}, on {accounts} accounts opened in {load_s:.1} s"
+                ),
+            ),
+            (
+                "Rate",
+                format!(
+                    "{offered_per_s}/s offered, {final_per_s}/s answered, {declined:.1}% declined"
+                ),
+            ),
+            (
+                "Hottest",
+                format!(
+                    "one account took {debits:.1}% of debits, and one {credits:.1}% of credits"
+                ),
+            ),
+            (
+                "Transfers",
+                format!(
+                    "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}; p99 of the worst 10 s {worst}"
+                ),
+            ),
+            (
+                "Reads",
+                format!("p99 {}, p99.9 {}", millis(self.read_p99_ms), millis(self.read_p999_ms)),
+            ),
+            (
+                "Repeats",
+                format!("{resubmissions} resubmitted, p99 {}", millis(self.resubmission_p99_ms)),
+            ),
+            (
+                "Sent late",
+                format!(
+                    "p99 {}, p99.9 {}, counted in the above",
+                    millis(self.sent_late_p99_ms),
+                    millis(self.sent_late_p999_ms)
+                ),
+            ),
+            (
+                "Unrest",
+                format!("elections {elections}, grants {grants}, attempts retried {retries}"),
+            ),
+        ];
+        if self.feed_p50_ms.is_some() {
+            let [p50, p99] = [self.feed_p50_ms, self.feed_p99_ms].map(millis);
+            rows.push((
+                "Feeds",
+                format!("p50 {p50}, p99 {p99} from the payer's answer to the payee's feed"),
+            ));
+        }
+        if self.generators > 1 {
+            let (generators, blur) = (self.generators, millis(self.widened_p99_ms));
+            rows.push((
+                "Generators",
+                format!("{generators}, whose clocks blur the checker's view by {blur} (p99)"),
+            ));
+        }
+        if let Some(load::FloodFigures { sent_per_s, answered_per_s, rate_limited_per_s }) =
+            self.flood
+        {
+            let fates = format!("{answered_per_s}/s answered, {rate_limited_per_s}/s told to wait");
+            rows.push(("Flood", format!("{sent_per_s} lookups/s from one member: {fates}")));
+        }
+        rows.extend(self.cutoffs.as_ref().map(|cutoffs| ("Cut-offs", cutoffs.to_string())));
+        rows.extend(self.restore.as_ref().map(|restore| ("Backups", restore.to_string())));
+        let recoveries = self.recover.iter().flat_map(|recover| &recover.recoveries);
+        rows.extend(recoveries.map(|recovery| ("Disaster", recovery.to_string())));
+        rows.extend(self.costs().into_iter().flatten());
+        if let Some(surge) = &self.surge {
+            let SurgeFigures { surge_offered_per_s: offered, surge_final_per_s: answered, .. } =
+                surge;
+            let calm = surge
+                .calm_after_ms
+                .map_or("never".to_owned(), |time| format!("{time} ms after its end"));
+            let put_off = surge.surge_put_off;
+            rows.push((
+                "Surge",
+                format!("{offered}/s offered, {answered}/s answered, {put_off} told to retry"),
+            ));
+            rows.push(("Calm", format!("{calm} (five seconds in a row with p99 under 20 ms)")));
+        } else if let Some(fault) = &self.fault {
+            let recovered =
+                fault.recovered_ms.map_or("never".to_owned(), |time| format!("after {time} ms"));
+            rows.push((
+                "Outage",
+                format!(
+                    "{} ms at the longest, from {:.1} s",
+                    fault.outage_ms, fault.outage_began_s
+                ),
+            ));
+            rows.push((
+                "Recovered",
+                format!("{recovered} (five seconds in a row with p99 under 20 ms)"),
+            ));
+            rows.extend(fault.catch_up_s.map(|time| ("Caught up", format!("in {time:.1} s"))));
+        }
+        rows
+    }
+
+    /// Known only in a lab.
+    fn costs(&self) -> Option<[(&str, String); 3]> {
+        let (cpu, written) = (self.cpu_us_per_transfer?, self.disk_bytes_written_per_transfer?);
+        let (memory, disk) =
+            (self.node_rss_bytes_max? / 1_000_000, self.lab_disk_bytes_max? / 1_000_000);
+        let [p50, p999] = [self.floor_p50_ms, self.floor_p999_ms].map(millis);
+        Some([
+            (
+                "Floor",
+                format!("p50 {p50}, p99.9 {p999} for one bare round trip and sync on this machine"),
+            ),
+            (
+                "Cost",
+                format!(
+                    "{cpu:.0} µs of CPU and {written} bytes written for each transfer, over all nodes"
+                ),
+            ),
+            (
+                "Peak",
+                format!("{memory} MB of memory in one node, {disk} MB of disk in the whole lab"),
+            ),
+        ])
+    }
+}
+
+pub(crate) fn millis(time: Option<f64>) -> String {
+    time.map_or("-".to_owned(), |time| format!("{time:.1} ms"))
+}

@@ -1,0 +1,235 @@
+//! A run under way: the load is flowing, and a script may wait, strike and look.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use load::{Duties, Job, Operator, Pace, Readers, Stream, Timeline};
+use service::Status;
+
+use crate::cutoffs::CutoffFigures;
+use crate::figures::{Figures, Mark, Observations};
+use crate::overload::Surge;
+use crate::stage::{GLANCE, Settings, Stage};
+
+/// A cluster keeps up if it answers this share of what is due, in the same span.
+const KEEPING_UP_PERCENT: u64 = 97;
+/// So many may straddle the end of a span that has only a handful.
+const STRAGGLERS: u64 = 10;
+
+pub(crate) struct Trial {
+    pub stage: Stage,
+    pub stream: Stream,
+    /// What the script did, in order. The first is the fault.
+    pub marks: Vec<Mark>,
+    pub sites_are_cut: bool,
+    /// The lowest and highest term seen in each partition, and likewise the grant's epoch.
+    terms: BTreeMap<u16, Range<u64>>,
+    epochs: Option<Range<u64>>,
+    /// Spans in which the cluster must keep up, judged at the end.
+    paced: Vec<Range<Duration>>,
+    surge: Option<Surge>,
+    floor: Option<JoinHandle<Result<Vec<Duration>>>>,
+    probing: Arc<AtomicBool>,
+    readers: Option<Readers>,
+    operator: Option<Operator>,
+}
+
+impl Trial {
+    pub fn start(
+        stage: Stage,
+        jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
+    ) -> Result<Self> {
+        Self::begin(None, stage, jobs)
+    }
+
+    pub fn start_with_surge(stage: Stage, surge: Surge) -> Result<Self> {
+        let jobs = stage.workload().with_surge(surge.span.clone(), surge.rate());
+        Self::begin(Some(surge), stage, jobs)
+    }
+
+    fn begin(
+        surge: Option<Surge>,
+        mut stage: Stage,
+        jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
+    ) -> Result<Self> {
+        (stage.progress)("connecting the members");
+        let pace = if stage.lab.is_some() { Pace::open_loop } else { Pace::on_own_machine };
+        let pace = match &surge {
+            Some(surge) => pace(surge.rate()).with_surge(surge.span.clone()),
+            None => pace(stage.settings.rate / u64::from(stage.crew.share().of)),
+        };
+        let readers = stage
+            .settings
+            .feeds
+            .then(|| Readers::connect(&stage.cluster, &stage.load))
+            .transpose()?;
+        let stream = stage.load.offer(jobs.clone(), pace)?;
+        readers.iter().for_each(|readers| readers.look_up(jobs.clone(), &stream));
+        stage.crew.start(&stage.load);
+        stage.meter.iter_mut().for_each(lab::Meter::restart);
+        let Settings { cutoff_every, changes, owns_lab: is_alone, .. } = stage.settings;
+        let duties = Duties { cutoff_every, changes, is_alone };
+        let operator =
+            Operator::start(&stage.cluster, &stage.load, &stream, stage.workload(), duties)?;
+        let probing = Arc::new(AtomicBool::new(true));
+        let floor = stage.lab.clone().map(|lab| {
+            let probing = probing.clone();
+            thread::spawn(move || lab::probe_floor(&lab, || probing.load(Relaxed)))
+        });
+        Ok(Self {
+            stage,
+            stream,
+            marks: Vec::new(),
+            sites_are_cut: false,
+            terms: [].into(),
+            epochs: None,
+            paced: Vec::new(),
+            surge,
+            floor,
+            probing,
+            readers,
+            operator,
+        })
+    }
+
+    /// Has every bank read its feed from the beginning, from now on.
+    pub fn follow_feeds(&mut self) -> Result<()> {
+        (self.stage.progress)("reading the feeds");
+        self.readers = Some(Readers::connect(&self.stage.cluster, &self.stage.load)?);
+        Ok(())
+    }
+
+    pub fn now(&self) -> Duration {
+        self.stream.elapsed()
+    }
+
+    pub fn mark(&mut self, what: impl Into<String>) {
+        let what = what.into();
+        self.marks.push(Mark { at: self.now(), what: what.clone() });
+        self.stage.load.note(checker::Fault::Other(what));
+    }
+
+    pub fn wait(&mut self, span: Duration) {
+        self.wait_until(self.now() + span);
+    }
+
+    pub fn wait_until(&mut self, time: Duration) {
+        while self.now() < time && !self.stream.is_finished() {
+            self.observe();
+            thread::sleep(GLANCE.min(time.saturating_sub(self.now())));
+        }
+    }
+
+    pub fn await_normal(&mut self) -> Result<()> {
+        self.stage.watch.clone().await_normal(|_| {
+            self.observe();
+            Ok(())
+        })
+    }
+
+    pub fn require_pace(&mut self, span: Range<Duration>) {
+        self.paced.push(span);
+    }
+
+    fn observe(&mut self) {
+        self.stage.look_around();
+        let status = self.stage.watch.status();
+        if let Some(status) = &status {
+            self.count_changes(status);
+        }
+        (self.stage.progress)(&self.describe(status.as_ref()));
+    }
+
+    fn count_changes(&mut self, status: &Status) {
+        let widen = |seen: &mut Range<u64>, value: u64| seen.end = seen.end.max(value);
+        for partition in &status.partitions {
+            widen(
+                self.terms.entry(partition.id).or_insert(partition.term..partition.term),
+                partition.term,
+            );
+        }
+        widen(
+            self.epochs.get_or_insert(status.grant_epoch..status.grant_epoch),
+            status.grant_epoch,
+        );
+    }
+
+    fn describe(&self, status: Option<&Status>) -> String {
+        let state = status.map_or("no node answers".to_owned(), |status| {
+            let mode = format!("{:?}", status.mode).to_lowercase();
+            status.waiting_for.first().map_or(mode.clone(), |reason| format!("{mode}: {reason}"))
+        });
+        format!("{:>4} s {}   {state}", self.now().as_secs(), self.stream.pulse())
+    }
+
+    /// Ends the load, waits for every answer, reads the accounts back, and judges it all.
+    pub fn finish(mut self) -> Result<Figures> {
+        self.stream.stop();
+        while !self.stream.is_finished() {
+            self.observe();
+            thread::sleep(GLANCE / 5);
+        }
+        let cutoffs = self.operator.take().map_or(Ok(Vec::new()), Operator::finish);
+        self.stage
+            .failures
+            .extend(cutoffs.as_ref().err().map(|error| format!("the operator: {error:#}")));
+        self.stage.look_now();
+        self.probing.store(false, Relaxed);
+        let Self { mut stage, stream, marks, terms, epochs, paced, surge, floor, readers, .. } =
+            self;
+        let usage = stage.meter.as_ref().map(lab::Meter::usage);
+        let floor =
+            floor.map(|floor| floor.join().expect("the probe does not panic")).transpose()?;
+        let started = stream.start();
+        let (span, mut timeline, generators) =
+            (stream.end(), stream.finish()?, stage.crew.share().of);
+        (stage.progress)("gathering the history");
+        std::mem::take(&mut stage.crew).finish(&mut timeline)?;
+
+        let mut missed: Vec<_> =
+            paced.into_iter().filter_map(|span| shortfall(&timeline, span)).collect();
+        let surge = surge.map(|surge| surge.judge(&timeline, span, &mut missed));
+        let audited = match timeline.unanswered {
+            0 => stage.audit(&timeline.put_off),
+            count => Err(anyhow!("{count} requests were never answered")),
+        };
+        let read = readers.map_or(Ok(()), Readers::finish);
+        stage.failures.extend(
+            [audited, read].into_iter().filter_map(Result::err).map(|error| format!("{error:#}")),
+        );
+        stage.look_now();
+        (stage.progress)("checking the history");
+        Ok(Figures::new(Observations {
+            settings: stage.settings,
+            generators,
+            load_time: stage.load_time,
+            span,
+            cutoffs: CutoffFigures::new(&cutoffs.unwrap_or_default(), &timeline),
+            timeline,
+            floor: floor.unwrap_or_default().into_iter().collect(),
+            feed_lags: stage.load.feed_lags(started.elapsed()),
+            usage,
+            elections: terms.values().map(|seen| seen.end - seen.start).sum(),
+            grants: epochs.map_or(0, |seen| seen.end - seen.start),
+            marks,
+            surge,
+            missed,
+            failures: stage.failures,
+            verdict: stage.load.verdict()?,
+        }))
+    }
+}
+
+/// Says so if the cluster did not keep up during `span`.
+fn shortfall(timeline: &Timeline, span: Range<Duration>) -> Option<String> {
+    let [from, to] = [span.start, span.end].map(|time| time.as_secs_f64());
+    let (due, answered) = (timeline.transfers(span.clone()).count(), timeline.answers(span));
+    (answered + STRAGGLERS < due * KEEPING_UP_PERCENT / 100).then(|| {
+        format!("from {from:.1} s to {to:.1} s, {due} transfers were due and only {answered} were answered")
+    })
+}

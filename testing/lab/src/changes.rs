@@ -1,0 +1,99 @@
+//! Replaces, adds and removes a lab's machines, through the same calls as `meridian machines`.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use client::machines;
+use config::NodePlan;
+use service::Status;
+use tokio::runtime::Runtime;
+
+use crate::control::{CLUSTER_FILE, end, wait_until};
+use crate::process::Process;
+use crate::state::State;
+use crate::{Lab, Machine, Target};
+
+const FAREWELL: Duration = Duration::from_secs(5);
+
+impl Lab {
+    /// Kills the machine if it runs, and starts its replacement at a new address. Does not wait for
+    /// it to catch up.
+    pub fn replace(&self, machine: Machine) -> Result<()> {
+        self.kill(Target::One(machine))?;
+        let (mut cluster, mut next) = (self.cluster()?, State::load(&self.folder)?);
+        self.keep_remains(machine)?;
+        *next.replacements.entry(machine).or_default() += 1;
+        let (name, api, peer) =
+            (machine.name(), next.api(machine).to_string(), next.peer(machine).to_string());
+        Runtime::new()?.block_on(machines::replace(&mut cluster, &name, api, peer))?;
+        let data = &cluster.node(&name)?.data;
+        fs::rename(data, self.remains(machine).join("data"))
+            .context("cannot set the old disk aside")?;
+        self.rewire(|state| state.replacements = next.replacements)?;
+        self.start(Target::One(machine))
+    }
+
+    /// Starts a new machine. Partitions then move to it by themselves.
+    pub fn add(&self, machine: Machine) -> Result<()> {
+        let state = State::load(&self.folder)?;
+        ensure!(state.roster.all().all(|it| it != machine), "{machine} is in this lab already");
+        let (api, peer) = (state.api(machine).to_string(), state.peer(machine).to_string());
+        let plan = NodePlan { name: machine.name(), site: machine.site(), api, peer };
+        Runtime::new()?.block_on(machines::add(&mut self.cluster()?, plan))?;
+        self.rewire(|state| state.roster = state.roster.with(machine))?;
+        self.wipe(Target::One(machine))?;
+        self.start(Target::One(machine))
+    }
+
+    /// Returns once its partitions have moved and it has left. Its process ends by itself.
+    pub fn remove(&self, machine: Machine, progress: impl Fn(&Status)) -> Result<()> {
+        Runtime::new()?.block_on(machines::remove(
+            &mut self.cluster()?,
+            &machine.name(),
+            progress,
+        ))?;
+        self.change(|state| {
+            state.roster = state.roster.without(machine);
+            let process = state.processes.remove(&machine).filter(Process::is_running);
+            // One that is paused or cut off would not hear of it.
+            wait_until(FAREWELL, || !process.as_ref().is_some_and(Process::is_running));
+            end(process.as_slice())
+        })
+    }
+
+    /// Starts the machine that was last replaced, as it was: its address, its files and its disk.
+    /// Returns its last words, and fails if it runs on.
+    pub fn raise_the_dead(&self, machine: Machine) -> Result<String> {
+        let (remains, state) = (self.remains(machine), State::load(&self.folder)?);
+        let (mut command, log) =
+            (self.node_command(machine, &state, &remains.join(CLUSTER_FILE)), remains.join("log"));
+        let process = Process::spawn(command.process_group(self.group), &log)?;
+        let ended = process.await_exit();
+        end(&[process]).and(ended).with_context(|| format!("the old {machine} runs on"))?;
+        Ok(fs::read_to_string(log)?
+            .lines()
+            .rfind(|line| !line.starts_with(' '))
+            .unwrap_or_default()
+            .to_owned())
+    }
+
+    fn remains(&self, machine: Machine) -> PathBuf {
+        self.folder.join("replaced").join(machine.name())
+    }
+
+    fn keep_remains(&self, machine: Machine) -> Result<()> {
+        let (remains, mut cluster) = (self.remains(machine), self.cluster()?);
+        crate::disks::remove(&remains).and_then(|()| fs::create_dir_all(&remains))?;
+        for node in cluster.nodes.iter_mut().filter(|node| node.name == machine.name()) {
+            for (path, name) in [(&mut node.cert, "node.pem"), (&mut node.key, "node.key")] {
+                fs::copy(std::mem::replace(path, remains.join(name)), remains.join(name))?;
+            }
+            node.data = remains.join("data");
+        }
+        cluster.file = remains.join(CLUSTER_FILE);
+        Ok(cluster.save()?)
+    }
+}

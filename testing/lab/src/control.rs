@@ -1,0 +1,311 @@
+//! What can be done to a lab: start, kill and pause its processes, and cut its links.
+//!
+//! Invariant: an action has taken effect when it returns, and doing it twice is harmless. Actions
+//! hold a lock on the folder, so commands from several terminals take turns.
+
+use std::fs::{self, File};
+use std::net::TcpStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use config::Cluster;
+use rustix::process::Signal;
+
+use crate::process::Process;
+use crate::state::State;
+use crate::{Delays, Link, Machine, Roster, Target, relay};
+
+pub(crate) const CLUSTER_FILE: &str = "lab.json";
+/// A process that is going to refuse its port or its folder does so sooner than this.
+const START_WATCH: Duration = Duration::from_millis(500);
+const RELAY_PATIENCE: Duration = Duration::from_secs(20);
+const LOG_LINES_SHOWN: usize = 5;
+
+#[derive(Clone, Debug)]
+pub struct Lab {
+    pub(crate) folder: PathBuf,
+    /// The `meridian` program.
+    pub(crate) program: PathBuf,
+    /// The process group that new processes join. With 0, each has its own. Neither hears Ctrl-C.
+    pub(crate) group: i32,
+}
+
+impl Lab {
+    pub fn open(folder: &Path, program: &Path) -> Result<Self> {
+        let shown = folder.display();
+        ensure!(
+            State::exists(folder),
+            "there is no lab in {shown}; `meridian lab up --dir {shown}` makes one"
+        );
+        Self::at(folder, program)
+    }
+
+    /// The folder is made if need be, and may have no lab yet.
+    pub fn at(folder: &Path, program: &Path) -> Result<Self> {
+        fs::create_dir_all(folder)
+            .with_context(|| format!("cannot make the folder {}", folder.display()))?;
+        Ok(Self { folder: folder.canonicalize()?, program: program.to_owned(), group: 0 })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn cluster_file(&self) -> PathBuf {
+        self.folder.join(CLUSTER_FILE)
+    }
+
+    pub fn cluster(&self) -> Result<Cluster> {
+        Ok(Cluster::load(&self.cluster_file())?)
+    }
+
+    pub fn roster(&self) -> Result<Roster> {
+        Ok(State::load(&self.folder)?.roster)
+    }
+
+    pub fn delays(&self) -> Result<Delays> {
+        Ok(State::load(&self.folder)?.delays)
+    }
+
+    pub fn is_cut(&self, link: Link) -> Result<bool> {
+        let State { roster, cuts, .. } = State::load(&self.folder)?;
+        Ok(roster.pairs(link).all(|pair| cuts.contains(&pair)))
+    }
+
+    /// The machines whose process exists, paused or not.
+    pub fn running(&self) -> Result<Vec<Machine>> {
+        let processes = State::load(&self.folder)?.processes.into_iter();
+        Ok(processes
+            .filter(|(_, process)| process.is_running())
+            .map(|(machine, _)| machine)
+            .collect())
+    }
+
+    /// Fails, with the last words of its log, if a process of `target` has ended.
+    pub fn ensure_running(&self, target: Target) -> Result<()> {
+        let running = self.running()?;
+        self.roster()?
+            .of(target)
+            .find(|machine| !running.contains(machine))
+            .map_or(Ok(()), |machine| Err(self.obituary(&machine.name())))
+    }
+
+    /// Does not wait for the processes to catch up.
+    pub fn start(&self, target: Target) -> Result<()> {
+        let state = self.change(|state| {
+            self.tell_relay(state)?;
+            let before = self.cluster()?;
+            let mut cluster = before.clone();
+            for node in &mut cluster.nodes {
+                let machine = node.name.parse()?;
+                if target.includes(machine)
+                    && !state.processes.get(&machine).is_some_and(Process::is_running)
+                {
+                    let file = own_cluster_file(&before, node);
+                    let command = self.node_command(machine, state, &file);
+                    let process = self.spawn(&command, &machine.name(), |process| {
+                        state.processes.insert(machine, process.clone());
+                        state.save(&self.folder)
+                    })?;
+                    node.pid = Some(process.pid);
+                }
+            }
+            if cluster != before {
+                cluster.save()?;
+            }
+            Ok(state.clone())
+        })?;
+        let listens =
+            |machine| TcpStream::connect_timeout(&state.api(machine), START_WATCH).is_ok();
+        wait_until(START_WATCH, || state.roster.of(target).all(listens));
+        self.ensure_running(target)
+    }
+
+    /// Returns once they have exited. One that is paused is woken, or it could not hear.
+    pub fn stop(&self, target: Target) -> Result<()> {
+        self.signal(target, Signal::TERM).and_then(|()| self.resume(target))?;
+        State::load(&self.folder)?.processes_of(target).iter().try_for_each(Process::await_exit)
+    }
+
+    pub fn kill(&self, target: Target) -> Result<()> {
+        self.change(|state| end(&state.processes_of(target)))
+    }
+
+    pub fn pause(&self, target: Target) -> Result<()> {
+        self.signal(target, Signal::STOP)?;
+        let processes = State::load(&self.folder)?.processes_of(target);
+        // One that is slower than this is waiting for the disk, and stops before it does anything
+        // else.
+        wait_until(START_WATCH, || {
+            processes.iter().all(|process| process.is_paused() || !process.is_running())
+        });
+        Ok(())
+    }
+
+    pub fn resume(&self, target: Target) -> Result<()> {
+        self.signal(target, Signal::CONT)
+    }
+
+    pub fn cut(&self, link: Link) -> Result<()> {
+        self.rewire(|state| state.cuts.extend(state.both_ways(link)))
+    }
+
+    /// Holds back only what the link's first end sends.
+    pub fn cut_one_way(&self, link: Link) -> Result<()> {
+        self.rewire(|state| state.cuts.extend(state.roster.pairs(link)))
+    }
+
+    pub fn heal(&self, link: Link) -> Result<()> {
+        self.rewire(|state| {
+            for pair in state.both_ways(link) {
+                state.cuts.remove(&pair);
+            }
+        })
+    }
+
+    /// Ends every process, the relay last. The disks stay.
+    pub fn down(&self) -> Result<()> {
+        self.change(|state| {
+            end(&state.processes_of(Target::All))?;
+            state.cuts.clear();
+            end(state.relay.take().as_slice())
+        })
+    }
+
+    fn signal(&self, target: Target, signal: Signal) -> Result<()> {
+        self.change(|state| {
+            state.processes_of(target).iter().try_for_each(|process| process.signal(signal))
+        })
+    }
+
+    pub(crate) fn rewire(&self, edit: impl FnOnce(&mut State)) -> Result<()> {
+        self.change(|state| {
+            ensure!(state.relay.is_some(), "the lab is down; `meridian lab up` starts it again");
+            edit(state);
+            self.tell_relay(state)
+        })
+    }
+
+    /// Starts the relay if need be, and returns once it follows `state`.
+    fn tell_relay(&self, state: &mut State) -> Result<()> {
+        state.save(&self.folder)?;
+        let relay = match state.relay.take().filter(Process::is_running) {
+            Some(relay) => relay,
+            None => self.spawn(&self.helper_command("relay"), "relay", |relay| {
+                state.relay = Some(relay.clone());
+                state.save(&self.folder)
+            })?,
+        };
+        let relay = state.relay.insert(relay);
+        let answers = || relay::ring(state.ports, relay.pid).is_ok();
+        let heard = wait_until(RELAY_PATIENCE, || answers() || !relay.is_running());
+        ensure!(heard, "the relay, process {}, does not answer", relay.pid);
+        if relay.is_running() { Ok(()) } else { Err(self.obituary("relay")) }
+    }
+
+    /// Saves the state even if `edit` fails, since it may have started something by then.
+    pub(crate) fn change<T>(&self, edit: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        let _turn = self.lock()?;
+        let mut state = State::load(&self.folder)?;
+        let before = state.clone();
+        let result = edit(&mut state);
+        if state != before {
+            state.save(&self.folder)?;
+        }
+        result
+    }
+
+    pub(crate) fn lock(&self) -> Result<File> {
+        let locked = File::open(&self.folder).and_then(|folder| folder.lock().map(|()| folder));
+        locked.with_context(|| format!("cannot lock {}", self.folder.display()))
+    }
+
+    /// It is told the way to every machine that may ever be added.
+    pub(crate) fn node_command(
+        &self,
+        machine: Machine,
+        state: &State,
+        cluster_file: &Path,
+    ) -> Command {
+        let mut command = Command::new(&self.program);
+        command.arg(if machine == Machine::WITNESS { "witness" } else { "node" });
+        command.arg("--cluster").arg(cluster_file).args(["--name", &machine.name()]);
+        for (_, peer) in Roster::LARGEST.pairs(Link(Target::One(machine), Target::All)) {
+            command
+                .arg("--via-if-present")
+                .arg(format!("{peer}={}", state.ports.relayed(machine, peer)));
+        }
+        command
+    }
+
+    /// `meridian` with these words, for the lab's cluster. It ends with the lab's keeper, if there
+    /// is one.
+    pub fn operator_command(&self, words: &[&str]) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(words).arg("--cluster").arg(self.cluster_file());
+        // An operator's shell may say how to reach the machines of a production cluster.
+        command.env_remove("MERIDIAN_SHELL").process_group(self.group);
+        command
+    }
+
+    pub(crate) fn helper_command(&self, role: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(["lab", role, "--dir"]).arg(&self.folder);
+        command
+    }
+
+    fn spawn(
+        &self,
+        command: &Command,
+        name: &str,
+        record: impl FnOnce(&Process) -> Result<()>,
+    ) -> Result<Process> {
+        fs::create_dir_all(self.folder.join("logs"))?;
+        Process::spawn_recorded(command, &self.folder, self.group, &self.log_file(name), record)
+    }
+
+    pub fn log_file(&self, name: &str) -> PathBuf {
+        self.folder.join("logs").join(format!("{name}.log"))
+    }
+
+    fn obituary(&self, name: &str) -> anyhow::Error {
+        let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
+        // Indented lines are a backtrace, which would crowd out its cause.
+        let lines: Vec<_> = log.lines().filter(|line| !line.starts_with(' ')).collect();
+        let last_words = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
+        anyhow!("{name} has stopped. {} ends:\n    {last_words}", self.log_file(name).display())
+    }
+}
+
+/// A real machine that a recovery gave up still has the cluster file of the old ledger, and starts
+/// with that.
+fn own_cluster_file(cluster: &Cluster, node: &config::Node) -> PathBuf {
+    let identity = fs::read_to_string(node.data.join("identity")).unwrap_or_default();
+    let ledger = identity.lines().find_map(|line| line.strip_prefix("cluster ")?.parse().ok());
+    let earlier = ledger.map(|ledger| cluster.file_of_earlier_ledger(ledger));
+    earlier.filter(|file| file.exists()).unwrap_or_else(|| cluster.file.clone())
+}
+
+/// Stops them all before any dies, so that none outlives another long enough to react.
+pub(crate) fn end(processes: &[Process]) -> Result<()> {
+    for signal in [Signal::STOP, Signal::KILL] {
+        processes.iter().try_for_each(|process| process.signal(signal))?;
+    }
+    processes.iter().try_for_each(Process::await_exit)
+}
+
+/// Whether `condition` came true within `limit`.
+pub(crate) fn wait_until(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let start = Instant::now();
+    while !condition() {
+        if start.elapsed() > limit {
+            return false;
+        }
+        thread::sleep(Duration::from_millis(5));
+    }
+    true
+}

@@ -1,0 +1,61 @@
+//! The least that a commit in two sites can cost here and now: one round trip, with one small sync.
+//!
+//! No ledger is involved, only the lab's wire and its disk. When this is slow, the machine is
+//! noisy.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use crate::Lab;
+use crate::wire::{self, Wire};
+
+const INTERVAL: Duration = Duration::from_millis(10);
+const PAGE: [u8; 4096] = [1; 4096];
+
+/// Probes a hundred times a second while `goes_on`. Like a transfer, a probe is timed from when it
+/// should have left, and those that a stall has held up share the next trip.
+pub fn probe_floor(lab: &Lab, goes_on: impl Fn() -> bool) -> Result<Vec<Duration>> {
+    let mut near = far_side(lab)?;
+    let mut times = Vec::new();
+    let mut due = Instant::now();
+    while goes_on() {
+        thread::sleep(due.saturating_duration_since(Instant::now()));
+        let sent = Instant::now();
+        near.write_all(&[0])?;
+        near.read_exact(&mut [0])?;
+        while due <= sent {
+            times.push(due.elapsed());
+            due += INTERVAL;
+        }
+    }
+    Ok(times)
+}
+
+/// A connection across the link to a thread that syncs a page before each answer.
+fn far_side(lab: &Lab) -> Result<TcpStream> {
+    let file = tempfile::tempfile_in(lab.folder())?;
+    let (entrance, exit) = (TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?);
+    let near = TcpStream::connect(entrance.local_addr()?)?;
+    let link = Arc::new(Wire::default());
+    link.set(lab.delays()?.link, false);
+    let destination = exit.local_addr()?;
+    wire::carry(entrance, move || destination, link.clone(), link);
+    let (mut far, _) = exit.accept()?;
+    near.set_nodelay(true)?;
+    far.set_nodelay(true)?;
+    thread::spawn(move || -> io::Result<()> {
+        loop {
+            far.read_exact(&mut [0])?;
+            file.write_all_at(&PAGE, 0)?;
+            file.sync_data()?;
+            far.write_all(&[0])?;
+        }
+    });
+    Ok(near)
+}

@@ -1,0 +1,128 @@
+//! Takes a lab down when its owner goes, however the owner goes.
+//!
+//! A process that is killed outright cannot clean up, so another does it: the keeper, which reads a
+//! pipe from the owner. The kernel closes that pipe whether the owner returns, panics or is killed.
+
+use std::io::{self, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+use std::sync::{Arc, Mutex};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result};
+use rustix::process::{Signal, kill_current_process_group};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::Lab;
+use crate::state::State;
+
+const ENDING_SIGNALS: [i32; 3] = [SIGHUP, SIGINT, SIGTERM];
+const TMPFS_MAGIC: u32 = 0x0102_1994;
+
+/// An owner's last act after a signal. It returns the exit status.
+pub type Farewell = fn(signal: i32) -> i32;
+
+/// Exits as a shell expects of a program that was interrupted.
+pub fn interrupted(signal: i32) -> i32 {
+    128 + signal
+}
+
+/// Dropping it returns once the lab is down.
+#[derive(Debug)]
+pub struct Watchdog {
+    lab: Lab,
+    process: Arc<Mutex<Child>>,
+}
+
+impl Watchdog {
+    /// A new, empty folder, which goes with the keeper.
+    pub fn of_temporary_lab(program: &Path) -> Result<Self> {
+        let folder =
+            temporary_root().join(format!("meridian-lab-{:012x}", rand::random::<u64>() >> 16));
+        Self::start(&folder, program, &["--remove"])
+    }
+
+    /// The folder is made if need be, and stays.
+    pub fn of_lab_in(folder: &Path, program: &Path) -> Result<Self> {
+        Self::start(folder, program, &[])
+    }
+
+    fn start(folder: &Path, program: &Path, flags: &[&str]) -> Result<Self> {
+        let mut lab = Lab::at(folder, program)?;
+        let mut command = lab.helper_command("keeper");
+        let process = command
+            .args(flags)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .process_group(0)
+            .spawn();
+        let process = process.with_context(|| format!("cannot run {}", program.display()))?;
+        lab.group = process.id() as i32;
+        Ok(Self { lab, process: Arc::new(Mutex::new(process)) })
+    }
+
+    pub fn lab(&self) -> &Lab {
+        &self.lab
+    }
+
+    /// Makes Ctrl-C and its kin wait for the cleaning, so that nothing is left when the prompt
+    /// returns.
+    pub fn clean_up_on_signal(&self, farewell: Farewell) -> Result<()> {
+        let mut signals = Signals::new(ENDING_SIGNALS)?;
+        let process = self.process.clone();
+        thread::spawn(move || {
+            let signal = signals.forever().next().unwrap_or(SIGTERM);
+            // The lock is never given back: the owner must not go on to report a lab that vanished.
+            let mut process = process.lock().expect("nothing panics under this lock");
+            let _ = process.wait();
+            config::exit(farewell(signal));
+        });
+        Ok(())
+    }
+
+    /// Leaves the lab running.
+    pub fn dismiss(self) -> Result<()> {
+        let mut process = self.process.lock().expect("nothing panics under this lock");
+        Ok(process.stdin.as_mut().context("the keeper has gone")?.write_all(b"dismissed")?)
+    }
+}
+
+impl Drop for Watchdog {
+    fn drop(&mut self) {
+        // Waiting closes the pipe first.
+        let _ = self.process.lock().map(|mut process| process.wait());
+    }
+}
+
+/// The keeper's own process.
+pub fn run_watchdog(folder: &Path, remove: bool) -> Result<()> {
+    let _ignored = Signals::new(ENDING_SIGNALS)?;
+    let mut last_words = Vec::new();
+    io::stdin().read_to_end(&mut last_words)?;
+    if !last_words.is_empty() {
+        return Ok(());
+    }
+    let lab = Lab { folder: folder.to_owned(), program: PathBuf::new(), group: 0 };
+    let stopped = if State::exists(folder) { lab.down() } else { Ok(()) };
+    // Holding the lock to the end keeps a living owner from starting anything more.
+    let _turn = lab.lock();
+    let removed = if remove { fs::remove_dir_all(folder) } else { Ok(()) };
+    if let Err(error) = stopped.and(removed.map_err(Into::into)) {
+        let _ = writeln!(io::stderr(), "cannot clean up {}: {error:#}", folder.display());
+    }
+    // The owner may have died between starting a process and writing it down. It is in our group.
+    Ok(kill_current_process_group(Signal::KILL)?)
+}
+
+/// A sync in memory costs nothing and would flatter every figure, so a disk is preferred.
+fn temporary_root() -> PathBuf {
+    let is_in_memory =
+        rustix::fs::statfs(env::temp_dir()).is_ok_and(|info| info.f_type as u32 == TMPFS_MAGIC);
+    if is_in_memory && env::var_os("TMPDIR").is_none() {
+        "/var/tmp".into()
+    } else {
+        env::temp_dir()
+    }
+}

@@ -1,0 +1,150 @@
+//! Moves the bytes of every connection in the process, on a few threads.
+//!
+//! Waking a thread costs the waker more than its write does, and a real link asks no such thing of
+//! a sender. So while bytes flow, a thread naps between rounds and watches no socket. That can only
+//! make bytes late, by up to a nap on the way in and another on the way out.
+
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, LazyLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, poll};
+
+use crate::wire::{HEAL_CHECK, Wire};
+
+pub(crate) const CHUNK_LEN: usize = 64 << 10;
+/// Beyond this the sender's socket fills, as it would on a real link.
+const HELD_BYTES_MAX: usize = 4 << 20;
+const NAP: Duration = Duration::from_micros(70);
+/// After this long with nothing to read, a thread waits on its sockets again.
+const LULL: Duration = Duration::from_micros(400);
+const CORES_A_THREAD: usize = 16;
+
+/// One direction of one connection. Both sockets are non-blocking.
+pub(crate) struct Pump {
+    from: Arc<TcpStream>,
+    to: Arc<TcpStream>,
+    wire: Arc<Wire>,
+    /// What is on its way, with the time at which each chunk is due. An empty chunk ends the
+    /// stream.
+    held: VecDeque<(Instant, Vec<u8>)>,
+    held_bytes: usize,
+    ended: bool,
+    /// Whether `to` had no room at the last try.
+    blocked: bool,
+}
+
+impl Pump {
+    /// It runs until the stream has ended or `to` is gone.
+    pub fn start(from: Arc<TcpStream>, to: Arc<TcpStream>, wire: Arc<Wire>) {
+        static THREADS: LazyLock<Vec<Sender<Pump>>> = LazyLock::new(start_threads);
+        static STARTED: AtomicUsize = AtomicUsize::new(0);
+        let pump =
+            Self { from, to, wire, held: [].into(), held_bytes: 0, ended: false, blocked: false };
+        THREADS[STARTED.fetch_add(1, Relaxed) % THREADS.len()]
+            .send(pump)
+            .expect("the threads never end");
+    }
+
+    fn has_room(&self) -> bool {
+        !self.ended && self.held_bytes < HELD_BYTES_MAX
+    }
+
+    /// When it can next deliver, if that depends on nothing but time.
+    fn due(&self) -> Option<Instant> {
+        self.held.front().map(|&(due, _)| due).filter(|_| !self.blocked && !self.wire.is_cut())
+    }
+
+    fn fill(&mut self, buffer: &mut [u8]) {
+        let len = match (&*self.from).read(buffer) {
+            Err(error) if is_busy(&error) => return,
+            read => read.unwrap_or(0),
+        };
+        self.held.push_back((Instant::now() + self.wire.delay(), buffer[..len].to_vec()));
+        self.held_bytes += len;
+        self.ended = len == 0;
+    }
+
+    /// Returns whether the pump goes on.
+    fn deliver(&mut self) -> bool {
+        self.blocked = false;
+        while self.due().is_some_and(|due| due <= Instant::now()) {
+            let (_, bytes) = &mut self.held[0];
+            if bytes.is_empty() {
+                let _ = self.to.shutdown(Shutdown::Write);
+                return false;
+            }
+            let len = match (&*self.to).write(bytes) {
+                Ok(len) => len,
+                Err(error) if is_busy(&error) => 0,
+                Err(_) => return false,
+            };
+            bytes.drain(..len);
+            self.held_bytes -= len;
+            self.blocked = self.held.pop_front_if(|(_, rest)| rest.is_empty()).is_none();
+        }
+        true
+    }
+}
+
+fn start_threads() -> Vec<Sender<Pump>> {
+    let start = |_| {
+        let (sender, newcomers) = mpsc::channel();
+        thread::spawn(move || work(&newcomers));
+        sender
+    };
+    (0..thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_A_THREAD))
+        .map(start)
+        .collect()
+}
+
+fn work(newcomers: &Receiver<Pump>) {
+    // Linux may otherwise add 50 µs to each wait.
+    let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
+    let (mut pumps, mut buffer, mut last_read) = (Vec::new(), vec![0; CHUNK_LEN], Instant::now());
+    loop {
+        if pumps.is_empty() {
+            pumps.extend(newcomers.recv());
+        }
+        pumps.extend(newcomers.try_iter());
+        let mut limit = Duration::ZERO;
+        if last_read.elapsed() < LULL {
+            thread::sleep(NAP);
+        } else {
+            let waits = pumps.iter().filter_map(Pump::due).map(|due| due - Instant::now());
+            limit = waits.fold(HEAL_CHECK, Duration::min);
+        }
+        for place in readable(&pumps, limit) {
+            pumps[place].fill(&mut buffer);
+            last_read = Instant::now();
+        }
+        pumps.retain_mut(Pump::deliver);
+    }
+}
+
+/// The places of the pumps that have something to read, once any pump can move or `limit` has
+/// passed.
+fn readable(pumps: &[Pump], limit: Duration) -> Vec<usize> {
+    let places: Vec<_> = (0..pumps.len()).filter(|&place| pumps[place].has_room()).collect();
+    let reading = places.iter().map(|&place| PollFd::new(&pumps[place].from, PollFlags::IN));
+    let writing =
+        pumps.iter().filter(|pump| pump.blocked).map(|pump| PollFd::new(&pump.to, PollFlags::OUT));
+    let mut watched: Vec<_> = reading.chain(writing).collect();
+    let _ = poll(&mut watched, limit.try_into().ok().as_ref());
+    places
+        .into_iter()
+        .zip(watched)
+        .filter(|(_, it)| !it.revents().is_empty())
+        .map(|(place, _)| place)
+        .collect()
+}
+
+fn is_busy(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted)
+}

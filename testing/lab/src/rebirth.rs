@@ -1,0 +1,55 @@
+//! Makes a lab a new cluster, restored from a backup.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use backup::{Checked, Destination, Progress};
+use config::Cluster;
+
+use crate::control::CLUSTER_FILE;
+use crate::ports::Ports;
+use crate::setup::node_plans;
+use crate::state::State;
+use crate::{Lab, Roster};
+
+/// All that is the cluster's, and not the lab's.
+const CLUSTER_FILES: [&str; 8] =
+    [CLUSTER_FILE, "ca.pem", "authority", "issued", "members", "nodes", "operator", "sites"];
+
+impl Lab {
+    /// If there is a lab, it must be the one that was backed up. It keeps its addresses and its
+    /// members' certificates, and its old cluster is stopped and moved to `former/N`. Starts
+    /// nothing.
+    pub fn restore_backup(&self, backup: Checked, progress: Progress) -> Result<()> {
+        let mut predecessor = None;
+        if State::exists(&self.folder) {
+            backup
+                .manifest
+                .ensure_is_of(&self.cluster()?)
+                .context("restore it into a new folder")?;
+            self.down()?;
+            predecessor = Some(self.retire_cluster()?);
+        }
+        let _turn = self.lock()?;
+        let state = match predecessor {
+            Some(_) => State { replacements: [].into(), ..State::load(&self.folder)? },
+            None => State::new(Roster::USUAL, Ports::find_free()?),
+        };
+        let (file, nodes) = (self.cluster_file(), node_plans(&state));
+        backup.restore(
+            Destination { file: &file, nodes, predecessor: predecessor.as_ref(), fill: Vec::new() },
+            progress,
+        )?;
+        state.save(&self.folder)
+    }
+
+    fn retire_cluster(&self) -> Result<Cluster> {
+        let mut places = (1..).map(|number| self.folder.join(format!("former/{number}")));
+        let former = places.find(|place| !place.exists()).expect("the numbers never end");
+        fs::create_dir_all(&former)?;
+        for name in CLUSTER_FILES.into_iter().filter(|name| self.folder.join(name).exists()) {
+            fs::rename(self.folder.join(name), former.join(name))?;
+        }
+        Ok(Cluster::load(&former.join(CLUSTER_FILE))?)
+    }
+}

@@ -1,0 +1,91 @@
+//! Brings a lab up: founds its cluster the first time, starts it, and waits until it serves.
+
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use config::{Cluster, NodePlan};
+use ledger::MemberId;
+
+use crate::ports::Ports;
+use crate::state::State;
+use crate::{Lab, Machine, Roster, Target, Watch};
+
+/// What is not given keeps the value it had, or takes the usual one in a new lab.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    pub roster: Option<Roster>,
+    pub partitions: Option<NonZeroU16>,
+    pub link_delay: Option<Duration>,
+    pub witness_delay: Option<Duration>,
+    /// Who gets a certificate, besides those who have one.
+    pub members: Vec<MemberId>,
+}
+
+impl Lab {
+    /// Founds the cluster if the folder has none, and checks that `plan` fits it. Starts nothing.
+    pub fn prepare(&self, plan: &Plan) -> Result<()> {
+        self.found_once(plan)?;
+        self.change(|state| {
+            let mut cluster = self.cluster()?;
+            ensure!(
+                plan.partitions.is_none_or(|wanted| wanted == cluster.partitions),
+                "this lab was founded with {} partitions, and that cannot change; choose another folder",
+                cluster.partitions
+            );
+            ensure!(
+                plan.roster.is_none_or(|wanted| wanted == state.roster),
+                "this lab has {}; `meridian lab add` and `meridian lab remove` change that",
+                state.roster
+            );
+            state.delays.link = plan.link_delay.unwrap_or(state.delays.link);
+            state.delays.witness = plan.witness_delay.unwrap_or(state.delays.witness);
+            Ok(cluster.issue_members(plan.members.iter().copied())?)
+        })
+    }
+
+    /// Undoes every fault, and returns once all machines serve. `progress` hears what they wait
+    /// for.
+    pub fn up(&self, mut progress: impl FnMut(&str)) -> Result<()> {
+        self.restore()?;
+        Watch::start(&self.cluster()?)?.await_normal(|waiting_for| {
+            progress(waiting_for);
+            self.ensure_running(Target::All)
+        })
+    }
+
+    /// Undoes every fault, and does not wait.
+    pub fn restore(&self) -> Result<()> {
+        self.change(|state| {
+            state.cuts.clear();
+            Ok(())
+        })?;
+        self.resume(Target::All)?;
+        self.start(Target::All)
+    }
+
+    /// The state is written last, so a folder that has one is a whole lab.
+    fn found_once(&self, plan: &Plan) -> Result<()> {
+        let _turn = self.lock()?;
+        if State::exists(&self.folder) {
+            return Ok(());
+        }
+        let (roster, ports) = (plan.roster.unwrap_or(Roster::USUAL), Ports::find_free()?);
+        let one_each = || u16::try_from(roster.all().count() - 1)?.try_into();
+        let partitions = plan.partitions.map_or_else(one_each, Ok)?;
+        let state = State::new(roster, ports);
+        let cluster = Cluster::create(&self.cluster_file(), partitions, node_plans(&state))?;
+        server::bootstrap(&cluster)?;
+        state.save(&self.folder)
+    }
+}
+
+pub(crate) fn node_plans(state: &State) -> Vec<NodePlan> {
+    let node = |machine: Machine| NodePlan {
+        name: machine.name(),
+        site: machine.site(),
+        api: state.api(machine).to_string(),
+        peer: state.peer(machine).to_string(),
+    };
+    state.roster.all().map(node).collect()
+}

@@ -1,0 +1,115 @@
+//! What a lab remembers between commands, in `state.json`.
+//!
+//! Each command is a process of its own, so this file is the lab's only memory. It is replaced
+//! whole, so a reader needs no lock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::ports::Ports;
+use crate::process::Process;
+use crate::{Link, Machine, Roster, Target};
+
+const FILE: &str = "state.json";
+
+/// One way, between locations. Machines in one site have none.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Delays {
+    pub link: Duration,
+    pub witness: Duration,
+}
+
+impl Default for Delays {
+    fn default() -> Self {
+        Self { link: Duration::from_millis(1), witness: Duration::from_millis(5) }
+    }
+}
+
+impl Delays {
+    pub(crate) fn between(self, from: Machine, to: Machine) -> Duration {
+        if from.site() == to.site() {
+            Duration::ZERO
+        } else if [from, to].contains(&Machine::WITNESS) {
+            self.witness
+        } else {
+            self.link
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub(crate) struct State {
+    pub roster: Roster,
+    pub ports: Ports,
+    /// How often each machine has been replaced.
+    pub replacements: BTreeMap<Machine, u8>,
+    pub delays: Delays,
+    /// Senders and receivers between which nothing passes.
+    pub cuts: BTreeSet<(Machine, Machine)>,
+    /// `None` while the lab is down.
+    pub relay: Option<Process>,
+    /// The last process started on each machine, running or not.
+    pub processes: BTreeMap<Machine, Process>,
+}
+
+impl State {
+    pub fn new(roster: Roster, ports: Ports) -> Self {
+        Self {
+            roster,
+            ports,
+            replacements: [].into(),
+            delays: Delays::default(),
+            cuts: [].into(),
+            relay: None,
+            processes: [].into(),
+        }
+    }
+
+    pub fn api(&self, machine: Machine) -> SocketAddr {
+        self.moved(machine, self.ports.api(machine))
+    }
+
+    pub fn peer(&self, machine: Machine) -> SocketAddr {
+        self.moved(machine, self.ports.peer(machine))
+    }
+
+    /// Each replacement has the same ports, in a loopback network of its own.
+    fn moved(&self, machine: Machine, first: SocketAddr) -> SocketAddr {
+        let IpAddr::V4(host) = first.ip() else { return first };
+        let [net, _, lap, host] = host.octets();
+        ([net, self.replacements.get(&machine).copied().unwrap_or(0), lap, host], first.port())
+            .into()
+    }
+
+    pub fn exists(folder: &Path) -> bool {
+        folder.join(FILE).exists()
+    }
+
+    pub fn load(folder: &Path) -> Result<Self> {
+        let path = folder.join(FILE);
+        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))
+    }
+
+    pub fn save(&self, folder: &Path) -> Result<()> {
+        let (path, draft) = (folder.join(FILE), folder.join("state.draft"));
+        fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")
+            .and_then(|()| fs::rename(&draft, &path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Each sender and receiver on the link, in both directions.
+    pub fn both_ways(&self, link: Link) -> impl Iterator<Item = (Machine, Machine)> + use<> {
+        self.roster.pairs(link).chain(self.roster.pairs(link.reversed()))
+    }
+
+    pub fn processes_of(&self, target: Target) -> Vec<Process> {
+        self.roster.of(target).filter_map(|machine| self.processes.get(&machine).cloned()).collect()
+    }
+}

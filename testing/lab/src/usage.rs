@@ -1,0 +1,94 @@
+//! What a lab's processes cost, as the operating system counts it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+
+use crate::Lab;
+use crate::state::State;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub disk_bytes_written: u64,
+    /// Of the largest process.
+    pub rss_bytes_max: u64,
+    /// Of the whole lab's folder.
+    pub disk_bytes_held_max: u64,
+}
+
+/// A process's counters die with it, so sample often.
+#[derive(Debug)]
+pub struct Meter {
+    lab: Lab,
+    at_start: BTreeMap<u32, Counters>,
+    latest: BTreeMap<u32, Counters>,
+    rss_bytes_max: u64,
+    disk_bytes_held_max: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Counters {
+    cpu_ticks: u64,
+    bytes_written: u64,
+}
+
+impl Meter {
+    pub fn new(lab: Lab) -> Self {
+        Self {
+            lab,
+            at_start: [].into(),
+            latest: [].into(),
+            rss_bytes_max: 0,
+            disk_bytes_held_max: 0,
+        }
+    }
+
+    /// Counts CPU and writes from now on. The peaks stay.
+    pub fn restart(&mut self) {
+        self.sample();
+        self.at_start = self.latest.clone();
+    }
+
+    pub fn sample(&mut self) {
+        let processes =
+            State::load(self.lab.folder()).map(|state| state.processes).unwrap_or_default();
+        for process in processes.values().filter(|process| process.is_running()) {
+            let Ok(entry) = procfs::process::Process::new(process.pid as i32) else { continue };
+            let Ok(stat) = entry.stat() else { continue };
+            let counters = self.latest.entry(process.pid).or_default();
+            counters.cpu_ticks = stat.utime + stat.stime;
+            counters.bytes_written = entry.io().map_or(counters.bytes_written, |io| io.write_bytes);
+            let peak_kib = entry.status().ok().and_then(|status| status.vmhwm).unwrap_or(0);
+            self.rss_bytes_max = self.rss_bytes_max.max(peak_kib << 10);
+        }
+        self.disk_bytes_held_max = self.disk_bytes_held_max.max(bytes_held(self.lab.folder()));
+    }
+
+    pub fn usage(&self) -> Usage {
+        let growth = |field: fn(&Counters) -> u64| {
+            let [start, now] =
+                [&self.at_start, &self.latest].map(|all| all.values().map(field).sum::<u64>());
+            now.saturating_sub(start)
+        };
+        Usage {
+            cpu: Duration::from_secs(growth(|each| each.cpu_ticks))
+                / procfs::ticks_per_second() as u32,
+            disk_bytes_written: growth(|each| each.bytes_written),
+            rss_bytes_max: self.rss_bytes_max,
+            disk_bytes_held_max: self.disk_bytes_held_max,
+        }
+    }
+}
+
+/// Files that come and go while it looks are skipped.
+fn bytes_held(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => bytes_held(&entry.path()),
+        Ok(metadata) => metadata.blocks() * 512,
+        Err(_) => 0,
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}

@@ -1,0 +1,134 @@
+//! Follows what each node says of the cluster, over connections that stay open.
+
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use client::Endpoint;
+use config::Cluster;
+use service::{Call, Caller, Mode, Reply, Status};
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::{sleep, timeout};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// A node that takes longer to answer has no view, until it answers again.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a cluster may stay as it is before we stop waiting for it. Catching up counts as
+/// change.
+const STANDSTILL_PATIENCE: Duration = Duration::from_secs(120);
+
+type View = Arc<Mutex<Option<Status>>>;
+
+#[derive(Clone, Debug)]
+pub struct Watch {
+    /// One for each node of the two sites.
+    views: Vec<View>,
+    _runtime: Arc<Runtime>,
+}
+
+impl Watch {
+    pub fn start(cluster: &Cluster) -> Result<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let mut views = Vec::new();
+        for endpoint in Endpoint::all(cluster, Caller::Operator)? {
+            let view = View::default();
+            runtime.spawn(follow(endpoint, view.clone()));
+            views.push(view);
+        }
+        Ok(Self { views, _runtime: runtime.into() })
+    }
+
+    /// From each node that answers.
+    pub fn views(&self) -> Vec<Status> {
+        self.views.iter().filter_map(|view| view.lock().ok()?.clone()).collect()
+    }
+
+    /// The best informed view: from a node that serves, if any does.
+    pub fn status(&self) -> Option<Status> {
+        self.views().into_iter().max_by_key(|view| {
+            let nodes_up = view.nodes.iter().filter(|node| node.up).count();
+            (view.mode != Mode::Unavailable, view.grant_epoch, nodes_up)
+        })
+    }
+
+    /// What stands between the cluster and every node saying that all is well, if anything.
+    pub fn trouble(&self) -> Option<String> {
+        let views = self.views();
+        let silent = self.views.len() - views.len();
+        let silence =
+            || (silent > 0).then(|| format!("{silent} of {} nodes to answer", self.views.len()));
+        views
+            .iter()
+            .filter(|view| view.mode != Mode::Unavailable)
+            .chain(&views)
+            .find_map(trouble)
+            .or_else(silence)
+    }
+
+    /// Waits for as long as the cluster makes progress. `meanwhile` hears the trouble, and may give
+    /// up.
+    pub fn await_normal(&self, mut meanwhile: impl FnMut(&str) -> Result<()>) -> Result<()> {
+        let mut troubles_seen = Vec::new();
+        let mut last_news = Instant::now();
+        while let Some(trouble) = self.trouble() {
+            meanwhile(&trouble)?;
+            ensure!(
+                last_news.elapsed() < STANDSTILL_PATIENCE,
+                "the cluster is still waiting for: {trouble}"
+            );
+            let progress = self.status().map(|status| progress(&status));
+            if !troubles_seen.contains(&progress) {
+                troubles_seen.push(progress);
+                last_news = Instant::now();
+            }
+            thread::sleep(INTERVAL / 2);
+        }
+        Ok(())
+    }
+}
+
+fn trouble(view: &Status) -> Option<String> {
+    let unready: Vec<_> =
+        view.nodes.iter().filter(|node| !node.ready).map(|node| &*node.name).collect();
+    if view.mode == Mode::Normal && unready.is_empty() && !view.moving {
+        None
+    } else if !view.waiting_for.is_empty() {
+        Some(view.waiting_for.join("; "))
+    } else if !unready.is_empty() {
+        Some(format!("{} to be ready", unready.join(", ")))
+    } else {
+        Some("normal service".to_owned())
+    }
+}
+
+/// Takes few enough values that a cluster going in circles soon repeats itself.
+fn progress(status: &Status) -> (Mode, u64, Vec<(bool, Option<u8>)>) {
+    let nodes = status
+        .nodes
+        .iter()
+        .map(|node| (node.ready, node.catch_up.map(|catch_up| catch_up.percent)));
+    (status.mode, status.topology_version, nodes.collect())
+}
+
+async fn follow(endpoint: Endpoint, view: View) {
+    let show = |status| *view.lock().expect("nothing panics under this lock") = status;
+    loop {
+        if let Ok(Ok((calls, mut replies))) = timeout(ANSWER_PATIENCE, endpoint.connect()).await {
+            while calls.send(0, Call::Status).is_ok()
+                && let Ok(Ok(mut answers)) = timeout(ANSWER_PATIENCE, replies.next()).await
+                && let Some((_, Reply::Status(status))) = answers.pop()
+            {
+                show(Some(*status));
+                sleep(INTERVAL).await;
+            }
+        }
+        show(None);
+        // The watch holds nothing that a recovery could lose, so it follows the newest ledger by
+        // itself.
+        if let Some(change) = endpoint.ledger.change() {
+            endpoint.ledger.accept(change.new);
+        }
+        sleep(INTERVAL).await;
+    }
+}

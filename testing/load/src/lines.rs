@@ -1,0 +1,290 @@
+//! One lane's connections, and its opinion of each node.
+//!
+//! A bank has a desk at each site. A desk sends on the line to its home node, and keeps a second
+//! line open to the other site, so that a failover does not start with hundreds of handshakes.
+//! A node that refuses, falls silent or drops a line is shunned until it gives a fresh answer.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use checker::Site;
+use client::{Calls, Endpoint, KnownLedger};
+use config::Cluster;
+use service::{Call, Caller, Reply};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::{Population, Share};
+
+/// A node is silent if it has owed an answer for this long, and another node has answered since.
+/// When all stall together, sending everything twice would help nobody.
+const SILENCE: Duration = Duration::from_millis(200);
+/// A node that is given no work is probed this often.
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+/// Handshakes run on the lane's own thread, so only a few may be under way.
+const OPENING_MAX: usize = 2;
+const LINES_PER_DESK: usize = 2;
+
+/// Who can call which node. A caller is a bank's position in the population, or the operator, last.
+pub(crate) struct Directory {
+    pub callers: Vec<Caller>,
+    pub sites: Vec<Site>,
+    /// All the clients of a run share it, so that none uses an old ledger once any has met a newer
+    /// one.
+    pub ledger: KnownLedger,
+    /// By node, then by caller.
+    endpoints: Vec<Vec<Endpoint>>,
+    share: Share,
+}
+
+impl Directory {
+    /// The operator stands in for a bank whose certificate is not in the cluster file.
+    pub fn new(cluster: &Cluster, share: Share) -> Result<Self> {
+        let caller = |bank| {
+            if cluster.members.contains_key(&bank) {
+                Caller::Member(bank)
+            } else {
+                Caller::Operator
+            }
+        };
+        let callers: Vec<_> = Population::members().map(caller).chain([Caller::Operator]).collect();
+        let site =
+            |node: &config::Node| if node.site == config::Site::A { Site::A } else { Site::B };
+        let sites: Vec<_> = cluster.data_nodes().map(site).collect();
+        let mut endpoints = vec![Vec::new(); sites.len()];
+        let ledger = KnownLedger::new(cluster.id);
+        for &caller in &callers {
+            let of_caller = Endpoint::all_with_ledger(cluster, caller, &ledger)?;
+            endpoints
+                .iter_mut()
+                .zip(of_caller)
+                .for_each(|(of_node, endpoint)| of_node.push(endpoint));
+        }
+        Ok(Self { callers, sites, ledger, endpoints, share })
+    }
+
+    pub fn operator(&self) -> usize {
+        self.callers.len() - 1
+    }
+
+    /// The nodes in the order that this desk tries them: its home first, then the sites in turn.
+    fn preference(&self, bank: usize, site: usize) -> Vec<usize> {
+        let mut ranked = Vec::new();
+        for (side, &name) in [Site::A, Site::B].iter().enumerate() {
+            let mut nodes: Vec<_> =
+                (0..self.sites.len()).filter(|&node| self.sites[node] == name).collect();
+            // Each generator gives a bank another home, since one node may not carry the busiest
+            // bank.
+            let apart = usize::from(self.share.place) * nodes.len().div_ceil(self.share.of.into());
+            let home = (bank + side + apart) % nodes.len();
+            nodes.rotate_left(home);
+            ranked.extend(
+                nodes.into_iter().enumerate().map(|(rank, node)| (rank, side != site, node)),
+            );
+        }
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(.., node)| node).collect()
+    }
+}
+
+/// What the tasks that read the lines tell the lane. `era` tells news of lines since closed.
+pub(crate) enum News {
+    Opened { node: usize, era: u64, caller: usize, calls: Calls },
+    Replies(Instant, Vec<(u64, Reply)>),
+    Broken { node: usize, era: u64 },
+}
+
+#[derive(Default)]
+enum Line {
+    #[default]
+    Closed,
+    Opening,
+    Open(Calls),
+}
+
+struct Node {
+    /// By caller.
+    lines: Vec<Line>,
+    readers: JoinSet<()>,
+    era: u64,
+    opening: usize,
+    shunned: bool,
+    was_silent: bool,
+    owed: usize,
+    /// Its last answer, or when it came to owe one after that.
+    quiet_since: Instant,
+}
+
+pub(crate) struct Lines {
+    directory: Arc<Directory>,
+    /// By bank, then by site. Empty for the desks of other lanes.
+    desks: Vec<[Vec<usize>; 2]>,
+    nodes: Vec<Node>,
+    last_fresh_answer: Instant,
+    news: mpsc::Sender<News>,
+}
+
+impl Lines {
+    pub fn new(
+        directory: Arc<Directory>,
+        is_ours: impl Fn(usize, usize) -> bool,
+        news: mpsc::Sender<News>,
+    ) -> Self {
+        let desk = |bank, site| {
+            if is_ours(bank, site) { directory.preference(bank, site) } else { Vec::new() }
+        };
+        let desks = (0..directory.operator()).map(|bank| [desk(bank, 0), desk(bank, 1)]).collect();
+        let nodes =
+            directory.sites.iter().map(|_| Node::new(directory.callers.len(), 0, false)).collect();
+        Self { directory, desks, nodes, last_fresh_answer: Instant::now(), news }
+    }
+
+    pub fn has_desk(&self, bank: usize, site: usize) -> bool {
+        !self.desks[bank][site].is_empty()
+    }
+
+    pub fn all_shunned(&self) -> bool {
+        self.nodes.iter().all(|node| node.shunned)
+    }
+
+    /// The best node for this desk, other than `failed` if there is a choice.
+    pub fn route(&self, bank: usize, site: usize, failed: Option<usize>) -> Option<usize> {
+        let usable = |&node: &usize| !self.nodes[node].shunned && self.is_open(node, bank);
+        self.desks[bank][site]
+            .iter()
+            .copied()
+            .filter(usable)
+            .min_by_key(|&node| Some(node) == failed)
+    }
+
+    /// If the line has broken, its reader will say so.
+    pub fn send(&mut self, node: usize, caller: usize, tag: u64, call: Call, now: Instant) {
+        let node = &mut self.nodes[node];
+        if let Line::Open(calls) = &node.lines[caller] {
+            let _ = calls.send(tag, call);
+        }
+        if node.owed == 0 {
+            node.quiet_since = now;
+        }
+        node.owed += 1;
+    }
+
+    /// A call is no longer owed, because it was answered at this time or given up.
+    pub fn settle(&mut self, node: usize, answered: Option<Instant>) {
+        let node = &mut self.nodes[node];
+        node.owed -= 1;
+        node.quiet_since = answered.unwrap_or(node.quiet_since);
+    }
+
+    /// The node has given an answer that it could not have given alone.
+    pub fn trust(&mut self, node: usize, at: Instant) {
+        self.nodes[node].shunned = false;
+        self.last_fresh_answer = at;
+    }
+
+    pub fn shun(&mut self, node: usize) {
+        self.nodes[node].shunned = true;
+    }
+
+    /// True once for each silence.
+    pub fn has_fallen_silent(&mut self, node: usize) -> bool {
+        let node = &mut self.nodes[node];
+        let is_silent = node.owed > 0 && node.quiet_since + SILENCE < self.last_fresh_answer;
+        !mem::replace(&mut node.was_silent, is_silent) && is_silent
+    }
+
+    pub fn quiet_for(&self, node: usize, now: Instant) -> Duration {
+        now.saturating_duration_since(self.nodes[node].quiet_since)
+    }
+
+    pub fn is_current(&self, node: usize, era: u64) -> bool {
+        self.nodes[node].era == era
+    }
+
+    pub fn opened(&mut self, node: usize, caller: usize, calls: Calls) {
+        self.nodes[node].lines[caller] = Line::Open(calls);
+        self.nodes[node].opening -= 1;
+    }
+
+    /// Closes every line to the node. It must owe nothing.
+    pub fn hang_up(&mut self, node: usize) {
+        self.nodes[node] = Node::new(self.directory.callers.len(), self.nodes[node].era + 1, true);
+    }
+
+    /// Whether a probe should be sent now. Opens the operator's line for it, if need be.
+    pub fn wants_probe(&mut self, node: usize, now: Instant) -> bool {
+        let is_due = self.nodes[node].owed == 0 && self.quiet_for(node, now) >= PROBE_INTERVAL;
+        if is_due {
+            self.open(node, self.directory.operator());
+        }
+        is_due && self.is_open(node, self.directory.operator())
+    }
+
+    /// Opens some of the lines that the desks lack. Returns whether they lack none.
+    pub fn open_wanted(&mut self) -> bool {
+        let mut wanted = Vec::new();
+        for (bank, desks) in self.desks.iter().enumerate() {
+            for preference in desks {
+                let best = preference
+                    .iter()
+                    .filter(|&&node| !self.nodes[node].shunned)
+                    .take(LINES_PER_DESK);
+                let lacking = best.enumerate().filter(|&(_, &node)| !self.is_open(node, bank));
+                wanted.extend(lacking.map(|(rank, &node)| (rank, bank, node)));
+            }
+        }
+        wanted.sort_unstable();
+        wanted.iter().for_each(|&(_, bank, node)| self.open(node, bank));
+        wanted.is_empty()
+    }
+
+    fn is_open(&self, node: usize, caller: usize) -> bool {
+        matches!(self.nodes[node].lines[caller], Line::Open(_))
+    }
+
+    fn open(&mut self, index: usize, caller: usize) {
+        let node = &mut self.nodes[index];
+        if matches!(node.lines[caller], Line::Closed) && node.opening < OPENING_MAX {
+            node.lines[caller] = Line::Opening;
+            node.opening += 1;
+            let endpoint = self.directory.endpoints[index][caller].clone();
+            node.readers.spawn(read_line(endpoint, index, node.era, caller, self.news.clone()));
+        }
+    }
+}
+
+impl Node {
+    fn new(callers: usize, era: u64, shunned: bool) -> Self {
+        let lines = (0..callers).map(|_| Line::Closed).collect();
+        Self {
+            lines,
+            readers: JoinSet::new(),
+            era,
+            opening: 0,
+            shunned,
+            was_silent: false,
+            owed: 0,
+            quiet_since: Instant::now(),
+        }
+    }
+}
+
+async fn read_line(
+    endpoint: Endpoint,
+    node: usize,
+    era: u64,
+    caller: usize,
+    news: mpsc::Sender<News>,
+) {
+    if let Ok(Ok((calls, mut replies))) = timeout(CONNECT_PATIENCE, endpoint.connect()).await {
+        let _ = news.send(News::Opened { node, era, caller, calls }).await;
+        while let Ok(batch) = replies.next().await {
+            let _ = news.send(News::Replies(Instant::now(), batch)).await;
+        }
+    }
+    let _ = news.send(News::Broken { node, era }).await;
+}

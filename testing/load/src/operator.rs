@@ -1,0 +1,236 @@
+//! An operator at work beside the load: it takes cut-offs, and changes the accounts that are
+//! busiest.
+//!
+//! Its calls go in the history like any others. At the end it looks for each of its orders in the
+//! audit log.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use checker::{AdminAttempt, AdminRequest};
+use client::{CallError, Client, Options};
+use config::Cluster;
+use ledger::{
+    AccountId, AdminAction, AdminOpId, AuditAction, Change, Opening, Refusal, TransferId,
+};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use service::{Call, Caller, Reply};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::pace::OUTAGE_PATIENCE;
+use crate::population::THIN_BALANCE;
+use crate::run::await_acceptance;
+use crate::{Load, Population, Stream, Workload};
+
+/// The longest pause between two changes.
+const PAUSE_MS_MAX: u64 = 100;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Duties {
+    pub cutoff_every: Option<Duration>,
+    pub changes: bool,
+    /// Nobody else has ever used the ledger. Only then may members be suspended, and positions be
+    /// judged.
+    pub is_alone: bool,
+}
+
+pub struct Operator {
+    stop: watch::Sender<bool>,
+    thread: JoinHandle<Result<Vec<Range<Duration>>>>,
+}
+
+struct Desk {
+    load: Load,
+    workload: Workload,
+    duties: Duties,
+    operator: Client,
+    member: (Caller, Client),
+    /// When the stream began.
+    start: Instant,
+    stop: watch::Receiver<bool>,
+    /// Every order that was answered, with its refusal if any.
+    orders: RefCell<Vec<(AdminOpId, AdminAction, Option<Refusal>)>>,
+}
+
+impl Operator {
+    /// `None` if it has nothing to do. `workload` is what `stream` offers.
+    pub fn start(
+        cluster: &Cluster,
+        load: &Load,
+        stream: &Stream,
+        workload: Workload,
+        duties: Duties,
+    ) -> Result<Option<Self>> {
+        if duties.cutoff_every.is_none() && !duties.changes {
+            return Ok(None);
+        }
+        if duties.is_alone {
+            load.note_whole_ledger();
+        }
+        let client = |caller| {
+            load.client(cluster, caller, Options { site: None, deadline: OUTAGE_PATIENCE })
+        };
+        let member = Caller::Member(Population::members().next().expect("there are members"));
+        let (operator, member) = (client(Caller::Operator)?, (member, client(member)?));
+        let ((stop, stopped), start) = (watch::channel(false), stream.start());
+        let desk = Desk {
+            load: load.clone(),
+            workload,
+            duties,
+            operator,
+            member,
+            start,
+            stop: stopped,
+            orders: RefCell::default(),
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let thread = thread::Builder::new()
+            .name("operator".into())
+            .spawn(move || runtime.block_on(desk.work()))?;
+        Ok(Some(Self { stop, thread }))
+    }
+
+    /// Lets it finish what it is doing. Returns when each cut-off was under way, on the stream's
+    /// clock.
+    pub fn finish(self) -> Result<Vec<Range<Duration>>> {
+        self.stop.send_replace(true);
+        self.thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause))
+    }
+}
+
+impl Desk {
+    async fn work(&self) -> Result<Vec<Range<Duration>>> {
+        let (cutoffs, ()) = tokio::try_join!(self.take_cutoffs(), self.make_changes())?;
+        self.find_orders_in_audit_log().await?;
+        Ok(cutoffs)
+    }
+
+    async fn take_cutoffs(&self) -> Result<Vec<Range<Duration>>> {
+        let mut spans = Vec::new();
+        let Some(every) = self.duties.cutoff_every else { return Ok(spans) };
+        // The first comes half way through a period, so that none falls on the start or the end of
+        // a run.
+        let mut due = every / 2;
+        while self.is_on_duty_after(due.saturating_sub(self.start.elapsed())).await {
+            let began = self.start.elapsed();
+            let reply = self.order(AdminAction::CutOff).await?;
+            spans.push(began..self.start.elapsed());
+            if let Reply::Cutoff(cutoff) = reply {
+                self.call(self.member.0, &self.member.1, Call::Cutoff(Some(cutoff.number))).await?;
+            }
+            due = self.start.elapsed().max(due + every);
+        }
+        Ok(spans)
+    }
+
+    async fn make_changes(&self) -> Result<()> {
+        let mut random = SmallRng::seed_from_u64(self.workload.seed);
+        let pause =
+            |random: &mut SmallRng| Duration::from_millis(random.random_range(0..=PAUSE_MS_MAX));
+        while self.duties.changes && self.is_on_duty_after(pause(&mut random)).await {
+            for change in self.draw_changes(&mut random) {
+                self.order(AdminAction::Change(change)).await?;
+                sleep(pause(&mut random)).await;
+            }
+            // However old an order is, repeating it must change nothing.
+            let (id, action, _) =
+                self.orders.borrow()[random.random_range(0..self.orders.borrow().len())];
+            self.call(Caller::Operator, &self.operator, AdminRequest::Order(id, action).into())
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// A change, and for some the one that lifts it again.
+    fn draw_changes(&self, random: &mut SmallRng) -> Vec<Change> {
+        let population = &self.workload.population;
+        let Opening { account, member, .. } = population.opening(self.busy_account(random));
+        let sum = random.random_range(1..=THIN_BALANCE);
+        match random.random_range(0..10) {
+            0..3 => vec![Change::SetLimit(account, (sum - 1).try_into().expect("it is small"))],
+            3..6 => vec![Change::Fund(account, sum.try_into().expect("it is small"))],
+            6 => vec![Change::Close(self.opened_empty(random).unwrap_or(account))],
+            7 if self.duties.is_alone => vec![Change::Suspend(member), Change::Reinstate(member)],
+            _ => vec![Change::Block(account), Change::Unblock(account)],
+        }
+    }
+
+    fn busy_account(&self, random: &mut SmallRng) -> u64 {
+        let population = &self.workload.population;
+        if population.shape.near_limits {
+            return random.random_range(0..population.accounts());
+        }
+        let (debtor, creditor) = self.workload.hot_accounts_at(self.start.elapsed());
+        if random.random_ratio(1, 3) { debtor } else { creditor }
+    }
+
+    /// Some thin account that may still be empty.
+    fn opened_empty(&self, random: &mut SmallRng) -> Option<AccountId> {
+        let population = &self.workload.population;
+        let thin = (0..THIN_BALANCE)
+            .map(|_| random.random_range(population.first_thin()..population.accounts()));
+        thin.map(|index| population.opening(index))
+            .find(|it| it.balance.0 == 0)
+            .map(|it| it.account)
+    }
+
+    async fn find_orders_in_audit_log(&self) -> Result<()> {
+        let (mut logged, mut after) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        while let page @ [.., last] = &self.operator.audit_log(after).await?[..] {
+            after = last.number;
+            for entry in page {
+                let Some((id, action)) = entry.deed.admin_op() else { continue };
+                let refusal = if let AuditAction::Changed { refusal, .. } = entry.deed {
+                    refusal
+                } else {
+                    None
+                };
+                logged.entry(id).or_default().push((action, refusal));
+            }
+        }
+        for &(id, action, refusal) in self.orders.borrow().iter() {
+            let entries = logged.remove(&id).unwrap_or_default();
+            ensure!(
+                entries == [(action, refusal)],
+                "{action:?} ended with {refusal:?}, but the audit log has {entries:?}"
+            );
+        }
+        Ok(())
+    }
+
+    async fn order(&self, action: AdminAction) -> Result<Reply> {
+        let id = TransferId(rand::random());
+        let reply = self
+            .call(Caller::Operator, &self.operator, AdminRequest::Order(id, action).into())
+            .await?;
+        let refusal = if let Reply::Changed { refusal, .. } = reply { refusal } else { None };
+        self.orders.borrow_mut().push((id, action, refusal));
+        Ok(reply)
+    }
+
+    /// The client's retries are recorded as one long attempt, which claims less and so is sound.
+    async fn call(&self, caller: Caller, client: &Client, call: Call) -> Result<Reply> {
+        let sent = self.load.clock.now();
+        let mut reply = client.call(call.clone()).await;
+        while matches!(reply, Err(CallError::LedgerChanged(_)))
+            && await_acceptance(client.ledger()).await.is_ok()
+        {
+            reply = client.call(call.clone()).await;
+        }
+        let answer = reply.as_ref().ok().map(|reply| (self.load.clock.now(), reply));
+        self.load.record_office(
+            AdminAttempt::of(caller, &call, sent, answer).expect("it is the office's"),
+        );
+        Ok(reply?)
+    }
+
+    async fn is_on_duty_after(&self, wait: Duration) -> bool {
+        timeout(wait, self.stop.clone().wait_for(|&stopped| stopped)).await.is_err()
+    }
+}

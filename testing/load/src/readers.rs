@@ -1,0 +1,181 @@
+//! Banks that read while the load runs: each follows its feed live, and some look transfers up.
+//!
+//! They use the real client, so its change of node and site is tested too. The lookups are aimed at
+//! transfers that are just then being decided, which is where a false "unknown" would come from.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use checker::{Event, Found, Lookup, Page, Request};
+use client::{Client, Options, ReadError};
+use config::{Cluster, Site};
+use ledger::{MemberId, Transfer};
+use service::{Call, Caller, Cursor, FeedQuery, PAGE_MAX};
+use tokio::runtime::Runtime;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{sleep_until, timeout};
+
+use crate::run::{Clock, await_acceptance};
+use crate::{Job, Load, Population, Stream};
+
+const LOOKUP_GAP: Duration = Duration::from_millis(5);
+/// Mostly as the transfer is decided, and sometimes once only the archive has it.
+const LOOKUP_DELAYS_MS: [u64; 10] = [0, 1, 2, 3, 4, 6, 8, 12, 100, 10_000];
+const LOOKUPS_IN_HAND_MAX: usize = 1024;
+const EVENTS_MAX: usize = 1 << 16;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Readers {
+    runtime: Runtime,
+    desks: Desks,
+    followers: JoinSet<Result<()>>,
+    recorder: std::thread::JoinHandle<()>,
+}
+
+#[derive(Clone)]
+struct Desks {
+    /// For each bank, in the population's order.
+    clients: Arc<[(Caller, Client)]>,
+    population: Population,
+    clock: Clock,
+    events: mpsc::Sender<Event>,
+    at_rest: Arc<AtomicBool>,
+}
+
+impl Readers {
+    /// Returns once every bank has read whatever its feed held already.
+    pub fn connect(cluster: &Cluster, load: &Load) -> Result<Self> {
+        let client = |(bank, &caller): (usize, _)| {
+            let options =
+                Options { site: Some([Site::A, Site::B][bank % 2]), ..Options::default() };
+            Ok((caller, load.client(cluster, caller, options)?))
+        };
+        let clients =
+            load.directory.callers.iter().enumerate().map(client).collect::<Result<_>>()?;
+        let (events, mut to_record) = mpsc::channel(EVENTS_MAX);
+        let (population, clock, load) = (load.population.clone(), load.clock, load.clone());
+        let desks = Desks { clients, population, clock, events, at_rest: Arc::default() };
+        let recorder = std::thread::spawn(move || {
+            let mut events = Vec::new();
+            // It rests between rounds, so that no page has to wake it.
+            while to_record.blocking_recv_many(&mut events, EVENTS_MAX) > 0 {
+                load.record_events(events.drain(..));
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        });
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let (mut followers, (behind, mut caught_up)) = (JoinSet::new(), mpsc::channel(1));
+        for (member, (_, client)) in Population::members().zip(desks.clients.iter()) {
+            followers.spawn_on(
+                desks.clone().follow(member, client.clone(), Some(behind.clone())),
+                runtime.handle(),
+            );
+        }
+        drop(behind);
+        runtime
+            .block_on(async { timeout(PATIENCE, caught_up.recv()).await })
+            .context("cannot follow the feeds")?;
+        Ok(Self { runtime, desks, followers, recorder })
+    }
+
+    /// `jobs` are those of the stream.
+    pub fn look_up(&self, jobs: impl Iterator<Item = Job> + Send + 'static, stream: &Stream) {
+        self.runtime.spawn(self.desks.clone().look_up_some(jobs, stream.start()));
+    }
+
+    /// Reads every feed to its end. Call it once no transfer is in flight.
+    pub fn finish(self) -> Result<()> {
+        let Self { runtime, desks, followers, recorder } = self;
+        desks.at_rest.store(true, Relaxed);
+        let ended = runtime.block_on(async { timeout(PATIENCE, followers.join_all()).await });
+        drop((runtime, desks));
+        recorder.join().expect("recording does not panic");
+        ended.context("some feed could not be read to its end")?.into_iter().collect()
+    }
+}
+
+impl Desks {
+    /// It holds on to `behind` until it has caught up.
+    async fn follow(
+        self,
+        member: MemberId,
+        client: Client,
+        mut behind: Option<mpsc::Sender<()>>,
+    ) -> Result<()> {
+        let follow = |after: &Cursor| {
+            client.follow(FeedQuery { member, after: after.clone(), limit: PAGE_MAX })
+        };
+        let (mut quiet_pages, mut cursor) = (0, Cursor::default());
+        let mut follower = follow(&cursor);
+        for number in 0.. {
+            let was_at_rest = self.at_rest.load(Relaxed);
+            let mut page = match follower.next().await {
+                Ok(page) => page,
+                Err(ReadError::NoAnswer(_)) => continue,
+                Err(ReadError::LedgerChanged(_)) => {
+                    await_acceptance(client.ledger()).await?;
+                    follower = follow(&cursor);
+                    continue;
+                }
+                Err(refusal) => bail!("member {member} was refused its feed: {refusal}"),
+            };
+            cursor.clone_from(&page.next);
+            behind.take_if(|_| !page.more);
+            // An empty page follows a second of quiet, but the first may have begun before the rest
+            // did.
+            quiet_pages = if was_at_rest && page.postings.is_empty() { quiet_pages + 1 } else { 0 };
+            page.postings.retain(|posting| self.population.has(posting.account));
+            let (postings, complete_through, is_last) =
+                (page.postings, page.complete_through, quiet_pages == 2);
+            let page = Page {
+                member,
+                number,
+                answered: self.clock.now(),
+                postings,
+                complete_through,
+                is_last,
+            };
+            self.events.send(Event::Page(page)).await?;
+            if is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn look_up_some(self, jobs: impl Iterator<Item = Job>, start: Instant) {
+        let (in_hand, mut next) = (Arc::new(Semaphore::new(LOOKUPS_IN_HAND_MAX)), Duration::ZERO);
+        for job in jobs {
+            let (Request::Transfer(transfer), true) = (job.request, job.due >= next) else {
+                continue;
+            };
+            next = job.due + LOOKUP_GAP;
+            sleep_until((start + job.due).into()).await;
+            let Ok(place) = in_hand.clone().try_acquire_owned() else { continue };
+            let (desks, delay) =
+                (self.clone(), LOOKUP_DELAYS_MS[rand::random_range(0..LOOKUP_DELAYS_MS.len())]);
+            tokio::spawn(async move {
+                sleep_until((start + job.due + Duration::from_millis(delay)).into()).await;
+                desks.look_up(transfer).await;
+                drop(place);
+            });
+        }
+    }
+
+    /// As the payer, the payee, or anyone.
+    async fn look_up(&self, Transfer { id, debit, credit, .. }: Transfer) {
+        let [payer, payee] =
+            [debit, credit].map(|account| self.population.bank(self.population.index(account)));
+        let banks = [payer, payee, rand::random_range(0..self.clients.len())];
+        let (caller, client) = &self.clients[banks[rand::random_range(0..banks.len())]];
+        let sent = self.clock.now();
+        if let Some(found) = client.call(Call::Lookup(id)).await.ok().as_ref().and_then(Found::of) {
+            let lookup = Lookup { caller: *caller, id, sent, answered: self.clock.now(), found };
+            let _ = self.events.send(Event::Lookup(lookup)).await;
+        }
+    }
+}

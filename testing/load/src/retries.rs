@@ -1,0 +1,103 @@
+//! Jobs that wait to be sent again.
+//!
+//! Backing off is not enough. A million waiting jobs that each retry four times a second bury an
+//! overloaded cluster, and the history grows as fast. So retries also draw on a budget, which is
+//! refilled by final answers: a failover can spend it all at once, and an overload cannot keep it
+//! up.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::Job;
+
+const BACKOFF_MAX: Duration = Duration::from_millis(250);
+
+/// A job that has no final answer yet.
+pub(crate) struct Errand {
+    pub job: Job,
+    pub bank: usize,
+    pub failures: u32,
+    /// The node that failed it last.
+    pub failed_at: Option<usize>,
+}
+
+pub(crate) struct Retries {
+    /// By when each may go, and a serial number.
+    waiting: BTreeMap<(Instant, u64), Errand>,
+    serial: u64,
+    budget: usize,
+    budget_max: usize,
+}
+
+impl Retries {
+    pub fn new(budget: usize) -> Self {
+        Self { waiting: BTreeMap::new(), serial: 0, budget, budget_max: budget }
+    }
+
+    /// The first retry may go at once, and later ones wait longer and longer.
+    pub fn push_failed(&mut self, errand: Errand, node: usize, now: Instant) {
+        let backoff = Duration::from_millis((2 << errand.failures.min(10)) - 2).min(BACKOFF_MAX);
+        self.push(
+            Errand { failures: errand.failures + 1, failed_at: Some(node), ..errand },
+            now + backoff,
+        );
+    }
+
+    pub fn push(&mut self, errand: Errand, not_before: Instant) {
+        self.serial += 1;
+        self.waiting.insert((not_before, self.serial), errand);
+    }
+
+    /// When the next may go, unless there is none or the budget is spent.
+    pub fn next_time(&self) -> Option<Instant> {
+        self.waiting.first_key_value().filter(|_| self.budget > 0).map(|(&(time, _), _)| time)
+    }
+
+    pub fn pop(&mut self) -> Option<Errand> {
+        self.waiting.pop_first().map(|(_, errand)| errand)
+    }
+
+    pub fn spend(&mut self) {
+        self.budget = self.budget.saturating_sub(1);
+    }
+
+    pub fn earn(&mut self, retries: usize) {
+        self.budget = self.budget_max.min(self.budget + retries);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Population, Workload};
+
+    /// Every retry is refused. Returns how many were sent before there was nothing more to send.
+    fn refuse_all(retries: &mut Retries) -> usize {
+        let refuse = |_: &usize| {
+            let Some(now) = retries.next_time() else { return false };
+            let errand = retries.pop().unwrap();
+            retries.spend();
+            retries.push_failed(errand, 0, now);
+            true
+        };
+        (0..1_000).take_while(refuse).count()
+    }
+
+    #[test]
+    fn a_cluster_that_refuses_everything_gets_only_the_retries_that_were_earned() {
+        let mut retries = Retries::new(100);
+        for job in Workload::new(Population::new(1, 100), 1, 100).take(10) {
+            retries.push_failed(
+                Errand { job, bank: 0, failures: 0, failed_at: None },
+                0,
+                Instant::now(),
+            );
+        }
+        assert_eq!(refuse_all(&mut retries), 100);
+        retries.earn(7);
+        assert_eq!(refuse_all(&mut retries), 7);
+        retries.earn(500);
+        assert_eq!(refuse_all(&mut retries), 100);
+        assert_eq!(std::iter::from_fn(|| retries.pop()).count(), 10, "no job was dropped");
+    }
+}

@@ -1,0 +1,126 @@
+//! The history of a run in which the ledger is restored from a backup.
+//!
+//! A backup owes all that was acknowledged before it began, and nothing later. So the answers from
+//! then until the restore are recorded as never given, and those transfers are sent again, as their
+//! banks would have to. With that, the whole history must keep every promise, as if one cluster had
+//! served it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use checker::{Answer, Attempt, Event, Found, Lookup, Request, Time};
+use client::{Client, Options};
+use config::Cluster;
+use ledger::TransferId;
+use service::{Call, Caller};
+use tokio::task::JoinSet;
+
+use crate::pace::OUTAGE_PATIENCE;
+use crate::{Job, Load};
+
+/// The last transfers before a backup are the likeliest to be in flight at its cut.
+pub(crate) const LATEST_KEPT: usize = 1 << 13;
+const LOOKUPS_IN_HAND: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct Rollback {
+    void_from: Option<Time>,
+    void_until: Option<Time>,
+    voided: Vec<Request>,
+    latest: VecDeque<TransferId>,
+}
+
+impl Rollback {
+    pub fn review(&mut self, attempt: &mut Attempt) {
+        let Some((at, answer)) =
+            attempt.answer.filter(|&(at, _)| self.void_until.is_none_or(|end| at < end))
+        else {
+            return;
+        };
+        let decided = match (attempt.request, answer) {
+            (Request::Transfer(transfer), Answer::Decided { .. }) => Some(transfer.id),
+            _ => None,
+        };
+        if self.void_from.is_some_and(|start| at >= start) {
+            attempt.answer = None;
+            self.voided.extend(decided.map(|_| attempt.request));
+        } else if let Some(id) = decided {
+            self.latest.push_back(id);
+            self.latest.drain(..self.latest.len().saturating_sub(LATEST_KEPT));
+        }
+    }
+}
+
+impl Load {
+    /// Call it before the backup begins that will be restored.
+    pub fn void_answers(&self) {
+        self.with_book(|book| book.rollback.void_from = Some(self.clock.now()));
+    }
+
+    /// Call it once the old cluster is gone, and before the new one starts.
+    pub fn trust_answers(&self) {
+        self.with_book(|book| book.rollback.void_until = Some(self.clock.now()));
+    }
+
+    /// The transfers whose answers are void, to be sent again.
+    pub fn take_voided(&self) -> Vec<Job> {
+        let voided =
+            self.with_book(|book| std::mem::take(&mut book.rollback.voided)).unwrap_or_default();
+        let job = |(place, request)| Job {
+            due: Duration::ZERO,
+            request,
+            is_repeat: true,
+            site: place % 2,
+        };
+        voided.into_iter().enumerate().map(job).collect()
+    }
+
+    /// Looks up the last transfers before the backup and a sample of the rest, for the checker.
+    /// Returns how many.
+    pub fn look_up_acknowledged(&self, cluster: &Cluster) -> Result<usize> {
+        let ids = self
+            .with_book(|book| book.sample().chain(book.rollback.latest.iter().copied()).collect());
+        let ids: Arc<[TransferId]> = ids.context("nothing was recorded")?;
+        self.look_up_all(cluster, ids.clone()).map(|_| ids.len())
+    }
+
+    /// Looks these IDs up for the checker, and returns those that the ledger does not have.
+    pub fn look_up_all(
+        &self,
+        cluster: &Cluster,
+        ids: Arc<[TransferId]>,
+    ) -> Result<Vec<TransferId>> {
+        let client = self.client(
+            cluster,
+            Caller::Operator,
+            Options { site: None, deadline: OUTAGE_PATIENCE },
+        )?;
+        let client = Arc::new(client);
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let share = |first| self.clone().look_up(client.clone(), ids.clone(), first);
+            let shares = JoinSet::from_iter((0..LOOKUPS_IN_HAND).map(share)).join_all().await;
+            Ok(shares.into_iter().collect::<Result<Vec<_>>>()?.concat())
+        })
+    }
+
+    async fn look_up(
+        self,
+        client: Arc<Client>,
+        ids: Arc<[TransferId]>,
+        first: usize,
+    ) -> Result<Vec<TransferId>> {
+        let mut missing = Vec::new();
+        for &id in ids.iter().skip(first).step_by(LOOKUPS_IN_HAND) {
+            let sent = self.clock.now();
+            let found =
+                Found::of(&client.call(Call::Lookup(id)).await?).context("a lookup was refused")?;
+            let lookup =
+                Lookup { caller: Caller::Operator, id, sent, answered: self.clock.now(), found };
+            self.record_events([Event::Lookup(lookup)].into_iter());
+            missing.extend((found == Found::Nothing).then_some(id));
+        }
+        Ok(missing)
+    }
+}

@@ -1,0 +1,207 @@
+//! Starts and stops the threads that send a stream of jobs and take note of what happens.
+//!
+//! Lanes only send and listen. All bookkeeping is done on another thread, so that no growing table
+//! can hold up a request or the timing of its answer.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Barrier, Mutex, MutexGuard, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{io, panic};
+
+use anyhow::{Context, Result};
+use checker::{Answer, Attempt};
+
+use crate::lane::Lane;
+use crate::lines::Directory;
+use crate::run::{Clock, lock};
+use crate::{Job, Load, Pace, Population, Timeline};
+
+/// Several seconds' worth.
+const NOTE_BATCHES_MAX: usize = 16_384;
+/// A lane that runs out of work rests this long where nobody need wake it. That counts in every
+/// latency.
+const NAP: Duration = Duration::from_micros(50);
+/// Lets every lane wake before its first job is due.
+const RUN_UP: Duration = Duration::from_millis(20);
+/// The latest transfers have no latency yet, so live figures look this far back.
+const LIVE_LAG: Duration = Duration::from_millis(200);
+
+pub(crate) enum Note {
+    /// A job has been drawn this long after it was due.
+    Drawn(Duration),
+    Attempt(Attempt),
+    /// A job has its final answer, or has been given up.
+    Ended(Job, Instant, Option<Answer>),
+    /// A job has been refused in a surge, and this stream will not send it again.
+    PutOff(Job),
+}
+
+pub(crate) type NoteSender = SyncSender<Vec<Note>>;
+
+/// What the lanes of one stream have in common.
+pub(crate) struct Shared {
+    pub population: Population,
+    pub directory: Arc<Directory>,
+    pub clock: Clock,
+    pub pace: Pace,
+    start: OnceLock<Instant>,
+    end_ns: AtomicU64,
+}
+
+/// Jobs being sent.
+pub struct Stream {
+    shared: Arc<Shared>,
+    timeline: Arc<Mutex<Timeline>>,
+    lanes: Vec<JoinHandle<io::Result<()>>>,
+    recorder: JoinHandle<()>,
+}
+
+impl Load {
+    /// Connects, and returns as the stream's clock starts.
+    pub fn offer(
+        &self,
+        jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
+        pace: Pace,
+    ) -> Result<Stream> {
+        self.offer_after(jobs, pace, || Ok(()))
+    }
+
+    /// Connects, and starts the clock once `wait` has returned.
+    pub(crate) fn offer_after(
+        &self,
+        jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
+        pace: Pace,
+        wait: impl FnOnce() -> Result<()>,
+    ) -> Result<Stream> {
+        let (population, directory) = (self.population.clone(), self.directory.clone());
+        let (start, end_ns) = (OnceLock::new(), u64::MAX.into());
+        let shared =
+            Arc::new(Shared { population, directory, clock: self.clock, pace, start, end_ns });
+        let (notes, inbox) = mpsc::sync_channel(NOTE_BATCHES_MAX);
+        let connected = Arc::new(Barrier::new(shared.pace.lanes + 1));
+        let mut lanes = Vec::new();
+        for index in 0..shared.pace.lanes {
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .on_thread_park(|| thread::sleep(NAP))
+                .build()?;
+            let mut lane = Lane::new(shared.clone(), index, notes.clone());
+            let (shared, connected, jobs) = (shared.clone(), connected.clone(), jobs.clone());
+            lanes.push(thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
+                runtime.block_on(lane.connect());
+                connected.wait();
+                runtime.block_on(lane.run(jobs, shared.start()))
+            })?);
+        }
+        connected.wait();
+        let waited = wait().inspect_err(|_| shared.end_at(Duration::ZERO));
+        shared.start.get_or_init(|| Instant::now() + RUN_UP);
+        waited?;
+        let timeline = Arc::new(Mutex::new(Timeline::new(self.placement)));
+        let (load, noted, start) = (self.clone(), timeline.clone(), shared.start());
+        let recorder = thread::spawn(move || take_notes(&inbox, &load, &noted, start));
+        Ok(Stream { shared, timeline, lanes, recorder })
+    }
+}
+
+impl Shared {
+    fn start(&self) -> Instant {
+        *self.start.wait()
+    }
+
+    /// No job that is due from here on is sent.
+    pub fn end(&self) -> Duration {
+        Duration::from_nanos(self.end_ns.load(Relaxed))
+    }
+
+    fn end_at(&self, end: Duration) {
+        self.end_ns.fetch_min(end.as_nanos() as u64, Relaxed);
+    }
+
+    pub fn stop(&self) {
+        self.end_at(self.start().elapsed() + RUN_UP);
+    }
+}
+
+impl Stream {
+    pub fn start(&self) -> Instant {
+        self.shared.start()
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.shared.start().elapsed()
+    }
+
+    /// The end can be brought forward, never put back.
+    pub fn end_at(&self, end: Duration) {
+        self.shared.end_at(end);
+    }
+
+    pub fn stop(&self) {
+        self.shared.stop();
+    }
+
+    pub fn end(&self) -> Duration {
+        self.shared.end()
+    }
+
+    /// Whether every job has ended.
+    pub fn is_finished(&self) -> bool {
+        self.recorder.is_finished()
+    }
+
+    /// The last second in a line, for people.
+    pub fn pulse(&self) -> String {
+        let end = self.elapsed().saturating_sub(LIVE_LAG);
+        let span = end.saturating_sub(Duration::from_secs(1))..end;
+        let rate = self.timeline().final_rate(span.clone());
+        let mut latencies = self.timeline().transfers(span);
+        let [p50, p99] = [0.5, 0.99].map(|share| {
+            latencies
+                .quantile(share)
+                .map_or("-".to_owned(), |time| format!("{:.1}", time.as_secs_f64() * 1e3))
+        });
+        format!("{rate:>6.0} transfers/s   p50 {p50:>5} ms   p99 {p99:>5} ms")
+    }
+
+    /// As it stands. Do not hold it for long.
+    pub fn timeline(&self) -> MutexGuard<'_, Timeline> {
+        lock(&self.timeline)
+    }
+
+    /// Waits until every job has ended.
+    pub fn finish(self) -> Result<Timeline> {
+        for lane in self.lanes {
+            lane.join()
+                .unwrap_or_else(|cause| panic::resume_unwind(cause))
+                .context("a lane has no timer")?;
+        }
+        self.recorder.join().unwrap_or_else(|cause| panic::resume_unwind(cause));
+        Ok(std::mem::take(&mut lock(&self.timeline)))
+    }
+}
+
+fn take_notes(
+    inbox: &Receiver<Vec<Note>>,
+    load: &Load,
+    timeline: &Mutex<Timeline>,
+    start: Instant,
+) {
+    for notes in inbox {
+        let (mut attempts, mut timeline) = (Vec::new(), lock(timeline));
+        for note in notes {
+            match note {
+                Note::Drawn(lateness) => timeline.lateness.push(lateness),
+                Note::Attempt(attempt) => {
+                    timeline.note_attempt(&attempt);
+                    attempts.push(attempt);
+                }
+                Note::PutOff(job) => timeline.put_off.push(job),
+                Note::Ended(job, at, answer) => timeline.note_end(&job, at - start, answer),
+            }
+        }
+        load.record(attempts);
+    }
+}

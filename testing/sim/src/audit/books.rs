@@ -1,0 +1,89 @@
+//! Audits the books from the archives alone, once nothing is in flight (P2, P3).
+
+use std::collections::BTreeMap;
+
+use ledger::{
+    AccountId, ArchiveOffset, Balance, Change, Decision, Opening, Outcome, Record, TransferId,
+};
+
+use super::{Truth, office};
+use crate::failure::check;
+
+/// The change that a transfer makes to one of its two accounts, and whether it is a funding
+/// instead.
+type Leg = (TransferId, AccountId, i64, bool);
+
+pub fn audit(truths: &[Truth]) {
+    let (mut posted, mut owed) = (Vec::<Leg>::new(), Vec::<Leg>::new());
+    for (_, record) in truths.iter().flat_map(Truth::records) {
+        match record {
+            Record::Posted(posting) => posted.push((
+                posting.transfer,
+                posting.account,
+                posting.change,
+                posting.counterparty.is_none(),
+            )),
+            Record::Decided(Decision { transfer, outcome: Outcome::Settled }) => {
+                let amount = transfer.amount.get() as i64;
+                owed.extend([
+                    (transfer.id, transfer.debit, -amount, false),
+                    (transfer.id, transfer.credit, amount, false),
+                ]);
+            }
+            _ => {}
+        }
+    }
+    for (id, change) in office::changes(truths) {
+        if let Change::Fund(account, amount) = change {
+            owed.push((id, account, amount.get() as i64, true));
+        }
+    }
+    posted.sort();
+    owed.sort();
+    let odd = (0..=posted.len())
+        .map(|at| (posted.get(at), owed.get(at)))
+        .find(|(one, other)| one != other);
+    check!(odd.is_none(), "P3: the postings and the settled transfers part at {odd:?}");
+    check!(
+        truths.iter().all(Truth::has_kept_its_word),
+        "P1: an acknowledged transfer was never ruled on"
+    );
+    truths.iter().for_each(|truth| audit_accounts(truth, truths));
+    let total: i128 = truths.iter().map(|truth| truth.ledger.net_position()).sum();
+    check!(total == 0, "P3: all balances add up to {total}");
+}
+
+/// Each account's postings form a chain from its opening to its balance, always within its limit.
+fn audit_accounts(truth: &Truth, truths: &[Truth]) {
+    let mut accounts = BTreeMap::<AccountId, (Opening, ArchiveOffset, Balance)>::new();
+    for (position, record) in truth.records() {
+        match record {
+            Record::Opened(mut opening) => {
+                opening.limit = office::highest_limit(truths, opening.account, opening.limit);
+                let earlier =
+                    accounts.insert(opening.account, (opening, position, opening.balance));
+                check!(earlier.is_none(), "account {} is opened twice", opening.account);
+            }
+            Record::Posted(posting) => {
+                let (opening, last, balance) =
+                    accounts.get_mut(&posting.account).expect("it was opened");
+                let follows =
+                    posting.previous == *last && balance.0 + posting.change == posting.balance.0;
+                check!(follows, "P3: {posting:?} does not follow from {balance:?} at {last:?}");
+                check!(
+                    posting.balance.spendable(opening.limit) >= 0,
+                    "P3: {posting:?} passes the limit"
+                );
+                (*last, *balance) = (position, posting.balance);
+            }
+            Record::Decided(_) | Record::Index(_) | Record::Amended { .. } => {}
+        }
+    }
+    for (id, (.., balance)) in accounts {
+        let held = truth.ledger.account(id).map(|account| account.balance);
+        check!(
+            held == Some(balance),
+            "P3: account {id} holds {held:?}, and its postings say {balance:?}"
+        );
+    }
+}

@@ -1,0 +1,84 @@
+//! P1, held against the disks themselves: at every commit, and again at every acknowledgement.
+
+use ledger::{AccountId, Decision, Outcome, PartitionId, Transfer};
+use replication::Site;
+
+use super::logs::group;
+use crate::failure::{check, fail};
+use crate::nodes::{DATA, Nodes, W};
+use crate::recovery::FIRST_LEDGER;
+use crate::tally::Seen;
+use crate::triggers::Event;
+use crate::world::World;
+
+impl World<'_> {
+    /// The credit partition's ruling must be durable. Or else both votes must be, and the ruling
+    /// must follow.
+    pub fn audit_outcome(&mut self, transfer: Transfer, outcome: Outcome) {
+        let (placement, decision) = (self.setup.placement, Decision { transfer, outcome });
+        let home = placement.of_id(transfer.id);
+        let [debit, credit] =
+            [transfer.debit, transfer.credit].map(|account| placement.of_account(account));
+        let votes =
+            self.audit.truth(home).claim(transfer).zip(self.audit.truth(debit).reserve(transfer));
+        let in_both_sites = match (self.audit.truth(credit).ruling(transfer.id), votes) {
+            (Some((index, ruled)), _) if ruled == decision => self.audit_durable(credit, index),
+            (None, Some((claim, reserve))) => {
+                self.trace.tally.note(Seen::AcknowledgedAfterOneRound);
+                self.audit.truths[credit.index()].foretell(decision);
+                if let Some(leader) = self.leader(credit) {
+                    self.note_event(Event::EarlyAnswer, leader, leader, Some(credit));
+                }
+                self.audit_durable(home, claim) & self.audit_durable(debit, reserve)
+            }
+            (ruled, _) => {
+                fail!(
+                    Unsafe,
+                    "P1: {transfer:?} is answered {outcome:?}, and the log says {ruled:?}"
+                )
+            }
+        };
+        self.trace.tally.note_if(!in_both_sites, Seen::AcknowledgedByOneSite);
+    }
+
+    pub fn audit_opening(&self, account: AccountId) {
+        let partition = self.setup.placement.of_account(account);
+        match self.audit.truth(partition).opening(account) {
+            Some(index) => _ = self.audit_durable(partition, index),
+            None => fail!(Unsafe, "P1: account {account} is called open, and is not in the log"),
+        }
+    }
+
+    /// An entry must be on three disks in both sites, or on two in a site whose grant is on the
+    /// witness's. Returns whether it is the former.
+    pub fn audit_durable(&self, partition: PartitionId, index: u64) -> bool {
+        if index <= self.audit.truth(partition).inherited_commits {
+            return true;
+        }
+        let term = self.audit.truth(partition).entry(index).expect("it is committed").term;
+        let holds =
+            |node| self.disks_of(node).any(|disk| disk.holds(group(partition), index, term));
+        let holders = (self.setup.room & DATA).those(holds);
+        let within = |site| (holders & Nodes::of_site(site)).count();
+        let sites = [Site::A, Site::B];
+        let in_both_sites = holders.count() >= 3 && sites.iter().all(|&site| within(site) > 0);
+        check!(
+            in_both_sites
+                || sites.iter().any(|&site| within(site) >= 2 && self.is_granted(site, holders)),
+            "P1: entry {index} of p{} is committed, but only on {holders}, and the witness has stored {:?}",
+            partition.0,
+            self.machine(W.id()).disk.contents.grant(),
+        );
+        in_both_sites
+    }
+
+    /// A recovery without the witness makes the grant in its place, and the survivors keep the
+    /// record.
+    fn is_granted(&self, site: Site, holders: Nodes) -> bool {
+        let recorders = if self.ledgers.active == FIRST_LEDGER { W } else { holders | W };
+        recorders.iter().any(|node| {
+            let mut grants = self.disks_of(node).map(|disk| disk.grant());
+            grants.any(|grant| grant.holder() == Some(site) && (W.has(node) || !grant.witnessed))
+        })
+    }
+}

@@ -1,0 +1,258 @@
+//! The invariants on which the design's safety argument rests, checked at the moment when each
+//! applies.
+//!
+//! A bug usually breaks one of these long before it breaks a promise, which takes several more
+//! faults at the right moments. So these checks find a bug in far fewer runs. A breach does not end
+//! the run: it is reported at the end, and only if nothing worse has happened. A failure thus still
+//! shows whether a promise was broken.
+
+use std::collections::BTreeMap;
+
+use ledger::{AccountId, PartitionId};
+use node::{Message, Time};
+use replication::simulation::{Assertion, ReplicaProbe, stored_ballot};
+use replication::{LogId, NodeId};
+
+use super::logs::{group, voters};
+use super::quorums::Quorums;
+use crate::network::Envelope;
+use crate::nodes::{A, B, DATA, Nodes, W, name};
+use crate::trace::say;
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Invariants {
+    pub first_breach: Option<String>,
+    /// By partition, term and sender: the highest index that it has acknowledged, in any of its
+    /// boots.
+    acknowledged: BTreeMap<(PartitionId, u64, NodeId), u64>,
+    /// By partition, the leader's term and index: the position that the witness was told of.
+    recorded: BTreeMap<(PartitionId, u64, u64), LogId>,
+    quorums: Quorums,
+    /// When a member last confirmed a round of reads.
+    confirmed_at: BTreeMap<PartitionId, Time>,
+}
+
+/// What the audit remembers of one process's part in one partition.
+#[derive(Default)]
+pub struct Conduct {
+    /// The index through which the log had committed when the process started.
+    committed_at_start: u64,
+    /// The term in which it was last admitted.
+    admitted_in: u64,
+    /// For whom it has voted since then, by term.
+    votes: BTreeMap<u64, NodeId>,
+    /// The term and index of its highest acknowledgement since its admission.
+    acknowledged: (u64, u64),
+}
+
+/// Records a breach unless the condition holds.
+macro_rules! invariant {
+    ($world:expr, $condition:expr, $($message:tt)+) => {
+        if !$condition && $world.audit.invariants.first_breach.is_none() {
+            let message = format!($($message)+);
+            say!($world, Story, "BREACH {message}");
+            $world.audit.invariants.first_breach = Some(message);
+        }
+    };
+}
+
+impl World<'_> {
+    /// Returns the record of a process that is taking its first turn.
+    pub(super) fn new_conduct(&self, partition: PartitionId) -> Conduct {
+        let committed_at_start = self.audit.truth(partition).last_index();
+        Conduct { committed_at_start, ..Conduct::default() }
+    }
+
+    /// Checks a member after each of its turns.
+    pub(super) fn check_member(
+        &mut self,
+        (node, partition): (NodeId, PartitionId),
+        [before, after]: [&ReplicaProbe; 2],
+        conduct: &mut Conduct,
+    ) {
+        let (p, who) = (partition.0, name(node));
+        if after.admitted && !before.admitted {
+            let committed_at_start = conduct.committed_at_start;
+            *conduct =
+                Conduct { committed_at_start, admitted_in: after.term, ..Conduct::default() };
+            // Its disk may have lost any such entry, and then only the floor stops it from voting
+            // for a log without it.
+            let entry = self.audit.truth(partition).entry(committed_at_start);
+            let committed =
+                entry.map(|it| LogId { term: it.term, index: it.index }).unwrap_or_default();
+            invariant!(
+                self,
+                after.floor >= committed,
+                "p{p}: {who} is admitted with a floor below entry {}, which committed before it started",
+                committed.index
+            );
+        }
+        // The leader of that term may yet count the acknowledgement. Only a later leader may
+        // replace the entry.
+        let (term, index) = conduct.acknowledged;
+        invariant!(
+            self,
+            !after.admitted || after.term > term || after.last.index >= index,
+            "p{p}: {who} has dropped entry {index}, which it acknowledged in this term"
+        );
+        let is_steady = |it: &ReplicaProbe| {
+            it.leads && !it.joint && (it.term, &it.voters) == (after.term, &after.voters)
+        };
+        if after.known_committed > before.known_committed && is_steady(before) && is_steady(after) {
+            let is_supported =
+                self.audit.invariants.quorums.supports_commit(node, partition, after);
+            let index = after.known_committed;
+            invariant!(
+                self,
+                is_supported,
+                "p{p}: {who} commits entry {index} without a consistent majority"
+            );
+        }
+        // A new leader would serve an account that is not listed, although its balance lacks the
+        // credit.
+        let unlisted = self.audit.truth(partition).unlisted_foretold_credit();
+        invariant!(
+            self,
+            unlisted.is_none(),
+            "p{p}: a credit is acknowledged and not applied, and its account is no longer expected: {unlisted:?}"
+        );
+    }
+
+    /// Checks a message as it leaves its sender.
+    pub fn check_sent(&mut self, envelope: &Envelope) {
+        let (&Envelope { from, to, .. }, Message::Replication(packet)) =
+            (envelope, &envelope.message)
+        else {
+            return;
+        };
+        self.audit.invariants.quorums.note_sent(from, packet);
+        if W.has(from) {
+            let (told, stored) = (packet.grant(), self.machine(from).disk.contents.grant());
+            invariant!(
+                self,
+                told <= stored,
+                "the witness tells of a grant that is not on its disk: {told:?}"
+            );
+        }
+        let (Some(partition), Some((term, assertion))) = (envelope.partition(), packet.assertion())
+        else {
+            return;
+        };
+        match assertion {
+            Assertion::Candidacy => self.check_vote(from, partition, term, from),
+            Assertion::Vote => self.check_vote(from, partition, term, to),
+            Assertion::Acknowledgement(index) => {
+                self.check_acknowledgement(from, partition, term, index)
+            }
+            Assertion::Record(position) => self.check_record(from, partition, term, position),
+            Assertion::Confirmation => {
+                _ = self.audit.invariants.confirmed_at.insert(partition, self.now)
+            }
+        }
+    }
+
+    /// Checks a balance as it is given out. A round that began before the read was made proves
+    /// nothing about it, since the leader may have been deposed in between.
+    pub fn check_read(&mut self, account: AccountId, made_at: Time) {
+        let partition = self.setup.placement.of_account(account);
+        invariant!(
+            self,
+            self.audit.invariants.confirmed_at.get(&partition).is_some_and(|&at| at >= made_at),
+            "p{}: a read is answered, and no member has confirmed the leader since it was made",
+            partition.0
+        );
+    }
+
+    /// A member may have voted in the term of its admission and forgotten it, so that vote counts
+    /// as spent.
+    fn check_vote(&mut self, voter: NodeId, partition: PartitionId, term: u64, candidate: NodeId) {
+        let (p, who) = (partition.0, name(voter));
+        let (stored_term, stored_vote, _) = self.stored_ballot(voter, partition);
+        invariant!(
+            self,
+            stored_term > term || (stored_term, stored_vote) == (term, Some(candidate)),
+            "p{p}: {who} sends a vote in term {term} that is not on its disk"
+        );
+        let conduct = &mut self.view_mut(voter).conduct[partition.index()];
+        let (admitted_in, first) =
+            (conduct.admitted_in, *conduct.votes.entry(term).or_insert(candidate));
+        invariant!(self, first == candidate, "p{p}: {who} votes twice in term {term}");
+        invariant!(
+            self,
+            term > admitted_in,
+            "p{p}: {who} votes in term {term}, which began before its admission"
+        );
+    }
+
+    fn check_acknowledgement(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        term: u64,
+        index: u64,
+    ) {
+        let (stored_term, _, position) = self.stored_ballot(node, partition);
+        let is_stored = if W.has(node) {
+            self.audit
+                .invariants
+                .recorded
+                .get(&(partition, term, index))
+                .is_some_and(|&told| position >= told)
+        } else {
+            let own = &mut self.view_mut(node).conduct[partition.index()].acknowledged;
+            *own = (term, index).max(*own);
+            let (disk, group) = (&self.machine(node).disk.contents, group(partition));
+            index
+                <= disk.last_index(group).max(disk.checkpoint_index(group)).max(LogId::ORIGIN.index)
+        };
+        invariant!(
+            self,
+            stored_term > term || stored_term == term && is_stored,
+            "p{}: {} acknowledges entry {index} in term {term}, and that is not on its disk",
+            partition.0,
+            name(node)
+        );
+        let highest =
+            self.audit.invariants.acknowledged.entry((partition, term, node)).or_default();
+        *highest = index.max(*highest);
+    }
+
+    /// The witness refuses every candidate that is behind it, so it must not get ahead of a replica
+    /// that may have to take over.
+    fn check_record(&mut self, node: NodeId, partition: PartitionId, term: u64, position: LogId) {
+        let (index, invariants) = (position.index, &mut self.audit.invariants);
+        invariants.recorded.insert((partition, term, index), position);
+        let Some(leader) = self.replica(node, partition).filter(|it| index > it.known_committed)
+        else {
+            return;
+        };
+        let holders = (self.setup.room & DATA).those(|holder| {
+            let acknowledged = self.audit.invariants.acknowledged.get(&(partition, term, holder));
+            index
+                <= if holder == node {
+                    leader.durable.index
+                } else {
+                    acknowledged.copied().unwrap_or(0)
+                }
+        });
+        let in_both_sites =
+            holders.count() >= 3 && !(holders & A).is_empty() && !(holders & B).is_empty();
+        let at_home = self.view(node).grant.holder().map(Nodes::of_site).is_some_and(|home| {
+            let live_voters = (voters(leader) & home).those(|voter| leader.up.has(voter));
+            home.has(node) && (holders & home).count() >= 2 && (live_voters - holders).is_empty()
+        });
+        invariant!(
+            self,
+            in_both_sites || at_home,
+            "p{}: {} tells the witness of entry {index}, which only {holders} have stored",
+            partition.0,
+            name(node)
+        );
+    }
+
+    fn stored_ballot(&self, node: NodeId, partition: PartitionId) -> (u64, Option<NodeId>, LogId) {
+        let log = self.machine(node).disk.contents.logs.get(&group(partition));
+        stored_ballot(log.map(|log| &log.state[..]), W.has(node))
+    }
+}

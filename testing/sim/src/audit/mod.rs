@@ -1,0 +1,184 @@
+//! The checks that run all the time, with a view that no client has: of every replica and every
+//! disk.
+//!
+//! `logs` watches elections and commits, and from them builds each partition's `truth`.
+//! `durability` holds each acknowledgement against the disks (P1). `books` audits the archives at
+//! the end, `office` the cut-offs and the audit log, `cuts` what a backup would hold, and
+//! `inspections` what `meridian verify` would find. `invariants` checks the rules behind the
+//! promises, such as that a vote is on disk before it is sent, and `quorums` helps it to judge
+//! commits amid restarts. What clients can see for themselves (P2 to P6) is judged by the `history`
+//! crate.
+
+mod books;
+mod cuts;
+mod durability;
+mod inspections;
+mod invariants;
+mod logs;
+mod office;
+mod quorums;
+mod truth;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledger::{CheckpointImage, PartitionId};
+use node::disk::Job;
+use node::{Message, Time};
+use replication::{LogId, NodeId, Topology};
+
+pub use self::logs::{View, group, voters};
+pub use self::truth::Truth;
+use crate::disk::{CheckpointFile, bytes_of};
+use crate::failure::{check, fail};
+use crate::network::Envelope;
+use crate::nodes::{W, name};
+use crate::setup::Setup;
+use crate::tally::Seen;
+use crate::world::World;
+
+pub struct Audit {
+    inspections: inspections::Inspections,
+    /// By version, as the first node that had it.
+    pub topologies: BTreeMap<u64, Arc<Topology>>,
+    truths: Vec<Truth>,
+    /// How far a partition had committed at each time that it committed more.
+    commits: BTreeMap<(PartitionId, Time), LogId>,
+    pub invariants: invariants::Invariants,
+    leaders: BTreeMap<(PartitionId, u64), NodeId>,
+    /// What each node looked like after its last turn.
+    views: Vec<View>,
+    /// The first image that any replica took at each index.
+    images: BTreeMap<(PartitionId, u64), Vec<u8>>,
+}
+
+impl Audit {
+    pub fn new(setup: &Setup) -> Self {
+        Self {
+            truths: setup.placement.all().map(|id| Truth::new(setup.empty_ledger(id))).collect(),
+            inspections: Default::default(),
+            topologies: BTreeMap::new(),
+            invariants: Default::default(),
+            commits: BTreeMap::new(),
+            leaders: BTreeMap::new(),
+            views: setup.room.iter().map(|_| View::default()).collect(),
+            images: BTreeMap::new(),
+        }
+    }
+
+    /// The audit of a ledger that a recovery has founded on these logs.
+    pub fn inheriting(setup: &Setup, truths: Vec<Truth>) -> Self {
+        Self { truths, ..Self::new(setup) }
+    }
+
+    /// The last entry that this ledger committed before that time.
+    pub fn committed_before(&self, partition: PartitionId, time: Time) -> Option<LogId> {
+        self.commits
+            .range((partition, Time::ZERO)..(partition, time))
+            .next_back()
+            .map(|(_, last)| *last)
+    }
+
+    pub fn any_leader_was_elected(&self) -> bool {
+        !self.leaders.is_empty()
+    }
+
+    pub fn every_partition_has_had_a_leader(&self) -> bool {
+        self.truths.iter().all(|truth| self.leaders.keys().any(|(of, _)| *of == truth.ledger.id()))
+    }
+
+    pub fn truth(&self, partition: PartitionId) -> &Truth {
+        &self.truths[partition.index()]
+    }
+
+    pub fn truths(&self) -> &[Truth] {
+        &self.truths
+    }
+
+    pub fn checkpoint(
+        &mut self,
+        partition: PartitionId,
+        file: &CheckpointFile,
+        image: CheckpointImage,
+    ) {
+        let index = file.applied.index;
+        let first = self.images.entry((partition, index)).or_insert_with(|| file.image.clone());
+        check!(*first == file.image, "p{}: two replicas' images at {index} differ", partition.0);
+        // The real store mostly keeps only the changes since an earlier image.
+        if let Some((_, earlier)) =
+            self.images.range((partition, 0)..(partition, index)).next_back()
+        {
+            let read = |earlier, mut bytes: &[u8]| {
+                CheckpointImage::read_over(earlier, &mut bytes).expect("it reads back")
+            };
+            let (earlier, mut changes) = (read(None, earlier), Vec::new());
+            image
+                .write_changes(earlier.archive_end(), &mut changes)
+                .expect("a vector takes any image");
+            let is_same = bytes_of(read(Some(earlier), &changes)) == file.image;
+            check!(is_same, "p{}: the changes up to {index} leave something out", partition.0);
+        }
+    }
+
+    pub fn books(&self) {
+        books::audit(&self.truths);
+    }
+}
+
+impl World<'_> {
+    /// The witness learns nothing of accounts or amounts.
+    pub fn audit_message(&self, Envelope { from, to, message, .. }: &Envelope) {
+        match message {
+            Message::Replication(packet) if W.has(*to) => {
+                check!(packet.payload_bytes() == 0, "{} sent the witness a payload", name(*from));
+            }
+            Message::Replication(_) | Message::Copying(_) => {}
+            _ => check!(!W.has(*to), "{} sent the witness {message:?}", name(*from)),
+        }
+    }
+
+    pub fn audit_copied_archive(&self, node: NodeId, partition: PartitionId) {
+        let copy = self.machine(node).disk.contents.shelves[&partition].archive.confirmed();
+        let is_true = self.audit.truth(partition).archive.starts_with(copy);
+        check!(is_true, "p{}: {} has copied an archive that differs", partition.0, name(node));
+    }
+
+    pub fn audit_disk_job(&mut self, node: NodeId, job: &Job) {
+        match job {
+            Job::Archive(partition, batch) => {
+                let same = self
+                    .audit
+                    .truth(*partition)
+                    .archive
+                    .get(batch.start.0 as usize..batch.end().0 as usize);
+                let (node, start) = (name(node), batch.start.0);
+                check!(
+                    same == Some(&batch.bytes),
+                    "p{}: {node}'s archive differs after {start}",
+                    partition.0
+                );
+            }
+            Job::WriteLog(write) => {
+                for write in &write.groups {
+                    let last = self.machine(node).disk.contents.last_index(write.group);
+                    let overwrites = write.entries.first().is_some_and(|entry| entry.index <= last);
+                    self.trace.tally.note_if(overwrites && !write.clear, Seen::EntriesOverwritten);
+                    self.trace.tally.note_if(write.compact_below.is_some(), Seen::LogCompacted);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// A gateway looks at a call each time it has been quiet, and notices that in its next sweep.
+    pub fn audit_waiting_calls(&self, node: NodeId) {
+        let (machine, tuning) = (self.machine(node), &self.setup.tuning);
+        if let Some((call, &taken)) =
+            machine.process.as_ref().and_then(|process| process.calls.first_key_value())
+            && machine.clock.read(self.now)
+                > taken + tuning.call_deadline + tuning.resend_after + tuning.tick
+        {
+            fail!(Stuck, "{} has not replied to call {} by its deadline", name(node), call.0);
+        }
+    }
+}

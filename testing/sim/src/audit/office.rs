@@ -1,0 +1,196 @@
+//! Holds the register against the archives and against what operators were told, once nothing is in
+//! flight.
+
+use std::collections::BTreeMap;
+
+use ledger::{
+    AccountId, AdminAction, AdminOp, AuditAction, AuditEntry, AuditLog, Change, Cutoff,
+    CutoffNumber, MemberId, OverdraftLimit, Position, Posting, Record, TransferId,
+};
+use node::Time;
+use service::{Call, Caller, Reply};
+
+use super::Truth;
+use crate::failure::check;
+use crate::tally::Seen;
+use crate::world::World;
+
+pub fn register(truths: &[Truth]) -> &AuditLog {
+    truths[AuditLog::ADMIN_PARTITION.index()].ledger.audit_log()
+}
+
+/// The changes that were made, with their IDs.
+pub fn changes(truths: &[Truth]) -> impl Iterator<Item = (TransferId, Change)> {
+    register(truths).entries_after(0).filter_map(|entry| match entry.deed {
+        AuditAction::Changed { id, change, refusal: None } => Some((id, change)),
+        _ => None,
+    })
+}
+
+/// The highest that the account has had.
+pub fn highest_limit(
+    truths: &[Truth],
+    account: AccountId,
+    first: OverdraftLimit,
+) -> OverdraftLimit {
+    let limits = changes(truths).filter_map(|(_, change)| match change {
+        Change::SetLimit(of, limit) if of == account => Some(limit),
+        _ => None,
+    });
+    limits.fold(first, Ord::max)
+}
+
+fn postings(truths: &[Truth]) -> impl Iterator<Item = Posting> {
+    let records = truths.iter().flat_map(Truth::records);
+    records.filter_map(
+        |(_, record)| if let Record::Posted(posting) = record { Some(posting) } else { None },
+    )
+}
+
+impl World<'_> {
+    /// An order is answered only from the committed register.
+    pub fn audit_order(&self, order: &AdminOp, reply: &Reply) {
+        let register = register(self.audit.truths());
+        let deed = register.outcome(order.id).map(|(deed, _)| deed);
+        let is_registered = match (reply, deed) {
+            (
+                &Reply::Changed { refusal, .. },
+                Some(AuditAction::Changed { change, refusal: registered, .. }),
+            ) => (AdminAction::Change(change), registered) == (order.action, refusal),
+            (Reply::Cutoff(told), Some(AuditAction::CutOff { cutoff, .. })) => {
+                register.cutoff(Some(cutoff)) == Some(told)
+            }
+            (Reply::Changed { .. } | Reply::Cutoff(_), _) => false,
+            _ => true,
+        };
+        check!(
+            is_registered,
+            "P1: {order:?} is answered {reply:?}, and the register says {deed:?}"
+        );
+    }
+
+    pub fn audit_office(&mut self) {
+        let entries = self.read_audit_log();
+        let truths = self.audit.truths();
+        check!(
+            register(truths).entries_after(0).eq(entries.iter().copied()),
+            "the audit log reads {entries:?}"
+        );
+        let opened = entries.iter().map(|it| {
+            if let AuditAction::Opened { count, .. } = it.deed { count as usize } else { 0 }
+        });
+        let accounts: usize = truths.iter().map(|truth| truth.ledger.account_count()).sum();
+        check!(
+            opened.sum::<usize>() == accounts,
+            "the audit log does not account for {accounts} accounts"
+        );
+
+        let postings: Vec<_> = postings(truths).collect();
+        let mut epochs = BTreeMap::new();
+        for leg in postings.iter().filter(|posting| posting.counterparty.is_some()) {
+            let epoch = *epochs.entry(leg.transfer).or_insert(leg.cutoff);
+            check!(
+                epoch == leg.cutoff,
+                "a cut-off parts {leg:?} from its other leg, in epoch {epoch}"
+            );
+        }
+        for entry in entries {
+            let AuditAction::CutOff { id, cutoff } = entry.deed else { continue };
+            audit_positions(
+                register(truths).cutoff(Some(cutoff)).expect("it is kept"),
+                &postings,
+                truths,
+            );
+            self.audit_instant(AdminOp::new(id, AdminAction::CutOff), cutoff, &epochs);
+        }
+        self.trace
+            .tally
+            .note_if(postings.iter().any(|posting| posting.late), Seen::DebitPostedAfterItsCutoff);
+        self.trace
+            .tally
+            .note_if(truths.iter().any(|it| it.has_halted_an_account), Seen::ChangeWaitedForDebits);
+    }
+
+    fn read_audit_log(&mut self) -> Vec<AuditEntry> {
+        let mut entries = Vec::new();
+        loop {
+            let (call, first) =
+                (Call::Audit { after: entries.len() as u64, limit: 50 }, self.clients.calls.len());
+            self.clients.insist(self.now, Caller::Operator, call);
+            self.await_that("a page of the audit log is read", |world| world.clients.are_done());
+            let mut replies = self.clients.calls[first..].iter().flat_map(|sent| &sent.reply);
+            match replies.find_map(
+                |(_, reply)| if let Reply::Audit(page) = reply { Some(page) } else { None },
+            ) {
+                Some(page) if !page.is_empty() => entries.extend(page),
+                _ => return entries,
+            }
+        }
+    }
+
+    /// It has each transfer that was acknowledged before it was asked for, and none first sent
+    /// after its answer.
+    fn audit_instant(
+        &self,
+        order: AdminOp,
+        cutoff: CutoffNumber,
+        epochs: &BTreeMap<TransferId, CutoffNumber>,
+    ) {
+        let order = Call::AdminOp(order.into());
+        let givings = self.clients.calls.iter().filter(|sent| sent.call == order);
+        let asked = givings.clone().map(|sent| sent.at).min().expect("somebody asked for it");
+        let answers = givings
+            .flat_map(|sent| &sent.reply)
+            .filter(|(_, reply)| matches!(reply, Reply::Cutoff(_)));
+        let answered = answers.map(|(at, _)| *at).min().unwrap_or(Time::MAX);
+        let mut first_sent = BTreeMap::new();
+        for sent in &self.clients.calls {
+            let Call::Transfer(transfer) = sent.call else { continue };
+            let Some(&epoch) = epochs.get(&transfer.id) else { continue };
+            let came_before = matches!(sent.reply, Some((at, Reply::Decided { .. })) if at < asked);
+            let came_after = *first_sent.entry(transfer.id).or_insert(sent.at) > answered;
+            check!(
+                !came_before || epoch <= cutoff,
+                "cut-off {cutoff} lacks {transfer:?}, acknowledged before it"
+            );
+            check!(
+                !came_after || epoch > cutoff,
+                "cut-off {cutoff} has {transfer:?}, sent after it"
+            );
+        }
+    }
+}
+
+/// A member's postings up to a cut-off add up to its position, and no account spends what came
+/// after it.
+fn audit_positions(cutoff: &Cutoff, postings: &[Posting], truths: &[Truth]) {
+    let (mut members, mut accounts) =
+        (BTreeMap::<MemberId, i128>::new(), BTreeMap::<AccountId, i128>::new());
+    for posting in postings.iter().filter(|posting| posting.cutoff <= cutoff.number) {
+        *members.entry(posting.member).or_default() += i128::from(posting.change);
+        *accounts.entry(posting.account).or_default() += i128::from(posting.change);
+    }
+    for (member, Position { balance, opening_balance }) in &cutoff.positions {
+        let posted = members.remove(member).unwrap_or(0);
+        check!(
+            opening_balance + posted == *balance,
+            "member {member} has {posted} in postings, but {cutoff:?}"
+        );
+    }
+    check!(
+        members.is_empty() && cutoff.total == 0,
+        "{cutoff:?} does not add up, or leaves out {members:?}"
+    );
+    for (_, record) in truths.iter().flat_map(Truth::records) {
+        let Record::Opened(opening) = record else { continue };
+        let Some(posted) = accounts.get(&opening.account) else { continue };
+        let funds =
+            opening.balance.spendable(highest_limit(truths, opening.account, opening.limit));
+        check!(
+            funds + posted >= 0,
+            "P3: at cut-off {}, account {} is past its limit",
+            cutoff.number,
+            opening.account
+        );
+    }
+}

@@ -1,0 +1,203 @@
+//! One partition as it really is: every entry that any replica has ever called committed, and the
+//! ledger and archive that follow from them. Replicas are compared with this, and so with each
+//! other.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use ledger::{
+    AccountId, ArchiveBatch, ArchiveOffset, BackupCut, Command, CutoffNumber, Decision, Event,
+    IdState, Partition, Record, Request, Transfer, TransferId,
+};
+use replication::LogId;
+use replication::disk::Entry;
+
+use crate::failure::check;
+
+/// Every log starts above this index.
+const ORIGIN: u64 = 1;
+
+pub struct Truth {
+    pub ledger: Partition,
+    pub archive: Vec<u8>,
+    /// How many claims and reservations have been logged.
+    pub halves: u64,
+    pub has_halted_an_account: bool,
+    /// The entries through this index were committed in an earlier ledger, which was held to P1 for
+    /// them.
+    pub inherited_commits: u64,
+    /// By the number of their cut.
+    pub snapshots: BTreeMap<u64, Arc<BackupCut>>,
+    /// Each entry, with the term of the replica that first called it committed.
+    entries: Vec<(Entry, u64)>,
+    /// The entry in which this partition first ruled on an ID, and its ruling.
+    rulings: HashMap<TransferId, (u64, Decision)>,
+    /// The entry in which a transfer was granted its ID, and the first in which its debit was asked
+    /// for.
+    claims: HashMap<Transfer, u64>,
+    reserves: HashMap<Transfer, u64>,
+    /// What clients have been told before this partition ruled.
+    foretold: HashMap<TransferId, Decision>,
+    openings: HashMap<AccountId, u64>,
+    archived: HashSet<TransferId>,
+}
+
+impl Truth {
+    pub fn new(ledger: Partition) -> Self {
+        let (archive, entries, rulings, openings, archived) = Default::default();
+        let (claims, reserves, foretold, snapshots) = Default::default();
+        Self {
+            ledger,
+            archive,
+            halves: 0,
+            has_halted_an_account: false,
+            inherited_commits: 0,
+            snapshots,
+            entries,
+            rulings,
+            claims,
+            reserves,
+            foretold,
+            openings,
+            archived,
+        }
+    }
+
+    pub fn last_index(&self) -> u64 {
+        ORIGIN + self.entries.len() as u64
+    }
+
+    pub fn entry(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(ORIGIN + 1)? as usize).map(|(entry, _)| entry)
+    }
+
+    /// The last entry that had committed by the end of a term, which every later leader must hold.
+    pub fn last_committed_by(&self, term: u64) -> Option<LogId> {
+        let (entry, _) = self.entries.iter().rfind(|&&(_, committed_in)| committed_in <= term)?;
+        Some(LogId { term: entry.term, index: entry.index })
+    }
+
+    pub fn commit(&mut self, entry: Entry, in_term: u64) {
+        let (index, mut events) = (entry.index, Vec::new());
+        let (archive_end, closed_epoch) = (self.ledger.archive_end(), self.ledger.closed_cutoff());
+        // Replication's own entries have no payload.
+        let payload = Some(&entry.data[..]).filter(|payload| !payload.is_empty());
+        for command in payload.into_iter().flat_map(node::commands) {
+            match &command {
+                Command::Open(_, openings, _) => openings
+                    .iter()
+                    .for_each(|opening| _ = self.openings.entry(opening.account).or_insert(index)),
+                Command::Claim(..) | Command::Reserve(_) => self.halves += 1,
+                _ => {}
+            }
+            self.ledger.apply(command.clone(), &mut events);
+            self.snapshots.extend(self.ledger.backup_cut().map(|it| (it.cut(), it.clone())));
+            match command {
+                Command::Claim(Request { transfer, .. }, _)
+                    if self.ledger.id_state(transfer.id) == IdState::Claimed(transfer) =>
+                {
+                    self.claims.entry(transfer).or_insert(index);
+                }
+                Command::Reserve(Request { transfer, .. }) => {
+                    _ = self.reserves.entry(transfer).or_insert(index)
+                }
+                _ => {}
+            }
+        }
+        for event in events {
+            if let Event::Decided { ruling, .. } = event {
+                let decision = ruling.decision;
+                self.rulings.entry(decision.transfer.id).or_insert((index, decision));
+                let foretold = self.foretold.remove(&decision.transfer.id).unwrap_or(decision);
+                check!(
+                    foretold == decision,
+                    "P1: {foretold:?} was acknowledged, and the log says {decision:?}"
+                );
+            }
+        }
+        if let Some(ArchiveBatch { bytes, decisions, .. }) = self.ledger.take_records() {
+            self.archive.extend(bytes);
+            for (id, _) in decisions {
+                check!(self.archived.insert(id), "P2: {id:?} is decided twice");
+            }
+        }
+        self.has_halted_an_account |= self.ledger.has_halted_an_account();
+        self.audit_postings(archive_end, closed_epoch);
+        self.entries.push((entry, in_term));
+    }
+
+    /// The limit in force binds each new posting, and none belongs to a cut-off that was complete
+    /// here.
+    fn audit_postings(&self, from: ArchiveOffset, closed_epoch: CutoffNumber) {
+        for (_, record) in self.records_from(from) {
+            let Record::Posted(posting) = record else { continue };
+            let account = self.ledger.account(posting.account).expect("it has a posting");
+            check!(
+                account.balance.spendable(account.limit) >= 0,
+                "P3: {account:?} is past its limit"
+            );
+            check!(
+                posting.cutoff > closed_epoch,
+                "{posting:?} comes after its cut-off was complete"
+            );
+        }
+    }
+
+    pub fn ruling(&self, id: TransferId) -> Option<(u64, Decision)> {
+        self.rulings.get(&id).copied()
+    }
+
+    pub fn claim(&self, transfer: Transfer) -> Option<u64> {
+        self.claims.get(&transfer).copied()
+    }
+
+    pub fn reserve(&self, transfer: Transfer) -> Option<u64> {
+        self.reserves.get(&transfer).copied()
+    }
+
+    /// The partition must come to this very ruling.
+    pub fn foretell(&mut self, decision: Decision) {
+        let earlier = self.foretold.insert(decision.transfer.id, decision).unwrap_or(decision);
+        check!(earlier == decision, "P2: both {earlier:?} and {decision:?} are acknowledged");
+    }
+
+    /// An account with an acknowledged credit that is not applied yet, and that the ledger does not
+    /// expect.
+    pub fn unlisted_foretold_credit(&self) -> Option<AccountId> {
+        let settled =
+            self.foretold.values().filter(|decision| decision.outcome == ledger::Outcome::Settled);
+        settled
+            .map(|decision| decision.transfer.credit)
+            .filter(|&it| !self.ledger.expected().lists(it))
+            .min()
+    }
+
+    pub fn has_kept_its_word(&self) -> bool {
+        self.foretold.is_empty()
+    }
+
+    pub fn opening(&self, account: AccountId) -> Option<u64> {
+        self.openings.get(&account).copied()
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = (ArchiveOffset, Record)> {
+        self.records_from(ArchiveOffset(0))
+    }
+
+    fn records_from(
+        &self,
+        mut next: ArchiveOffset,
+    ) -> impl Iterator<Item = (ArchiveOffset, Record)> {
+        std::iter::from_fn(move || {
+            let position = next;
+            let (record, len) =
+                (position.0 < self.archive.len() as u64).then(|| self.record(position))?;
+            next.0 += len as u64;
+            Some((position, record))
+        })
+    }
+
+    pub fn record(&self, at: ArchiveOffset) -> (Record, usize) {
+        Record::decode(&self.archive[at.0 as usize..], at).expect("the true archive is whole")
+    }
+}

@@ -1,0 +1,296 @@
+//! The banks. They call any node, send the same request again when they hear `retry` or lose
+//! patience, and sometimes give up. Every call and reply is kept for the history's checker.
+
+use std::time::Duration;
+
+use checker::{AdminAttempt, Answer, Attempt, Checker, Event, Request, Verdict};
+use ledger::{DeclineReason, OpeningResult, Outcome, Refusal, Transfer};
+use node::{CallId, Input, Time};
+use replication::NodeId;
+use service::{Call, Caller, Reply, RetryReason};
+use uuid::Uuid;
+
+use crate::dice::{Dice, ms};
+use crate::failure::check;
+use crate::nodes::{self, A, DATA, name};
+use crate::recovery::FIRST_LEDGER;
+use crate::setup::Setup;
+use crate::tally::Seen;
+use crate::trace::say;
+use crate::workload::Workload;
+use crate::world::World;
+
+/// New requests wait while this many are unanswered, so that an outage does not make a run dear.
+const ERRANDS_MAX: usize = 24;
+
+pub struct Clients {
+    pub workload: Workload,
+    /// The newest ledger that has answered them.
+    pub ledger: Uuid,
+    /// The active ledger's history. A call's ID is its place here.
+    pub calls: Vec<Sent>,
+    /// When the link between the sites was cut and healed.
+    pub cuts: Vec<(Time, checker::Fault)>,
+    /// When the next new request is made. `Time::MAX` while the load is off.
+    pub next_request: Time,
+    errands: Vec<Errand>,
+    due: Time,
+}
+
+#[derive(Clone)]
+pub struct Sent {
+    pub node: NodeId,
+    pub caller: Caller,
+    pub call: Call,
+    pub at: Time,
+    pub reply: Option<(Time, Reply)>,
+}
+
+/// A request that has no final answer yet.
+struct Errand {
+    caller: Caller,
+    call: Call,
+    next_try: Time,
+    tries_left: u32,
+    patience: Duration,
+}
+
+impl Clients {
+    pub fn new(setup: &Setup, dice: &mut Dice) -> Self {
+        Self {
+            workload: Workload::new(setup.placement, dice),
+            ledger: FIRST_LEDGER,
+            calls: Vec::new(),
+            cuts: Vec::new(),
+            next_request: Time::MAX,
+            errands: Vec::new(),
+            due: Time::MAX,
+        }
+    }
+
+    pub fn due(&self) -> Time {
+        self.due.min(self.next_request)
+    }
+
+    pub fn are_done(&self) -> bool {
+        self.errands.is_empty()
+    }
+
+    /// Sends a request until it has a final answer.
+    pub fn insist(&mut self, now: Time, caller: Caller, call: Call) {
+        self.errands.push(Errand {
+            caller,
+            call,
+            next_try: now,
+            tries_left: u32::MAX,
+            patience: ms(500),
+        });
+        self.due = now;
+    }
+
+    pub fn reply(&self, call: CallId) -> Option<&Reply> {
+        self.calls[call.0 as usize].reply.as_ref().map(|(_, reply)| reply)
+    }
+
+    /// Each transfer that was sent, with its reply if that was final.
+    pub fn transfers(&self) -> impl Iterator<Item = (Transfer, Option<&Reply>)> {
+        self.calls.iter().filter_map(|sent| {
+            let Call::Transfer(transfer) = sent.call else { return None };
+            let reply = sent.reply.as_ref().map(|(_, reply)| reply);
+            Some((transfer, reply.filter(|reply| !matches!(reply, Reply::Retry(_)))))
+        })
+    }
+
+    pub fn verdict(&self, read: &[Event]) -> Verdict {
+        let openings = self.workload.openings().into_iter().map(Event::Opening);
+        let cuts = self.cuts.iter().map(|(at, fault)| Event::Fault((*at).into(), fault.clone()));
+        let attempts = self.calls.iter().filter_map(Sent::attempt).map(Event::Attempt);
+        let office =
+            self.calls.iter().filter_map(Sent::office_attempt).map(|it| Event::Office(it.into()));
+        let mut checker = Checker::default();
+        office.chain([Event::WholeLedger]).for_each(|event| checker.record(&event));
+        openings.chain(cuts).chain(attempts).for_each(|event| checker.record(&event));
+        read.iter().for_each(|event| checker.record(event));
+        checker.verdict()
+    }
+
+    fn find_due(&mut self) {
+        self.due = self.errands.iter().map(|errand| errand.next_try).min().unwrap_or(Time::MAX);
+    }
+}
+
+impl Sent {
+    fn office_attempt(&self) -> Option<AdminAttempt> {
+        let reply = self.reply.as_ref().map(|(at, reply)| ((*at).into(), reply));
+        AdminAttempt::of(self.caller, &self.call, self.at.into(), reply)
+    }
+
+    fn attempt(&self) -> Option<Attempt> {
+        let request = match self.call {
+            Call::Transfer(transfer) => Request::Transfer(transfer),
+            Call::Balance(account) => Request::Balance(account),
+            _ => return None,
+        };
+        Some(Attempt {
+            caller: self.caller,
+            site: if A.has(self.node) { checker::Site::A } else { checker::Site::B },
+            request,
+            sent: self.at.into(),
+            answer: self.reply.as_ref().map(|(at, reply)| ((*at).into(), Answer::from(reply))),
+        })
+    }
+}
+
+impl World<'_> {
+    pub fn start_load(&mut self) {
+        self.clients.next_request = self.now;
+    }
+
+    /// Makes no new requests. Those in hand are still sent again.
+    pub fn stop_load(&mut self) {
+        self.clients.next_request = Time::MAX;
+    }
+
+    /// Sends one call once. It goes into the history of the node's own ledger.
+    pub fn call(&mut self, node: NodeId, caller: Caller, call: Call) -> CallId {
+        if !self.is_of_active(node) {
+            return self.within(self.ledger_of(node), |world| world.call(node, caller, call));
+        }
+        let id = CallId(self.clients.calls.len() as u64);
+        say!(self, Calls, "call {} to {}: {caller:?} {call:?}", id.0, name(node));
+        self.clients.calls.push(Sent {
+            node,
+            caller,
+            call: call.clone(),
+            at: self.now,
+            reply: None,
+        });
+        self.give(node, Input::Call(id, caller, call));
+        id
+    }
+
+    /// A node that is down refuses the connection at once, so clients call only those that run.
+    pub fn any_gateway(&mut self) -> Option<NodeId> {
+        let running = self.running() & DATA;
+        running.iter().nth(self.dice.within(0..running.count().max(1)))
+    }
+
+    /// Sends earlier transfers again, all at once.
+    pub fn retry_storm(&mut self, calls: usize) {
+        say!(self, Story, "a storm of {calls} retries");
+        for _ in 0..calls {
+            if let Some(transfer) = self.clients.workload.earlier_transfer(&mut self.dice)
+                && let Some(node) = self.any_gateway()
+            {
+                self.call(node, Caller::Operator, Call::Transfer(transfer));
+            }
+        }
+    }
+
+    /// Makes several requests in the same instant, so that they contend.
+    pub fn request(&mut self, count: usize) {
+        let Self { clients, dice, now, .. } = self;
+        for _ in 0..count.min(ERRANDS_MAX.saturating_sub(clients.errands.len())) {
+            let (caller, call) = clients.workload.next(dice);
+            let tries_left = dice.weighted(&[(2, 1), (1, 3), (7, u32::MAX)]);
+            let patience = dice.weighted(&[(1, ms(30)), (4, ms(300)), (5, ms(2000))]);
+            clients.errands.push(Errand { caller, call, next_try: *now, tries_left, patience });
+            clients.due = *now;
+        }
+    }
+
+    pub fn clients_act(&mut self) {
+        if self.clients.next_request <= self.now {
+            let count = self.dice.weighted(&[(6, 1), (2, 3), (1, 12)]);
+            self.request(count);
+            self.read_something();
+            self.clients.next_request =
+                self.now + self.dice.up_to(2 * self.setup.request_gap * count as u32);
+        }
+        let now = self.now;
+        for mut errand in
+            self.clients.errands.extract_if(.., |it| it.next_try <= now).collect::<Vec<_>>()
+        {
+            if let Some(node) = self.any_gateway() {
+                self.call(node, errand.caller, errand.call.clone());
+            }
+            (errand.next_try, errand.tries_left) = (now + errand.patience, errand.tries_left - 1);
+            if errand.tries_left > 0 {
+                self.clients.errands.push(errand);
+            }
+        }
+        self.clients.find_due();
+    }
+
+    pub fn replied(&mut self, node: NodeId, id: CallId, reply: Reply) {
+        say!(self, Calls, "reply {} from {}: {reply:?}", id.0, name(node));
+        let process =
+            self.machines[nodes::index(node)].process.as_mut().expect("only a process replies");
+        check!(
+            process.calls.remove(&id).is_some(),
+            "{} replied to call {} twice",
+            name(node),
+            id.0
+        );
+        let Sent { caller, call, at, .. } = &self.clients.calls[id.0 as usize];
+        let (caller, call, sent) = (*caller, call.clone(), *at);
+        match (&call, &reply) {
+            (&Call::Transfer(transfer), &Reply::Decided { outcome, .. }) => {
+                self.audit_outcome(transfer, outcome)
+            }
+            (Call::OpenAccounts(openings, _), Reply::Opened(results)) => {
+                let opened =
+                    results.len() == openings.len() && !results.contains(&OpeningResult::Conflict);
+                check!(opened, "new accounts were answered with {results:?}");
+                openings.iter().for_each(|opening| self.audit_opening(opening.account));
+            }
+            (&Call::Balance(account), Reply::Account(_)) => self.check_read(account, sent),
+            (Call::AdminOp(order), reply) => self.audit_order(order, reply),
+            _ => {}
+        }
+        seen(&reply).for_each(|seen| self.trace.tally.note(seen));
+        let same = |errand: &Errand| errand.caller == caller && errand.call == call;
+        let is_stranger = self.ledgers.active != self.ledgers.current;
+        let is_new = matches!(reply, Reply::Decided { replayed: false, .. });
+        self.trace.tally.note_if(is_stranger && is_new, Seen::StrangerDecided);
+        if !self.clients_accept_ledger() || matches!(reply, Reply::Retry(_)) {
+            let soon = self.now + self.dice.millis(10..=150);
+            self.clients.errands.iter_mut().filter(|it| same(it)).for_each(|it| it.next_try = soon);
+        } else {
+            self.clients.errands.retain(|errand| !same(errand));
+        }
+        self.hear_as_reader(caller, &call, sent, &reply);
+        self.clients.calls[id.0 as usize].reply = Some((self.now, reply));
+        self.clients.find_due();
+    }
+}
+
+fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
+    let seen = match *reply {
+        Reply::Decided { replayed: true, .. } => Some(Seen::Replayed),
+        Reply::Decided { outcome: Outcome::Settled, .. } => Some(Seen::Settled),
+        Reply::Decided { outcome: Outcome::Declined(reason), .. } => match reason {
+            DeclineReason::InsufficientFunds => Some(Seen::DeclinedForFunds),
+            DeclineReason::UnknownAccount => Some(Seen::DeclinedForUnknownAccount),
+            DeclineReason::Overflow => Some(Seen::DeclinedForOverflow),
+            DeclineReason::AccountBlocked => Some(Seen::DeclinedForBlock),
+            DeclineReason::AccountClosed => Some(Seen::DeclinedForClosure),
+        },
+        Reply::Changed { replayed: true, .. } => Some(Seen::ChangeReplayed),
+        Reply::Changed { refusal: None, .. } => Some(Seen::Changed),
+        Reply::Changed { refusal: Some(Refusal::LimitInUse), .. } => {
+            Some(Seen::RefusedForLimitInUse)
+        }
+        Reply::Cutoff(_) => Some(Seen::Cutoff),
+        Reply::Conflict => Some(Seen::Conflict),
+        Reply::Forbidden => Some(Seen::Forbidden),
+        Reply::Account(_) => Some(Seen::Read),
+        Reply::Retry(RetryReason::Overloaded) => Some(Seen::RetryOverloaded),
+        Reply::Retry(RetryReason::OtherSiteServes) => Some(Seen::RetryOtherSiteServes),
+        Reply::Retry(RetryReason::Draining) => Some(Seen::RetryDraining),
+        Reply::Retry(RetryReason::NoQuorum) => Some(Seen::RetryNoQuorum),
+        Reply::Retry(RetryReason::OutcomeUnknown) => Some(Seen::RetryOutcomeUnknown),
+        _ => None,
+    };
+    seen.into_iter()
+}

@@ -1,0 +1,195 @@
+//! One node's copy of a partition's archive, which grows by the same rules as the real store's.
+//!
+//! The node's own batches confirm the bytes that they cover, and a checkpoint confirms the bytes
+//! below it. Any other bytes are unconfirmed: a crash or an interrupted copy left them behind.
+//! Nobody is shown those, and they are cut off when different bytes arrive. A confirmed byte never
+//! changes.
+//!
+//! Nothing here consults the audit's true archive. If two nodes' histories fork, so do their
+//! answers.
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use ledger::{ArchiveBatch, ArchiveOffset, Record, TransferId};
+use node::disk::LookupResult;
+
+/// A clone shares the bytes until one side changes them, so snapshots and copies are cheap.
+#[derive(Clone, Default)]
+pub struct Archive {
+    records: Rc<Records>,
+    confirmed: ArchiveOffset,
+    /// Lookups see no further than this. It lags behind `confirmed`, as the real store's appender
+    /// does.
+    searchable: ArchiveOffset,
+}
+
+#[derive(Clone, Default)]
+struct Records {
+    bytes: Vec<u8>,
+    decisions: HashMap<TransferId, ArchiveOffset>,
+}
+
+/// The bytes that were offered differ from bytes that are confirmed here.
+#[derive(Debug, Eq, PartialEq)]
+pub struct OtherHistory;
+
+impl Archive {
+    /// The end of all the bytes, confirmed or not.
+    pub fn end(&self) -> ArchiveOffset {
+        ArchiveOffset(self.records.bytes.len() as u64)
+    }
+
+    pub fn confirmed(&self) -> &[u8] {
+        &self.records.bytes[..self.confirmed.0 as usize]
+    }
+
+    pub fn searchable(&self) -> ArchiveOffset {
+        self.searchable
+    }
+
+    /// Takes a batch of the node's own, which must start within the confirmed bytes or at their
+    /// end.
+    pub fn append(&mut self, batch: &ArchiveBatch) -> Result<(), OtherHistory> {
+        let held = &self.confirmed()[batch.start.0 as usize..];
+        let overlap = held.len().min(batch.bytes.len());
+        if held[..overlap] != batch.bytes[..overlap] {
+            return Err(OtherHistory);
+        }
+        self.put_after_confirmed(&batch.bytes[overlap..]);
+        self.confirmed = self.confirmed.max(batch.end());
+        Ok(())
+    }
+
+    /// Copies a peer's whole records up to `to`, and leaves them unconfirmed.
+    ///
+    /// Like the real store, it compares only the end of what is confirmed here with the peer's
+    /// bytes.
+    pub fn copy(&mut self, peer: &Self, to: ArchiveOffset) -> Result<(), OtherHistory> {
+        let theirs = &peer.confirmed()[..to.0 as usize];
+        let shared = self.confirmed().len().min(theirs.len());
+        let compared = shared.saturating_sub(Record::LEN_MAX)..shared;
+        if self.confirmed()[compared.clone()] != theirs[compared] {
+            return Err(OtherHistory);
+        }
+        self.put_after_confirmed(&theirs[shared..]);
+        Ok(())
+    }
+
+    /// Confirms the bytes below `end`, and lets lookups see them.
+    pub fn publish(&mut self, end: ArchiveOffset) {
+        assert!(
+            end <= self.end(),
+            "a checkpoint or a batch counts on bytes that the archive lacks"
+        );
+        (self.confirmed, self.searchable) = (self.confirmed.max(end), self.searchable.max(end));
+    }
+
+    /// Leaves what a new process would find: the whole records below `kept`, confirmed up to
+    /// `checkpointed`.
+    pub fn reopen(&mut self, checkpointed: ArchiveOffset, kept: ArchiveOffset) {
+        (self.confirmed, self.searchable) = (checkpointed, checkpointed);
+        if kept < self.end() {
+            let tail = self.records.bytes[checkpointed.0 as usize..kept.0 as usize].to_vec();
+            self.cut_back(checkpointed);
+            self.put_after_confirmed(&tail);
+        }
+    }
+
+    pub fn find(&self, id: TransferId) -> LookupResult {
+        let position =
+            self.records.decisions.get(&id).filter(|&&position| position < self.searchable);
+        match position.map(|&position| self.record(position)) {
+            Some(Some(Record::Decided(decision))) => LookupResult::Decided(decision),
+            Some(other) => panic!("the index has {id:?} at {other:?}"),
+            None => LookupResult::AbsentBelow(self.searchable),
+        }
+    }
+
+    /// Returns `None` unless a confirmed record starts there.
+    pub fn record(&self, at: ArchiveOffset) -> Option<Record> {
+        Record::decode(self.confirmed().get(at.0 as usize..)?, at).ok().map(|(record, _)| record)
+    }
+
+    /// Unconfirmed bytes stay if they agree with the new ones. A torn record at the end is left
+    /// out.
+    fn put_after_confirmed(&mut self, bytes: &[u8]) {
+        let start = self.confirmed.0 as usize;
+        let unconfirmed = &self.records.bytes[start..];
+        if unconfirmed.starts_with(bytes) {
+            return;
+        }
+        if !bytes.starts_with(unconfirmed) {
+            self.cut_back(self.confirmed);
+        }
+        let records = Rc::make_mut(&mut self.records);
+        while let at = ArchiveOffset(records.bytes.len() as u64)
+            && let rest = &bytes[records.bytes.len() - start..]
+            && let Ok((record, len)) = Record::decode(rest, at)
+        {
+            if let Record::Decided(decision) = record {
+                records.decisions.entry(decision.transfer.id).or_insert(at);
+            }
+            records.bytes.extend(&rest[..len]);
+        }
+    }
+
+    fn cut_back(&mut self, to: ArchiveOffset) {
+        let records = Rc::make_mut(&mut self.records);
+        records.bytes.truncate(to.0 as usize);
+        records.decisions.retain(|_, &mut position| position < to);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Decision, DeclineReason, Outcome, Transfer};
+
+    use super::*;
+
+    const ID: TransferId = TransferId(1);
+    const DECLINED: Outcome = Outcome::Declined(DeclineReason::InsufficientFunds);
+
+    fn decision(outcome: Outcome) -> Decision {
+        let [debit, credit] = [1, 2].map(|account: u64| account.try_into().unwrap());
+        Decision {
+            transfer: Transfer::new(ID, debit, credit, 5.try_into().unwrap()).unwrap(),
+            outcome,
+        }
+    }
+
+    fn batch(outcome: Outcome) -> ArchiveBatch {
+        let mut batch = ArchiveBatch::default();
+        batch.push(&Record::Decided(decision(outcome)));
+        batch
+    }
+
+    fn archive_of(outcome: Outcome) -> Archive {
+        let mut archive = Archive::default();
+        archive.append(&batch(outcome)).unwrap();
+        archive.publish(archive.end());
+        archive
+    }
+
+    #[test]
+    fn forked_archives_give_different_answers_and_refuse_each_others_bytes() {
+        let (mut ours, theirs) = (archive_of(Outcome::Settled), archive_of(DECLINED));
+        assert_eq!(ours.append(&batch(DECLINED)), Err(OtherHistory));
+        assert_eq!(ours.copy(&theirs, theirs.end()), Err(OtherHistory));
+        assert_eq!(ours.find(ID), LookupResult::Decided(decision(Outcome::Settled)));
+        assert_eq!(theirs.find(ID), LookupResult::Decided(decision(DECLINED)));
+    }
+
+    #[test]
+    fn unconfirmed_bytes_are_shown_to_nobody_and_give_way_to_different_ones() {
+        let (mut ours, theirs) = (Archive::default(), archive_of(DECLINED));
+        ours.copy(&theirs, theirs.end()).unwrap();
+        assert_eq!(ours.end(), theirs.end());
+        assert_eq!(ours.find(ID), LookupResult::AbsentBelow(ArchiveOffset(0)));
+        assert!(ours.record(ArchiveOffset(0)).is_none());
+
+        ours.append(&batch(Outcome::Settled)).unwrap();
+        ours.publish(ours.end());
+        assert_eq!(ours.find(ID), LookupResult::Decided(decision(Outcome::Settled)));
+    }
+}

@@ -1,0 +1,190 @@
+//! What is on a disk: all that outlives a crash, and all that a backup copies.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use ledger::{ArchiveOffset, CheckpointImage, Partition, PartitionId};
+use node::disk::{Checkpoint, Stored};
+use replication::disk::{Entry, GroupWrite, LogRead, LogWrite, StoredGroup, StoredLog};
+use replication::simulation::{Grant, stored_grant};
+use replication::{Applied, GroupId};
+
+use super::archive::Archive;
+use crate::failure::check;
+use crate::recovery::Label;
+
+#[derive(Clone, Default)]
+pub struct Contents {
+    pub founding: bool,
+    pub label: Label,
+    pub node_state: Option<Vec<u8>>,
+    pub logs: BTreeMap<GroupId, Log>,
+    pub shelves: BTreeMap<PartitionId, Shelf>,
+}
+
+#[derive(Clone, Default)]
+pub struct Log {
+    pub state: Vec<u8>,
+    pub entries: VecDeque<Entry>,
+}
+
+/// A partition's files.
+#[derive(Clone, Default)]
+pub struct Shelf {
+    pub checkpoint: Option<Rc<CheckpointFile>>,
+    /// Only the part that the checkpoint counts on is sure to be durable.
+    pub archive: Archive,
+}
+
+pub struct CheckpointFile {
+    pub applied: Applied,
+    pub archive_end: ArchiveOffset,
+    pub image: Vec<u8>,
+}
+
+impl Contents {
+    /// What a process finds when it starts.
+    pub fn load(&self) -> Stored {
+        let group = |(&group, log): (&GroupId, &Log)| {
+            let from = self.checkpoint_index(group);
+            let entries = log.entries.iter().filter(|entry| entry.index >= from).cloned().collect();
+            StoredGroup { group, state: log.state.clone(), entries }
+        };
+        Stored {
+            log: StoredLog {
+                bootstrap: self.founding,
+                node_state: self.node_state.clone(),
+                groups: self.logs.iter().map(group).collect(),
+            },
+            checkpoints: self
+                .shelves
+                .values()
+                .filter_map(|it| Some(it.checkpoint.as_ref()?.load()))
+                .collect(),
+        }
+    }
+
+    /// Forgets which archive bytes the last process had confirmed, since that is not stored.
+    pub fn reopen(&mut self) {
+        self.shelves
+            .values_mut()
+            .for_each(|shelf| shelf.archive.reopen(shelf.synced_end(), shelf.archive.end()));
+    }
+
+    /// What the real store keeps of a folder in which it finds the log or a checkpoint damaged.
+    pub fn archives_alone(&self) -> Self {
+        let mut shelves = self.shelves.clone();
+        shelves.values_mut().for_each(|shelf| shelf.checkpoint = None);
+        let label = Label { up_to_date: None, ..self.label.clone() };
+        Self { shelves, label, ..Self::default() }
+    }
+
+    pub fn write(&mut self, write: LogWrite) {
+        self.node_state = write.node_state.or(self.node_state.take());
+        for write in write.groups {
+            self.logs.entry(write.group).or_default().write(write);
+        }
+    }
+
+    pub fn read(&self, LogRead { group, from, to, bytes_max }: LogRead) -> Vec<Entry> {
+        let mut bytes = 0;
+        let stored = (from..to).map_while(|index| self.entry(group, index));
+        let fitting = stored.take_while(|entry| {
+            bytes += entry.data.len();
+            entry.index == from || bytes <= bytes_max
+        });
+        fitting.cloned().collect()
+    }
+
+    pub fn shelf(&mut self, partition: PartitionId) -> &mut Shelf {
+        self.shelves.entry(partition).or_default()
+    }
+
+    pub fn checkpoint(&self, partition: PartitionId) -> Option<&Rc<CheckpointFile>> {
+        self.shelves.get(&partition)?.checkpoint.as_ref()
+    }
+
+    /// Whether a committed entry is here, in the log or as part of a checkpoint.
+    pub fn holds(&self, group: GroupId, index: u64, term: u64) -> bool {
+        self.checkpoint_index(group) >= index
+            || self.entry(group, index).is_some_and(|entry| entry.term == term)
+    }
+
+    pub fn entry(&self, group: GroupId, index: u64) -> Option<&Entry> {
+        let entries = &self.logs.get(&group)?.entries;
+        entries.get(index.checked_sub(entries.front()?.index)? as usize)
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.node_state.as_deref().map(stored_grant).unwrap_or_default()
+    }
+
+    pub fn last_index(&self, group: GroupId) -> u64 {
+        let last = self.logs.get(&group).and_then(|log| log.entries.back());
+        last.map_or(self.checkpoint_index(group), |entry| entry.index)
+    }
+
+    pub fn log_bytes(&self, group: GroupId) -> u64 {
+        let entries = self.logs.get(&group).into_iter().flat_map(|log| &log.entries);
+        entries.map(|entry| entry.data.len() as u64).sum()
+    }
+
+    pub fn checkpoint_index(&self, group: GroupId) -> u64 {
+        self.checkpoint(PartitionId(group.0)).map_or(0, |file| file.applied.index)
+    }
+}
+
+impl Log {
+    fn write(&mut self, write: GroupWrite) {
+        if write.clear {
+            self.entries.clear();
+        }
+        if let Some(first) = write.entries.first() {
+            while self.entries.pop_back_if(|entry| entry.index >= first.index).is_some() {}
+        }
+        for entry in write.entries {
+            let follows = self.entries.back().is_none_or(|last| last.index + 1 == entry.index);
+            check!(follows, "entry {} leaves a hole in the log of {:?}", entry.index, write.group);
+            self.entries.push_back(entry);
+        }
+        while self.entries.pop_front_if(|entry| Some(entry.index) < write.compact_below).is_some() {
+        }
+        self.state = write.state;
+    }
+}
+
+impl Shelf {
+    /// Returns false, and keeps the stored checkpoint, if that is the later one.
+    pub fn store(&mut self, file: Rc<CheckpointFile>) -> bool {
+        self.archive.publish(file.archive_end);
+        let newest = self
+            .checkpoint
+            .as_ref()
+            .is_none_or(|stored| stored.applied.index <= file.applied.index);
+        if newest {
+            self.checkpoint = Some(file);
+        }
+        newest
+    }
+
+    pub fn synced_end(&self) -> ArchiveOffset {
+        self.checkpoint.as_ref().map_or_else(Default::default, |file| file.archive_end)
+    }
+}
+
+impl CheckpointFile {
+    pub fn new(applied: Applied, image: CheckpointImage) -> Self {
+        Self { applied, archive_end: image.archive_end(), image: bytes_of(image) }
+    }
+
+    pub fn load(&self) -> Checkpoint {
+        let ledger = Partition::read_from(&mut self.image.as_slice()).expect("an image reads back");
+        Checkpoint { applied: self.applied.clone(), ledger }
+    }
+}
+
+pub fn bytes_of(image: CheckpointImage) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    image.write_to(&mut bytes).expect("a vector takes any image");
+    bytes
+}

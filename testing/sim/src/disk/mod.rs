@@ -1,0 +1,319 @@
+//! A disk that does a node's jobs in memory. It keeps the promises of [`node::disk`] and no others:
+//! jobs finish in any order, lookups lag, and a crash keeps or loses whatever was under way.
+
+mod archive;
+mod contents;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use ledger::{ArchiveBatch, ArchiveOffset, PartitionId, Record, Scan};
+use node::Time;
+use node::disk::{ArchiveRead, Done, Lookup, LookupResult};
+use replication::disk::{LogRead, LogWrite};
+use replication::{GroupId, NodeId};
+
+use self::archive::Archive;
+pub use self::contents::{CheckpointFile, Contents, bytes_of};
+use crate::dice::{Dice, ms};
+use crate::failure::check;
+use crate::tally::{Seen, Tally};
+
+/// Work in flight.
+pub enum Task {
+    /// With how long it takes.
+    WriteLog(LogWrite, Time),
+    ReadLog(LogRead),
+    Archive(PartitionId, ArchiveOffset),
+    Checkpoint(PartitionId, Rc<CheckpointFile>),
+    Fetch {
+        partition: PartitionId,
+        from: NodeId,
+        offer: Offer,
+    },
+    Release(PartitionId),
+    /// News that changes nothing on the disk.
+    Report(Done),
+}
+
+/// The checkpoint and the archive that a peer had when a copy began.
+pub struct Offer {
+    file: Rc<CheckpointFile>,
+    archive: Archive,
+}
+
+pub struct Disk {
+    pub contents: Contents,
+    /// How long a sync takes. Other work takes a multiple of it.
+    pub sync: Duration,
+    pub hung_until: Time,
+    pub unreadable_percent: u32,
+    /// The node's own batch has contradicted its confirmed archive, which stops the process.
+    pub has_failed: bool,
+    /// In order of when they finish.
+    tasks: Vec<(Time, Task)>,
+}
+
+impl Disk {
+    pub fn new(contents: Contents, sync: Duration) -> Self {
+        Self {
+            contents,
+            sync,
+            hung_until: Time::ZERO,
+            unreadable_percent: 0,
+            has_failed: false,
+            tasks: Vec::new(),
+        }
+    }
+
+    pub fn write_log(&mut self, now: Time, write: LogWrite, dice: &mut Dice) {
+        check!(
+            !self.any(|task| matches!(task, Task::WriteLog(..))),
+            "two log writes are in flight"
+        );
+        let takes = self.sync / 2 + dice.up_to(self.sync);
+        self.begin(now + takes, Task::WriteLog(write, takes));
+    }
+
+    pub fn read_log(&mut self, now: Time, read: LogRead, dice: &mut Dice) {
+        let damaged = dice.percent(self.unreadable_percent);
+        let task = if damaged {
+            Task::Report(Done::LogRead(read, Vec::new()))
+        } else {
+            Task::ReadLog(read)
+        };
+        self.begin(now + dice.up_to(4 * self.sync), task);
+    }
+
+    /// Readings see the batch at once, and lookups only when its task has finished.
+    pub fn archive(
+        &mut self,
+        now: Time,
+        partition: PartitionId,
+        batch: &ArchiveBatch,
+        dice: &mut Dice,
+    ) {
+        let archive = &mut self.contents.shelf(partition).archive;
+        let (start, held) = (batch.start.0, archive.confirmed().len() as u64);
+        check!(
+            start <= held,
+            "a batch at {start} leaves a gap in an archive that is confirmed up to {held}"
+        );
+        match archive.append(batch) {
+            Ok(()) => self
+                .begin(now + dice.up_to(self.sync + ms(10)), Task::Archive(partition, batch.end())),
+            Err(_) => self.has_failed = true,
+        }
+    }
+
+    /// The findings are made now and told later, when they may be out of date.
+    pub fn look_up(&mut self, now: Time, lookups: Vec<Lookup>, dice: &mut Dice) {
+        let mut findings = Vec::new();
+        for lookup in lookups {
+            let archive = &self.contents.shelf(lookup.partition).archive;
+            let unreadable = dice.percent(self.unreadable_percent);
+            findings.push((
+                lookup,
+                if unreadable { LookupResult::Unreadable } else { archive.find(lookup.id) },
+            ));
+        }
+        while !findings.is_empty() {
+            let some = findings.split_off(dice.within(0..findings.len()));
+            let longest = if dice.percent(2) { ms(50) } else { self.sync / 4 };
+            self.begin(now + dice.up_to(longest), Task::Report(Done::LookedUp(some)));
+        }
+    }
+
+    pub fn read_archive(
+        &mut self,
+        now: Time,
+        readings: Vec<(ArchiveRead, Scan)>,
+        dice: &mut Dice,
+        tally: &mut Tally,
+    ) {
+        for (read @ ArchiveRead { partition, .. }, reading) in readings {
+            let archive = &self.contents.shelf(partition).archive;
+            let excerpt = reading.run(&mut |at| {
+                let record = archive.record(at);
+                tally.note_if(matches!(record, Some(Record::Index(_))), Seen::FeedIndexRead);
+                record
+            });
+            check!(excerpt.is_some(), "p{}: a reading strays from its records", partition.0);
+            let excerpt = excerpt.filter(|_| !dice.percent(self.unreadable_percent));
+            let takes = dice.up_to(self.sync + ms(10));
+            self.begin(now + takes, Task::Report(Done::ArchiveRead(vec![(read, excerpt)])));
+        }
+    }
+
+    pub fn checkpoint(
+        &mut self,
+        now: Time,
+        partition: PartitionId,
+        file: CheckpointFile,
+        dice: &mut Dice,
+    ) {
+        check!(
+            !self.any(|task| matches!(task, Task::Checkpoint(..))),
+            "two checkpoints are in flight"
+        );
+        self.begin(
+            now + self.sync + dice.up_to(ms(40)),
+            Task::Checkpoint(partition, Rc::new(file)),
+        );
+    }
+
+    /// What a peer may copy, if there is a checkpoint here.
+    pub fn offer(&self, partition: PartitionId) -> Option<Offer> {
+        let shelf = self.contents.shelves.get(&partition)?;
+        Some(Offer { file: shelf.checkpoint.clone()?, archive: shelf.archive.clone() })
+    }
+
+    /// There is no offer if the peer does not answer.
+    pub fn fetch(
+        &mut self,
+        now: Time,
+        (partition, from): (PartitionId, NodeId),
+        offer: Option<Offer>,
+        dice: &mut Dice,
+    ) {
+        let takes = self.sync + dice.millis(2..=80);
+        let Some(offer) = offer else {
+            return self.begin(now + takes, Task::Report(Done::FetchFailed(partition)));
+        };
+        let bytes_total = offer.file.image.len() as u64;
+        let halfway = Done::Fetching { partition, bytes_done: bytes_total / 2, bytes_total };
+        self.begin(now + takes / 2, Task::Report(halfway));
+        self.begin(now + takes, Task::Fetch { partition, from, offer });
+    }
+
+    /// Changes when the fetch in flight ends. A real one may take minutes, and does not hold up the
+    /// log's writes.
+    pub fn end_fetch_at(&mut self, ends: Time) {
+        self.tasks.retain(|(_, task)| !matches!(task, Task::Report(Done::Fetching { .. })));
+        if let Some(place) =
+            self.tasks.iter().position(|(_, task)| matches!(task, Task::Fetch { .. }))
+        {
+            let (_, task) = self.tasks.remove(place);
+            self.begin(ends, task);
+        }
+    }
+
+    pub fn hold(&mut self, now: Time, partition: PartitionId, dice: &mut Dice) {
+        self.begin(now + dice.up_to(4 * self.sync), Task::Report(Done::Held(partition)));
+    }
+
+    pub fn release(&mut self, now: Time, partition: PartitionId, dice: &mut Dice) {
+        let log = self.contents.logs.get(&GroupId(partition.0));
+        check!(
+            log.is_none_or(|log| log.entries.is_empty()),
+            "p{} is released before its log",
+            partition.0
+        );
+        let is_in_use = |task: &Task| match task {
+            Task::Checkpoint(of, _) | Task::Fetch { partition: of, .. } => *of == partition,
+            _ => false,
+        };
+        check!(
+            !self.any(is_in_use),
+            "p{} is released while the disk is at work on it",
+            partition.0
+        );
+        self.tasks.retain(|(_, task)| !matches!(task, Task::Archive(of, _) if *of == partition));
+        self.begin(now + self.sync + dice.up_to(ms(40)), Task::Release(partition));
+    }
+
+    pub fn due(&self) -> Time {
+        self.tasks.first().map_or(Time::MAX, |&(at, _)| at.max(self.hung_until))
+    }
+
+    /// The peer that the task which is due copies from, if it is a fetch.
+    pub fn copying_from(&self) -> Option<NodeId> {
+        if let (_, Task::Fetch { from, .. }) = self.tasks.first()? { Some(*from) } else { None }
+    }
+
+    /// Finishes the task that is due. A fetch fails unless its source is still there.
+    pub fn finish(&mut self, dice: &mut Dice, source_serves: bool) -> Option<Done> {
+        match self.tasks.remove(0).1 {
+            Task::Fetch { partition, offer, .. } if !source_serves => {
+                self.cut_short(partition, &offer, dice);
+                Some(Done::FetchFailed(partition))
+            }
+            // One report may stand for many batches.
+            task @ Task::Archive(..) => Some(self.land(task)).filter(|_| dice.percent(10)),
+            task => Some(self.land(task)),
+        }
+    }
+
+    /// Each task in flight lands or does not, and each archive loses some or all of its unsynced
+    /// tail.
+    pub fn crash(&mut self, dice: &mut Dice) {
+        for (_, task) in std::mem::take(&mut self.tasks) {
+            match task {
+                task if dice.percent(50) => drop(self.land(task)),
+                Task::Fetch { partition, offer, .. } => self.cut_short(partition, &offer, dice),
+                // The store deletes the checkpoint before the archive.
+                Task::Release(partition) if dice.percent(50) => {
+                    self.contents
+                        .shelves
+                        .entry(partition)
+                        .and_modify(|shelf| shelf.checkpoint = None);
+                }
+                _ => {}
+            }
+        }
+        self.has_failed = false;
+        for shelf in self.contents.shelves.values_mut() {
+            let (synced, written) = (shelf.synced_end(), shelf.archive.end());
+            let between = ArchiveOffset(dice.within(synced.0..=written.0));
+            shelf.archive.reopen(synced, dice.pick(&[synced, between, written]));
+        }
+    }
+
+    pub fn any(&self, test: impl Fn(&Task) -> bool) -> bool {
+        self.tasks.iter().any(|(_, task)| test(task))
+    }
+
+    fn begin(&mut self, ends: Time, task: Task) {
+        self.tasks.insert(self.tasks.partition_point(|&(at, _)| at <= ends), (ends, task));
+    }
+
+    fn land(&mut self, task: Task) -> Done {
+        match task {
+            Task::WriteLog(write, took) => {
+                self.contents.write(write);
+                Done::LogWritten(took)
+            }
+            Task::ReadLog(read) => Done::LogRead(read, self.contents.read(read)),
+            Task::Archive(partition, end) => {
+                self.contents.shelf(partition).archive.publish(end);
+                Done::Archived(partition, end)
+            }
+            Task::Checkpoint(partition, file) => {
+                let index = file.applied.index;
+                self.contents.shelf(partition).store(file);
+                Done::Checkpointed { partition, index }
+            }
+            Task::Fetch { partition, offer: Offer { file, archive }, .. } => {
+                let shelf = self.contents.shelf(partition);
+                match shelf.archive.copy(&archive, file.archive_end).is_ok()
+                    && shelf.store(file.clone())
+                {
+                    true => Done::Fetched(Box::new(file.load())),
+                    false => Done::FetchFailed(partition),
+                }
+            }
+            Task::Release(partition) => {
+                self.contents.shelves.remove(&partition);
+                Done::Released(partition)
+            }
+            Task::Report(done) => done,
+        }
+    }
+
+    /// A copy that stops leaves some of the archive behind, and no checkpoint.
+    fn cut_short(&mut self, partition: PartitionId, offer: &Offer, dice: &mut Dice) {
+        let reached = ArchiveOffset(dice.within(0..=offer.file.archive_end.0));
+        // A peer with another history is refused, and then nothing is left behind.
+        _ = self.contents.shelf(partition).archive.copy(&offer.archive, reached);
+    }
+}

@@ -1,0 +1,236 @@
+//! How every run begins and ends. At the end all faults are healed, and the cluster must then put
+//! itself right with no help, and have nothing to hide.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledger::{PartitionId, Transfer};
+use service::{Call, Caller, Mode, OPENINGS_MAX, Reply};
+
+use crate::audit::group;
+use crate::dice::ms;
+use crate::disk::bytes_of;
+use crate::failure::{check, fail};
+use crate::machine::Machine;
+use crate::nodes::{A, ALL, B, Nodes, name};
+use crate::trace::say;
+use crate::world::World;
+
+/// Ample for any recovery, the longest hold-down included. Waiting costs only a run that is stuck.
+const PATIENCE: Duration = Duration::from_secs(100);
+const STORM_CALLS: usize = 30;
+
+impl World<'_> {
+    /// Founds the cluster, opens the accounts, and starts the load.
+    pub fn begin(&mut self) {
+        self.start_one_by_one(ALL);
+        for openings in self.clients.workload.openings().chunks(OPENINGS_MAX) {
+            self.clients.insist(self.now, Caller::Operator, Call::open_accounts(openings.to_vec()));
+        }
+        self.await_that("the accounts are open", |world| world.clients.are_done());
+        self.back_up();
+        self.start_load();
+    }
+
+    pub fn end(&mut self) {
+        self.heal();
+        self.put_recoveries_right();
+        self.await_that("the cluster is back to normal", Self::is_normal);
+        self.await_that("the leaders are spread out", Self::leaders_are_spread);
+        self.stop_load();
+        // Before anything is sent again: a transfer whose client has gone must finish by itself.
+        self.await_quiet();
+        self.resolve_transfers();
+        self.repeat_orders();
+        self.retries_write_nothing();
+        self.read_accounts();
+        self.finish_feeds();
+        self.await_quiet();
+        self.await_that("the logs are short", Self::logs_are_short);
+        self.await_that("no disk keeps what has moved away", Self::disks_are_tidy);
+        self.await_that("no ledger is lent out", |world| {
+            world
+                .machines
+                .iter()
+                .flat_map(|machine| &machine.process)
+                .all(|process| process.replays.is_empty())
+        });
+        self.compare_replicas();
+        self.audit.books();
+        self.audit_office();
+        self.audit_cuts();
+        let verdict = self.clients.verdict(&self.readers.history);
+        check!(verdict.violations() == 0, "the history breaks a promise\n{verdict}");
+        self.audit_earlier_histories();
+    }
+
+    pub fn await_that(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
+        let end = self.now + PATIENCE;
+        while !done(self) {
+            if self.now > end {
+                self.describe();
+                fail!(Stuck, "it never comes about that {what}");
+            }
+            self.run(ms(10));
+        }
+        say!(self, Story, "{what}");
+    }
+
+    /// By the nodes' own account, and by what the audit sees in them.
+    pub fn is_normal(&self) -> bool {
+        let says_so = |node: &node::Node| {
+            let status = node.status();
+            let is_still = !status.moving && status.topology_version == self.topology.version();
+            is_still && status.mode == Mode::Normal && status.nodes.iter().all(|node| node.ready)
+        };
+        self.bad_disks().is_empty()
+            && !self.any_grant_is_held()
+            && self.every_replica_knows_the_voters()
+            && self
+                .partitions()
+                .all(|partition| self.voters(partition).is_some_and(|it| it.count() == 5))
+            && self.setup.nodes.iter().all(|node| self.view(node).has_caught_up())
+            && self.setup.nodes.iter().all(|node| self.node(node).is_some_and(says_so))
+    }
+
+    fn leaders_are_spread(&self) -> bool {
+        let leaders: Option<Vec<_>> =
+            self.partitions().map(|partition| self.leader(partition)).collect();
+        leaders.is_some_and(|leaders| {
+            let led_in = |site: Nodes| leaders.iter().filter(|&&leader| site.has(leader)).count();
+            let are_distinct = Nodes::from_iter(leaders.iter().copied()).count() == leaders.len();
+            // Moves even out the replicas, and may leave a machine with two leaders.
+            let is_first = |it| {
+                self.topology
+                    .replicas(group(it))
+                    .chunks(3)
+                    .any(|site| Some(site[0]) == self.leader(it))
+            };
+            led_in(A).abs_diff(led_in(B)) <= 1
+                && if self.topology.version() == 0 {
+                    are_distinct
+                } else {
+                    self.partitions().all(is_first)
+                }
+        })
+    }
+
+    /// Every call has its reply, nothing is in flight, and every replica has applied and archived
+    /// it all.
+    pub fn await_quiet(&mut self) {
+        // A leader may hold a command for a few milliseconds where nobody sees it, so look twice.
+        let was_quiet = Cell::new(false);
+        self.await_that("nothing is in flight", |world| {
+            let quiet = world.clients.are_done()
+                && !world.network.has_stragglers(world.now)
+                && world.machines.iter().all(Machine::is_idle)
+                && world.partitions().all(|partition| world.is_at_rest(partition));
+            was_quiet.replace(quiet) && quiet
+        });
+    }
+
+    fn is_at_rest(&self, partition: PartitionId) -> bool {
+        let truth = self.audit.truth(partition);
+        let is_level = |node| {
+            let archived = self
+                .machine(node)
+                .disk
+                .contents
+                .shelves
+                .get(&partition)
+                .map(|it| it.archive.searchable());
+            let applied = self.replicator(node).applied(group(partition)).index;
+            self.replica(node, partition)
+                .is_some_and(|it| [applied, it.last.index] == [truth.last_index(); 2])
+                && archived == Some(truth.ledger.archive_end())
+        };
+        truth.ledger.work_in_flight() + truth.ledger.expected().count() == 0
+            && self.holders(partition).iter().all(is_level)
+    }
+
+    /// A log reaches back to a checkpoint, and some way beyond for the sake of others.
+    fn logs_are_short(&self) -> bool {
+        let tuning = &self.setup.tuning;
+        self.partitions().all(|partition| {
+            let image = bytes_of(self.audit.truth(partition).ledger.image()).len() as u64;
+            let bound =
+                2 * (tuning.checkpoint_after_bytes + image) + tuning.replication.retain_bytes_max;
+            let bytes = |node| self.machine(node).disk.contents.log_bytes(group(partition));
+            self.holders(partition).iter().all(|node| bytes(node) <= bound)
+        })
+    }
+
+    fn disks_are_tidy(&self) -> bool {
+        self.partitions().all(|partition| {
+            let mut disks = (self.setup.nodes - self.holders(partition))
+                .iter()
+                .map(|it| &self.machine(it).disk.contents);
+            disks.all(|disk| {
+                !disk.shelves.contains_key(&partition) && disk.last_index(group(partition)) == 0
+            })
+        })
+    }
+
+    fn resolve_transfers(&mut self) {
+        let mut open: BTreeSet<Transfer> = self.clients.workload.transfers().collect();
+        for (transfer, reply) in self.clients.transfers() {
+            if reply.is_some_and(|reply| *reply != Reply::Forbidden) {
+                open.remove(&transfer);
+            }
+        }
+        open.into_iter()
+            .for_each(|it| self.clients.insist(self.now, Caller::Operator, Call::Transfer(it)));
+        self.await_quiet();
+    }
+
+    /// As late as can be, and before the last reads, which would show it if one took effect again.
+    fn repeat_orders(&mut self) {
+        for call in self.clients.workload.operator.orders().collect::<Vec<_>>() {
+            self.clients.insist(self.now, Caller::Operator, call);
+            self.await_that("an order is answered", |world| world.clients.are_done());
+        }
+    }
+
+    /// Every ID has a stored outcome by now.
+    fn retries_write_nothing(&mut self) {
+        // A replica keeps work that came to it by mistake for this long, and logs it if it comes to
+        // lead.
+        self.run(self.setup.tuning.resend_after + self.setup.tuning.tick);
+        let halves =
+            |world: &Self| world.audit.truths().iter().map(|truth| truth.halves).sum::<u64>();
+        let (before, first) = (halves(self), self.clients.calls.len());
+        self.retry_storm(STORM_CALLS);
+        self.await_that("the storm is answered", |world| {
+            world.clients.calls[first..].iter().all(|sent| sent.reply.is_some())
+        });
+        self.await_quiet();
+        check!(
+            halves(self) == before,
+            "retries of stored outcomes logged {} commands",
+            halves(self) - before
+        );
+    }
+
+    fn read_accounts(&mut self) {
+        for opening in self.clients.workload.openings() {
+            self.clients.insist(self.now, Caller::Operator, Call::Balance(opening.account));
+        }
+    }
+
+    fn compare_replicas(&self) {
+        for partition in self.partitions() {
+            let truth = bytes_of(self.audit.truth(partition).ledger.image());
+            for node in self.holders(partition).iter() {
+                let ledger =
+                    self.node(node).and_then(|node| node.ledger(partition)).expect("it holds it");
+                check!(
+                    bytes_of(ledger.image()) == truth,
+                    "p{}: {}'s ledger differs",
+                    partition.0,
+                    name(node)
+                );
+            }
+        }
+    }
+}

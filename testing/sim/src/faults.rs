@@ -1,0 +1,261 @@
+//! Everything that can go wrong, as verbs for scripts and for the random schedule.
+
+use std::time::Duration;
+
+use ledger::PartitionId;
+use node::{Input, Node, Time};
+use replication::NodeId;
+
+use crate::audit::group;
+use crate::clock::Clock;
+use crate::dice::ms;
+use crate::disk::Task;
+use crate::machine::Process;
+use crate::network::{Envelope, Link};
+use crate::nodes::{self, ALL, Nodes, name};
+use crate::tally::Seen;
+use crate::trace::say;
+pub use crate::volumes::BadDisk;
+use crate::world::World;
+
+/// Longer than any run: it lasts until `heal`.
+pub const FOR_EVER: Duration = Duration::from_secs(3600);
+
+/// A node's ticks count from its first turn after a start or a pause. That turn is put off by up to
+/// one tick, so that nodes which start or wake together still tick out of step.
+const TICK: Duration = ms(10);
+
+/// Machines.
+impl World<'_> {
+    pub fn running(&self) -> Nodes {
+        self.setup.nodes.those(|node| self.node(node).is_some())
+    }
+
+    /// Cuts the power, so that what was not synced may be lost.
+    pub fn kill(&mut self, nodes: Nodes) {
+        let nodes = nodes & self.running();
+        if !nodes.is_empty() {
+            say!(self, Story, "KILL {nodes}");
+        }
+        for node in nodes.iter() {
+            let changing_voters = self.view(node).is_changing_voters();
+            let (machine, tally) = (&mut self.machines[nodes::index(node)], &mut self.trace.tally);
+            tally.note(Seen::Crash);
+            tally.note_if(changing_voters, Seen::CrashDuringChangeOfVoters);
+            tally.note_if(
+                machine.disk.any(|task| matches!(task, Task::WriteLog(..))),
+                Seen::CrashDuringWrite,
+            );
+            tally.note_if(
+                machine.disk.any(|task| matches!(task, Task::Checkpoint(..))),
+                Seen::CrashDuringCheckpoint,
+            );
+            tally.note_if(
+                machine.disk.any(|task| matches!(task, Task::Fetch { .. })),
+                Seen::CrashDuringFetch,
+            );
+            machine.process = None;
+            machine.disk.crash(&mut self.dice);
+            self.within(self.ledger_of(node), |world| {
+                world.take_view(node);
+                world.audit_old_ledger();
+            });
+        }
+    }
+
+    /// Starts those of the nodes that are down, from their disks, unless the store refuses the
+    /// folder.
+    pub fn start(&mut self, nodes: Nodes) {
+        let nodes = ((nodes & self.setup.nodes) - self.running())
+            .those(|node| self.machine(node).can_start());
+        if !nodes.is_empty() {
+            say!(self, Story, "START {nodes}");
+        }
+        nodes.iter().for_each(|node| self.boot(node));
+    }
+
+    /// Starts them in a random order, and lets time pass between one and the next.
+    pub fn start_one_by_one(&mut self, nodes: Nodes) {
+        let mut waiting: Vec<_> = ((nodes & self.setup.nodes) - self.running()).iter().collect();
+        while !waiting.is_empty() {
+            let node = waiting.swap_remove(self.dice.within(0..waiting.len()));
+            self.start(node.into());
+            let gap = self.dice.up_to(self.setup.start_gap);
+            self.run(gap);
+        }
+    }
+
+    pub fn boot(&mut self, id: NodeId) {
+        let (now, boot, reading) = (self.now, self.dice.nonce(), self.dice.up_to(ms(5000)));
+        let (stored, topology) =
+            (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
+        let node = Node::start(
+            self.setup.config(id, self.machine(id).ledger),
+            topology,
+            boot,
+            stored,
+            reading,
+        );
+        let first_turn = now + self.dice.up_to(TICK);
+        let machine = self.machine_mut(id);
+        (machine.process, machine.clock) =
+            (Some(Process::new(node, first_turn)), Clock::new(now, reading));
+        machine.disk.contents.label.ledger = Some(machine.ledger);
+        machine.give(Input::Maintenance(machine.orders.clone()), now);
+    }
+
+    pub fn restart(&mut self, nodes: Nodes) {
+        self.kill(nodes);
+        self.start(nodes);
+    }
+
+    pub fn pause(&mut self, nodes: Nodes, span: Duration) {
+        say!(self, Story, "PAUSE {nodes} for {span:?}");
+        for node in (nodes & self.setup.nodes).iter() {
+            let until = self.now + span + self.dice.up_to(TICK);
+            self.machine_mut(node)
+                .process
+                .iter_mut()
+                .for_each(|process| process.paused_until = until);
+        }
+    }
+
+    /// Has a replica take its leader for dead, as a false alarm would.
+    pub fn campaign(&mut self, node: Nodes, partition: PartitionId) {
+        say!(self, Story, "p{}: {node} CAMPAIGNS out of turn", partition.0);
+        let now = self.now;
+        if let Some(process) = &mut self.machine_mut(node.id()).process {
+            process.node.replicator_mut().campaign(group(partition));
+            process.turn_at = now;
+        }
+    }
+
+    pub fn jump_clock(&mut self, node: NodeId, ahead: Duration) {
+        say!(self, Story, "CLOCK of {} jumps {ahead:?}", name(node));
+        self.change_clock(node, |clock, now| clock.jump(now, ahead));
+    }
+
+    pub fn set_clock_rate(&mut self, node: NodeId, percent: u32) {
+        say!(self, Story, "CLOCK of {} runs at {percent}%", name(node));
+        self.change_clock(node, |clock, now| clock.set_rate(now, percent));
+    }
+
+    fn change_clock(&mut self, node: NodeId, change: impl Fn(&mut Clock, Time)) {
+        let now = self.now;
+        let machine = self.machine_mut(node);
+        change(&mut machine.clock, now);
+        machine.process.iter_mut().for_each(|process| process.turn_at = now);
+    }
+
+    /// Ends every fault. Bad disks stay as they are.
+    pub fn heal(&mut self) {
+        say!(self, Story, "HEAL everything");
+        self.heal_but_for(Nodes::default());
+    }
+
+    pub fn heal_but_for(&mut self, dead: Nodes) {
+        self.mend();
+        self.lay_ghost();
+        self.undo_orders();
+        self.kill(self.stopping());
+        self.start(ALL - dead);
+        for machine in &mut self.machines {
+            let disk = &mut machine.disk;
+            (disk.sync, disk.hung_until, disk.unreadable_percent) = (self.setup.sync, self.now, 0);
+            machine.clock.set_rate(self.now, 100);
+            if let Some(process) = &mut machine.process {
+                process.paused_until = process.paused_until.min(self.now + self.dice.up_to(TICK));
+                process.turn_at = self.now;
+            }
+        }
+    }
+}
+
+/// Disks.
+impl World<'_> {
+    pub fn slow_disk(&mut self, node: NodeId, sync: Duration) {
+        say!(self, Story, "DISK of {} syncs in {sync:?}", name(node));
+        self.machine_mut(node).disk.sync = sync;
+    }
+
+    pub fn hang_disk(&mut self, node: NodeId, span: Duration) {
+        say!(self, Story, "DISK of {} hangs for {span:?}", name(node));
+        self.machine_mut(node).disk.hung_until = self.now + span;
+    }
+
+    pub fn damage_disk(&mut self, node: NodeId, unreadable_percent: u32) {
+        say!(self, Story, "DISK of {} fails {unreadable_percent}% of reads", name(node));
+        self.machine_mut(node).disk.unreadable_percent = unreadable_percent;
+    }
+}
+
+/// The network.
+impl World<'_> {
+    pub fn cut(&mut self, one: Nodes, other: Nodes) {
+        say!(self, Story, "CUT {} from {}", one & self.setup.nodes, other & self.setup.nodes);
+        self.change_both_ways(one, other, |link| link.cut = true);
+    }
+
+    pub fn cut_one_way(&mut self, from: Nodes, to: Nodes) {
+        say!(
+            self,
+            Story,
+            "CUT what {} sends to {}",
+            from & self.setup.nodes,
+            to & self.setup.nodes
+        );
+        self.change_links(from, to, |link| link.cut = true);
+    }
+
+    pub fn join(&mut self, one: Nodes, other: Nodes) {
+        say!(self, Story, "JOIN {} and {}", one & self.setup.nodes, other & self.setup.nodes);
+        self.change_both_ways(one, other, |link| link.cut = false);
+    }
+
+    /// Gives links the loss, lag and echoes of `like`.
+    pub fn disturb(&mut self, from: Nodes, to: Nodes, like: Link) {
+        say!(
+            self,
+            Story,
+            "LINKS from {} to {}: {like:?}",
+            from & self.setup.nodes,
+            to & self.setup.nodes
+        );
+        self.change_links(from, to, |link| *link = Link { cut: link.cut, ..like });
+    }
+
+    /// Repairs every link, and lets the held packets go.
+    pub fn mend(&mut self) {
+        say!(self, Story, "MEND every link");
+        self.network.hold = None;
+        self.network.release(self.now, |_| true);
+        self.change_links(ALL, ALL, |link| *link = Link::default());
+    }
+
+    /// From now on, sets aside these packets and no others.
+    pub fn hold(&mut self, which: impl Fn(&Envelope) -> bool + 'static) {
+        self.network.hold = Some(Box::new(which));
+    }
+
+    /// Delivers the held packets that match, and returns how many there were.
+    pub fn release(&mut self, which: impl Fn(&Envelope) -> bool) -> usize {
+        let count = self.network.release(self.now, which);
+        say!(self, Story, "RELEASE {count} held packets");
+        count
+    }
+
+    fn change_both_ways(&mut self, one: Nodes, other: Nodes, change: impl Fn(&mut Link) + Copy) {
+        self.change_links(one, other, change);
+        self.change_links(other, one, change);
+    }
+
+    fn change_links(&mut self, from: Nodes, to: Nodes, change: impl Fn(&mut Link)) {
+        let were_cut = self.network.sites_are_cut();
+        self.network.change(from, to, change);
+        match (were_cut, self.network.sites_are_cut()) {
+            (false, true) => self.clients.cuts.push((self.now, checker::Fault::LinkCut)),
+            (true, false) => self.clients.cuts.push((self.now, checker::Fault::LinkHealed)),
+            _ => {}
+        }
+    }
+}

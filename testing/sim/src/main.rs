@@ -1,0 +1,183 @@
+//! The `meridian-sim` program, which is the simulator's command line.
+//!
+//! It is separate from `meridian` because it needs the Cargo feature `simulation`, which lets a
+//! safety rule be switched off. The program that runs a real ledger is built without that feature.
+
+use std::io::{self, Write};
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use meridian_sim::{
+    Detail, FailedRun, MACHINES_A_SITE_MAX, Plan, Rule, Script, Summary, cores, rule_name,
+};
+use serde::Serialize;
+use serde_json::json;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const AFTER_HELP: &str = "\
+Examples:
+  meridian-sim --seeds 100000                  run many seeds, on all cores
+  meridian-sim --seed 4711                     print the trace of one run
+  meridian-sim --script link_is_cut --seed 1   do the same for a script
+  meridian-sim --without witness_gate --seeds 100      see the checks catch a missing safety rule
+
+Exit status: 0 every run passed, 1 a run failed, 2 it could not run.";
+
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+const FAILURES_TOLD_AT_ONCE: u64 = 5;
+
+/// Run whole clusters over a fake network, clock and disk, under faults, and check the promises
+///
+/// A seed decides everything in a run, so with the same program a failure replays exactly.
+#[derive(Parser)]
+#[command(name = "meridian-sim", version, after_help = AFTER_HELP)]
+struct Args {
+    /// How many seeds to run
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, value_name = "SEED", default_value_t = 0)]
+    from: u64,
+    /// Run only this seed, and print its trace
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// Trace calls and the nodes' logs too; twice, every message and disk job
+    #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
+    verbose: u8,
+    /// Follow a script instead of drawing faults at random; `all` runs the seeds with each
+    #[arg(long, value_name = "NAME")]
+    script: Option<String>,
+    /// List the scripts
+    #[arg(long, conflicts_with_all = ["seeds", "seed", "script"])]
+    list: bool,
+    /// Remove a safety rule from the simulated nodes, which should make runs fail
+    #[arg(long, value_name = "RULE", value_parser = rule())]
+    without: Option<Rule>,
+    /// Give each site this many machines; most scripts need three [default: three to five, drawn
+    /// from the seed]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(3..=MACHINES_A_SITE_MAX.into()))]
+    machines: Option<u32>,
+    /// How many runs to do at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Print exactly one JSON value on stdout, even for an error
+    #[arg(long)]
+    json: bool,
+}
+
+/// What the program prints on stdout when it ends, as JSON and as text, and its exit status.
+struct Report {
+    json: String,
+    text: Option<String>,
+    status: u8,
+}
+
+impl Report {
+    fn new(json: &impl Serialize, text: String, passed: bool) -> Self {
+        let json = serde_json::to_string(json).expect("a report is plain data");
+        Self { json, text: Some(text), status: if passed { 0 } else { 1 } }
+    }
+
+    /// Prints the error on stderr, and returns a report that has no text.
+    fn error(reason: &str, message: &str) -> Self {
+        eprintln!("error: {message}");
+        Self {
+            json: json!({ "reason": reason, "message": message }).to_string(),
+            text: None,
+            status: 2,
+        }
+    }
+
+    fn print(self, json: bool) -> ExitCode {
+        if let Some(output) = if json { Some(self.json) } else { self.text } {
+            // A closed pipe must not change the exit status.
+            let _ = writeln!(io::stdout(), "{}", output.trim_end());
+        }
+        self.status.into()
+    }
+}
+
+fn main() -> ExitCode {
+    match Args::try_parse() {
+        Ok(args) => run(&args).print(args.json),
+        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+            Report::error("usage", error.to_string().trim_start_matches("error: ").trim_end())
+                .print(true)
+        }
+        Err(error) => error.exit(),
+    }
+}
+
+fn run(args: &Args) -> Report {
+    if args.list {
+        let names: Vec<_> = Script::all().map(|script| script.name).collect();
+        return Report::new(&names, names.join("\n"), true);
+    }
+    let scripts = match args.script.as_deref() {
+        None => vec![None],
+        Some("all") if args.seed.is_none() => Script::all().map(Some).collect(),
+        Some(name) => match Script::named(name) {
+            None => {
+                let message =
+                    format!("there is no script called {name:?}; `meridian-sim --list` names them");
+                return Report::error("could_not_run", &message);
+            }
+            script => vec![script],
+        },
+    };
+    let plans: Vec<_> = scripts
+        .into_iter()
+        .map(|script| Plan { script, removed: args.without, machines: args.machines })
+        .collect();
+    match args.seed {
+        Some(seed) => replay(&plans[0], seed, args.verbose),
+        None => soak(&plans, args),
+    }
+}
+
+fn replay(plan: &Plan, seed: u64, verbose: u8) -> Report {
+    let detail = [Detail::Story, Detail::Calls, Detail::Everything][usize::from(verbose.min(2))];
+    let outcome = plan.run(seed, detail);
+    let verdict =
+        outcome.failure.as_ref().map_or("Every check passed.".to_owned(), ToString::to_string);
+    let json = json!({ "seed": seed, "failure": outcome.failure, "seen": outcome.tally, "trace": outcome.trace });
+    Report::new(
+        &json,
+        format!("{}\n{verdict}", outcome.trace.join("\n")),
+        outcome.failure.is_none(),
+    )
+}
+
+fn soak(plans: &[Plan], args: &Args) -> Report {
+    let seeds = args.from..args.from.saturating_add(args.seeds);
+    let total = args.seeds.saturating_mul(plans.len() as u64);
+    let (mut summary, began) = (Summary::default(), Instant::now());
+    let mut told = began;
+    let mut progress = |&Summary { runs, failed, .. }: &Summary, failure: Option<&FailedRun>| {
+        if let Some(failure) = failure.filter(|_| failed <= FAILURES_TOLD_AT_ONCE) {
+            eprintln!("{failure}");
+        }
+        if told.elapsed() >= PROGRESS_EVERY {
+            told = Instant::now();
+            let left = began.elapsed().as_secs_f64() * (total - runs) as f64 / runs as f64;
+            eprintln!("{runs} of {total} runs, {failed} failed, about {left:.0} s to go");
+        }
+    };
+    for plan in plans {
+        summary.soak(plan, seeds.clone(), args.threads.unwrap_or_else(cores), &mut progress);
+    }
+    let text = format!("What the runs went through:\n{}\n{summary}", summary.seen);
+    Report::new(&summary, text, summary.failed == 0)
+}
+
+fn rule() -> impl TypedValueParser<Value = Rule> {
+    let named = |name: String| Rule::ALL.into_iter().find(|&rule| rule_name(rule) == name);
+    PossibleValuesParser::new(Rule::ALL.map(rule_name))
+        .map(move |name| named(name).expect("clap has checked it"))
+}

@@ -1,0 +1,210 @@
+//! The links between machines. A healthy link keeps its packets in order, as TCP would; a faulty
+//! one loses, repeats, reorders and swallows them. A script can also hold chosen packets back.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use ledger::PartitionId;
+use node::{Message, Time};
+use replication::simulation::{Assertion, PacketKind};
+use replication::{NodeId, Packet, Site};
+use slab::Slab;
+use uuid::Uuid;
+
+use crate::dice::{Dice, ms, us};
+use crate::nodes::{self, A, B, Nodes, W};
+use crate::setup::Setup;
+
+const WITHIN_A_SITE: Duration = us(100);
+const BETWEEN_SITES: Duration = ms(1);
+const JITTER: Duration = us(20);
+const ECHO_DELAY_MAX: Duration = ms(1000);
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub message: Message,
+    /// The sender's. A node of another ledger would have refused the connection.
+    pub ledger: Uuid,
+}
+
+impl Envelope {
+    fn packet(&self) -> Option<&Packet> {
+        if let Message::Replication(packet) = &self.message { Some(packet) } else { None }
+    }
+
+    pub fn kind(&self) -> Option<PacketKind> {
+        self.packet().map(Packet::kind)
+    }
+
+    pub fn assertion(&self) -> Option<Assertion> {
+        Some(self.packet()?.assertion()?.1)
+    }
+
+    pub fn partition(&self) -> Option<PartitionId> {
+        Some(PartitionId(self.packet()?.group()?.0))
+    }
+
+    pub fn goes(&self, from: Nodes, to: Nodes) -> bool {
+        from.has(self.from) && to.has(self.to)
+    }
+
+    /// Of the sender's topology.
+    pub fn version(&self) -> u64 {
+        self.packet().map_or(0, Packet::version)
+    }
+
+    /// Of the grant that the packet carries.
+    pub fn epoch(&self) -> u64 {
+        self.packet().map_or(0, |packet| packet.grant().epoch)
+    }
+
+    pub fn holder(&self) -> Option<Site> {
+        self.packet()?.grant().holder()
+    }
+}
+
+/// One direction between two machines.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Link {
+    pub cut: bool,
+    pub loss_percent: u32,
+    /// Each packet is up to this much later, which also reorders them.
+    pub lag: Duration,
+    /// So many packets arrive a second time, up to a second late.
+    pub echo_percent: u32,
+}
+
+pub type Filter = Box<dyn Fn(&Envelope) -> bool>;
+
+pub struct Network {
+    nodes: Nodes,
+    to_witness: Duration,
+    /// By sender and receiver: the link, and when its last packet arrives.
+    links: Vec<Vec<(Link, Time)>>,
+    /// When each packet in flight arrives, its number, and its place in `in_flight`.
+    arrivals: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    in_flight: Slab<Envelope>,
+    count: u64,
+    last_straggler: Time,
+    pub hold: Option<Filter>,
+    held: Vec<Envelope>,
+}
+
+impl Network {
+    pub fn new(setup: &Setup) -> Self {
+        let machines = setup.room.count();
+        Self {
+            nodes: setup.room,
+            to_witness: setup.to_witness,
+            links: vec![vec![Default::default(); machines]; machines],
+            arrivals: BinaryHeap::new(),
+            in_flight: Slab::new(),
+            count: 0,
+            last_straggler: Time::ZERO,
+            hold: None,
+            held: Vec::new(),
+        }
+    }
+
+    pub fn send(&mut self, now: Time, envelope: Envelope, dice: &mut Dice) {
+        let Envelope { from, to, .. } = envelope;
+        let (link, delay) = (self.link(from, to), self.delay(from, to));
+        if link.cut || dice.percent(link.loss_percent) {
+            return;
+        }
+        if self.hold.as_ref().is_some_and(|hold| hold(&envelope)) {
+            return self.held.push(envelope);
+        }
+        let last = &mut self.links[nodes::index(from)][nodes::index(to)].1;
+        *last = (now + delay + dice.up_to(JITTER)).max(*last);
+        let arrives = *last;
+        if dice.percent(link.echo_percent) {
+            self.launch_late(arrives + dice.up_to(ECHO_DELAY_MAX), envelope.clone());
+        }
+        if link.lag.is_zero() {
+            self.launch(arrives, envelope);
+        } else {
+            self.launch_late(arrives + dice.up_to(link.lag), envelope);
+        }
+    }
+
+    pub fn due(&self) -> Time {
+        self.arrivals.peek().map_or(Time::MAX, |&Reverse((arrives, ..))| arrives)
+    }
+
+    /// Takes the packet that is due. A cut swallows even those that were on their way.
+    pub fn arrive(&mut self) -> Option<Envelope> {
+        let Reverse((.., place)) = self.arrivals.pop()?;
+        Some(self.in_flight.remove(place))
+            .filter(|envelope| !self.link(envelope.from, envelope.to).cut)
+    }
+
+    /// Holds back the packets that match and are already on their way.
+    pub fn hold_in_flight(&mut self, which: impl Fn(&Envelope) -> bool) {
+        for arrival @ Reverse((.., place)) in
+            std::mem::take(&mut self.arrivals).into_sorted_vec().into_iter().rev()
+        {
+            if which(&self.in_flight[place]) {
+                self.held.push(self.in_flight.remove(place));
+            } else {
+                self.arrivals.push(arrival);
+            }
+        }
+    }
+
+    /// Delivers the held packets that match, and returns how many there were.
+    pub fn release(&mut self, now: Time, which: impl Fn(&Envelope) -> bool) -> usize {
+        let released: Vec<_> = self.held.extract_if(.., |envelope| which(envelope)).collect();
+        released.into_iter().map(|envelope| self.launch(now, envelope)).count()
+    }
+
+    /// Whether any packet is still on its way that a healthy link would have delivered.
+    pub fn has_stragglers(&self, now: Time) -> bool {
+        now <= self.last_straggler
+    }
+
+    pub fn link(&self, from: NodeId, to: NodeId) -> Link {
+        self.links[nodes::index(from)][nodes::index(to)].0
+    }
+
+    pub fn change(&mut self, from: Nodes, to: Nodes, change: impl Fn(&mut Link)) {
+        for sender in (from & self.nodes).iter() {
+            for receiver in (to & self.nodes).iter() {
+                change(&mut self.links[nodes::index(sender)][nodes::index(receiver)].0);
+            }
+        }
+    }
+
+    pub fn connects(&self, one: NodeId, other: NodeId) -> bool {
+        !self.link(one, other).cut && !self.link(other, one).cut
+    }
+
+    /// Whether nothing at all can pass between the sites.
+    pub fn sites_are_cut(&self) -> bool {
+        let cut = |a, b| self.link(a, b).cut && self.link(b, a).cut;
+        (A & self.nodes).iter().all(|a| (B & self.nodes).iter().all(|b| cut(a, b)))
+    }
+
+    fn delay(&self, from: NodeId, to: NodeId) -> Duration {
+        if W.has(from) || W.has(to) {
+            self.to_witness
+        } else if A.has(from) == A.has(to) {
+            WITHIN_A_SITE
+        } else {
+            BETWEEN_SITES
+        }
+    }
+
+    fn launch_late(&mut self, arrives: Time, envelope: Envelope) {
+        self.last_straggler = self.last_straggler.max(arrives);
+        self.launch(arrives, envelope);
+    }
+
+    fn launch(&mut self, arrives: Time, envelope: Envelope) {
+        self.count += 1;
+        self.arrivals.push(Reverse((arrives, self.count, self.in_flight.insert(envelope))));
+    }
+}

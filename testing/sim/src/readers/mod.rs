@@ -1,0 +1,250 @@
+//! The banks as they read: lookups, feeds and statements, at any node and in the midst of any
+//! fault.
+//!
+//! Lookups, and one reader of each feed, go into the history. But a client cannot see what is
+//! committed, so each page is also held against the true archives. So are those of readers that go
+//! back to an old cursor, or bring one that is not theirs.
+
+mod statements;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use checker::{Event, Found, Lookup, Page};
+use ledger::{MemberId, Movement, Record, TransferId};
+use node::Time;
+use service::{BadCursor, Call, Caller, Cursor, FeedPage, FeedQuery, Reply};
+
+use crate::audit::Truth;
+use crate::failure::check;
+use crate::tally::Seen;
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Readers {
+    pub history: Vec<Event>,
+    /// Every cursor given out, with whose it is and the postings before it in each partition.
+    cursors: BTreeMap<String, (MemberId, Vec<Vec<Movement>>)>,
+    /// Each member's reader in the history: its cursor, and how many pages it has had.
+    followers: BTreeMap<MemberId, (Cursor, u32)>,
+    /// By the cursor of their next page: when each statement was begun, and its postings so far.
+    statements: BTreeMap<String, (Time, Vec<Movement>)>,
+    /// The cursors from before a recovery that may have lost postings. Only these may be called
+    /// lost.
+    doubtful: BTreeSet<String>,
+    at_rest: bool,
+}
+
+impl Readers {
+    /// The readers of a recovered ledger, in which the answers from `void_from` on may no longer be
+    /// true.
+    ///
+    /// After such a loss each member reads its feed again from the beginning, and old cursors are
+    /// still tried.
+    pub fn inherited(&self, void_from: Time) -> Self {
+        let (mut history, cursors) = (self.history.clone(), self.cursors.clone());
+        if void_from == Time::MAX {
+            let (followers, doubtful) = (self.followers.clone(), self.doubtful.clone());
+            return Self { history, cursors, followers, doubtful, ..Self::default() };
+        }
+        history.retain(
+            |event| matches!(event, Event::Lookup(lookup) if lookup.answered < void_from.into()),
+        );
+        Self { history, doubtful: cursors.keys().cloned().collect(), cursors, ..Self::default() }
+    }
+}
+
+impl World<'_> {
+    /// Sends some read once, or none.
+    pub fn read_something(&mut self) {
+        match self.dice.within(0..10) {
+            0 => self.look_up_earlier(),
+            1 | 2 => {
+                let member = self.any_opening().member;
+                self.turn_page(
+                    member,
+                    self.readers.followers.get(&member).cloned().unwrap_or_default().0,
+                );
+            }
+            3 if self.dice.percent(30) => self.go_back(),
+            4 if self.dice.percent(30) => {
+                let account = self.any_opening().account;
+                self.ask_for_statement(account);
+            }
+            _ => {}
+        }
+    }
+
+    /// Reads every feed to its end. Nothing may be in flight.
+    pub fn finish_feeds(&mut self) {
+        self.readers.at_rest = true;
+        let mut members: Vec<_> =
+            self.clients.workload.openings().iter().map(|it| it.member).collect();
+        members.sort_unstable();
+        members.dedup();
+        for member in members {
+            let after = self.readers.followers.get(&member).cloned().unwrap_or_default().0;
+            self.clients.insist(
+                self.now,
+                Caller::Member(member),
+                Call::Feed(FeedQuery { member, after, limit: 40 }),
+            );
+        }
+    }
+
+    /// `sent` is when the call was.
+    pub fn hear_as_reader(&mut self, caller: Caller, call: &Call, sent: Time, reply: &Reply) {
+        match (call, reply) {
+            (_, Reply::Retry(_)) => {}
+            // Just now its claim is likely to be open still, and neither leg posted.
+            (Call::Transfer(transfer), Reply::Decided { replayed: false, .. })
+                if self.dice.percent(20) =>
+            {
+                match self.dice.pick(&[None, None, Some(transfer.debit), Some(transfer.credit)]) {
+                    None => self.look_up(transfer.id),
+                    Some(account) => self.ask_for_statement(account),
+                }
+            }
+            (&Call::Lookup(id), reply) => {
+                let found =
+                    Found::of(reply).unwrap_or_else(|| panic!("a lookup was told {reply:?}"));
+                self.trace.tally.note(if found == Found::Nothing {
+                    Seen::LookupOfNothing
+                } else {
+                    Seen::Lookup
+                });
+                let lookup =
+                    Lookup { caller, id, sent: sent.into(), answered: self.now.into(), found };
+                self.readers.history.push(Event::Lookup(lookup));
+            }
+            (Call::Feed(query), reply) => self.hear_feed(caller, query, reply),
+            (Call::Statement(query), Reply::Statement(page)) => {
+                self.hear_statement(query, sent, page)
+            }
+            _ => {}
+        }
+    }
+
+    fn look_up_earlier(&mut self) {
+        let earlier = self
+            .clients
+            .workload
+            .earlier_transfer(&mut self.dice)
+            .filter(|_| self.dice.percent(90));
+        self.look_up(earlier.map_or(TransferId(u128::MAX), |transfer| transfer.id));
+    }
+
+    fn look_up(&mut self, id: TransferId) {
+        let member = Caller::Member(self.any_opening().member);
+        let caller = self.dice.pick(&[member, member, Caller::Operator]);
+        self.call_anywhere(caller, Call::Lookup(id));
+    }
+
+    fn turn_page(&mut self, member: MemberId, after: Cursor) {
+        let stranger = Caller::Member(self.any_opening().member);
+        let caller = self.dice.weighted(&[
+            (8, Caller::Member(member)),
+            (1, Caller::Operator),
+            (1, stranger),
+        ]);
+        let limit = self.dice.pick(&[1, 3, 20, 1000]);
+        self.call_anywhere(caller, Call::Feed(FeedQuery { member, after, limit }));
+    }
+
+    /// With any cursor, which may be another member's or have a wrong letter.
+    fn go_back(&mut self) {
+        let place = self.dice.within(0..self.readers.cursors.len().max(1));
+        let mut cursor = self.readers.cursors.keys().nth(place).cloned().unwrap_or_default();
+        if !cursor.is_empty() && self.dice.percent(20) {
+            let letter = self.dice.within(0..cursor.len());
+            cursor.replace_range(letter..=letter, self.dice.pick(&["A", "_", "é"]));
+        }
+        let member = self.any_opening().member;
+        self.turn_page(member, Cursor(cursor));
+    }
+
+    fn hear_feed(&mut self, caller: Caller, query: &FeedQuery, reply: &Reply) {
+        let FeedQuery { member, ref after, limit } = *query;
+        let beginning =
+            after.0.is_empty().then(|| (member, vec![Vec::new(); self.audit.truths().len()]));
+        let read = self
+            .readers
+            .cursors
+            .get(&after.0)
+            .cloned()
+            .or(beginning)
+            .filter(|(of, _)| *of == member);
+        match (caller.acts_for(member), read, reply) {
+            (false, _, Reply::Forbidden) => {}
+            (true, None, Reply::BadCursor(BadCursor::Invalid)) => {
+                self.trace.tally.note(Seen::CursorRefused)
+            }
+            (true, Some(_), Reply::BadCursor(BadCursor::Lost))
+                if self.readers.doubtful.contains(&after.0) => {}
+            (true, Some((_, mut read)), Reply::Feed(page)) => {
+                check!(page.postings.len() <= limit.into(), "{query:?} got too long a page");
+                self.audit_page(member, &mut read, page);
+                self.readers.cursors.insert(page.next.0.clone(), (member, read));
+                self.follow(query, page);
+            }
+            _ => check!(false, "{caller:?} asked {query:?} and was told {reply:?}"),
+        }
+    }
+
+    /// In each partition, what has been read must be the beginning of what is committed.
+    fn audit_page(&mut self, member: MemberId, read: &mut [Vec<Movement>], page: &FeedPage) {
+        self.trace.tally.note_if(!page.postings.is_empty(), Seen::FeedPage);
+        for (partition, read) in self.partitions().zip(read) {
+            let is_here =
+                |posting: &&Movement| self.setup.placement.of_account(posting.account) == partition;
+            read.extend(page.postings.iter().filter(is_here));
+            let truth = self.audit.truth(partition);
+            let committed: Vec<_> =
+                postings(truth).filter(|it| it.member == member).map(Movement::from).collect();
+            let is_whole = truth.ledger.closed_cutoff() >= page.complete_through
+                && committed.iter().skip(read.len()).all(|it| it.cutoff > page.complete_through);
+            check!(
+                committed.starts_with(read) && is_whole,
+                "p{}: member {member} has read {read:?} of {committed:?}",
+                partition.0
+            );
+        }
+    }
+
+    fn follow(&mut self, query: &FeedQuery, page: &FeedPage) {
+        let (member, at_rest) = (query.member, self.readers.at_rest);
+        let (cursor, number) = self.readers.followers.entry(member).or_default();
+        if *cursor != query.after {
+            return;
+        }
+        (*cursor, *number) = (page.next.clone(), *number + 1);
+        self.readers.history.push(Event::Page(Page {
+            member,
+            number: *number,
+            answered: self.now.into(),
+            postings: page.postings.clone(),
+            complete_through: page.complete_through,
+            is_last: at_rest && !page.more,
+        }));
+        if at_rest && page.more {
+            let query = FeedQuery { after: page.next.clone(), ..*query };
+            self.clients.insist(self.now, Caller::Member(member), Call::Feed(query));
+        }
+    }
+
+    fn any_opening(&mut self) -> ledger::Opening {
+        self.dice.pick(&self.clients.workload.openings())
+    }
+
+    /// The call may have a cursor that only the active ledger's readers know.
+    fn call_anywhere(&mut self, caller: Caller, call: Call) {
+        if let Some(node) = self.any_gateway().filter(|&node| self.is_of_active(node)) {
+            self.call(node, caller, call);
+        }
+    }
+}
+
+fn postings(truth: &Truth) -> impl Iterator<Item = ledger::Posting> {
+    truth.records().filter_map(|(_, record)| {
+        if let Record::Posted(posting) = record { Some(posting) } else { None }
+    })
+}

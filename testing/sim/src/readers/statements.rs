@@ -1,0 +1,103 @@
+//! Statements, page by page, each held against one that is worked out from the true archive.
+
+use ledger::{AccountId, Balance, CutoffNumber, Movement, Outcome, Period, Record, Rest};
+use node::Time;
+use service::{Call, Caller, Cursor, Reply, StatementPage, StatementQuery};
+
+use super::postings;
+use crate::audit::Truth;
+use crate::clients::Sent;
+use crate::failure::check;
+use crate::tally::Seen;
+use crate::world::World;
+
+impl World<'_> {
+    pub(super) fn ask_for_statement(&mut self, account: AccountId) {
+        let closed = self.audit.truths()[0].ledger.closed_cutoff().0;
+        let after = self.dice.within(0..=closed);
+        let through = Some(CutoffNumber(self.dice.within(after..=closed + 1)))
+            .filter(|it| it.0 > 0 && self.dice.percent(50));
+        let (period, limit) =
+            (Period { after: CutoffNumber(after), through }, self.dice.pick(&[2, 30, 1000]));
+        let query = StatementQuery { account, period, cursor: Cursor::default(), limit };
+        self.call_anywhere(Caller::Operator, Call::Statement(query.into()));
+    }
+
+    pub(super) fn hear_statement(
+        &mut self,
+        query: &StatementQuery,
+        sent: Time,
+        page: &StatementPage,
+    ) {
+        let (begun, mut shown) =
+            self.readers.statements.get(&query.cursor.0).cloned().unwrap_or((sent, Vec::new()));
+        shown.extend(&page.postings);
+        match &page.rest {
+            Rest::From(cursor) => {
+                self.readers.statements.insert(cursor.0.clone(), (begun, shown));
+                let query = StatementQuery { cursor: cursor.clone(), ..*query };
+                self.call_anywhere(Caller::Operator, Call::Statement(query.into()));
+            }
+            &Rest::OpeningBalance(opening) => self.audit_statement(query, begun, opening, &shown),
+        }
+    }
+
+    fn audit_statement(
+        &mut self,
+        query: &StatementQuery,
+        begun: Time,
+        opening: Balance,
+        shown: &[Movement],
+    ) {
+        self.trace.tally.note(Seen::Statement);
+        let truth = self.audit.truth(self.setup.placement.of_account(query.account));
+        let (true_opening, mut expected) = statement(truth, query.account, query.period);
+        if query.period.through.is_none() {
+            expected.drain(..expected.len().saturating_sub(shown.len()));
+            let posted = postings(truth)
+                .filter(|it| it.account == query.account && it.cutoff <= query.period.after);
+            let known: Vec<_> =
+                posted.map(|it| it.transfer).chain(shown.iter().map(|it| it.transfer)).collect();
+            for Sent { call, reply, .. } in &self.clients.calls {
+                if let (Call::Transfer(transfer), Some((told, Reply::Decided { outcome, .. }))) =
+                    (call, reply)
+                    && *outcome == Outcome::Settled
+                    && *told < begun
+                    && [transfer.debit, transfer.credit].contains(&query.account)
+                {
+                    check!(
+                        known.contains(&transfer.id),
+                        "{query:?} lacks {transfer:?}, acknowledged before it"
+                    );
+                }
+            }
+        }
+        check!(
+            (opening, shown) == (true_opening, &expected),
+            "{query:?} gave {shown:?} from {opening:?}"
+        );
+    }
+}
+
+/// Worked out from the beginning, as a node never does: the opening balance, and the postings
+/// newest first.
+fn statement(truth: &Truth, account: AccountId, period: Period) -> (Balance, Vec<Movement>) {
+    let opened = |(_, record)| match record {
+        Record::Opened(opening) if opening.account == account => Some(opening.balance.0),
+        _ => None,
+    };
+    let all = || postings(truth).filter(|posting| posting.account == account).map(Movement::from);
+    let earlier = all().filter(|it| it.cutoff <= period.after).map(|it| it.change);
+    let opening =
+        earlier.fold(truth.records().find_map(opened).expect("it was opened"), i64::wrapping_add);
+    let within = |it: &Movement| {
+        it.cutoff > period.after && period.through.is_none_or(|last| it.cutoff <= last)
+    };
+    let running = all().filter(within).scan(opening, |balance, posting| {
+        *balance = balance.wrapping_add(posting.change);
+        Some(Movement { balance: Balance(*balance), ..posting })
+    });
+    let mut shown: Vec<_> = running.collect();
+    shown.reverse();
+    (Balance(opening), shown)
+}

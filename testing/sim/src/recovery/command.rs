@@ -1,0 +1,266 @@
+//! One run of `meridian recover`: the real procedure, with the simulator as its [`Machines`].
+//!
+//! The real command also refuses while a survivor serves or a lost machine answers it. This one
+//! does not look, because the operator's desk may be cut off from them.
+
+use recovery::{Folders, Machines, Outcome, Plan, Refusal, Roster, Step, StepRefused, Stop};
+use replication::{Machine, NodeId, Topology};
+use uuid::Uuid;
+
+use super::succession::SealedDisks;
+use crate::failure::check;
+use crate::nodes::{ALL, Nodes, name};
+use crate::tally::Seen;
+use crate::trace::say;
+use crate::world::World;
+
+/// The smallest parts of a recovery, in their order.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::EnumIter)]
+pub enum Stage {
+    Inspect,
+    Confirm,
+    Stop,
+    Seal,
+    Adopt,
+    StorePlan,
+    WriteLog,
+    Unseal,
+    Record,
+    Start,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Attempt {
+    pub lost: Nodes,
+    /// The command is killed as it is about to begin this stage, when it has done that so many
+    /// times already.
+    pub killed_at: Option<(Stage, usize)>,
+    /// Whether the machines go on with the step that they have been sent, in part or later, after
+    /// the kill.
+    pub leaves_steps_behind: bool,
+    /// An old copy of the cluster file, to use in place of the current one.
+    pub file: Option<Roster>,
+}
+
+/// Why a run of the command did not recover the ledger.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Failed {
+    Killed,
+    Declined,
+    Refused(Refusal),
+    Step(NodeId, StepRefused),
+    /// The machine's cluster file has the ID of another recovery.
+    Rival(NodeId),
+    /// The cluster file lists a machine that has been removed or replaced.
+    Unreachable(NodeId),
+}
+
+struct Command<'a, 'run> {
+    world: &'a mut World<'run>,
+    attempt: Attempt,
+    roster: Roster,
+    /// What happens between any two steps.
+    meanwhile: &'a mut dyn FnMut(&mut World),
+    sealed: SealedDisks,
+    last_seen: Folders,
+}
+
+pub(super) fn roster(ledger: Uuid, topology: &Topology) -> Roster {
+    let listed = |node| Some(Machine { leaving: false, ..topology.machine(node)?.clone() });
+    Roster {
+        ledger,
+        version: topology.version(),
+        machines: topology.nodes().filter_map(listed).collect(),
+    }
+}
+
+pub(super) fn node_named(wanted: &str) -> NodeId {
+    ALL.iter().find(|&node| name(node) == wanted).expect("every machine has one of these names")
+}
+
+impl World<'_> {
+    /// The operator's cluster file, after `meridian machines refresh`.
+    pub fn cluster_file(&mut self) -> Roster {
+        let last = self.ledgers.files.last().expect("there is a first");
+        let file = roster(last.ledger, &self.topology);
+        if file.version != last.version {
+            self.ledgers.files.push(file.clone());
+        }
+        file
+    }
+
+    /// Runs the command with nothing but a little time between its steps.
+    pub fn attempt_recovery(&mut self, attempt: Attempt) -> Result<Box<Plan>, Failed> {
+        self.attempt_recovery_amid(attempt, &mut |world| world.wait(0..=1))
+    }
+
+    pub fn attempt_recovery_amid(
+        &mut self,
+        mut attempt: Attempt,
+        meanwhile: &mut dyn FnMut(&mut World),
+    ) -> Result<Box<Plan>, Failed> {
+        let roster = attempt.file.take().unwrap_or_else(|| self.cluster_file());
+        let names = roster.machines.iter().map(|machine| machine.name.clone());
+        let survivors: Vec<_> = names.filter(|name| !attempt.lost.has(node_named(name))).collect();
+        let (ledger, version) = (roster.ledger.as_u128(), roster.version);
+        say!(
+            self,
+            Story,
+            "RECOVER from {survivors:?}, with the file of ledger {ledger} at version {version}"
+        );
+        let (sealed, last_seen) = Default::default();
+        let mut command =
+            Command { world: self, attempt, roster: roster.clone(), meanwhile, sealed, last_seen };
+        let result = match recovery::recover(&mut command, roster, &survivors) {
+            Ok(Outcome::Recovered(plan)) => Ok(plan),
+            Ok(Outcome::Declined(_)) => Err(Failed::Declined),
+            Err(Stop::Refused(why)) => Err(Failed::Refused(why)),
+            Err(Stop::Failed(failed)) => Err(failed),
+        };
+        let last_seen = command.last_seen;
+        match &result {
+            Ok(plan) => self.note_recovery(plan),
+            Err(failed) => self.note_failure(failed, &last_seen),
+        }
+        result
+    }
+
+    fn note_recovery(&mut self, plan: &Plan) {
+        let (id, risk, grant) = (plan.ledger.as_u128(), &plan.risk, plan.start.grant);
+        say!(self, Story, "RECOVERED as ledger {id}, with the risk {risk:?} and {grant:?}");
+        check!(plan.ledger == self.ledgers.current, "the command goes back to ledger {id}");
+        (self.ledgers.is_unfinished, self.ledgers.converting) = (false, Nodes::default());
+        self.trace.tally.note(Seen::Recovered);
+        self.trace.tally.note_if(plan.risk.is_none(), Seen::RecoveredWithoutRisk);
+        self.trace.tally.note_if(!plan.old_ledger.is_nil(), Seen::RecoveredAgain);
+    }
+
+    fn note_failure(&mut self, failed: &Failed, folders: &Folders) {
+        say!(self, Story, "the recovery ends: {failed:?}");
+        let seen = match failed {
+            Failed::Killed => Seen::RecoveryKilled,
+            Failed::Step(..) => Seen::RecoveryStepRefused,
+            Failed::Refused(Refusal::NoData) => Seen::RecoveryRefusedForNoData,
+            Failed::Refused(Refusal::OtherLedger { .. }) => Seen::RecoveryRefusedForOtherLedger,
+            Failed::Refused(Refusal::StaleClusterFile(_) | Refusal::NewerLedger { .. }) => {
+                Seen::RecoveryRefusedForStaleFile
+            }
+            Failed::Refused(Refusal::NoCopy(_)) => Seen::RecoveryRefusedForNoCopy,
+            Failed::Refused(Refusal::TooFewMachines) => Seen::RecoveryRefusedForTooFew,
+            &Failed::Refused(Refusal::WouldNotAddUp { partition, .. }) => {
+                self.audit_refusal(ledger::PartitionId(partition), folders);
+                Seen::RecoveryRefusedForCatchingUp
+            }
+            Failed::Refused(why @ Refusal::Diverged(_)) => return check!(false, "{why}"),
+            Failed::Declined | Failed::Rival(_) | Failed::Unreachable(_) => return,
+        };
+        self.trace.tally.note(seen);
+    }
+}
+
+impl Attempt {
+    fn goes_on(&mut self, stage: Stage) -> bool {
+        match &mut self.killed_at {
+            Some((at, 0)) if *at == stage => false,
+            Some((at, left)) if *at == stage => {
+                *left -= 1;
+                true
+            }
+            _ => true,
+        }
+    }
+}
+
+impl Command<'_, '_> {
+    fn begin(&mut self, stage: Stage) -> Result<(), Failed> {
+        (self.meanwhile)(self.world);
+        if self.attempt.goes_on(stage) { Ok(()) } else { Err(Failed::Killed) }
+    }
+
+    fn reaches(&self, node: NodeId) -> bool {
+        let listed = self.roster.machines.iter().find(|machine| machine.name == name(node));
+        self.world.setup.nodes.has(node)
+            && listed.map(|it| it.since) == self.world.machine(node).since()
+    }
+
+    /// The real command works on all machines at once, so each of the others may have got anywhere.
+    fn leave_behind(&mut self, nodes: Vec<NodeId>, step: &Step) {
+        for node in nodes {
+            if !self.reaches(node) {
+            } else if self.world.dice.percent(25) {
+                self.world.ledgers.late_steps.push((node, step.clone()));
+            } else {
+                let mut parts = (0..self.world.dice.within(0..=4)).map(drop);
+                _ = self.world.perform_step(node, step, &mut |_| parts.next().is_some());
+            }
+        }
+    }
+}
+
+impl Machines for Command<'_, '_> {
+    type Error = Failed;
+
+    fn perform(&mut self, names: &[String], step: &Step) -> Result<Folders, Failed> {
+        if let Step::Adopt { plan, .. } = step
+            && !self.world.found_ledger(plan, &self.sealed)
+        {
+            return Err(Failed::Declined);
+        }
+        let mut waiting: Vec<_> = names.iter().map(|name| node_named(name)).collect();
+        let (mut folders, mut failure) = (Folders::new(), None);
+        while !waiting.is_empty() {
+            let node = waiting.swap_remove(self.world.dice.within(0..waiting.len()));
+            (self.meanwhile)(self.world);
+            let result = match self.reaches(node) {
+                true => {
+                    self.world.perform_step(node, step, &mut |stage| self.attempt.goes_on(stage))
+                }
+                false => Err(Failed::Unreachable(node)),
+            };
+            match result {
+                Ok(folder) => _ = folders.insert(name(node).to_owned(), folder),
+                Err(Failed::Killed) => {
+                    waiting.retain(|_| self.attempt.leaves_steps_behind);
+                    self.leave_behind(waiting, step);
+                    return Err(Failed::Killed);
+                }
+                Err(failed) => failure = failure.or(Some(failed)),
+            }
+            if let Step::Seal { .. } = step {
+                self.sealed.note(self.world, node);
+            }
+        }
+        self.last_seen.extend(folders.clone());
+        failure.map_or(Ok(folders), Err)
+    }
+
+    /// Real IDs begin with the time, so a new one is also greater than those that the survivors do
+    /// not know of.
+    fn new_ledger_id(&mut self, after: Uuid) -> Uuid {
+        let last = &mut self.world.ledgers.last_id;
+        *last = Uuid::from_u128(after.max(*last).as_u128() + 1);
+        *last
+    }
+
+    /// A machine's name and site follow from its ID here, so a plan that numbers them otherwise
+    /// cannot be played.
+    fn confirm(&mut self, plan: &Plan) -> Result<bool, Failed> {
+        self.begin(Stage::Confirm)?;
+        Ok(plan.start.topology.nodes().all(|node| plan.start.topology.name(node) == name(node)))
+    }
+
+    /// The survivors of an earlier recovery may know nothing of a later one, which named them all
+    /// as lost. No protocol can stop an operator who also has an old cluster file from completing
+    /// the earlier one.
+    fn confirm_resuming(&mut self, plan: &Plan, _: &[String]) -> Result<bool, Failed> {
+        self.begin(Stage::Confirm)?;
+        self.world.trace.tally.note(Seen::RecoveryResumed);
+        Ok(plan.ledger >= self.world.ledgers.current)
+    }
+
+    fn record(&mut self, plan: &Plan) -> Result<(), Failed> {
+        self.begin(Stage::Record)?;
+        self.world.ledgers.files.push(Roster { ledger: plan.ledger, ..self.roster.clone() });
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! One machine's part in a recovery. It mirrors `server::Survivor` and the server's `up_to_date` on
+//! a fake disk.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use node::Time;
+use recovery::{Folder, Plan, Step};
+use replication::offline::DiskSummary;
+use replication::{GroupId, NodeId};
+use uuid::Uuid;
+
+use super::command::{Failed, Stage};
+use crate::dice::ms;
+use crate::machine::Machine;
+use crate::nodes::{self, W, name};
+use crate::trace::say;
+use crate::world::World;
+
+/// These two are the server's.
+const INTERVAL: Duration = ms(1000);
+const STANDSTILL: Duration = ms(100);
+
+/// The small files of a data folder.
+#[derive(Clone, Default)]
+pub struct Label {
+    /// `None` until a node has started on the folder.
+    pub ledger: Option<Uuid>,
+    pub sealed: bool,
+    pub plan: Option<Rc<Plan>>,
+    pub up_to_date: Option<replication::offline::UpToDate>,
+    /// Whether this is a backup or a volume that was put back. Only the audit can know that.
+    pub is_earlier_copy: bool,
+}
+
+/// A process's timer for [`Label::up_to_date`].
+#[derive(Default)]
+pub struct UpToDate {
+    /// On the machine's clock.
+    last_turn: Option<Time>,
+    /// When the present interval began, on the machine's clock and on the true one.
+    began: (Time, Time),
+}
+
+impl Machine {
+    /// The store refuses a folder that is sealed, or that is of another ledger than the cluster
+    /// file.
+    pub fn can_start(&self) -> bool {
+        let Label { ledger, sealed, .. } = self.disk.contents.label;
+        !sealed && ledger.is_none_or(|ledger| ledger == self.ledger)
+    }
+
+    /// The version of the topology that brought it in.
+    pub fn since(&self) -> Option<u64> {
+        self.topology.machine(self.id).map(|machine| machine.since)
+    }
+}
+
+impl World<'_> {
+    /// Call it before each turn.
+    pub fn note_if_up_to_date(&mut self, node: NodeId) {
+        let Machine { process, clock, disk, .. } = &mut self.machines[nodes::index(node)];
+        let (process, reading) = (process.as_mut().expect("it takes a turn"), clock.read(self.now));
+        let timer = &mut process.up_to_date;
+        let stood_still =
+            timer.last_turn.replace(reading).is_none_or(|last| reading > last + STANDSTILL);
+        if stood_still || reading >= timer.began.0 + INTERVAL {
+            let (_, began) = std::mem::replace(&mut timer.began, (reading, self.now));
+            let at = began.saturating_sub(INTERVAL).as_secs();
+            if let Some(note) = process.node.replicator().up_to_date(at).filter(|_| !stood_still) {
+                disk.contents.label.up_to_date = Some(note);
+            }
+        }
+    }
+
+    /// `goes_on` is asked before each part of the step, and says whether the command is still
+    /// alive.
+    pub(super) fn perform_step(
+        &mut self,
+        node: NodeId,
+        step: &Step,
+        goes_on: &mut dyn FnMut(Stage) -> bool,
+    ) -> Result<Folder, Failed> {
+        let mut begin = |world: &mut Self, stage| {
+            let is_alive = goes_on(stage);
+            if is_alive && stage != Stage::Inspect {
+                say!(world, Story, "RECOVER on {}: {stage:?}", name(node));
+                world.ledgers.is_unfinished = true;
+            }
+            if is_alive { Ok(()) } else { Err(Failed::Killed) }
+        };
+        begin(self, Stage::Inspect)?;
+        let folder = self.folder(node);
+        if !folder.needs(name(node), step).map_err(|why| Failed::Step(node, why))? {
+            return Ok(folder);
+        }
+        match step {
+            Step::Inspect => {}
+            Step::Start => {
+                begin(self, Stage::Start)?;
+                self.start(node.into());
+            }
+            Step::Seal { ledger, .. } => {
+                begin(self, Stage::Stop)?;
+                self.kill(node.into());
+                begin(self, Stage::Seal)?;
+                let label = self.label(node);
+                (label.ledger, label.sealed) = (Some(*ledger), true);
+            }
+            Step::Adopt { plan, is_stored: false } if self.machine(node).ledger > plan.ledger => {
+                return Err(Failed::Rival(node));
+            }
+            Step::Adopt { plan, .. } => {
+                begin(self, Stage::Adopt)?;
+                let machine = self.machine_mut(node);
+                machine.ledger = plan.ledger;
+                // On an empty folder, a founder starts with the founders' topology, and any other
+                // asks a peer.
+                if machine.topology.version() > 0 {
+                    machine.topology = (*plan.start.topology).clone();
+                }
+            }
+            Step::Convert(plan) if self.machine(node).ledger != plan.ledger => {
+                return Err(Failed::Rival(node));
+            }
+            Step::Convert(plan) => {
+                begin(self, Stage::StorePlan)?;
+                self.note_conversion(node, plan);
+                self.label(node).plan = Some(Rc::new(Plan::clone(plan)));
+                if !folder.has_written(plan) {
+                    begin(self, Stage::WriteLog)?;
+                    self.machine_mut(node)
+                        .disk
+                        .contents
+                        .write(folder.disk.conversion(node, &plan.start));
+                }
+                begin(self, Stage::Unseal)?;
+                let label = self.label(node);
+                (label.ledger, label.sealed, label.is_earlier_copy) =
+                    (Some(plan.ledger), false, false);
+            }
+        }
+        Ok(self.folder(node))
+    }
+
+    pub fn folder(&self, node: NodeId) -> Folder {
+        let Machine { disk, topology, process, .. } = self.machine(node);
+        let (stored, label) = (disk.contents.load(), &disk.contents.label);
+        let checkpoints: Vec<_> = stored
+            .checkpoints
+            .iter()
+            .map(|it| (GroupId(it.ledger.id().0), it.applied.clone()))
+            .collect();
+        let has_data = stored.log.bootstrap || !checkpoints.is_empty();
+        let founders = (has_data && topology.version() == 0).then(|| topology.clone());
+        Folder {
+            ledger: label.ledger,
+            sealed: label.sealed,
+            in_use: process.is_some(),
+            plan: label.plan.as_deref().cloned().map(Box::new),
+            up_to_date: label.up_to_date.clone(),
+            disk: DiskSummary::of(stored.log, &checkpoints, W.has(node), founders),
+        }
+    }
+
+    fn label(&mut self, node: NodeId) -> &mut Label {
+        &mut self.machine_mut(node).disk.contents.label
+    }
+}

@@ -1,0 +1,194 @@
+//! The records that the simulator keeps for each ledger.
+//!
+//! The world's own fields hold the records of one ledger, which is normally the current one. For
+//! each turn of a node of another ledger, that ledger's records are swapped in. Every check
+//! therefore applies to every ledger.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use recovery::{Roster, Step};
+use replication::{NodeId, Topology};
+use uuid::Uuid;
+
+use super::command::roster;
+use super::succession::Origin;
+use crate::audit::{Audit, voters};
+use crate::clients::Sent;
+use crate::disk::Contents;
+use crate::faults::BadDisk;
+use crate::machine::Machine;
+use crate::nodes::{Nodes, name};
+use crate::readers::Readers;
+use crate::trace::say;
+use crate::world::World;
+
+pub const FIRST_LEDGER: Uuid = Uuid::nil();
+
+pub struct Ledgers {
+    /// The newest ledger whose plan a folder has stored. A machine of any other ledger is a
+    /// stranger.
+    pub current: Uuid,
+    /// The ledger whose records are in the world's fields just now.
+    pub active: Uuid,
+    pub(super) parked: BTreeMap<Uuid, Records>,
+    pub(super) origins: BTreeMap<Uuid, Origin>,
+    pub(super) last_id: Uuid,
+    /// The ledger of the plan that the command last began to carry out.
+    pub(super) planned: Uuid,
+    /// Every version of the operator's cluster file, the newest last.
+    pub(super) files: Vec<Roster>,
+    /// Whether a machine has been changed since a recovery last finished.
+    pub(super) is_unfinished: bool,
+    /// The survivors of unfinished recoveries. They may have the only copy of a log.
+    pub(super) converting: Nodes,
+    /// Steps that were on their way to a machine when the command was killed.
+    pub(super) late_steps: Vec<(NodeId, Step)>,
+}
+
+/// Each field stands in for the world's field of the same name.
+pub(super) struct Records {
+    pub audit: Audit,
+    pub topology: Topology,
+    pub nodes: Nodes,
+    pub doomed: Nodes,
+    pub calls: Vec<Sent>,
+    pub readers: Readers,
+    /// By machine.
+    pub lost: Vec<Vec<Contents>>,
+}
+
+impl Ledgers {
+    pub fn new(topology: &Topology) -> Self {
+        Self {
+            current: FIRST_LEDGER,
+            active: FIRST_LEDGER,
+            parked: BTreeMap::new(),
+            origins: BTreeMap::new(),
+            last_id: FIRST_LEDGER,
+            planned: FIRST_LEDGER,
+            files: vec![roster(FIRST_LEDGER, topology)],
+            is_unfinished: false,
+            converting: Nodes::default(),
+            late_steps: Vec::new(),
+        }
+    }
+
+    /// Nobody installs or removes a machine for a ledger that is being given up.
+    pub fn machines_may_change(&self) -> bool {
+        self.active == self.current && self.planned <= self.current
+    }
+}
+
+impl World<'_> {
+    /// Does something with the records of this ledger.
+    pub fn within<T>(&mut self, ledger: Uuid, act: impl FnOnce(&mut Self) -> T) -> T {
+        let before = self.ledgers.active;
+        if ledger == before {
+            return act(self);
+        }
+        self.activate(ledger);
+        let result = act(self);
+        self.activate(before);
+        result
+    }
+
+    /// The first broken invariant of any ledger.
+    pub fn first_breach(&self) -> Option<String> {
+        let mut audits =
+            self.ledgers.parked.values().map(|records| &records.audit).chain([&self.audit]);
+        audits.find_map(|audit| audit.invariants.first_breach.clone())
+    }
+
+    pub fn ledger_of(&self, node: NodeId) -> Uuid {
+        let machine = self.machine(node);
+        machine.disk.contents.label.ledger.unwrap_or(machine.ledger)
+    }
+
+    /// The machines whose folder or cluster file is of another ledger, or whose folder is sealed.
+    pub fn strangers(&self) -> Nodes {
+        let is_member =
+            |machine: &Machine| machine.ledger == self.ledgers.active && machine.can_start();
+        self.setup.nodes.those(|node| !is_member(self.machine(node)))
+    }
+
+    /// The machines whose disks the limits in `volumes` say nothing about.
+    pub fn disks_to_spare(&self) -> Nodes {
+        self.strangers() | self.ledgers.converting
+    }
+
+    /// A recovery may leave a site with one voter. Such a group survives the loss of the other site
+    /// only when its replicas have heard that a second voter has joined, which is a heartbeat after
+    /// its leader knows it.
+    pub fn every_replica_knows_the_voters(&self) -> bool {
+        let knows = |node, partition| {
+            self.replica(node, partition)
+                .is_some_and(|it| !it.joint && Some(voters(it)) == self.voters(partition))
+        };
+        self.ledgers.active == FIRST_LEDGER
+            || self
+                .partitions()
+                .all(|partition| self.holders(partition).iter().all(|node| knows(node, partition)))
+    }
+
+    /// Stops these machines, empties their folders, and gives them the current ledger's cluster
+    /// file.
+    pub fn rejoin(&mut self, nodes: Nodes) {
+        for node in (nodes & self.topology.nodes().collect()).iter() {
+            self.spoil_disk(node, BadDisk::Empty);
+            say!(
+                self,
+                Story,
+                "{} is given the cluster file of ledger {}",
+                name(node),
+                self.ledgers.current.as_u128()
+            );
+            let (ledger, topology) = (self.ledgers.current, self.topology.clone());
+            let machine = self.machine_mut(node);
+            (machine.ledger, machine.topology) = (ledger, topology);
+            machine.lost.push(Contents::default());
+        }
+    }
+
+    /// Makes this ledger the current one.
+    pub(super) fn move_on_to(&mut self, ledger: Uuid) {
+        say!(self, Story, "ledger {} is now the current one", ledger.as_u128());
+        self.lay_ghost();
+        self.kill(self.setup.nodes - self.ledgers.parked[&ledger].nodes);
+        self.activate(ledger);
+        self.ledgers.current = ledger;
+        self.install_listed_machines();
+    }
+
+    /// A recovery may give up a change of machines. The operator then installs those that its
+    /// topology lists.
+    pub(super) fn install_listed_machines(&mut self) {
+        let topology = self.topology.clone();
+        let listed = topology.nodes().collect();
+        self.kill(self.setup.nodes - listed);
+        self.setup.nodes = listed;
+        for node in topology.nodes() {
+            if self.machine(node).since() != topology.machine(node).map(|machine| machine.since) {
+                self.spoil_disk(node, BadDisk::Empty);
+                let (ledger, lost) =
+                    (self.ledgers.current, mem::take(&mut self.machine_mut(node).lost));
+                let machine = Machine::new(node, &self.setup, topology.clone(), false);
+                *self.machine_mut(node) = Machine { ledger, lost, ..machine };
+            }
+        }
+    }
+
+    fn activate(&mut self, ledger: Uuid) {
+        let mut records = self.ledgers.parked.remove(&ledger).expect("the ledger has been founded");
+        mem::swap(&mut records.audit, &mut self.audit);
+        mem::swap(&mut records.topology, &mut self.topology);
+        mem::swap(&mut records.nodes, &mut self.setup.nodes);
+        mem::swap(&mut records.doomed, &mut self.doomed);
+        mem::swap(&mut records.calls, &mut self.clients.calls);
+        mem::swap(&mut records.readers, &mut self.readers);
+        for (lost, machine) in records.lost.iter_mut().zip(&mut self.machines) {
+            mem::swap(lost, &mut machine.lost);
+        }
+        self.ledgers.parked.insert(mem::replace(&mut self.ledgers.active, ledger), records);
+    }
+}

@@ -1,0 +1,204 @@
+//! The operators who recover a ledger: a careless one amid the random faults, and a careful one at
+//! the end.
+
+use recovery::{Plan, Refusal};
+use replication::NodeId;
+use service::Reply;
+use strum::IntoEnumIterator;
+
+use super::command::{Attempt, Failed, Stage, node_named};
+use crate::clients::Sent;
+use crate::dice::ms;
+use crate::failure::fail;
+use crate::faults::BadDisk;
+use crate::nodes::{A, ALL, B, Nodes, W, name};
+use crate::tally::Seen;
+use crate::trace::say;
+use crate::world::World;
+
+#[derive(Clone, Copy)]
+enum Act {
+    Recover,
+    DeliverLateStep,
+    Rejoin,
+    SwapStrangersDisk,
+    SwapSurvivorsDisk,
+}
+
+impl World<'_> {
+    /// One act that has to do with a recovery. `fault` makes one of the run's random faults.
+    pub fn recover_at_random(&mut self, fault: &mut dyn FnMut(&mut World)) {
+        let (strangers, is_unfinished) = (self.strangers(), self.ledgers.is_unfinished);
+        let act = self.dice.weighted(&[
+            (if is_unfinished { 12 } else { 3 }, Act::Recover),
+            (4 * u32::from(!self.ledgers.late_steps.is_empty()), Act::DeliverLateStep),
+            (3 * u32::from(!strangers.is_empty() && !is_unfinished), Act::Rejoin),
+            (2 * u32::from(!strangers.is_empty()), Act::SwapStrangersDisk),
+            (3 * u32::from(is_unfinished), Act::SwapSurvivorsDisk),
+        ]);
+        match act {
+            Act::Recover => self.run_command_at_random(fault),
+            Act::DeliverLateStep => self.deliver_late_step(),
+            Act::Rejoin => {
+                let some = Nodes(self.dice.nonce() | self.dice.nonce());
+                self.rejoin(strangers & some);
+                self.start(strangers & some);
+            }
+            Act::SwapStrangersDisk => {
+                let node = self.pick_node(strangers);
+                self.within(self.ledger_of(node), |world| world.restart_on_any_disk(node.into()));
+            }
+            Act::SwapSurvivorsDisk => self.swap_survivors_disk(),
+        }
+    }
+
+    /// Finishes an interrupted recovery, doing as each refusal says, and then empties the
+    /// strangers.
+    pub fn put_recoveries_right(&mut self) {
+        self.ledgers.late_steps.clear();
+        let mut failures = Vec::new();
+        while self.ledgers.is_unfinished {
+            if failures.len() > 2 * self.setup.room.count() {
+                fail!(Stuck, "the recovery cannot be finished: {failures:?}");
+            }
+            self.install_listed_machines();
+            let Err(failed) = self.attempt_recovery(Attempt::default()) else { break };
+            match &failed {
+                Failed::Refused(Refusal::OtherLedger { name, .. }) => {
+                    self.rejoin(node_named(name).into())
+                }
+                &Failed::Step(node, recovery::StepRefused::NotTheSealedFolder) => {
+                    self.rejoin(node.into())
+                }
+                _ => {}
+            }
+            failures.push(failed);
+        }
+        self.rejoin(self.strangers());
+        self.start(ALL);
+    }
+
+    fn run_command_at_random(&mut self, fault: &mut dyn FnMut(&mut World)) {
+        let lost = self.choose_lost();
+        // The machines that are named as lost may be dead, asleep, cut off, or serving beside the
+        // others.
+        match self.dice.within(0..6) {
+            0..=2 => self.kill(lost),
+            3 => self.pause(lost, ms(1500)),
+            4 => self.cut(lost, ALL - lost),
+            _ => {}
+        }
+        let longest = self.dice.pick(&[0, 20, 400]);
+        self.wait(0..=longest);
+        let stage = self.dice.pick(&Stage::iter().collect::<Vec<_>>());
+        let killed_at =
+            Some((stage, self.dice.pick(&[0, 0, 1, 2, 3]))).filter(|_| self.dice.percent(55));
+        let old_file = self.dice.within(0..self.ledgers.files.len());
+        let file = self.dice.percent(15).then(|| self.ledgers.files[old_file].clone());
+        let (fault_percent, longest) = (self.dice.pick(&[0, 3, 15]), self.dice.pick(&[1, 10, 30]));
+        let attempt = Attempt { lost, killed_at, file, leaves_steps_behind: true };
+        let result = self.attempt_recovery_amid(attempt, &mut |world| {
+            world.wait(0..=longest);
+            if world.dice.percent(fault_percent) {
+                fault(world);
+            }
+            if world.dice.percent(fault_percent / 3) {
+                world.swap_survivors_disk();
+            }
+            if !world.ledgers.late_steps.is_empty() && world.dice.percent(5) {
+                world.deliver_late_step();
+            }
+        });
+        if let Ok(plan) = result
+            && self.dice.percent(50)
+        {
+            self.expect_survivors_to_serve(&plan);
+        }
+    }
+
+    fn choose_lost(&mut self) -> Nodes {
+        let [one, other] = [(); 2].map(|()| Nodes::from(self.pick_node(self.setup.nodes)));
+        // It is the holder of the grant that has commits which nobody else has.
+        let holder = self.view(W.id()).grant.holder().filter(|_| self.dice.percent(70));
+        let site = holder.map_or(self.dice.pick(&[A, B]), Nodes::of_site);
+        let any = Nodes(self.dice.nonce());
+        let dead = self
+            .setup
+            .nodes
+            .those(|node| self.node(node).is_none() && self.machine(node).can_start());
+        let lost = self.dice.weighted(&[
+            (1, Nodes::default()),
+            (2, one),
+            (1, one | other),
+            (6, site),
+            (2, site | one),
+            (3, site | W),
+            (2, any),
+            (2, dead),
+        ]);
+        let outdated = self.strangers() - self.ledgers.converting;
+        let outdated = outdated.those(|node| !self.is_of_active(node));
+        (if self.dice.percent(70) { lost | outdated } else { lost }) & self.setup.nodes
+    }
+
+    fn deliver_late_step(&mut self) {
+        let place = self.dice.within(0..self.ledgers.late_steps.len());
+        let (node, step) = self.ledgers.late_steps.remove(place);
+        say!(self, Story, "a step of a killed command reaches {}", name(node));
+        self.trace.tally.note(Seen::RecoveryStepCameLate);
+        if self.setup.nodes.has(node) {
+            _ = self.perform_step(node, &step, &mut |_| true);
+        }
+    }
+
+    /// Gives a survivor of an unfinished recovery any disk that it has had, unless that destroys
+    /// the only copy of the plan or of a log that the plan keeps.
+    fn swap_survivors_disk(&mut self) {
+        let (current, converting) =
+            (self.ledgers.current, self.ledgers.converting & self.setup.nodes);
+        let converted =
+            converting.those(|node| self.ledger_of(node) == current && !current.is_nil());
+        if converting.is_empty() || self.ledgers.last_id != current {
+            return;
+        }
+        let node = self.pick_node(converting);
+        let has_copy = |partition| {
+            let group = crate::audit::group(partition);
+            let last = self.audit.truth(partition).last_committed_by(u64::MAX).unwrap_or_default();
+            let holds =
+                |other| self.machine(other).disk.contents.holds(group, last.index, last.term);
+            ((converted - node.into()) & self.holders(partition)).iter().any(holds)
+        };
+        if self.partitions().all(has_copy) && !self.audit.any_leader_was_elected() {
+            let volume = self.dice.within(0..self.machine(node).volumes.len());
+            let bad = self.dice.pick(&[BadDisk::Empty, BadDisk::Earlier(volume)]);
+            self.trace.tally.note(Seen::SurvivorsDiskSwapped);
+            self.spoil_disk(node, bad);
+        }
+    }
+
+    /// The new ledger must serve without the lost machines, if the survivors are as the command
+    /// left them.
+    fn expect_survivors_to_serve(&mut self, plan: &Plan) {
+        let survivors: Nodes = plan.survivors.keys().map(|name| node_named(name)).collect();
+        let is_converted =
+            |node| self.folder(node).has_written(plan) && !self.strangers().has(node);
+        if survivors.iter().all(is_converted) {
+            self.heal_but_for(ALL - survivors);
+            self.await_that("the survivors lead every partition", |world| {
+                world.partitions().all(|partition| world.leader(partition).is_some())
+            });
+            let first = self.clients.calls.len();
+            self.await_that("the survivors decide a new transfer", |world| {
+                let is_new = |it: &Sent| {
+                    matches!(it.reply, Some((_, Reply::Decided { replayed: false, .. })))
+                };
+                world.clients.calls[first..].iter().any(is_new)
+            });
+        }
+    }
+
+    fn pick_node(&mut self, nodes: Nodes) -> NodeId {
+        self.dice.pick(&nodes.iter().collect::<Vec<_>>())
+    }
+}

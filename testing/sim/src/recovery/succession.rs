@@ -1,0 +1,334 @@
+//! What a new ledger inherits from the old one, and the promises that span the two.
+//!
+//! The new ledger's history begins as a copy of the old one's. If the plan says that nothing can be
+//! lost, every answer stays in it. Otherwise the answers since the time that the plan states are
+//! recorded as never given. The usual checks then require the new ledger to honour all the other
+//! answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use checker::Fault;
+use ledger::PartitionId;
+use node::Time;
+use recovery::{Folders, Plan, Risk};
+use replication::offline::LogSummary;
+use replication::{NodeId, Topology};
+use service::{Call, Reply};
+use uuid::Uuid;
+
+use super::command::node_named;
+use super::ledgers::Records;
+use crate::audit::{Audit, Truth, group};
+use crate::clients::Sent;
+use crate::disk::Contents;
+use crate::failure::check;
+use crate::nodes::{Nodes, W, name};
+use crate::tally::Seen;
+use crate::trace::say;
+use crate::world::World;
+
+/// How a ledger came from an earlier one.
+pub(super) struct Origin {
+    plan: Plan,
+    /// The answers from this time on may no longer be true. `Time::MAX` if nothing can be lost.
+    void_from: Time,
+    /// By partition.
+    kept: Vec<LogSummary>,
+    /// Whether the old ledger has lost its witness to this one, and has had no process running at
+    /// some time since.
+    has_fenced_parent: bool,
+}
+
+/// The survivors' disks as a run of the command sealed them. They may be swapped before it makes
+/// its plan.
+#[derive(Default)]
+pub(super) struct SealedDisks {
+    disks: BTreeMap<NodeId, Contents>,
+    any_is_rolled_back: bool,
+}
+
+impl SealedDisks {
+    pub fn note(&mut self, world: &mut World, node: NodeId) {
+        self.any_is_rolled_back |= world.is_rolled_back(node);
+        self.disks.insert(node, world.machine(node).disk.contents.clone());
+    }
+}
+
+impl World<'_> {
+    /// Sets up the records of the plan's ledger, unless that has been done.
+    ///
+    /// Returns false if the plan gives up even the opening of the accounts, on which the clients'
+    /// checker relies.
+    pub(super) fn found_ledger(&mut self, plan: &Plan, sealed: &SealedDisks) -> bool {
+        let survivors: Nodes = plan.survivors.keys().map(|name| node_named(name)).collect();
+        // The audit waives the witness's record of a grant, and the wait for the witness, if the
+        // grant says so.
+        check!(
+            plan.start.grant.witnessed || !survivors.has(W.id()),
+            "the witness survives, and the plan makes a grant that does without it"
+        );
+        if !self.ledgers.origins.contains_key(&plan.ledger) {
+            let is_rolled_back =
+                sealed.any_is_rolled_back || survivors.iter().any(|it| self.is_rolled_back(it));
+            let void_from = match plan.risk {
+                Some(Risk { since, .. }) => Time::from_secs(since.unwrap_or(0)),
+                None if is_rolled_back => Time::ZERO,
+                None => Time::MAX,
+            };
+            if !self
+                .within(plan.old_ledger, |world| world.bequeath(plan, sealed, survivors, void_from))
+            {
+                return false;
+            }
+        }
+        self.ledgers.converting = self.ledgers.converting | survivors;
+        self.ledgers.planned = plan.ledger;
+        if plan.ledger == self.ledgers.current {
+            self.install_listed_machines();
+        }
+        true
+    }
+
+    /// Call it before a machine stores the plan. The old ledger's commits still count as being on
+    /// its disk.
+    pub(super) fn note_conversion(&mut self, node: NodeId, plan: &Plan) {
+        let disk = self.machine(node).disk.contents.clone();
+        self.within(self.ledger_of(node), |world| world.machine_mut(node).lost.push(disk));
+        if plan.ledger > self.ledgers.current {
+            self.move_on_to(plan.ledger);
+        }
+    }
+
+    /// Checks the active ledger against the recoveries that have replaced it.
+    pub fn audit_old_ledger(&mut self) {
+        let (ledger, is_down) =
+            (self.ledgers.active, self.running().iter().all(|it| !self.is_of_active(it)));
+        let Some(heir) = self.heir_of(ledger) else { return };
+        // A site that a recovery has left to serve without a witness does not wait for one.
+        let needs_witness =
+            self.setup.nodes.iter().flat_map(|it| self.disks_of(it)).all(|it| it.grant().witnessed);
+        let origin = self.ledgers.origins.get_mut(&heir).expect("it was found there");
+        let has_witness = origin.plan.survivors.contains_key(name(W.id()));
+        origin.has_fenced_parent |= has_witness && needs_witness && is_down;
+        let (origin, id) = (&self.ledgers.origins[&heir], ledger.as_u128());
+        for (truth, kept) in self.audit.truths().iter().zip(&origin.kept) {
+            let last = truth.last_committed_by(u64::MAX).unwrap_or_default();
+            check!(
+                origin.void_from < Time::MAX || kept.holds(last),
+                "p{}: the plan said that nothing can be lost, and ledger {id} has committed {last:?}",
+                truth.ledger.id().0
+            );
+        }
+        let leader = self.partitions().find_map(|partition| self.leader(partition));
+        check!(
+            !origin.has_fenced_parent || leader.is_none(),
+            "{} has restarted, and leads in ledger {id} although the witness has left it",
+            leader.map_or("", name)
+        );
+    }
+
+    /// Judges each earlier ledger's history on its own.
+    pub fn audit_earlier_histories(&mut self) {
+        for ledger in self.ledgers.parked.keys().copied().collect::<Vec<_>>() {
+            self.within(ledger, |world| {
+                world.audit_old_ledger();
+                let (id, verdict) =
+                    (ledger.as_u128(), world.clients.verdict(&world.readers.history));
+                check!(
+                    verdict.violations() == 0,
+                    "the history of ledger {id} breaks a promise\n{verdict}"
+                );
+            });
+        }
+    }
+
+    /// Returns whether a client accepts an answer from the active ledger. It never goes back to an
+    /// earlier one.
+    ///
+    /// When the clients first hear from a new ledger, they send again what they were told since its
+    /// stated time.
+    pub fn clients_accept_ledger(&mut self) -> bool {
+        let (active, known) = (self.ledgers.active, self.clients.ledger);
+        if active == self.ledgers.current && active > known {
+            self.clients.ledger = active;
+            let heirs =
+                self.ledgers.origins.range(known..=active).filter(|(heir, _)| **heir > known);
+            let since = heirs.map(|(_, origin)| origin.void_from).min().unwrap_or(Time::MAX);
+            let mut transfers = BTreeSet::new();
+            for Sent { caller, call, reply, .. } in self.ledgers.parked[&known].calls.clone() {
+                if let (Call::Transfer(transfer), Some((at, Reply::Decided { .. }))) =
+                    (&call, reply)
+                    && at >= since
+                    && transfers.insert(*transfer)
+                {
+                    self.trace.tally.note(Seen::TransferSentAgainAfterRecovery);
+                    self.clients.insist(self.now, caller, call);
+                }
+            }
+        }
+        active == self.clients.ledger
+    }
+
+    /// Only a partition whose surviving logs all lack a committed entry can make a recovery not add
+    /// up.
+    pub(super) fn audit_refusal(&mut self, partition: PartitionId, folders: &Folders) {
+        let with_data = || folders.values().filter(|folder| !folder.is_blank());
+        let ledger =
+            with_data().filter_map(|folder| folder.ledger).max().expect("some folder has data");
+        let last =
+            self.within(ledger, |world| world.audit.truth(partition).last_committed_by(u64::MAX));
+        let topologies = with_data().filter_map(|folder| folder.disk.topology.as_ref());
+        let topology =
+            topologies.max_by_key(|it| it.version()).expect("a folder with data has one");
+        let replicas = topology.replicas(group(partition)).into_iter();
+        let mut logs =
+            replicas.filter_map(|node| folders.get(name(node))?.disk.logs.get(&group(partition)));
+        check!(
+            !logs.any(|log| log.holds(last.unwrap_or_default())),
+            "p{}: the recovery is refused, and yet a survivor has every commit",
+            partition.0
+        );
+    }
+
+    pub fn is_of_active(&self, node: NodeId) -> bool {
+        self.ledger_of(node) == self.ledgers.active
+    }
+
+    /// The ledger that was recovered from this one, on the way to the current one.
+    fn heir_of(&self, ledger: Uuid) -> Option<Uuid> {
+        let parent = |heir: &Uuid| Some(self.ledgers.origins.get(heir)?.plan.old_ledger);
+        std::iter::successors(Some(self.ledgers.current), parent)
+            .find(|heir| parent(heir) == Some(ledger))
+    }
+
+    /// Whether the disk is an earlier copy of itself, and its node has not caught up since.
+    pub(super) fn is_rolled_back(&mut self, node: NodeId) -> bool {
+        self.machine(node).disk.contents.label.is_earlier_copy
+            && self.within(self.ledger_of(node), |world| !world.machine(node).lost.is_empty())
+    }
+
+    /// The old ledger is the active one.
+    fn bequeath(
+        &mut self,
+        plan: &Plan,
+        sealed: &SealedDisks,
+        survivors: Nodes,
+        void_from: Time,
+    ) -> bool {
+        let topology = Topology::clone(&plan.start.topology);
+        let (truths, kept): (Vec<_>, Vec<_>) =
+            self.partitions().map(|partition| self.inherited_log(plan, sealed, partition)).unzip();
+        let is_open =
+            |account| truths[self.setup.placement.of_account(account).index()].opening(account);
+        if self.clients.workload.openings().iter().any(|opening| is_open(opening.account).is_none())
+        {
+            return false;
+        }
+        let lasts =
+            self.audit.truths().iter().filter_map(|truth| truth.last_committed_by(u64::MAX));
+        let gives_up_commits = lasts.zip(&kept).any(|(last, kept)| !kept.holds(last));
+        self.trace.tally.note_if(gives_up_commits, Seen::RecoveryGaveUpCommits);
+        self.trace
+            .tally
+            .note_if(gives_up_commits && void_from > Time::ZERO, Seen::RecoveryStatedATime);
+        say!(
+            self,
+            Story,
+            "ledger {} is planned, with answers void from {void_from:?}",
+            plan.ledger.as_u128()
+        );
+        self.audit_risk_is_passed_on(plan);
+
+        let mut audit = Audit::inheriting(&self.setup, truths);
+        audit.topologies.insert(topology.version(), plan.start.topology.clone());
+        let keep = |sent: &Sent| Sent {
+            reply: sent.reply.clone().filter(|(at, _)| *at < void_from),
+            ..sent.clone()
+        };
+        // Until a survivor has caught up, it may lack entries that the new ledger counts as
+        // committed. A witness that loses its disk before it is converted leaves the same state as
+        // one that loses it just after.
+        let stand_in = |node| {
+            let mut disk = Contents::default();
+            if W.has(node) {
+                disk.label.ledger = Some(plan.ledger);
+                disk.write(plan.survivors[name(node)].conversion(node, &plan.start));
+            }
+            disk
+        };
+        let lost = |node| survivors.has(node).then(|| stand_in(node)).into_iter().collect();
+        let records = Records {
+            audit,
+            nodes: topology.nodes().collect(),
+            topology,
+            doomed: Nodes::default(),
+            calls: self.clients.calls.iter().map(keep).collect(),
+            readers: self.readers.inherited(void_from),
+            lost: self.setup.room.iter().map(lost).collect(),
+        };
+        self.ledgers.parked.insert(plan.ledger, records);
+        self.ledgers.origins.insert(
+            plan.ledger,
+            Origin { plan: plan.clone(), void_from, kept, has_fenced_parent: false },
+        );
+        // During one cut, the old ledger may serve in one site and then the new ledger in the
+        // other.
+        if self.network.sites_are_cut() {
+            let again = self.now + Time::from_nanos(1);
+            self.clients.cuts.extend([(self.now, Fault::LinkHealed), (again, Fault::LinkCut)]);
+        }
+        true
+    }
+
+    /// The log that the plan keeps, with the conversion's own entries. All of it is committed in
+    /// the new ledger.
+    fn inherited_log(
+        &self,
+        plan: &Plan,
+        sealed: &SealedDisks,
+        partition: PartitionId,
+    ) -> (Truth, LogSummary) {
+        let (group, old) = (group(partition), self.audit.truth(partition));
+        let (after, topology) = (plan.start.groups[partition.index()].after, &plan.start.topology);
+        let summary = |node: NodeId| plan.survivors.get(name(node));
+        let keeps = |&node: &NodeId| {
+            summary(node).and_then(|it| it.logs.get(&group)).is_some_and(|it| it.last == after)
+        };
+        let keeper = topology
+            .replicas(group)
+            .into_iter()
+            .find(keeps)
+            .expect("the plan keeps a survivor's log");
+        let (mut disk, summary) =
+            (sealed.disks[&keeper].clone(), summary(keeper).expect("it is a survivor"));
+        disk.write(summary.conversion(keeper, &plan.start));
+
+        let mut truth = Truth::new(self.setup.empty_ledger(partition));
+        for index in truth.last_index() + 1..=topology.group_config(group).changed_at.index {
+            let is_checkpointed = index <= disk.checkpoint_index(group);
+            let entry = if is_checkpointed { old.entry(index) } else { disk.entry(group, index) };
+            let entry = entry.expect("a log has no holes");
+            if old.entry(index) == Some(entry) {
+                truth.inherited_commits = index;
+            }
+            truth.commit(entry.clone(), 0);
+        }
+        (truth, summary.logs[&group].clone())
+    }
+
+    /// Members hear only of a ledger that serves. So if one never did, its successor must state its
+    /// risk too.
+    fn audit_risk_is_passed_on(&self, plan: &Plan) {
+        let Some(Origin { plan: earlier, .. }) = self.ledgers.origins.get(&plan.old_ledger) else {
+            return;
+        };
+        let since =
+            |plan: &Plan| plan.risk.as_ref().map_or(u64::MAX, |risk| risk.since.unwrap_or(0));
+        check!(
+            since(plan) <= since(earlier) || self.audit.every_partition_has_had_a_leader(),
+            "a recovery with the risk {:?} never served, and the next one says {:?}",
+            earlier.risk,
+            plan.risk
+        );
+    }
+}

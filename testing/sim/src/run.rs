@@ -1,0 +1,94 @@
+//! One run, from its seed to its outcome.
+
+use std::panic::{self, AssertUnwindSafe};
+use std::time::Duration;
+
+use replication::simulation::Rule;
+
+use crate::dice::Dice;
+use crate::failure::{Failure, Kind};
+use crate::schedule::{Chores, random_faults};
+use crate::scripts::Script;
+use crate::setup::Setup;
+use crate::tally::Tally;
+use crate::trace::{Detail, Trace, say};
+use crate::world::World;
+
+/// All that decides a run, but for its seed.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// Without one, the cluster and its faults are random, and every fifth seed has recoveries.
+    /// Half of the seeds are sure to have backups, and a third to have changes of machines.
+    pub script: Option<&'static Script>,
+    /// A safety rule to go without, in order to see the simulator catch that.
+    pub removed: Option<Rule>,
+    /// How many machines each site has, for clusters larger than the seed would draw.
+    pub machines: Option<u32>,
+}
+
+#[derive(Debug, Eq, PartialEq)]
+pub struct Outcome {
+    pub failure: Option<Failure>,
+    pub simulated: Duration,
+    pub tally: Tally,
+    pub trace: Vec<String>,
+}
+
+impl Plan {
+    /// Tracing changes nothing in the run.
+    pub fn run(&self, seed: u64, detail: Detail) -> Outcome {
+        let (mut dice, (mut trace, _logging)) = (Dice::new(seed), Trace::begin(detail));
+        let mut setup = if self.script.is_some() {
+            Setup::standard(&mut dice)
+        } else {
+            Setup::random(&mut dice)
+        };
+        if let Some(machines) = self.machines {
+            setup = setup.enlarged(machines, &mut dice);
+        }
+        setup.tuning.replication.removed = self.removed;
+        let mut world = World::new(setup, dice, &mut trace);
+        say!(world, Story, "{:?}", world.setup);
+        let result = panic::catch_unwind(AssertUnwindSafe(|| {
+            match self.script {
+                Some(script) => script.play(&mut world),
+                None => {
+                    if world.dice.percent(50) {
+                        world.clients.workload.add_operator(&mut world.dice);
+                    }
+                    world.begin();
+                    let chores = Chores {
+                        recoveries: seed % 5 == 4,
+                        cuts: seed % 4 >= 2,
+                        changes: seed % 3 == 2,
+                    };
+                    random_faults(&mut world, chores);
+                }
+            }
+            world.end();
+        }));
+        let simulated = world.now;
+        let breach = world.first_breach().map(|message| Failure { kind: Kind::Breach, message });
+        let failure = match result.err().map(Failure::from_unwind) {
+            Some(failure) if failure.kind != Kind::MissedAim => Some(failure),
+            failure => breach.or(failure),
+        };
+        Outcome { failure, simulated, tally: trace.tally, trace: trace.lines }
+    }
+
+    /// The command that shows one run again.
+    pub fn replay_command(&self, seed: u64) -> String {
+        let script = self.script.iter().map(|script| format!(" --script {}", script.name));
+        let removed = self.removed.iter().map(|rule| format!(" --without {}", rule_name(*rule)));
+        let machines = self.machines.iter().map(|machines| format!(" --machines {machines}"));
+        format!(
+            "meridian-sim --seed {seed}{}",
+            script.chain(removed).chain(machines).collect::<String>()
+        )
+    }
+}
+
+/// A rule's name on the command line.
+pub fn rule_name(rule: Rule) -> String {
+    heck::ToSnakeCase::to_snake_case(format!("{rule:?}").as_str())
+}

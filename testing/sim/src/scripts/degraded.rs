@@ -1,0 +1,306 @@
+//! One site serves alone, and then something else fails.
+
+use ledger::PartitionId;
+use replication::Site;
+
+use super::scripts;
+use super::stage::P0;
+use crate::audit::group;
+use crate::dice::ms;
+use crate::failure::check;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    site_dies_and_then_the_leader,
+    site_dies_and_then_a_follower,
+    site_dies_and_then_the_witness,
+    site_dies_and_then_the_leader_restarts,
+    site_dies_and_then_a_leader_with_a_lagging_follower,
+    voters_follow_a_machine_that_comes_and_goes,
+    machine_flaps_in_the_only_site,
+    link_is_cut_again_on_the_way_back,
+    holder_dies,
+    holder_dies_before_it_uses_the_grant,
+    holder_dies_and_the_other_site_insists,
+    holder_dies_while_the_other_site_is_evicted,
+    holder_dies_in_the_hold_down,
+    returning_site_catches_up_at_its_ration,
+    holders_leader_dies_as_the_link_returns,
+    power_fails_in_the_only_site,
+    power_fails_in_the_only_site_and_at_the_witness,
+    three_voters_restart_without_the_witness,
+    three_voters_restart_but_for_one,
+    one_of_two_voters_restarts,
+    two_voters_and_the_witness_restart,
+    two_voters_restart_without_the_witness,
+    power_fails_during_the_shrink,
+    power_fails_during_the_way_back,
+];
+
+pub fn lose_site_b(world: &mut World) {
+    world.kill(B);
+    world.expect_voters(A);
+    world.wait(50..=100);
+}
+
+fn lose_site_b_and_a3(world: &mut World) {
+    lose_site_b(world);
+    world.kill(A3);
+    world.expect_voters(A1 | A2 | W);
+    world.wait(50..=100);
+}
+
+/// When both sites are whole and reach the witness, it chooses A.
+pub fn cut_off_site_b(world: &mut World) {
+    world.cut(A, B);
+    world.expect_voters(A);
+    world.wait(50..=100);
+}
+
+fn site_dies_and_then_the_leader(world: &mut World) {
+    lose_site_b(world);
+    world.kill(A1);
+    world.expect_service();
+}
+
+fn site_dies_and_then_a_follower(world: &mut World) {
+    lose_site_b(world);
+    world.kill(A2);
+    world.expect_service();
+}
+
+fn site_dies_and_then_the_witness(world: &mut World) {
+    lose_site_b(world);
+    world.kill(W);
+    world.expect_service();
+}
+
+fn site_dies_and_then_the_leader_restarts(world: &mut World) {
+    lose_site_b(world);
+    world.kill(A1);
+    world.wait(0..=200);
+    world.start(A1);
+    world.expect_service();
+}
+
+fn site_dies_and_then_a_leader_with_a_lagging_follower(world: &mut World) {
+    lose_site_b(world);
+    world.cut(A1, A2);
+    world.pay_until_settled(A1);
+    world.kill(A1);
+    world.expect_service();
+}
+
+fn voters_follow_a_machine_that_comes_and_goes(world: &mut World) {
+    let home = world.dice.pick(&[A, B]) & world.setup.nodes;
+    let machine = Nodes::from(world.dice.pick(&home.iter().collect::<Vec<_>>()));
+    world.kill(DATA - home);
+    world.expect_voters(home);
+    world.kill(machine);
+    world.expect_voters((home - machine) | W);
+    world.expect_service();
+    world.start(machine);
+    world.expect_voters(home);
+    world.expect_service();
+}
+
+fn machine_flaps_in_the_only_site(world: &mut World) {
+    lose_site_b(world);
+    for _ in 0..6 {
+        let machine = world.dice.pick(&[A1, A2, A3]);
+        world.kill(machine);
+        world.wait(0..=700);
+        world.start(machine);
+        world.wait(0..=300);
+    }
+    world.expect_service();
+}
+
+/// One partition has closed the epoch and others have not, so site A needs a new one.
+fn link_is_cut_again_on_the_way_back(world: &mut World) {
+    cut_off_site_b(world);
+    world.mend();
+    world.hold(|packet| packet.goes(ALL, B) && packet.partition() == Some(PartitionId(2)));
+    world.reach("one partition has closed the epoch", |world| world.member(A1).closed == 1);
+    world.require("the grant is still held", world.holder().is_some());
+    world.cut(A, B);
+    world.expect_service();
+}
+
+/// Site A has acknowledged transfers that exist nowhere else.
+fn holder_dies(world: &mut World) {
+    cut_off_site_b(world);
+    world.cut(A, W);
+    world.pay_until_settled(A1);
+    world.kill(A);
+    world.mend();
+    world.expect_refusal_at(B);
+}
+
+/// Nobody can know that the grant is unused.
+fn holder_dies_before_it_uses_the_grant(world: &mut World) {
+    world.cut(A, B);
+    world.reach("the grant is on the witness's disk", |world| world.holder().is_some());
+    world.kill(A);
+    world.expect_refusal_at(B);
+}
+
+/// Site B gets ahead of the witness, site A commits alone again and dies, and B campaigns all it
+/// can.
+fn holder_dies_and_the_other_site_insists(world: &mut World) {
+    world.cut(A, B);
+    world.reach("site A holds the grant", |world| world.grant(A1).holder().is_some());
+    world.wait(0..=300);
+    world.mend();
+    world.cut(A, W);
+    world.wait(0..=200);
+    world.cut(A, B);
+    world.wait(0..=50);
+    world.kill(A);
+    world.mend();
+    for node in [B1, B2, B3] {
+        world.partitions().for_each(|partition| world.campaign(node, partition));
+        world.wait(100..=120);
+    }
+    world.expect_refusal_at(B);
+}
+
+fn holder_dies_while_the_other_site_is_evicted(world: &mut World) {
+    world.evict(Site::B);
+    world.expect_voters(A);
+    lose_the_holder_under_load(world);
+}
+
+/// Site B is back and level, and has yet to vote again.
+fn holder_dies_in_the_hold_down(world: &mut World) {
+    cut_off_site_b(world);
+    world.mend();
+    lose_the_holder_under_load(world);
+}
+
+/// Each entry leaves for site B before it commits. So B has all that was committed, once the last
+/// packets have arrived, and none of its logs holds an effect whose cause another lacks.
+fn lose_the_holder_under_load(world: &mut World) {
+    world.wait(700..=800);
+    world.setup.request_gap = ms(1);
+    world.wait(200..=300);
+    world.require("site A votes alone", world.voters(P0) == Some(A & world.setup.nodes));
+    world.kill(A);
+    world.setup.request_gap = ms(20);
+    world.wait(20..=30);
+    for partition in world.partitions() {
+        let committed = world.audit.truth(partition).last_index();
+        for node in (world.holders(partition) & B).iter() {
+            let last = world.disk(node.into()).last_index(group(partition));
+            check!(
+                last >= committed,
+                "p{}: site B has {last} of {committed} committed entries",
+                partition.0
+            );
+        }
+    }
+}
+
+/// Site B is sent new entries at once, but that must not let what it has missed flood the link.
+fn returning_site_catches_up_at_its_ration(world: &mut World) {
+    let tuning = &mut world.setup.tuning.replication;
+    // No entry weighs less than 64 bytes, so this is at most one entry in each tick of 10 ms.
+    (tuning.catch_up_bytes_per_s, tuning.retain_absent_bytes) = (6400, 1 << 20);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    cut_off_site_b(world);
+    (0..200).for_each(|_| world.pay_until_settled(A1));
+    world.stop_load();
+    world.settle();
+    let before = world.member(B1).last.index;
+    world.mend();
+    world.reach("b1 begins to catch up", |world| world.member(B1).last.index > before);
+    world.run(ms(500));
+    let sent = world.member(B1).last.index - before;
+    check!(sent <= 60, "b1 was sent {sent} entries in 50 ticks");
+    world.start_load();
+    world
+        .expect("b1 catches up under load", |world| world.member(B1).last == world.member(A1).last);
+}
+
+fn holders_leader_dies_as_the_link_returns(world: &mut World) {
+    cut_off_site_b(world);
+    world.cut(A, W);
+    world.wait(0..=300);
+    world.kill(A1);
+    world.mend();
+    world.expect_service();
+}
+
+fn power_fails_in_the_only_site(world: &mut World) {
+    lose_site_b(world);
+    world.restart(A);
+    world.expect_service();
+}
+
+fn power_fails_in_the_only_site_and_at_the_witness(world: &mut World) {
+    lose_site_b(world);
+    world.restart(A | W);
+    world.expect_service();
+}
+
+/// Site A cannot tell a witness that is down from one that an operator has moved to a recovered
+/// ledger. It must refuse while the witness is away, and serve as soon as the witness is back, even
+/// with B still down.
+fn three_voters_restart_without_the_witness(world: &mut World) {
+    lose_site_b(world);
+    world.kill(ALL);
+    world.start(A);
+    world.expect_refusal_at(A);
+    world.start(W);
+    world.expect_service();
+}
+
+fn three_voters_restart_but_for_one(world: &mut World) {
+    lose_site_b(world);
+    world.kill(A);
+    world.start(A1 | A2);
+    world.expect_refusal_at(A);
+}
+
+fn one_of_two_voters_restarts(world: &mut World) {
+    lose_site_b_and_a3(world);
+    world.restart(A1);
+    world.expect_service();
+}
+
+fn two_voters_and_the_witness_restart(world: &mut World) {
+    lose_site_b_and_a3(world);
+    world.restart(A1 | A2 | W);
+    world.expect_service();
+}
+
+/// a3 is back, but it is the witness that votes.
+fn two_voters_restart_without_the_witness(world: &mut World) {
+    lose_site_b_and_a3(world);
+    world.kill(ALL);
+    world.start(A);
+    world.expect_refusal_at(A);
+}
+
+fn power_fails_during_the_shrink(world: &mut World) {
+    world.cut(A, B);
+    fail_power_during_a_change_of_voters(world);
+}
+
+fn power_fails_during_the_way_back(world: &mut World) {
+    cut_off_site_b(world);
+    world.mend();
+    fail_power_during_a_change_of_voters(world);
+}
+
+fn fail_power_during_a_change_of_voters(world: &mut World) {
+    let node = world.dice.pick(&[A1, A2]);
+    world.reach("the old and the new voters both count", |world| {
+        world.view(node.id()).is_changing_voters()
+    });
+    world.restart(ALL);
+    world.mend();
+    world.expect_service();
+}

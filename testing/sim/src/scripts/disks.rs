@@ -1,0 +1,267 @@
+//! Disks that are old, empty, slow or hung, and copies that are interrupted.
+
+use super::degraded::{cut_off_site_b, lose_site_b};
+use super::scripts;
+use super::stage::P0;
+use crate::audit::group;
+use crate::dice::ms;
+use crate::disk::Task;
+use crate::faults::{BadDisk, FOR_EVER};
+use crate::nodes::*;
+use crate::tally::Seen;
+use crate::world::World;
+
+scripts![
+    leader_has_a_bad_disk,
+    witness_has_a_bad_disk,
+    two_voters_have_bad_disks,
+    voter_and_witness_have_bad_disks,
+    only_sites_leader_has_a_bad_disk,
+    witness_forgets_the_grant,
+    witness_forgets_the_grant_of_a_dead_holder,
+    three_voters_restart_and_one_has_a_bad_disk,
+    empty_disks_never_found_a_cluster,
+    node_crashes_while_it_copies_a_checkpoint,
+    source_crashes_while_its_checkpoint_is_copied,
+    logs_keep_nothing_that_every_checkpoint_holds,
+    spare_catches_up_from_a_log_that_grows_by_several_appends_a_tick,
+    spares_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_flight,
+    replica_whose_backlog_fills_for_moments_gets_its_role_back,
+    spare_catches_up_although_each_copy_outlasts_the_retained_log,
+    leaders_leave_a_slow_disk,
+    leaders_leave_a_hung_disk,
+    unreadable_archive_doubles_nothing,
+];
+
+fn leader_has_a_bad_disk(world: &mut World) {
+    world.restart_on_bad_disk(A1);
+    expect_recovery(world);
+}
+
+fn witness_has_a_bad_disk(world: &mut World) {
+    world.restart_on_bad_disk(W);
+    expect_recovery(world);
+}
+
+/// A transfer is acknowledged with a1, a2 and b1 alone, and two of those three lose it.
+fn two_voters_have_bad_disks(world: &mut World) {
+    world.cut(A1, A3 | B2 | B3);
+    world.pay_until_settled(A1);
+    world
+        .require("b2 lacks the transfer", world.member(B2).last.index < world.member(A1).committed);
+    let two = world.dice.pick(&[A1 | A2, A1 | B1, A2 | B1]);
+    world.restart_on_bad_disk(two);
+    world.mend();
+    expect_recovery(world);
+}
+
+fn voter_and_witness_have_bad_disks(world: &mut World) {
+    world.restart_on_bad_disk(A1 | W);
+    expect_recovery(world);
+}
+
+fn only_sites_leader_has_a_bad_disk(world: &mut World) {
+    cut_off_site_b(world);
+    world.restart_on_bad_disk(A1);
+    expect_recovery(world);
+}
+
+fn witness_forgets_the_grant(world: &mut World) {
+    cut_off_site_b(world);
+    world.restart_on_bad_disk(W);
+    expect_recovery(world);
+    world.expect_refusal_at(B);
+}
+
+/// Site B never heard of the grant either, and looks whole to the witness.
+fn witness_forgets_the_grant_of_a_dead_holder(world: &mut World) {
+    world.cut(B, A | W);
+    world.expect_voters(A);
+    world.pay_until_settled(A1);
+    world.kill(A);
+    world.restart_on_bad_disk(W);
+    world.mend();
+    world.expect_refusal_at(B);
+}
+
+/// The site must refuse until it has reached the witness, and must then serve although B is still
+/// down.
+fn three_voters_restart_and_one_has_a_bad_disk(world: &mut World) {
+    lose_site_b(world);
+    world.kill(ALL);
+    world.restart_on_bad_disk(A1);
+    world.start(A);
+    world.expect_refusal_at(A);
+    world.start(W);
+    expect_recovery(world);
+}
+
+/// Every volume fails to mount. The nodes must wait for their data, and not start a new ledger.
+fn empty_disks_never_found_a_cluster(world: &mut World) {
+    world.level_out();
+    world.kill(ALL);
+    let disks: Vec<_> =
+        world.machines.iter().map(|machine| machine.disk.contents.clone()).collect();
+    world.setup.nodes.iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
+    world.start(ALL);
+    world.expect_refusal_at(DATA);
+    world.kill(ALL);
+    world.machines.iter_mut().zip(disks).for_each(|(machine, disk)| machine.disk.contents = disk);
+}
+
+fn expect_recovery(world: &mut World) {
+    world.expect_service();
+    world.expect("every bad disk is made up for", |world| world.bad_disks().is_empty());
+}
+
+fn node_crashes_while_it_copies_a_checkpoint(world: &mut World) {
+    begin_copy_to_b1(world);
+    for _ in 0..3 {
+        world.restart(B1);
+        world.run_until(ms(500), is_b1_copying);
+        world.wait(0..=20);
+    }
+    expect_recovery(world);
+}
+
+fn source_crashes_while_its_checkpoint_is_copied(world: &mut World) {
+    begin_copy_to_b1(world);
+    let copies_from = |node| {
+        world
+            .machine(B1.id())
+            .disk
+            .any(|it| matches!(it, Task::Fetch { from, .. } if *from == node))
+    };
+    world.kill(DATA.those(copies_from));
+    expect_recovery(world);
+}
+
+fn begin_copy_to_b1(world: &mut World) {
+    world.reach("the logs have lost their beginnings", |world| {
+        (world.holders(P0) - B1)
+            .iter()
+            .all(|node| world.disk(node.into()).entry(group(P0), 2).is_none())
+    });
+    world.spoil_disk(B1.id(), BadDisk::Empty);
+    world.start(B1);
+    world.reach("b1 copies a checkpoint", is_b1_copying);
+}
+
+fn is_b1_copying(world: &World) -> bool {
+    world.machine(B1.id()).disk.any(|task| matches!(task, Task::Fetch { .. }))
+}
+
+/// Not even the last such entry, which may be of any size.
+fn logs_keep_nothing_that_every_checkpoint_holds(world: &mut World) {
+    (0..60).for_each(|_| world.pay_until_settled(A1));
+    world.level_out();
+    let holders = world.holders(P0);
+    let held = holders
+        .iter()
+        .map(|node| world.disk(node.into()).checkpoint_index(group(P0)))
+        .min()
+        .unwrap_or(0);
+    world.require("every node has a checkpoint", held > 0);
+    world.expect("every log begins after the oldest checkpoint", |world| {
+        holders.iter().all(|node| world.disk(node.into()).entry(group(P0), held).is_none())
+    });
+    world.restart(ALL);
+    world.resume();
+}
+
+/// The spare is fed from the leader's disk once a tick, so one append's worth each time would not
+/// do.
+fn spare_catches_up_from_a_log_that_grows_by_several_appends_a_tick(world: &mut World) {
+    let tuning = &mut world.setup.tuning.replication;
+    (tuning.append_bytes_max, tuning.window_bytes, tuning.retain_absent_bytes) = (100, 0, u64::MAX);
+    world.setup.request_gap = ms(3);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.kill(A3);
+    world.settle();
+    let read_back = world.trace.tally.of(Seen::LogReadBack);
+    world.start(A3);
+    world.reach("a leader reads its log back", |world| {
+        world.trace.tally.of(Seen::LogReadBack) > read_back
+    });
+    world.expect("a3 is level under the load", World::is_normal);
+}
+
+/// The voters get that much in each round trip, so a spare that got it only once a tick would fall
+/// ever further behind.
+fn spares_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_flight(world: &mut World) {
+    let tuning = &mut world.setup.tuning.replication;
+    (tuning.in_flight_bytes_max, tuning.append_bytes_max) = (200, 100);
+    (tuning.window_bytes, tuning.retain_absent_bytes) = (0, u64::MAX);
+    world.setup.request_gap = ms(2);
+    world.restart(ALL);
+    world.wait(2000..=2100);
+    world.expect("the spares are level under the load", World::is_normal);
+}
+
+/// A few entries fill a follower's backlog until its next replay. A replica gets its role back only
+/// after it has been level for a second, so those moments must not count against it.
+fn replica_whose_backlog_fills_for_moments_gets_its_role_back(world: &mut World) {
+    let tuning = &mut world.setup.tuning.replication;
+    (tuning.large_backlog_bytes, tuning.full_backlog_bytes) = (100, 200);
+    tuning.retain_absent_bytes = u64::MAX;
+    world.setup.request_gap = ms(2);
+    world.restart(ALL);
+    world.reach("a backlog is full", |world| world.trace.tally.of(Seen::FullBacklog) > 0);
+    world.kill(A1);
+    world.settle();
+    world.start(A1);
+    world.expect("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
+}
+
+/// While the spare copies a checkpoint, the log grows by many times what is retained, and the
+/// leader writes newer ones.
+fn spare_catches_up_although_each_copy_outlasts_the_retained_log(world: &mut World) {
+    let tuning = &mut world.setup.tuning;
+    (tuning.replication.retain_absent_bytes, tuning.replication.retain_bytes_max) = (500, 500);
+    tuning.checkpoint_after_bytes = 500;
+    world.setup.request_gap = ms(2);
+    world.restart(ALL);
+    world.reach("the cluster is back to normal", World::is_normal);
+    world.kill(A3);
+    world.wait(1000..=1100);
+    world.start(A3);
+    let is_copying =
+        |world: &World| world.machine(A3.id()).disk.any(|task| matches!(task, Task::Fetch { .. }));
+    world.reach("a3 copies a checkpoint", is_copying);
+    let mut copies = 0;
+    while copies < 20 && world.run_until(ms(500), is_copying) {
+        let ends = world.now + ms(100);
+        world.machine_mut(A3.id()).disk.end_fetch_at(ends);
+        world.run(ms(100));
+        copies += 1;
+    }
+    world.expect("a3 is level after a few copies", |world| copies < 20 && world.is_normal());
+}
+
+fn leaders_leave_a_slow_disk(world: &mut World) {
+    world.slow_disk(A1.id(), ms(80));
+    expect_a1_to_lead_nothing(world);
+}
+
+fn leaders_leave_a_hung_disk(world: &mut World) {
+    world.hang_disk(A1.id(), FOR_EVER);
+    expect_a1_to_lead_nothing(world);
+}
+
+fn expect_a1_to_lead_nothing(world: &mut World) {
+    let others_lead =
+        |world: &World| world.partitions().all(|it| world.leader(it).is_some_and(|it| !A1.has(it)));
+    world.expect("others lead all that a1 led", others_lead);
+    world.expect_service_at(DATA - A1);
+    world.expect("they still do", others_lead);
+}
+
+fn unreadable_archive_doubles_nothing(world: &mut World) {
+    world.setup.nodes.iter().for_each(|node| world.damage_disk(node, 50));
+    for _ in 0..10 {
+        world.retry_storm(30);
+        world.wait(50..=150);
+    }
+    world.require("a lookup has failed", world.trace.tally.of(Seen::ArchiveUnreadable) > 0);
+}

@@ -1,0 +1,229 @@
+//! A member says something and then no longer has it: after a crash, on a bad disk, or through a
+//! fetch.
+//!
+//! Each script is aimed at one rule. `testing/plants/plants.toml` lists the bugs that they are
+//! known to catch.
+
+use std::time::Duration;
+
+use replication::Site;
+use replication::simulation::PacketKind;
+
+use super::degraded::lose_site_b;
+use super::scripts;
+use super::stage::{P0, append, raft};
+use crate::audit::group;
+use crate::dice::ms;
+use crate::disk::Task;
+use crate::faults::FOR_EVER;
+use crate::network::Envelope;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    voter_forgets_its_vote_and_a_rival_asks_for_it,
+    witness_crashes_before_its_vote_is_synced,
+    witness_crashes_before_its_grant_is_synced,
+    checkpoint_arrives_after_the_log_has_passed_it,
+    old_leader_crashes_between_a_fetch_and_clearing_its_log,
+    spare_has_an_entry_that_a_live_voter_lacks,
+    voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach,
+    voter_hears_the_marker_of_its_earlier_boot,
+];
+
+/// b1 wins a term with the votes of b2 and the witness, and then its disk hangs, so no log shows
+/// that it won. b2 loses its disk. a2 has heard nothing of that term, and asks a1 and b2 for their
+/// votes in it.
+fn voter_forgets_its_vote_and_a_rival_asks_for_it(world: &mut World) {
+    world.level_out();
+    let term = world.member(A1).term + 1;
+    let keeps_a_in_the_dark = |packet: &Envelope| raft(packet, B1, A) || raft(packet, A1, B | W);
+    world.hold(move |packet| keeps_a_in_the_dark(packet) || append(packet, B1, ALL));
+    world.campaign(B1, P0);
+    world.reach("b2 votes for b1", |world| world.member(B2).vote == Some(B1.id()));
+    world.hang_disk(B1.id(), FOR_EVER);
+    world.reach("b1 leads", |world| world.member(B1).leads);
+    world.restart_on_bad_disk(B2);
+    world.reach("b2 is admitted again", |world| world.member(B2).admitted);
+    world.require("a2 has not heard of b1's term", world.member(A2).term < term);
+    world.wait(10..=15);
+    world.campaign(A2, P0);
+    world.wait(50..=100);
+    world.hang_disk(B1.id(), ms(0));
+    world.resume();
+}
+
+/// b1 needs the witness's vote, and the witness crashes while it writes that down. The other two
+/// that voted lose their disks. If b1 had won, no disk would know of its term, and a2 could win it
+/// again.
+fn witness_crashes_before_its_vote_is_synced(world: &mut World) {
+    world.level_out();
+    world.hold(|packet| raft(packet, B1, A) || raft(packet, A1, B | W) || append(packet, B1, ALL));
+    world.hang_disk(W.id(), FOR_EVER);
+    world.campaign(B1, P0);
+    world.reach("the witness decides for b1", |world| world.member(W).vote == Some(B1.id()));
+    world.wait(10..=15);
+    world.restart(W);
+    world.hang_disk(W.id(), ms(0));
+    world.restart_on_bad_disk(B1 | B2);
+    world.reach("all three are admitted again", |world| {
+        (B1 | B2 | W).iter().all(|node| world.member(node.into()).admitted)
+    });
+    world.wait(20..=25);
+    world.campaign(A2, P0);
+    world.wait(50..=100);
+    world.resume();
+}
+
+/// The witness decides for B, and crashes while it writes that down. When it is back, it reaches
+/// only A.
+fn witness_crashes_before_its_grant_is_synced(world: &mut World) {
+    world.cut(A, B | W);
+    world.reach("the witness decides for B", |world| world.grant(W).holder() == Some(Site::B));
+    world.hang_disk(W.id(), FOR_EVER);
+    world.wait(50..=150);
+    world.kill(W);
+    world.hang_disk(W.id(), ms(0));
+    world.join(A, W);
+    world.cut(B, W);
+    world.start(W);
+    world.settle();
+    world.resume();
+}
+
+/// b1 is behind a1's log, and begins to copy a checkpoint. a2 takes over with a longer log, and
+/// sends b1 all of it. The copy arrives before b1 has written those entries, when its
+/// acknowledgement of them is already queued.
+fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
+    world.level_out();
+    let end_of_b1 = world.member(B1).last.index;
+    // Both go on answering pings, so the others keep their logs for them. b3 stays behind
+    // throughout.
+    world.hold(|packet| append(packet, ALL, B1 | B3));
+    let is_past_b1 =
+        |world: &World, node: Nodes| world.disk(node).checkpoint_index(group(P0)) > end_of_b1;
+    while !is_past_b1(world, A1) {
+        world.pay_until_settled(A1);
+    }
+    // A start drops the log before the checkpoint.
+    world.restart(A1);
+    world.reach("a1 has caught up", |world| {
+        world.member(A1).durable.term > world.member(B1).last.term
+    });
+    world.wait(20..=30);
+    world.campaign(A1, P0);
+    world.reach("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
+    world.wait(5..=10);
+    world.hold(|packet| append(packet, ALL, B3));
+    world.reach("b1 copies a checkpoint", |world| {
+        world.machine(B1.id()).disk.any(|task| matches!(task, Task::Fetch { .. }))
+    });
+    end_b1s_fetch_in(world, FOR_EVER);
+    // Nobody else but a1 gets a2's first entry, so that entry can commit only with b1.
+    world.hold(|packet| {
+        packet.partition() == Some(P0)
+            && (append(packet, ALL, ALL - A1 - B1) || packet.kind() == Some(PacketKind::TimeoutNow))
+    });
+    // The disk is busy with other partitions' entries, so these wait in memory for the next write.
+    world.slow_disk(B1.id(), ms(20));
+    world.start_load();
+    world.campaign(A2, P0);
+    world.reach("b1 has the entries after the checkpoint", |world| {
+        world.member(A2).leads && world.member(B1).last == world.member(A2).last
+    });
+    end_b1s_fetch_in(world, ms(0));
+    world.wait(100..=150);
+    world.resume();
+}
+
+fn end_b1s_fetch_in(world: &mut World, span: Duration) {
+    let ends = world.now + span;
+    world.machine_mut(B1.id()).disk.end_fetch_at(ends);
+}
+
+/// a1 logs many entries that nobody else gets, and later copies a checkpoint of the history that
+/// replaced them. When it starts again, its disk has that checkpoint and, after it, the rest of its
+/// own entries.
+fn old_leader_crashes_between_a_fetch_and_clearing_its_log(world: &mut World) {
+    world.level_out();
+    let shared = world.member(A1).last.index;
+    world.hold(|packet| {
+        packet.partition() == Some(P0) && (packet.goes(A1, ALL) || packet.goes(ALL, A1))
+    });
+    while world.member(A1).last.index < shared + 200 {
+        world.pay(A1);
+        world.wait(1..=2);
+    }
+    world.kill(A1);
+    let checkpoint_of = |world: &World, node: Nodes| world.disk(node).checkpoint_index(group(P0));
+    while (world.holders(P0) - A1)
+        .iter()
+        .any(|node| checkpoint_of(world, node.into()) <= shared + 1)
+    {
+        world.pay_until_settled(B1);
+    }
+    // A start drops the log before the checkpoint, so no log reaches back to where a1's parts from
+    // it.
+    world.restart(ALL);
+    world.mend();
+    world.reach("a1 has copied a checkpoint", |world| checkpoint_of(world, A1) > shared);
+    world.kill(A1);
+    let after = checkpoint_of(world, A1) + 1;
+    let [own, committed] =
+        [world.disk(A1).entry(group(P0), after), world.audit.truth(P0).entry(after)];
+    world.require(
+        "a1 has an entry of its own after the checkpoint",
+        own.is_some() && own != committed,
+    );
+    world.start(A1);
+    world.resume();
+}
+
+/// The voters are a1, a2 and the witness. a3 returns and has an entry that a2 lacks, and then a1
+/// dies.
+fn spare_has_an_entry_that_a_live_voter_lacks(world: &mut World) {
+    lose_site_b(world);
+    world.cut(A3, ALL);
+    world.expect_voters(A1 | A2 | W);
+    world.wait(50..=100);
+    world.hold(|packet| append(packet, A1, A2) && packet.partition() == Some(P0));
+    world.pay(A1);
+    world.wait(5..=10);
+    world.join(ALL, ALL);
+    world.reach("a3 is ahead of a2", |world| world.member(A3).durable > world.member(A2).durable);
+    world.wait(5..=30);
+    world.kill(A1);
+    world.expect_service();
+}
+
+/// In the only site, a transfer is on a1 and a2 alone. a2 loses it while a1 is out of reach.
+fn voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach(world: &mut World) {
+    lose_site_b(world);
+    world.back_up();
+    world.hold(|packet| append(packet, A1, A3));
+    world.pay_until_settled(A1);
+    world.cut(A1, ALL);
+    world.restart_on_bad_disk(A2);
+    world.settle();
+    world.resume();
+}
+
+/// a2 is admitted by a marker, and then stores a transfer that b2 lacks. It comes back with a bad
+/// disk, and the pings that it gets still carry that marker.
+fn voter_hears_the_marker_of_its_earlier_boot(world: &mut World) {
+    world.level_out();
+    world.cut(A2, B2);
+    world.restart(A2);
+    world.reach("a2 is admitted by a marker", |world| world.member(A2).admitted);
+    world.mend();
+    world.level_out();
+    world.hold(|packet| raft(packet, A1, ALL - A2 - B1));
+    world.pay_until_settled(A1);
+    world.hold(|packet| raft(packet, A1 | B1, ALL));
+    world.restart_on_bad_disk(A2);
+    world.reach("a2 is admitted again", |world| world.member(A2).admitted);
+    world.wait(20..=40);
+    world.campaign(B2, P0);
+    world.wait(100..=200);
+    world.resume();
+}

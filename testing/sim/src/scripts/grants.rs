@@ -1,0 +1,297 @@
+//! Races with a grant that the witness has issued and then forgotten, and that turns up later, and
+//! with its release.
+
+use ledger::PartitionId;
+use replication::Site;
+use service::{Call, Caller};
+
+use super::degraded::cut_off_site_b;
+use super::scripts;
+use super::stage::{P0, P1, P2, append, raft};
+use crate::disk::Contents;
+use crate::failure::check;
+use crate::faults::BadDisk;
+use crate::network::Envelope;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    commit_on_a_forgotten_grant,
+    shrink_on_a_forgotten_grant,
+    forgotten_grant_returns,
+    grant_is_held_until_its_closing_reaches_the_other_site,
+    forgotten_grant_returns_while_the_witness_is_down,
+    forgotten_grant_returns_to_a_witness_with_an_empty_disk,
+    witness_gets_back_a_disk_with_an_unheard_grant_for_a,
+    witness_gets_back_a_disk_with_an_unheard_grant_for_b,
+    witness_gets_back_an_unheard_grant_before_the_voters_shrink,
+    witness_keeps_an_unheard_grant_to_itself_until_it_is_admitted,
+    witness_backs_no_grant_until_it_is_admitted_in_every_partition,
+];
+
+/// Only b3 will take the old boot's word, since it does not meet the new one.
+fn wipe_witness_unseen_by_b3(world: &mut World) {
+    world.hold(|packet| packet.goes(W, B3));
+    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.join(ALL, ALL);
+    world.cut(B3, DATA);
+    world.start(W);
+    world.reach("the witness has caught up", |world| world.view(W.id()).has_caught_up());
+}
+
+fn hold_grants(packet: &Envelope) -> bool {
+    raft(packet, ALL, W) || packet.goes(W, ALL) && packet.epoch() > 0
+}
+
+/// The news of it is still on its way to b3.
+fn witness_decides_for_b_and_forgets(world: &mut World) {
+    world.cut(A, B | W);
+    world.hold(hold_grants);
+    world.reach("the witness decides for B", |world| world.holder() == Some(Site::B));
+    world.wait(1..=2);
+    wipe_witness_unseen_by_b3(world);
+}
+
+fn b3_hears_the_forgotten_grant(world: &mut World) {
+    world.release(|packet| packet.goes(W, B3) && packet.holder() == Some(Site::B));
+    world.reach("b3 hears that B holds the grant", |world| {
+        world.grant(B3).holder() == Some(Site::B)
+    });
+}
+
+/// A leader in B asks the witness to acknowledge what only B has, under a grant that is on no disk.
+fn commit_on_a_forgotten_grant(world: &mut World) {
+    witness_decides_for_b_and_forgets(world);
+    world.join(B, B);
+    world.wait(60..=80);
+    world.cut(A, B);
+    b3_hears_the_forgotten_grant(world);
+    world.wait(100..=200);
+    world.resume();
+}
+
+/// The witness decides for A instead. B then hears of the old grant.
+fn shrink_on_a_forgotten_grant(world: &mut World) {
+    witness_decides_for_b_and_forgets(world);
+    world.cut(B, A | W);
+    world.hold(hold_grants);
+    world.reach("the witness decides for A", |world| world.holder() == Some(Site::A));
+    world.cut(A, W);
+    world.join(W, B3);
+    b3_hears_the_forgotten_grant(world);
+    // The link comes and goes, so that B could commit a shrink with A's help and without the
+    // witness's.
+    for _ in 0..3 {
+        world.join(DATA, DATA);
+        world.wait(100..=150);
+        world.cut(A, B);
+        world.wait(250..=300);
+    }
+    world.settle();
+    world.resume();
+}
+
+/// The witness gives B a second epoch and forgets it, and then gives A the same one. b3 brings up
+/// the old one after A has shrunk.
+fn b3_brings_up_a_forgotten_grant(world: &mut World, down: Nodes) {
+    world.cut(A, B | W);
+    world.expect_voters(B);
+    world.mend();
+    world.hold(|packet| packet.goes(ALL, A) && packet.partition() == Some(PartitionId(2)));
+    world.reach("one partition has closed the epoch", |world| world.member(B2).closed == 1);
+    world.cut(A, B | W);
+    world.hold(|packet| packet.goes(W, ALL) && packet.epoch() > 1);
+    world.reach("the witness gives B a second epoch", |world| world.disk(W).grant().epoch == 2);
+    world.wait(1..=2);
+    wipe_witness_unseen_by_b3(world);
+    world.reach("the first epoch is released", |world| {
+        world.grant(W).released && world.grant(W).epoch == 1
+    });
+    world.cut(B, A | W);
+    world.expect_voters(A);
+    world.kill(down);
+    world.join(B | W, B | W);
+    world.release(|packet| packet.goes(W, B3) && packet.holder() == Some(Site::B));
+    world.reach("b3 hears of the forgotten grant", |world| world.grant(B3).epoch >= 2);
+}
+
+fn forgotten_grant_returns(world: &mut World) {
+    b3_brings_up_a_forgotten_grant(world, Nodes::default());
+    world.expect_service_at(A);
+}
+
+/// If the witness believed it on starting, B would hold the grant for ever, and only A would have
+/// voters.
+fn forgotten_grant_returns_while_the_witness_is_down(world: &mut World) {
+    b3_brings_up_a_forgotten_grant(world, W);
+    world.mend();
+    world.reach("A hears of it too", |world| world.grant(A1).holder() == Some(Site::B));
+    world.start(W);
+    world.expect_service();
+}
+
+/// Site B votes again, but gets no more of partition 0's log. That partition commits with the
+/// witness until it logs the closing of the epoch, so B lacks committed entries. A release would
+/// let B take over without them.
+fn grant_is_held_until_its_closing_reaches_the_other_site(world: &mut World) {
+    cut_off_site_b(world);
+    world.mend();
+    world.reach("site B begins to vote again", |world| world.member(A1).joint);
+    world.hold(|packet| append(packet, ALL, B) && packet.partition() == Some(P0));
+    world.reach("the other partitions have closed the epoch", |world| {
+        [P1, P2]
+            .into_iter()
+            .all(|it| world.replica(A1.id(), it).is_some_and(|replica| replica.closed == 1))
+    });
+    world.wait(100..=150);
+    let (committed, in_b) = (world.member(A1).committed, world.member(B1).last.index);
+    world.require("site B lacks a committed entry", in_b < committed);
+    check!(
+        world.holder() == Some(Site::A),
+        "the grant is released, and site B lacks entry {committed}"
+    );
+    world.resume();
+}
+
+/// The witness's disk no longer says which of the two grants was its own, so only the logs do.
+fn forgotten_grant_returns_to_a_witness_with_an_empty_disk(world: &mut World) {
+    b3_brings_up_a_forgotten_grant(world, W);
+    world.mend();
+    world.reach("A hears of it too", |world| world.grant(A1).holder() == Some(Site::B));
+    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.start(W);
+    world.expect_service();
+}
+
+/// The witness decides for a site, and starts on an empty disk before anyone has heard. Returns the
+/// first disk.
+fn witness_loses_a_disk_with_an_unheard_grant(world: &mut World, site: Site) -> Contents {
+    let favoured = Nodes::of_site(site);
+    world.cut(DATA - favoured, favoured | W);
+    world.hold(hold_grants);
+    world.reach("the witness decides", |world| world.holder() == Some(site));
+    let first_disk = world.disk(W).clone();
+    world.spoil_disk(W.id(), BadDisk::Empty);
+    // A cut swallows the packets that were held.
+    world.mend();
+    world.cut(W, ALL);
+    world.wait(20..=30);
+    world.mend();
+    world.start(W);
+    world.await_that("the cluster is back to normal", World::is_normal);
+    world.require("nobody has heard of that grant", world.grant(W).epoch == 0);
+    first_disk
+}
+
+fn start_witness_on(world: &mut World, disk: Contents) {
+    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.machine_mut(W.id()).disk.contents = disk;
+    world.start(W);
+}
+
+fn witness_gets_back_a_disk_with_an_unheard_grant_for_a(world: &mut World) {
+    witness_gets_its_first_disk_back(world, Site::A);
+}
+
+fn witness_gets_back_a_disk_with_an_unheard_grant_for_b(world: &mut World) {
+    witness_gets_its_first_disk_back(world, Site::B);
+}
+
+/// Meanwhile the other site has had a grant with the same epoch, and serves alone. It must go on,
+/// whether or not the first site is back.
+fn witness_gets_its_first_disk_back(world: &mut World, unheard: Site) {
+    let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, unheard);
+    let holder = Nodes::of_site(unheard.other());
+    world.kill(DATA - holder);
+    world.expect_voters(holder);
+    start_witness_on(world, first_disk);
+    if world.dice.percent(50) {
+        world.start(ALL);
+    }
+    world.expect_service_at(holder);
+    check!(
+        world.holder() == Some(unheard.other()),
+        "the witness has stored {:?}",
+        world.disk(W).grant()
+    );
+}
+
+/// A has settled a transfer that B lacks, but B still votes. A recovery would trust the witness's
+/// disk to say so.
+fn witness_gets_back_an_unheard_grant_before_the_voters_shrink(world: &mut World) {
+    let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, Site::B);
+    world.level_out();
+    world.cut(B, A | W);
+    world.hold(|packet| append(packet, A, B | W));
+    world.reach("A holds the grant", |world| world.grant(A1).holder() == Some(Site::A));
+    // A would shrink the voters if the witness answered before B is level and in contact again.
+    world.join(ALL, ALL);
+    world.wait(60..=70);
+    world.hold(|packet| append(packet, A, B));
+    world.release(|packet| packet.goes(A, W));
+    world.pay_until_settled(A1);
+    world.require("B lacks the transfer", world.member(B1).last.index < world.member(A1).committed);
+    let spans_both = |voters: Nodes| !(voters & B).is_empty();
+    world.require(
+        "B still votes",
+        world.partitions().all(|it| world.voters(it).is_none_or(spans_both)),
+    );
+    start_witness_on(world, first_disk);
+    world.reach("the witness is admitted", |world| {
+        world.view(W.id()).members().any(|it| it.admitted)
+    });
+    world.wait(100..=110);
+    check!(world.holder() == Some(Site::A), "the witness has stored {:?}", world.disk(W).grant());
+    world.resume();
+}
+
+/// The witness reaches only a2, so it cannot be admitted. If a2 passed its grant on, site A would
+/// stop.
+fn witness_keeps_an_unheard_grant_to_itself_until_it_is_admitted(world: &mut World) {
+    let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, Site::B);
+    world.kill(B);
+    world.expect_voters(A);
+    world.cut(W, A - A2);
+    start_witness_on(world, first_disk);
+    world.expect_service_at(A);
+    world.require("the witness is not admitted", !world.view(W.id()).has_caught_up());
+    world.resume();
+}
+
+/// A has shrunk partition 0 alone when everyone hears of the forgotten grant for B, which is also
+/// on the disk that the witness gets back. Partition 0 will give the grant to A, so B must not
+/// commit alone before then.
+fn witness_backs_no_grant_until_it_is_admitted_in_every_partition(world: &mut World) {
+    world.cut(A, B | W);
+    world.hold(hold_grants);
+    world.reach("the witness decides for B", |world| world.holder() == Some(Site::B));
+    world.wait(1..=2);
+    let first_disk = world.disk(W).clone();
+    wipe_witness_unseen_by_b3(world);
+    world.cut(B, A | W);
+    world.hold(|packet| append(packet, A, W) && packet.partition() != Some(P0));
+    world.reach("partition 0 has shrunk", |world| world.voters(P0) == Some(A & world.setup.nodes));
+    world.stop_load();
+    world.kill(W);
+    world.join(ALL, ALL);
+    b3_hears_the_forgotten_grant(world);
+    world
+        .reach("B leads partition 1", |world| world.leader(P1).is_some_and(|leader| B.has(leader)));
+
+    world.hold(|packet| packet.partition() == Some(P0));
+    world.cut(W, A3);
+    start_witness_on(world, first_disk);
+    world.reach("the witness is admitted in partition 1", |world| {
+        world.replica(W.id(), P1).is_some_and(|seat| seat.admitted)
+    });
+    world.cut(A, B);
+    let transfer = world.clients.workload.probe_transfer(P1);
+    let call = world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
+    world.settle();
+    world.require("it is not admitted in partition 0", !world.member(W).admitted);
+    check!(
+        !world.is_answered(call),
+        "B has settled a transfer under a grant that will be displaced"
+    );
+    world.resume();
+}

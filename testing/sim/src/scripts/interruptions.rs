@@ -1,0 +1,288 @@
+//! `meridian recover` is killed half way. It can always be run again, and nothing that it left
+//! behind acts later.
+
+use node::CallId;
+use recovery::{Refusal, StepRefused};
+use replication::Site;
+use service::{Caller, Reply};
+use strum::IntoEnumIterator;
+
+use super::degraded::{cut_off_site_b, lose_site_b};
+use super::machines::replace;
+use super::recoveries::{
+    attempt, has_given_up_commits, recover, recover_every_commit, recover_without_risk,
+};
+use super::scripts;
+use super::stage::raft;
+use crate::dice::ms;
+use crate::failure::{check, fail};
+use crate::faults::BadDisk;
+use crate::nodes::*;
+use crate::recovery::{Attempt, FIRST_LEDGER, Failed, Stage};
+use crate::world::World;
+
+scripts![
+    recovery_killed_at_any_stage_can_be_run_again,
+    recovery_killed_at_any_stage_can_be_run_again_without_one_more_machine,
+    holder_that_returns_before_the_plan_is_stored_loses_nothing,
+    site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing,
+    site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_risk,
+    plan_that_only_a_lost_machine_stored_never_takes_effect,
+    sealed_volume_that_returns_later_takes_nothing_back,
+    sealed_volume_that_the_plan_was_not_made_from_is_not_converted,
+    survivor_on_an_empty_folder_does_not_rejoin_the_old_ledger,
+    killed_recovery_neither_revokes_nor_hides_a_later_grant,
+    sealed_machine_is_replaced_like_a_dead_one,
+    loss_is_still_stated_when_a_second_recovery_follows_a_killed_one,
+    ledger_that_met_a_witness_before_it_served_can_be_recovered_again,
+];
+
+fn recovery_killed_at_any_stage_can_be_run_again(world: &mut World) {
+    for stage in Stage::iter() {
+        world.kill(B);
+        world.expect_voters(A);
+        kill_recovery_in(world, B, stage);
+        recover_without_risk(world, B);
+        return_to_normal(world);
+    }
+}
+
+/// The machine that is now lost may be the only one that has stored the plan, or the only one with
+/// some entries.
+fn recovery_killed_at_any_stage_can_be_run_again_without_one_more_machine(world: &mut World) {
+    for stage in Stage::iter() {
+        world.level_out();
+        world.kill(B3);
+        kill_recovery_in(world, B3, stage);
+        let another = world.dice.pick(&[A1, A2, B1, W]);
+        world.kill(another);
+        world.start_load();
+        recover_every_commit(world, B3 | another);
+        return_to_normal(world);
+    }
+}
+
+/// The command dies before it reaches the witness. The holder restarts, and settles a transfer.
+fn holder_that_returns_before_the_plan_is_stored_loses_nothing(world: &mut World) {
+    world.level_out();
+    cut_off_site_b(world);
+    world.kill(A);
+    world.mend();
+    world.settle();
+    kill_recovery(world, A | W, Stage::Seal, 2);
+    world.start(A);
+    let call = settle_one(world, A1);
+    recover_without_risk(world, Nodes::default());
+    expect_replay(world, call, A2);
+}
+
+/// All of B is sealed, so the witness lets A serve alone.
+fn site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing(world: &mut World) {
+    world.level_out();
+    world.pause(A | W, ms(2000));
+    world.settle();
+    kill_recovery(world, A | W, Stage::StorePlan, 0);
+    let call = settle_one(world, A1);
+    recover_without_risk(world, Nodes::default());
+    expect_replay(world, call, A2);
+}
+
+/// The old ledger goes on serving, which no protocol can prevent. The plan must have said so.
+fn site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_risk(
+    world: &mut World,
+) {
+    world.level_out();
+    world.pause(A | W, ms(2000));
+    world.settle();
+    kill_recovery(world, A | W, Stage::WriteLog, 0);
+    let call = world.within(FIRST_LEDGER, |world| {
+        let call = settle_one(world, A1);
+        world.clients.calls[call.0 as usize].clone()
+    });
+    let plan = recover(world, A | W);
+    let is_stated =
+        plan.risk.is_some_and(|risk| risk.since.is_none_or(|since| since <= call.at.as_secs()));
+    check!(is_stated, "the plan does not say that a transfer at {:?} may be lost", call.at);
+    world.expect_service();
+    let again = world.call(B1.id(), call.caller, call.call);
+    world.expect("the member sends it again, and it settles", |world| world.is_answered(again));
+}
+
+/// The first plan gives up site B. The second keeps it, and gives up the one machine that has
+/// stored the first.
+fn plan_that_only_a_lost_machine_stored_never_takes_effect(world: &mut World) {
+    lose_site_b(world);
+    kill_recovery(world, B, Stage::StorePlan, 1);
+    let converted = world.setup.nodes.those(|node| world.folder(node).plan.is_some());
+    world.start(B);
+    recover_every_commit(world, converted);
+    world.start(converted);
+    world.expect_service();
+    let answer = attempt(world, Nodes::default());
+    let is_told = matches!(answer, Err(Failed::Refused(Refusal::OtherLedger { .. })));
+    check!(is_told || converted == W, "a recovery with the stranger ends in {answer:?}");
+}
+
+/// The sealed machine runs on an empty folder, and the cluster is normal again. Its volume returns
+/// much later.
+fn sealed_volume_that_returns_later_takes_nothing_back(world: &mut World) {
+    world.level_out();
+    lose_site_b(world);
+    kill_recovery(world, B | W, Stage::Stop, 1);
+    let sealed = world.strangers();
+    world.spoil_disk(sealed.id(), BadDisk::Empty);
+    let volume = world.machine(sealed.id()).volumes.len() - 1;
+    world.start(ALL);
+    world.await_that("the cluster is back to normal", World::is_normal);
+    world.kill(A);
+    world.spoil_disk(sealed.id(), BadDisk::Earlier(volume));
+    let call = settle_one(world, B1);
+    world.start(A);
+    check!(!world.running().has(sealed.id()), "{sealed} starts on a sealed folder");
+    world.expect_service();
+    expect_replay(world, call, B2);
+}
+
+/// b1's first volume has commits that the plan gives up. Converted, it would serve a history of its
+/// own.
+fn sealed_volume_that_the_plan_was_not_made_from_is_not_converted(world: &mut World) {
+    cut_off_site_b(world);
+    world.join(A, B1);
+    world.wait(500..=600);
+    world.kill(A);
+    world.mend();
+    kill_recovery(world, A, Stage::Adopt, 0);
+    world.spoil_disk(B1.id(), BadDisk::Empty);
+    let volume = world.machine(B1.id()).volumes.len() - 1;
+    kill_recovery(world, A, Stage::WriteLog, 3);
+    world.spoil_disk(B1.id(), BadDisk::Earlier(volume));
+    let answer = attempt(world, A);
+    check!(
+        answer == Err(Failed::Step(B1.id(), StepRefused::NotTheSealedFolder)),
+        "it ends in {answer:?}"
+    );
+}
+
+/// If the witness went back, the lost holder could restart and serve beside the new ledger.
+fn survivor_on_an_empty_folder_does_not_rejoin_the_old_ledger(world: &mut World) {
+    cut_off_site_b(world);
+    world.kill(A);
+    world.mend();
+    kill_recovery(world, A, Stage::WriteLog, 2);
+    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.start(A | W);
+    world.within(FIRST_LEDGER, |world| world.expect_refusal_at(A));
+    recover(world, A);
+    world.expect_service();
+}
+
+/// The command names only a3 as lost. Site A then serves alone, and what the command left in B
+/// returns.
+fn killed_recovery_neither_revokes_nor_hides_a_later_grant(world: &mut World) {
+    world.level_out();
+    world.kill(A3);
+    world.settle();
+    kill_recovery(world, A3, Stage::Stop, 1);
+    let sealed = world.strangers();
+    if (sealed & B).is_empty() {
+        world.spoil_disk(sealed.id(), BadDisk::Empty);
+        world.start(sealed);
+        world.reach("it has caught up", |world| world.bad_disks().is_empty());
+    }
+    world.kill(B);
+    world.expect_voters(A1 | A2 | W);
+    world.cut(A, B);
+    world.start(B);
+    world.settle();
+    check!(world.holder() == Some(Site::A), "the grant is revoked");
+    settle_one(world, A1);
+    world.kill(A);
+    let plan = recover(world, A);
+    world.require("commits are given up", has_given_up_commits(world));
+    check!(plan.risk.is_some(), "the plan says that nothing can be lost");
+    world.expect_service();
+}
+
+fn sealed_machine_is_replaced_like_a_dead_one(world: &mut World) {
+    kill_recovery(world, Nodes::default(), Stage::Stop, 1);
+    replace(world, world.strangers());
+    world.expect("the replacement has caught up", World::is_normal);
+    world.expect_service();
+}
+
+/// The first recovery gives up commits and never serves. The members hear only of the second.
+fn loss_is_still_stated_when_a_second_recovery_follows_a_killed_one(world: &mut World) {
+    world.wait(2000..=2100);
+    cut_off_site_b(world);
+    world.wait(200..=300);
+    world.kill(A);
+    world.mend();
+    kill_recovery(world, A, Stage::Start, 0);
+    world.require("commits are given up", has_given_up_commits(world));
+    let plan = recover(world, A | W);
+    check!(plan.risk.is_some(), "the members are told that nothing is lost");
+    world.expect_service();
+}
+
+/// The survivors now wait for the witness at each start. To start them once more would change
+/// nothing.
+fn ledger_that_met_a_witness_before_it_served_can_be_recovered_again(world: &mut World) {
+    world.kill(B | W);
+    world.settle();
+    world.hold(|packet| raft(packet, ALL, ALL));
+    recover(world, B | W);
+    world.rejoin(W);
+    world.start(W);
+    world.reach("a1 has stored that the witness knows the grant", |world| {
+        world.disk(A1).grant().witnessed
+    });
+    world.kill(A | W);
+    world.mend();
+    recover_every_commit(world, B | W);
+}
+
+/// Kills it at the first or the second machine.
+fn kill_recovery_in(world: &mut World, lost: Nodes, stage: Stage) {
+    let happens_once = matches!(stage, Stage::Confirm | Stage::Record);
+    let done = if happens_once { 0 } else { world.dice.within(0..=1) };
+    kill_recovery(world, lost, stage, done);
+    world.wait(0..=500);
+}
+
+/// Kills the command when it has done a stage so many times, and is about to do it again.
+fn kill_recovery(world: &mut World, lost: Nodes, stage: Stage, done: usize) {
+    let answer = world.attempt_recovery(Attempt {
+        lost,
+        killed_at: Some((stage, done)),
+        ..Attempt::default()
+    });
+    world.require(&format!("the command is killed: {answer:?}"), answer == Err(Failed::Killed));
+}
+
+fn return_to_normal(world: &mut World) {
+    world.put_recoveries_right();
+    world.await_that("the cluster is back to normal", World::is_normal);
+    // Until a node has noted that it is up to date, a plan counts its disk as lost.
+    world.wait(1000..=1100);
+}
+
+fn settle_one(world: &mut World, gateway: Nodes) -> CallId {
+    for _ in 0..20 {
+        let call = world.pay(gateway);
+        if world.run_until(ms(300), |world| world.is_answered(call)) {
+            return call;
+        }
+    }
+    fail!(MissedAim, "no transfer settles at {gateway}");
+}
+
+fn expect_replay(world: &mut World, first: CallId, gateway: Nodes) {
+    let again = world.call(
+        gateway.id(),
+        Caller::Operator,
+        world.clients.calls[first.0 as usize].call.clone(),
+    );
+    world.expect("the same ID is answered again", |world| world.is_answered(again));
+    let reply = world.clients.reply(again);
+    check!(matches!(reply, Some(Reply::Decided { replayed: true, .. })), "it is told {reply:?}");
+}

@@ -1,0 +1,94 @@
+//! Faults in a chosen order, with what must come of them.
+//!
+//! Each script finds seven nodes under load, with production's intervals and a recent backup of
+//! every disk. In partition 0, a1 leads, a2, b1, b2 and the witness vote, and a3 and b3 are the
+//! spares. The seed still draws the timing and the load, and every check of a random run applies.
+//! When the script ends all is healed, and the cluster must return to normal.
+
+mod ambushes;
+mod degraded;
+mod disks;
+mod foresight;
+mod forgetting;
+mod gateways;
+mod grants;
+mod interruptions;
+mod machines;
+mod moves;
+mod office;
+mod outages;
+mod races;
+mod recoveries;
+mod rollbacks;
+mod stage;
+mod upkeep;
+
+use crate::world::World;
+
+#[derive(Debug)]
+pub struct Script {
+    pub name: &'static str,
+    play: fn(&mut World),
+}
+
+impl Script {
+    pub fn all() -> impl Iterator<Item = &'static Self> {
+        [
+            outages::SCRIPTS,
+            degraded::SCRIPTS,
+            disks::SCRIPTS,
+            rollbacks::SCRIPTS,
+            races::SCRIPTS,
+            forgetting::SCRIPTS,
+            foresight::SCRIPTS,
+            ambushes::SCRIPTS,
+            office::SCRIPTS,
+            gateways::SCRIPTS,
+            grants::SCRIPTS,
+            machines::SCRIPTS,
+            moves::SCRIPTS,
+            recoveries::SCRIPTS,
+            interruptions::SCRIPTS,
+            upkeep::SCRIPTS,
+        ]
+        .into_iter()
+        .flatten()
+    }
+
+    pub fn named(name: &str) -> Option<&'static Self> {
+        Self::all().find(|script| script.name == name)
+    }
+
+    pub(crate) fn play(&self, world: &mut World) {
+        world.set_stage();
+        (self.play)(world);
+    }
+}
+
+/// Lists a module's scripts for the command line, and makes a test of each.
+macro_rules! scripts {
+    ($($name:ident),+ $(,)?) => {
+        pub const SCRIPTS: &[$crate::Script] = &[$($crate::Script { name: stringify!($name), play: $name }),+];
+
+        #[cfg(test)]
+        mod tests {
+            $(#[test]
+            fn $name() {
+                $crate::scripts::passes(stringify!($name));
+            })+
+        }
+    };
+}
+
+use scripts;
+
+#[cfg(test)]
+fn passes(name: &str) {
+    let (plan, mut summary) = (
+        crate::Plan { script: Script::named(name), ..Default::default() },
+        crate::Summary::default(),
+    );
+    let seeds = 0..2 + crate::cores().get() as u64 / 2;
+    summary.soak(&plan, seeds, std::num::NonZeroUsize::MIN, |_, _| {});
+    assert_eq!(summary.failed, 0, "{summary}");
+}

@@ -1,0 +1,199 @@
+//! Machines, sites and links fail while the cluster is whole.
+
+use replication::Site;
+use service::Reply;
+
+use super::scripts;
+use super::stage::P0;
+use crate::dice::ms;
+use crate::failure::check;
+use crate::faults::FOR_EVER;
+use crate::nodes::*;
+use crate::tally::Seen;
+use crate::world::World;
+
+scripts![
+    calm_has_no_election_and_no_grant,
+    leader_dies,
+    leader_pauses,
+    site_a_dies,
+    site_b_dies,
+    link_is_cut,
+    link_is_cut_from_a_to_b,
+    link_is_cut_from_b_to_a,
+    link_flaps,
+    site_is_cut_from_all_others,
+    leader_is_cut_from_the_other_site,
+    witness_dies,
+    link_is_cut_without_a_witness,
+    one_machine_dies_in_each_site,
+    two_machines_die_in_one_site,
+    site_dies_while_the_other_sites_voters_lag,
+    site_and_another_machine_die_at_once,
+    link_is_cut_as_a_machine_dies,
+    clocks_jump_and_drift,
+    retry_storm_meets_a_dying_site,
+    power_fails,
+    power_fails_and_one_machine_stays_down,
+];
+
+fn calm_has_no_election_and_no_grant(world: &mut World) {
+    let elections = world.trace.tally.of(Seen::Election);
+    world.expect_service();
+    check!(world.trace.tally.of(Seen::Election) == elections, "a calm cluster held an election");
+    check!(world.grant(W).epoch == 0, "a calm cluster needed a grant");
+}
+
+fn leader_dies(world: &mut World) {
+    world.kill(A1);
+    world.expect_service();
+    world.expect("the spare votes in its place", |world| {
+        world.voters(P0) == Some(A2 | A3 | B1 | B2 | W)
+    });
+}
+
+fn leader_pauses(world: &mut World) {
+    world.pause(A1, FOR_EVER);
+    world.expect_service();
+}
+
+fn site_a_dies(world: &mut World) {
+    world.kill(A);
+    world.expect_service();
+    world.expect_voters(B);
+}
+
+fn site_b_dies(world: &mut World) {
+    world.kill(B);
+    world.expect_service();
+    world.expect_voters(A);
+}
+
+fn link_is_cut(world: &mut World) {
+    world.cut(A, B);
+    expect_only_the_holder_serves(world);
+}
+
+/// It cannot hear who has the grant, and sends its callers away as soon as it would have.
+fn site_is_cut_from_all_others(world: &mut World) {
+    world.cut(A, B | W);
+    let call = world.pay(A2);
+    world.wait(250..=250);
+    let reply = world.clients.reply(call);
+    check!(matches!(reply, Some(Reply::Retry(_))), "a site that is cut off answers {reply:?}");
+    world.expect_service_at(B);
+}
+
+fn link_is_cut_from_a_to_b(world: &mut World) {
+    world.cut_one_way(A, B);
+    expect_only_the_holder_serves(world);
+}
+
+fn link_is_cut_from_b_to_a(world: &mut World) {
+    world.cut_one_way(B, A);
+    expect_only_the_holder_serves(world);
+}
+
+fn link_flaps(world: &mut World) {
+    for _ in 0..6 {
+        world.mend();
+        world.wait(0..=900);
+        world.cut(A, B);
+        world.wait(0..=500);
+    }
+    expect_only_the_holder_serves(world);
+}
+
+fn expect_only_the_holder_serves(world: &mut World) {
+    world.expect("a site holds the grant", |world| world.holder().is_some());
+    let holder = if world.holder() == Some(Site::A) { A } else { B };
+    world.expect_service_at(holder);
+    world.expect_refusal_at(DATA - holder);
+}
+
+fn leader_is_cut_from_the_other_site(world: &mut World) {
+    world.cut(A1, B);
+    world.expect_service();
+}
+
+fn witness_dies(world: &mut World) {
+    world.kill(W);
+    world.expect_service();
+}
+
+fn link_is_cut_without_a_witness(world: &mut World) {
+    world.kill(W);
+    world.cut(A, B);
+    world.expect_refusal_at(DATA);
+}
+
+fn one_machine_dies_in_each_site(world: &mut World) {
+    world.kill(A1 | B2);
+    world.expect_service();
+}
+
+fn two_machines_die_in_one_site(world: &mut World) {
+    world.kill(B1 | B2);
+    world.expect_service();
+}
+
+/// The gate has kept the witness from getting ahead of b1 and b2, so they can take over.
+fn site_dies_while_the_other_sites_voters_lag(world: &mut World) {
+    world.cut(A, B1 | B2);
+    world.pay(A1);
+    world.reach("b1 lags", |world| world.member(B1).last < world.member(A2).durable);
+    world.wait(5..=50);
+    world.kill(A);
+    world.expect_service();
+}
+
+/// Some partitions are left with one voter and the witness. A grant that helps only the others is
+/// not given.
+fn site_and_another_machine_die_at_once(world: &mut World) {
+    world.kill(B | A3);
+    world.expect_refusal_at(A);
+}
+
+/// The grant must go to the site that is whole.
+fn link_is_cut_as_a_machine_dies(world: &mut World) {
+    world.cut(A, B);
+    world.kill(A3);
+    world.expect_service_at(B);
+}
+
+fn clocks_jump_and_drift(world: &mut World) {
+    world.set_clock_rate(A1.id(), 50);
+    world.set_clock_rate(B2.id(), 200);
+    for node in world.setup.nodes.iter() {
+        world.jump_clock(node, ms(60_000));
+        world.wait(0..=100);
+    }
+    world.expect_service();
+}
+
+fn retry_storm_meets_a_dying_site(world: &mut World) {
+    world.request(20);
+    world.retry_storm(200);
+    world.wait(0..=10);
+    world.kill(A);
+    for _ in 0..10 {
+        world.retry_storm(50);
+        world.wait(0..=100);
+    }
+    world.expect_service();
+}
+
+fn power_fails(world: &mut World) {
+    world.request(20);
+    world.wait(0..=10);
+    world.restart(ALL);
+    world.expect_service();
+}
+
+/// Any disk may have been restored, so a partition waits for all its voters. a1 is only a spare in
+/// one.
+fn power_fails_and_one_machine_stays_down(world: &mut World) {
+    world.kill(ALL);
+    world.start(ALL - A1);
+    world.expect_served(DATA, 1);
+}

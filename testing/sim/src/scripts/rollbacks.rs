@@ -1,0 +1,110 @@
+//! All the disks of site A go back to a time when it served alone, and the link is cut.
+//!
+//! Its logs then say that its own three machines are the voters. Only the witness can tell it that
+//! both sites have committed more since.
+
+use replication::Site;
+
+use super::degraded::lose_site_b;
+use super::recoveries::recover;
+use super::scripts;
+use super::stage::append;
+use crate::faults::BadDisk;
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    site_gets_back_its_disks_from_when_it_served_alone,
+    site_gets_back_its_old_disks_as_the_witness_restarts,
+    site_gets_back_its_old_disks_while_the_other_site_holds_the_grant,
+    site_gets_back_its_old_disks_as_it_is_given_the_grant_again,
+    site_gets_back_its_disks_from_a_recovery_without_the_witness,
+];
+
+fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
+    back_up_site_a_while_it_serves_alone(world);
+    roll_back_site_a(world);
+    world.expect_refusal_at(A);
+    world.hold(|_| false);
+    world.expect_service_at(B);
+}
+
+/// A restarted witness announces no grant at first, so site A does not hear of the release.
+fn site_gets_back_its_old_disks_as_the_witness_restarts(world: &mut World) {
+    back_up_site_a_while_it_serves_alone(world);
+    world.kill(W);
+    roll_back_site_a(world);
+}
+
+/// The witness restarts too, and reaches only site A. It must not conclude from A's logs that its
+/// grant is outdated.
+fn site_gets_back_its_old_disks_while_the_other_site_holds_the_grant(world: &mut World) {
+    back_up_site_a_while_it_serves_alone(world);
+    world.kill(A);
+    world.reach("site B is given the grant", |world| world.holder() == Some(Site::B));
+    world.wait(0..=200);
+    world.kill(W);
+    world.cut(B, W);
+    roll_back_site_a(world);
+}
+
+/// The grant names site A, as its old logs do, but with a later epoch. Site A has committed nothing
+/// under it.
+fn site_gets_back_its_old_disks_as_it_is_given_the_grant_again(world: &mut World) {
+    back_up_site_a_while_it_serves_alone(world);
+    world.cut(A, B);
+    world.reach("site A is given the grant again", |world| world.holder() == Some(Site::A));
+    if world.dice.percent(50) {
+        world.kill(W);
+    }
+    start_site_a_on_its_backups(world);
+}
+
+/// The old disks say that there is no witness to wait for. There is one now, and site A can reach
+/// it.
+fn site_gets_back_its_disks_from_a_recovery_without_the_witness(world: &mut World) {
+    world.kill(B | W);
+    world.settle();
+    recover(world, B | W);
+    world.expect_service();
+    world.back_up();
+    world.require("no witness has recorded the grant", !world.disk(A1).grant().witnessed);
+    world.rejoin(B | W);
+    world.start(B | W);
+    commit_in_both_sites(world);
+    if world.dice.percent(50) {
+        world.kill(W);
+    }
+    start_site_a_on_its_backups(world);
+}
+
+fn back_up_site_a_while_it_serves_alone(world: &mut World) {
+    lose_site_b(world);
+    world.back_up();
+    // No commit needs the witness from here on, so the leaders may fail to tell it of any.
+    if world.dice.percent(50) {
+        world.hold(|packet| append(packet, ALL, W));
+    }
+    world.start(B);
+    commit_in_both_sites(world);
+}
+
+fn commit_in_both_sites(world: &mut World) {
+    world.reach("the grant is released", |world| !world.any_grant_is_held());
+    world.pay_until_settled(B1);
+    world.wait(100..=200);
+}
+
+fn roll_back_site_a(world: &mut World) {
+    world.require("the system promises to survive this", world.may_lose_disk(A));
+    start_site_a_on_its_backups(world);
+}
+
+fn start_site_a_on_its_backups(world: &mut World) {
+    world.cut(A, B);
+    (A & world.setup.nodes).iter().for_each(|node| world.spoil_disk(node, BadDisk::Old));
+    world.start(A | W);
+    world.wait(1000..=1100);
+    world.pay(A1);
+    world.wait(100..=200);
+}

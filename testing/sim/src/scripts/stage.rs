@@ -1,0 +1,214 @@
+//! The words in which scripts are written, beyond the faults themselves.
+
+use std::time::Duration;
+
+use ledger::PartitionId;
+use node::{CallId, LeaderRequest, Message};
+use replication::Site;
+use replication::simulation::{Grant, PacketKind, ReplicaProbe};
+use service::{Call, Caller, Reply};
+
+use crate::dice::ms;
+use crate::disk::Contents;
+use crate::failure::{check, fail};
+use crate::network::Envelope;
+use crate::nodes::{A1, DATA, Nodes, W};
+use crate::trace::say;
+use crate::world::World;
+
+pub const P0: PartitionId = PartitionId(0);
+pub const P1: PartitionId = PartitionId(1);
+pub const P2: PartitionId = PartitionId(2);
+
+/// Longer than any failover, and than any step that a script waits for.
+const FAILOVER: Duration = ms(1500);
+const AIM_WITHIN: Duration = ms(8000);
+const PROBE_WITHIN: Duration = ms(300);
+
+/// Setting up a situation.
+impl World<'_> {
+    pub(super) fn set_stage(&mut self) {
+        self.begin();
+        self.wait(400..=500);
+        self.back_up();
+        self.wait(200..=300);
+        self.reach("a1 leads the usual voters", |world| {
+            world.leader(P0) == Some(A1.id()) && world.voters(P0) == Some(world.usual_voters(P0))
+        });
+    }
+
+    /// Lets the faults so far play out.
+    pub(super) fn settle(&mut self) {
+        self.wait(900..=1000);
+    }
+
+    /// Stops the load, lets the logs level out, and backs up every disk.
+    pub(super) fn level_out(&mut self) {
+        self.stop_load();
+        self.await_quiet();
+        self.wait(300..=320);
+        self.back_up();
+    }
+
+    /// Runs until a state that the script is about. Without it, the script would prove nothing.
+    pub(super) fn reach(&mut self, state: &str, reached: impl Fn(&Self) -> bool) {
+        if !self.run_until(AIM_WITHIN, reached) {
+            self.describe();
+            fail!(MissedAim, "it never comes about that {state}");
+        }
+        say!(self, Story, "{state}");
+    }
+
+    /// Like `reach`, for what must be so already.
+    pub(super) fn require(&mut self, state: &str, is_so: bool) {
+        if !is_so {
+            self.describe();
+            fail!(MissedAim, "it is not so that {state}");
+        }
+    }
+
+    /// Lets go of every packet and repairs every link, and expects service.
+    pub(super) fn resume(&mut self) {
+        self.mend();
+        self.start_load();
+        self.expect_service();
+    }
+
+    /// Sends a transfer that involves partition 0 alone.
+    pub(super) fn pay(&mut self, gateway: Nodes) -> CallId {
+        let transfer = self.clients.workload.probe_transfer(P0);
+        self.call(gateway.id(), Caller::Operator, Call::Transfer(transfer))
+    }
+
+    /// Reads the account that `pay` credits.
+    pub(super) fn read(&mut self, gateway: Nodes) -> CallId {
+        self.call(
+            gateway.id(),
+            Caller::Operator,
+            Call::Balance(self.clients.workload.probe_account(P0)),
+        )
+    }
+
+    /// Pays, as often as it takes to be told that one transfer has settled.
+    pub(super) fn pay_until_settled(&mut self, gateway: Nodes) {
+        for _ in 0..AIM_WITHIN.div_duration_f32(PROBE_WITHIN) as u32 {
+            let call = self.pay(gateway);
+            if self.run_until(PROBE_WITHIN, |world| world.is_answered(call)) {
+                return;
+            }
+        }
+        self.describe();
+        fail!(Stuck, "no transfer settles at {gateway}");
+    }
+}
+
+/// Looking at partition 0.
+impl World<'_> {
+    /// Blank while the node is down.
+    pub(super) fn member(&self, node: Nodes) -> ReplicaProbe {
+        self.replica(node.id(), P0).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn disk(&self, node: Nodes) -> &Contents {
+        &self.machine(node.id()).disk.contents
+    }
+
+    pub(super) fn grant(&self, node: Nodes) -> Grant {
+        self.view(node.id()).grant
+    }
+
+    /// The site whose grant is on the witness's disk.
+    pub(super) fn holder(&self) -> Option<Site> {
+        self.disk(W).grant().holder()
+    }
+
+    pub(super) fn is_answered(&self, call: CallId) -> bool {
+        matches!(self.clients.reply(call), Some(Reply::Decided { .. } | Reply::Account(_)))
+    }
+}
+
+/// What must come of it.
+impl World<'_> {
+    pub(super) fn expect_service(&mut self) {
+        self.expect_service_at(self.running() & DATA);
+    }
+
+    /// Once a failover has had its time, each partition settles a transfer and answers a read at
+    /// one of these gateways.
+    pub(super) fn expect_service_at(&mut self, gateways: Nodes) {
+        self.expect_served(gateways, self.partitions().count());
+    }
+
+    /// Waiting is the price of not losing or doubling anything here, so to serve would be wrong.
+    pub(super) fn expect_refusal_at(&mut self, gateways: Nodes) {
+        self.expect_served(gateways, 0);
+    }
+
+    pub(super) fn expect_served(&mut self, gateways: Nodes, partitions: usize) {
+        self.run(FAILOVER);
+        let mut probes = Vec::new();
+        for (partition, gateway) in
+            self.partitions().flat_map(|it| gateways.iter().map(move |node| (it, node)))
+        {
+            if self.running().has(gateway) && self.is_of_active(gateway) {
+                let workload = &mut self.clients.workload;
+                let (transfer, account) =
+                    (workload.probe_transfer(partition), workload.probe_account(partition));
+                let calls = [Call::Transfer(transfer), Call::Balance(account)];
+                probes.push((
+                    partition,
+                    calls.map(|call| self.call(gateway, Caller::Operator, call)),
+                ));
+            }
+        }
+        let served = |world: &Self, kind: usize| {
+            let serves =
+                |of| probes.iter().any(|(it, calls)| *it == of && world.is_answered(calls[kind]));
+            world.partitions().filter(|&partition| serves(partition)).count()
+        };
+        let all = self.partitions().count();
+        self.run_until(PROBE_WITHIN, |world| [served(world, 0), served(world, 1)] == [all; 2]);
+        let (settling, reading) = (served(self, 0), served(self, 1));
+        check!(
+            settling <= partitions,
+            "{settling} partitions settle transfers, and only {partitions} may"
+        );
+        if settling.min(reading) < partitions {
+            self.describe();
+            fail!(
+                Stuck,
+                "{settling} partitions settle transfers and {reading} answer reads, not {partitions}"
+            );
+        }
+        say!(self, Story, "{partitions} partitions serve, as they should");
+    }
+
+    pub(super) fn expect(&mut self, state: &str, holds: impl Fn(&Self) -> bool) {
+        if !self.run_until(AIM_WITHIN, holds) {
+            self.describe();
+            fail!(Stuck, "it never comes about that {state}");
+        }
+        say!(self, Story, "{state}");
+    }
+
+    pub(super) fn expect_voters(&mut self, voters: Nodes) {
+        let voters = voters & self.setup.nodes;
+        self.expect(&format!("the voters of every partition are {voters}"), |world| {
+            world.partitions().all(|partition| world.voters(partition) == Some(voters))
+        });
+    }
+}
+
+/// A packet of some group's, as opposed to the pings by which nodes know that others are alive.
+pub fn raft(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
+    packet.goes(from, to) && packet.kind().is_some_and(|kind| kind != PacketKind::Heartbeat)
+}
+
+pub fn append(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
+    packet.goes(from, to) && packet.kind() == Some(PacketKind::Append)
+}
+
+/// Messages on the channel from one partition to another.
+pub fn delivery(packet: &Envelope, from: PartitionId, to: PartitionId) -> bool {
+    matches!(&packet.message, Message::LeaderRequest(partition, LeaderRequest::Deliver(it, _)) if (it.from(), *partition) == (from, to))
+}

@@ -1,0 +1,340 @@
+//! Planned work, and faults that strike in the middle of it.
+
+use std::time::Duration;
+
+use replication::Site;
+use replication::simulation::PacketKind;
+use service::{Call, Caller, Mode, Reply, RetryReason};
+
+use super::scripts;
+use super::stage::{P0, append};
+use crate::dice::ms;
+use crate::failure::{check, fail};
+use crate::nodes::*;
+use crate::world::World;
+
+scripts![
+    every_process_restarts_in_turn_unnoticed,
+    stopping_node_answers_the_calls_that_it_holds,
+    node_that_is_catching_up_sends_callers_elsewhere,
+    node_that_has_yet_to_meet_its_peers_takes_no_call,
+    stopping_leader_has_no_spare,
+    site_stops_without_the_wait_for_its_silence,
+    stopping_leader_is_cut_off,
+    stopping_leaders_heir_dies,
+    stopping_leaders_heir_stops_too,
+    goodbye_arrives_after_the_restart,
+    everything_stops_at_once,
+    drained_node_stays_idle_through_a_restart,
+    drained_site_still_saves_every_transfer,
+    drained_site_takes_no_call_while_it_hands_over,
+    drained_site_stands_in_for_a_dead_one,
+    cut_favours_the_site_that_is_not_drained,
+    everything_is_drained,
+    evicted_site_stays_out_until_that_is_undone,
+    evicted_site_is_slow,
+    eviction_waits_for_a_site_that_could_serve_alone,
+    eviction_waits_for_the_witness,
+    holder_of_the_grant_is_evicted,
+    eviction_comes_as_the_epoch_closes,
+    each_site_believes_the_other_evicted,
+];
+
+/// Well short of the failure detector's wait, so that meeting it shows that nobody waited for that.
+const UNNOTICED: Duration = ms(100);
+
+fn every_process_restarts_in_turn_unnoticed(world: &mut World) {
+    for node in world.setup.nodes.iter().map(Nodes::from) {
+        world.stop(node);
+        world.expect_no_pause(world.setup.nodes - node, ms(600));
+        check!(!world.running().has(node.id()), "{node} is slow to stop");
+        world.start(node);
+        world.expect("the cluster is back to normal", World::is_normal);
+    }
+    check!(world.grant(W).epoch == 0, "a rolling restart needed a grant");
+}
+
+fn stopping_node_answers_the_calls_that_it_holds(world: &mut World) {
+    world.hold(|packet| packet.goes(DATA, A3) && packet.kind().is_none());
+    let held = world.read(A3);
+    world.stop(A3);
+    let late = world.pay(A3);
+    world.wait(500..=600);
+    world.mend();
+    world.expect("a3 exits", |world| !world.running().has(A3.id()));
+    check!(world.is_answered(held), "a3 left with a call unanswered");
+    check!(
+        world.clients.reply(late) == Some(&Reply::Retry(RetryReason::Draining)),
+        "a3 took a new call"
+    );
+}
+
+fn node_that_is_catching_up_sends_callers_elsewhere(world: &mut World) {
+    world.kill(A3);
+    world.settle();
+    world.hold(|packet| append(packet, DATA, A3));
+    world.start(A3);
+    world.expect_refusal_at(A3);
+    world.mend();
+    world.expect_service_at(A3);
+}
+
+/// It cannot know yet whether it is drained, or whether others serve.
+fn node_that_has_yet_to_meet_its_peers_takes_no_call(world: &mut World) {
+    world.drain(A3);
+    world.kill(A3);
+    world.cut(A3, ALL);
+    world.start(A3);
+    let early = world.read(A3);
+    world.wait(50..=100);
+    world.mend();
+    world.expect("a3 replies", |world| world.clients.reply(early).is_some());
+    check!(
+        world.clients.reply(early) == Some(&Reply::Retry(RetryReason::Draining)),
+        "a3 took a call"
+    );
+}
+
+fn stopping_leader_has_no_spare(world: &mut World) {
+    world.kill(A3);
+    world.settle();
+    world.stop(A1);
+    world.expect_no_pause(A2 | B, ms(600));
+    check!(!world.running().has(A1.id()), "a1 waits for a spare that is dead");
+}
+
+fn site_stops_without_the_wait_for_its_silence(world: &mut World) {
+    world.stop(A);
+    world.expect_no_pause(B, ms(600));
+    world.expect_voters(B);
+}
+
+fn stopping_leader_is_cut_off(world: &mut World) {
+    world.cut(A1, ALL);
+    world.stop(A1);
+    world.expect_exit(A1);
+    world.expect_service();
+}
+
+fn stopping_leaders_heir_dies(world: &mut World) {
+    world.hold(|packet| packet.kind() == Some(PacketKind::TimeoutNow));
+    world.stop(A1);
+    world.wait(5..=15);
+    world.kill(A2);
+    world.mend();
+    world.expect_exit(A1);
+    world.expect_service();
+}
+
+fn stopping_leaders_heir_stops_too(world: &mut World) {
+    world.stop(A1);
+    world.wait(0..=10);
+    world.stop(A2);
+    world.expect_exit(A1 | A2);
+    world.expect_service();
+}
+
+fn goodbye_arrives_after_the_restart(world: &mut World) {
+    world.hold(|packet| packet.goes(A3, B));
+    world.stop(A3);
+    world.expect_exit(A3);
+    world.hold(|_| false);
+    world.start(A3);
+    world.expect("the cluster is back to normal", World::is_normal);
+    let released = world.release(|_| true);
+    world.require("the old boot's packets were held", released > 0);
+    let is_missed = |world: &World| !world.replicator(B1.id()).overview().nodes[index(A3.id())].up;
+    check!(
+        !world.run_until(ms(100), is_missed),
+        "the goodbye of an old boot was taken for the new one's"
+    );
+}
+
+fn everything_stops_at_once(world: &mut World) {
+    world.stop(ALL);
+    world.expect_exit(ALL);
+    world.start(ALL);
+    world.expect_service();
+}
+
+fn drained_node_stays_idle_through_a_restart(world: &mut World) {
+    world.drain(A1);
+    world.expect_no_pause(DATA - A1, ms(300));
+    world.restart(A1);
+    world.wait(3000..=3100);
+    world.expect_refusal_at(A1);
+    check!(
+        world.voters(P0) == Some(A2 | A3 | B1 | B2 | W),
+        "a drained node votes, with a spare beside it"
+    );
+    world.undo_orders();
+    world.expect("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
+}
+
+fn drained_site_still_saves_every_transfer(world: &mut World) {
+    world.drain(A);
+    world.expect_no_pause(B, ms(300));
+    world.expect_leaders_in(B);
+    world.expect_refusal_at(A);
+    check!(world.grant(W).epoch == 0, "a drain needed a grant");
+}
+
+fn drained_site_takes_no_call_while_it_hands_over(world: &mut World) {
+    world.drain(A);
+    for _ in 0..50 {
+        let call = world.pay(A3);
+        world.run(ms(1));
+        check!(
+            world.clients.reply(call) == Some(&Reply::Retry(RetryReason::Draining)),
+            "a3 took a call"
+        );
+    }
+}
+
+fn drained_site_stands_in_for_a_dead_one(world: &mut World) {
+    world.drain(A);
+    world.expect_leaders_in(B);
+    world.kill(B);
+    world.expect_service_at(A);
+}
+
+fn cut_favours_the_site_that_is_not_drained(world: &mut World) {
+    world.drain(A);
+    world.expect_leaders_in(B);
+    world.cut(A, B);
+    world.expect_service_at(B);
+}
+
+fn everything_is_drained(world: &mut World) {
+    world.drain(DATA);
+    world.expect_service();
+}
+
+fn evicted_site_stays_out_until_that_is_undone(world: &mut World) {
+    world.evict(Site::A);
+    world.expect_no_pause(B, ms(300));
+    world.expect_voters(B);
+    world.restart(ALL);
+    world.wait(5000..=5100);
+    world.expect_refusal_at(A);
+    world.expect_service_at(B);
+    check!(world.voters(P0) == Some(B & world.setup.nodes), "an evicted site votes");
+    check!(
+        world.node(B1.id()).is_some_and(|it| it.status().mode == Mode::Degraded),
+        "it is not degraded"
+    );
+    world.undo_orders();
+    world.expect("the cluster is back to normal", World::is_normal);
+}
+
+/// Too slow for the contract, and too quick to be taken for dead.
+fn evicted_site_is_slow(world: &mut World) {
+    (A & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(60)));
+    world.settle();
+    world.require("no grant has been given", world.grant(W).epoch == 0);
+    world.evict(Site::A);
+    world.expect_voters(B);
+    world.expect_leaders_in(B);
+    let call = world.pay(B1);
+    check!(
+        world.run_until(ms(50), |world| world.is_answered(call)),
+        "a transfer waits for site a's disks"
+    );
+}
+
+fn eviction_waits_for_a_site_that_could_serve_alone(world: &mut World) {
+    world.kill(B1 | B2);
+    world.settle();
+    world.evict(Site::A);
+    world.expect_service_at(A);
+    world.start(B);
+    world.expect_voters(B);
+}
+
+fn eviction_waits_for_the_witness(world: &mut World) {
+    world.kill(W);
+    world.evict(Site::A);
+    world.expect_service_at(A);
+    world.start(W);
+    world.expect_voters(B);
+}
+
+/// It has commits that the other lacks, so the grant must not simply change hands.
+fn holder_of_the_grant_is_evicted(world: &mut World) {
+    world.cut(A, B);
+    world.expect_voters(A);
+    world.evict(Site::A);
+    world.expect_service_at(A);
+    world.mend();
+    world.expect_voters(B);
+    world.expect_service_at(B);
+}
+
+fn eviction_comes_as_the_epoch_closes(world: &mut World) {
+    world.cut(A, B);
+    world.expect_voters(A);
+    world.mend();
+    world.reach("partition 0 closes the epoch", |world| world.member(A1).closed == 1);
+    world.evict(Site::B);
+    world.expect_voters(A);
+    world.expect_service_at(A);
+}
+
+fn each_site_believes_the_other_evicted(world: &mut World) {
+    world.order(A, Nodes::default(), Some(Site::B));
+    world.order(B | W, Nodes::default(), Some(Site::A));
+    world.expect_service_at(B);
+    world.order(W, Nodes::default(), Some(Site::B));
+    world.expect_service();
+}
+
+impl World<'_> {
+    /// For this long, transfers in every partition are answered at these gateways without a
+    /// failover's wait.
+    fn expect_no_pause(&mut self, gateways: Nodes, span: Duration) {
+        let end = self.now + span;
+        let gateways: Vec<_> = (gateways & DATA & self.running()).iter().collect();
+        while self.now < end {
+            let mut calls = Vec::new();
+            for partition in self.partitions() {
+                let (gateway, transfer) =
+                    (self.dice.pick(&gateways), self.clients.workload.probe_transfer(partition));
+                calls.push((
+                    self.call(gateway, Caller::Operator, Call::Transfer(transfer)),
+                    transfer,
+                ));
+            }
+            // The load reuses IDs on purpose, and may win the race for a probe's. The probe then
+            // waits for that transfer, which may be waiting for funds, so its delay says nothing
+            // about the planned work.
+            let is_final = |world: &Self, (call, probe): (_, ledger::Transfer)| {
+                let home = &world.audit.truth(world.setup.placement.of_id(probe.id)).ledger;
+                let has_lost =
+                    matches!(home.id_state(probe.id), ledger::IdState::Claimed(it) if it != probe);
+                has_lost
+                    || world.is_answered(call)
+                    || world.clients.reply(call) == Some(&Reply::Conflict)
+            };
+            if !self.run_until(UNNOTICED, |world| calls.iter().all(|&call| is_final(world, call))) {
+                self.describe();
+                fail!(Stuck, "planned work has held a transfer up for {UNNOTICED:?}");
+            }
+        }
+    }
+
+    fn expect_exit(&mut self, nodes: Nodes) {
+        let tuning = &self.setup.tuning;
+        let limit = tuning.hand_over_within + tuning.notice + ms(100);
+        if !self.run_until(limit, |world| (world.running() & nodes).is_empty()) {
+            fail!(Stuck, "{} has not stopped in {limit:?}", self.running() & nodes);
+        }
+    }
+
+    fn expect_leaders_in(&mut self, site: Nodes) {
+        self.expect(&format!("every leader is among {}", site & self.setup.nodes), |world| {
+            world
+                .partitions()
+                .all(|partition| world.leader(partition).is_some_and(|it| site.has(it)))
+        });
+    }
+}

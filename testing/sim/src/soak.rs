@@ -1,0 +1,93 @@
+//! Many runs, on all cores.
+
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::{Mutex, mpsc};
+use std::thread;
+
+use serde::Serialize;
+
+use crate::failure::Failure;
+use crate::run::{Outcome, Plan};
+use crate::tally::Tally;
+use crate::trace::Detail;
+
+const FAILURES_KEPT: usize = 20;
+
+#[derive(Debug, Default, Serialize)]
+pub struct Summary {
+    pub runs: u64,
+    pub failed: u64,
+    pub simulated_seconds: f64,
+    /// Those with the lowest seeds.
+    pub failures: Vec<FailedRun>,
+    pub seen: Tally,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FailedRun {
+    pub seed: u64,
+    #[serde(flatten)]
+    pub failure: Failure,
+    pub replay: String,
+}
+
+pub fn cores() -> NonZeroUsize {
+    thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+impl Summary {
+    /// Adds a run for each seed, and calls `progress` after each, with its failure if it had one.
+    pub fn soak(
+        &mut self,
+        plan: &Plan,
+        seeds: Range<u64>,
+        threads: NonZeroUsize,
+        mut progress: impl FnMut(&Self, Option<&FailedRun>),
+    ) {
+        let seeds = Mutex::new(seeds);
+        let next_seed = || seeds.lock().expect("nothing panics while it holds this").next();
+        let (sender, outcomes) = mpsc::sync_channel(threads.get());
+        thread::scope(|scope| {
+            for sender in vec![sender; threads.get()] {
+                scope.spawn(move || {
+                    std::iter::from_fn(next_seed)
+                        .try_for_each(|seed| sender.send((seed, plan.run(seed, Detail::Nothing))))
+                });
+            }
+            for (seed, Outcome { failure, simulated, tally, .. }) in outcomes {
+                self.runs += 1;
+                self.failed += u64::from(failure.is_some());
+                self.simulated_seconds += simulated.as_secs_f64();
+                self.seen.add(&tally);
+                let failed = failure.map(|failure| FailedRun {
+                    seed,
+                    failure,
+                    replay: plan.replay_command(seed),
+                });
+                progress(self, failed.as_ref());
+                self.failures.extend(failed);
+                self.failures.sort_by_key(|failed| failed.seed);
+                self.failures.truncate(FAILURES_KEPT);
+            }
+        });
+    }
+}
+
+impl fmt::Display for FailedRun {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}\n    {}", self.failure, self.replay)
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { runs, failed, simulated_seconds, .. } = self;
+        self.failures.iter().try_for_each(|failed| writeln!(formatter, "{failed}"))?;
+        write!(
+            formatter,
+            "{failed} of {runs} runs failed, in {simulated_seconds:.0} simulated seconds."
+        )
+    }
+}

@@ -1,0 +1,106 @@
+//! Questions that scripts and checks ask about the state of the world.
+
+use std::ops::RangeInclusive;
+
+use ledger::PartitionId;
+use replication::simulation::ReplicaProbe;
+use replication::{NodeId, Replicator, Route, Site};
+
+use crate::audit::{group, voters};
+use crate::nodes::{Nodes, W, name};
+use crate::trace::say;
+use crate::world::World;
+
+impl World<'_> {
+    /// Lets a random number of milliseconds pass.
+    pub fn wait(&mut self, millis: RangeInclusive<u64>) {
+        let span = self.dice.millis(millis);
+        self.run(span);
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        self.setup.placement.all()
+    }
+
+    /// The six nodes with the partition's data.
+    pub fn holders(&self, partition: PartitionId) -> Nodes {
+        self.topology.replicas(group(partition)).into_iter().collect()
+    }
+
+    pub fn usual_voters(&self, partition: PartitionId) -> Nodes {
+        let replicas = self.topology.replicas(group(partition));
+        replicas.chunks(3).flat_map(|site| &site[..2]).copied().collect::<Nodes>() | W
+    }
+
+    pub fn replicator(&self, node: NodeId) -> &Replicator {
+        self.node(node).expect("it is running").replicator()
+    }
+
+    /// `None` if the node is down, or no member.
+    pub fn replica(&self, node: NodeId, partition: PartitionId) -> Option<&ReplicaProbe> {
+        self.view(node).replicas.get(partition.index())?.as_ref()
+    }
+
+    /// Of those that believe they lead, the one in the latest term.
+    pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
+        let term =
+            |node| self.replica(node, partition).filter(|it| it.leads).map(|it| (it.term, node));
+        self.setup.nodes.iter().filter_map(term).max().map(|(_, node)| node)
+    }
+
+    /// In its leader's eyes, unless they are changing.
+    pub fn voters(&self, partition: PartitionId) -> Option<Nodes> {
+        self.replica(self.leader(partition)?, partition).filter(|leader| !leader.joint).map(voters)
+    }
+
+    /// Whether the node knows of a leader for every partition.
+    pub fn serves(&self, node: NodeId) -> bool {
+        self.partitions()
+            .all(|it| matches!(self.replicator(node).route(group(it)), Route::Leader { .. }))
+    }
+
+    pub fn any_grant_is_held(&self) -> bool {
+        Site::BOTH.into_iter().any(|site| self.may_hold_grant(site))
+    }
+
+    /// Whether any node or disk says that this site holds the grant.
+    pub fn may_hold_grant(&self, site: Site) -> bool {
+        self.machines.iter().any(|machine| {
+            let disks =
+                machine.disks().filter(|disk| disk.label.ledger == Some(self.ledgers.active));
+            let mut grants = disks.map(|disk| disk.grant()).chain([self.view(machine.id).grant]);
+            grants.any(|grant| grant.holder() == Some(site))
+        })
+    }
+
+    /// Puts the state of every replica in the trace, for whoever must find out why a run is stuck.
+    pub fn describe(&mut self) {
+        for node in self.running().iter() {
+            let status = self.node(node).expect("it is running").status();
+            let grant = self.view(node).grant;
+            say!(
+                self,
+                Story,
+                "{}: {:?}, {grant:?}, waiting for {:?}",
+                name(node),
+                status.mode,
+                status.waiting_for
+            );
+        }
+        for partition in self.partitions() {
+            let truth = self.audit.truth(partition);
+            let (last, in_flight) = (truth.last_index(), truth.ledger.work_in_flight());
+            say!(
+                self,
+                Story,
+                "p{}: {last} entries are committed, and {in_flight} things in flight",
+                partition.0
+            );
+            for node in self.setup.nodes.iter() {
+                if let Some(replica) = self.replica(node, partition).cloned() {
+                    say!(self, Story, "p{}: {} is {replica:?}", partition.0, name(node));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! What operators do on purpose: stop a process, drain nodes, evict a site, ask for a cut or an
+//! inspection.
+//!
+//! The gossip that spreads orders is not simulated. Any machines may miss any order, which is
+//! worse.
+
+use node::Input;
+use replication::{Maintenance, NodeId, Site};
+
+use crate::nodes::{ALL, DATA, Nodes, name};
+use crate::tally::Seen;
+use crate::trace::say;
+use crate::world::World;
+
+impl World<'_> {
+    /// SIGTERM. Each process exits when it sees fit.
+    pub fn stop(&mut self, nodes: Nodes) {
+        let nodes = nodes & self.running();
+        say!(self, Story, "STOP {nodes}");
+        for node in nodes.iter() {
+            self.machine_mut(node)
+                .process
+                .iter_mut()
+                .for_each(|process| process.is_stopping = true);
+            self.give(node, Input::Stop);
+        }
+    }
+
+    pub fn stopping(&self) -> Nodes {
+        self.setup
+            .nodes
+            .those(|node| self.machine(node).process.as_ref().is_some_and(|it| it.is_stopping))
+    }
+
+    pub fn exit_if_stopped(&mut self, node: NodeId) {
+        if self.node(node).is_some_and(|node| node.has_stopped()) {
+            say!(self, Story, "{} has stopped", name(node));
+            self.trace.tally.note(Seen::Stopped);
+            self.kill(node.into());
+        }
+    }
+
+    /// Gives one node or several a request whose tag is the time. Some requests repeat an earlier
+    /// tag, as a command that was left running would. Nobody waits for the outcome.
+    pub fn ask_some_nodes(&mut self, what: &str, request: impl Fn(u64) -> Input) {
+        if self.tags.is_empty() || self.dice.percent(75) {
+            self.tags.push(self.now.as_nanos() as u64);
+        } else {
+            self.tags.push(self.dice.pick(&self.tags));
+        }
+        let (tag, nodes) = (self.tags[self.tags.len() - 1], self.some_running_nodes());
+        say!(self, Story, "an operator ASKS {nodes} for {what} with the tag {tag}");
+        nodes.iter().for_each(|node| self.give(node, request(tag)));
+    }
+
+    /// One of those that run, a random set of them, or all.
+    pub fn some_running_nodes(&mut self) -> Nodes {
+        let running = self.running();
+        let one =
+            running.iter().nth(self.dice.within(0..running.count().max(1))).into_iter().collect();
+        let several = running & Nodes(self.dice.nonce());
+        self.dice.pick(&[one, several, running])
+    }
+
+    pub fn drain(&mut self, nodes: Nodes) {
+        self.order(ALL, nodes, None);
+    }
+
+    pub fn evict(&mut self, site: Site) {
+        self.order(ALL, Nodes::default(), Some(site));
+    }
+
+    pub fn undo_orders(&mut self) {
+        if self.machines.iter().any(|machine| machine.orders != Maintenance::default()) {
+            self.order(ALL, Nodes::default(), None);
+        }
+    }
+
+    /// Replaces the orders of the `hearers`. Nothing is refused here, however foolish.
+    pub fn order(&mut self, hearers: Nodes, drained: Nodes, evicted: Option<Site>) {
+        let (hearers, drained) = (hearers & self.setup.nodes, drained & DATA & self.setup.nodes);
+        let orders = Maintenance {
+            drained: drained.iter().map(|node| name(node).to_owned()).collect(),
+            evicted,
+        };
+        say!(self, Story, "ORDERS at {hearers}: {orders}");
+        for node in hearers.iter() {
+            self.machine_mut(node).orders = orders.clone();
+            self.give(node, Input::Maintenance(orders.clone()));
+        }
+    }
+}

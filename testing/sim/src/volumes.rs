@@ -1,0 +1,190 @@
+//! The disks that a machine has had, any of which may return, and the limit of what the system
+//! survives.
+//!
+//! A volume stays with its machine. The real store refuses a folder that another machine wrote,
+//! even the machine that this one replaced, so a successor starts with no volumes of its
+//! predecessor's.
+
+use std::mem;
+
+use replication::{NodeId, Site};
+
+use crate::audit::group;
+use crate::disk::Contents;
+use crate::nodes::{A, B, Nodes, W, name};
+use crate::tally::Seen;
+use crate::trace::say;
+use crate::world::World;
+
+/// What a node finds in place of the disk that it last used.
+#[derive(Clone, Copy, Debug)]
+pub enum BadDisk {
+    /// A new volume, or an empty mount point because the volume has failed to mount.
+    Empty,
+    /// The last backup.
+    Old,
+    /// The same volume with a damaged checkpoint. The store sets the log and all checkpoints aside.
+    Damaged,
+    /// The volume or snapshot at this place in [`crate::machine::Machine::volumes`].
+    Earlier(usize),
+}
+
+impl World<'_> {
+    pub fn back_up(&mut self) {
+        say!(self, Story, "every disk is backed up");
+        for machine in &mut self.machines {
+            machine.backup = machine.disk.contents.clone();
+            machine.volumes.push(machine.backup.clone());
+        }
+    }
+
+    pub fn snapshot_disk(&mut self, node: NodeId) {
+        let volume = self.keep_volume(node);
+        say!(self, Story, "the disk of {} is copied to its volume {volume}", name(node));
+    }
+
+    /// Kills a node and swaps its disk. The disk that it had becomes the last of its volumes.
+    pub fn spoil_disk(&mut self, node: NodeId, bad: BadDisk) {
+        self.kill(node.into());
+        let volume = self.keep_volume(node);
+        say!(
+            self,
+            Story,
+            "DISK of {} is now {bad:?}, and the last one is its volume {volume}",
+            name(node)
+        );
+        let machine = self.machine_mut(node);
+        let mut contents = match bad {
+            BadDisk::Empty => Contents::default(),
+            BadDisk::Old => machine.backup.clone(),
+            BadDisk::Damaged => machine.disk.contents.archives_alone(),
+            BadDisk::Earlier(volume) => machine.volumes[volume].clone(),
+        };
+        contents.reopen();
+        contents.label.is_earlier_copy = matches!(bad, BadDisk::Old | BadDisk::Earlier(_));
+        self.within(self.ledger_of(node), |world| {
+            let machine = world.machine_mut(node);
+            machine.lost.push(mem::replace(&mut machine.disk.contents, contents));
+        });
+        let (bad_disks, tally) = (self.bad_disks().count(), &mut self.trace.tally);
+        tally.note(if W.has(node) { Seen::BadWitnessDisk } else { Seen::BadDisk });
+        tally.note_if(matches!(bad, BadDisk::Damaged), Seen::DamagedCheckpoint);
+        tally.note_if(matches!(bad, BadDisk::Earlier(_)), Seen::EarlierVolume);
+        tally.note_if(bad_disks > 1, Seen::TwoBadDisks);
+        tally.note_if(bad_disks > 2, Seen::ThreeBadDisks);
+    }
+
+    /// Starts nodes again with an empty disk or the last backup.
+    pub fn restart_on_bad_disk(&mut self, nodes: Nodes) {
+        for node in nodes.iter() {
+            let bad = self.dice.pick(&[BadDisk::Empty, BadDisk::Old]);
+            self.spoil_disk(node, bad);
+        }
+        self.start(nodes);
+    }
+
+    /// Starts nodes again, each with any disk that it could have, unless no system could survive
+    /// that.
+    pub fn restart_on_any_disk(&mut self, nodes: Nodes) {
+        let nodes = nodes & self.setup.nodes;
+        if !self.may_lose_disk(nodes) {
+            return;
+        }
+        for node in nodes.iter() {
+            let volumes = self.machine(node).volumes.len();
+            let [any, last] = [self.dice.within(0..volumes), volumes - 1].map(BadDisk::Earlier);
+            let choices = [
+                (2, BadDisk::Empty),
+                (2, BadDisk::Old),
+                (2, BadDisk::Damaged),
+                (4, any),
+                (1, last),
+            ];
+            let bad = self.dice.weighted(&choices);
+            self.spoil_disk(node, bad);
+        }
+        self.start(nodes);
+    }
+
+    /// The nodes run on empty mount points for a while, and then restart with their volumes mounted
+    /// again. That second start loses whatever they stored in between.
+    pub fn fail_to_mount(&mut self, nodes: Nodes, millis_max: u64) {
+        let nodes = nodes & self.setup.nodes;
+        if !self.may_lose_disk(nodes) {
+            return;
+        }
+        let since = |world: &Self, node| world.topology.machine(node).map(|machine| machine.since);
+        let mut unmounted = Vec::new();
+        for node in nodes.iter() {
+            self.spoil_disk(node, BadDisk::Empty);
+            unmounted.push((node, since(self, node), self.machine(node).volumes.len() - 1));
+        }
+        self.start(nodes);
+        self.wait(0..=millis_max);
+        for (node, was_since, volume) in unmounted {
+            if since(self, node) == was_since && self.may_lose_disk(node.into()) {
+                self.trace.tally.note(Seen::VolumeMountedAgain);
+                self.spoil_disk(node, BadDisk::Earlier(volume));
+            }
+        }
+        self.start(nodes);
+    }
+
+    /// Whether the system promises to survive if these nodes lose their disks now, on top of the
+    /// nodes that have not yet made up for a bad disk and those that may yet be replaced.
+    ///
+    /// This is "How an acknowledged transfer can be lost" in `docs/failures.md`, for each partition
+    /// in turn.
+    pub fn may_lose_disk(&self, nodes: Nodes) -> bool {
+        if !(nodes & self.disks_to_spare()).is_empty() {
+            return false;
+        }
+        let bad = self.bad_disks() | self.doomed | nodes;
+        self.partitions().all(|partition| {
+            // A commit may still rest on a replica that has moved away since.
+            let topologies = self.audit.topologies.values();
+            let replicas: Nodes = topologies.flat_map(|it| it.replicas(group(partition))).collect();
+            let lost = bad & (replicas | W);
+            // While both sites serve, a commit is on three disks, at least one in each site, and a
+            // term is on the disks of three voters. The witness may be one of those, and a site has
+            // only two.
+            let is_in_one_site = (lost - A).is_empty() || (lost - B).is_empty();
+            (lost.count() <= 2 || is_in_one_site)
+                && Site::BOTH.into_iter().all(|site| self.site_may_lose(site, lost))
+        })
+    }
+
+    /// The limits that follow from the times when a site serves alone, with three voters.
+    fn site_may_lose(&self, site: Site, lost: Nodes) -> bool {
+        let voters_lost = (lost & (Nodes::of_site(site) | W)).count();
+        if self.may_hold_grant(site) {
+            // A commit or a term is then on only two disks.
+            return voters_lost <= 1;
+        }
+        voters_lost <= 2 || !self.may_get_back_an_unwitnessed_grant(site)
+    }
+
+    /// Whether the site has volumes from when a recovery had left it without a witness. If it
+    /// starts on those and reaches no other node, it cannot tell that from a power failure at that
+    /// time.
+    fn may_get_back_an_unwitnessed_grant(&self, site: Site) -> bool {
+        let machines = self.machines.iter().filter(|machine| Nodes::of_site(site).has(machine.id));
+        machines.flat_map(|machine| &machine.volumes).any(|volume| {
+            let grant = volume.grant();
+            volume.label.ledger == Some(self.ledgers.active)
+                && !grant.witnessed
+                && grant.holder() == Some(site)
+        })
+    }
+
+    /// The nodes that have yet to make up for a bad disk.
+    pub fn bad_disks(&self) -> Nodes {
+        self.setup.nodes.those(|node| !self.machine(node).lost.is_empty())
+    }
+
+    fn keep_volume(&mut self, node: NodeId) -> usize {
+        let machine = self.machine_mut(node);
+        machine.volumes.push(machine.disk.contents.clone());
+        machine.volumes.len() - 1
+    }
+}

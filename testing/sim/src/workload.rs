@@ -1,0 +1,233 @@
+//! What clients ask for: a few accounts near their limits, so that most transfers contend, mixed
+//! with repeats, reused IDs, strangers, unknown accounts and sums that overflow.
+
+use ledger::{
+    AccountId, Amount, Balance, MemberId, Opening, PartitionId, Placement, Transfer, TransferId,
+};
+use service::{Call, Caller};
+
+use crate::dice::Dice;
+use crate::operator::Operator;
+
+const MEMBERS: u64 = 3;
+const AMOUNT_MAX: u64 = 120;
+/// Accounts opened during the run are numbered from here, and no transfer names them.
+const LATE_ACCOUNTS: u64 = 1 << 40;
+const UNKNOWN_ACCOUNT: u64 = u64::MAX;
+
+pub struct Workload {
+    pub operator: Operator,
+    placement: Placement,
+    contended: Vec<Opening>,
+    /// How often the first of them is chosen outright.
+    hot_percent: u32,
+    /// How often a credit is sure to be declined, so that its reservation is released.
+    doomed_percent: u32,
+    /// For each partition, two rich accounts with which to ask whether it serves.
+    probes: Vec<[Opening; 2]>,
+    transfers: Vec<Transfer>,
+    ids: u128,
+    late_accounts: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Errand {
+    Transfer,
+    Repeat,
+    OtherContent,
+    Read,
+    Open,
+}
+
+impl Workload {
+    pub fn new(placement: Placement, dice: &mut Dice) -> Self {
+        let mut contended: Vec<_> = (1..=dice.within(3..=10))
+            .map(|number| {
+                let limit = dice.pick(&[0, 0, 50, 200]);
+                opening(number, dice.within(-(limit as i64)..=200), limit)
+            })
+            .collect();
+        if dice.percent(40) {
+            contended.push(opening(11, i64::MAX - 100, 0));
+            contended.push(opening(12, 100 - i64::MAX, Amount::MAX.get()));
+        }
+        let probes = placement.all().map(|partition| {
+            let mut here =
+                (1000..).filter(|&number| placement.of_account(account(number)) == partition);
+            [(); 2].map(|()| opening(here.next().expect("numbers never run out"), 1 << 32, 0))
+        });
+        let probes = probes.collect();
+        let (hot_percent, doomed_percent) = (dice.pick(&[0, 50]), dice.pick(&[0, 0, 60]));
+        Self {
+            operator: Operator::default(),
+            placement,
+            contended,
+            hot_percent,
+            doomed_percent,
+            probes,
+            transfers: Vec::new(),
+            ids: 0,
+            late_accounts: LATE_ACCOUNTS,
+        }
+    }
+
+    /// Call it before the accounts are opened. One more is empty, so that some can be closed.
+    pub fn add_operator(&mut self, dice: &mut Dice) {
+        self.operator.percent = dice.pick(&[3, 15]);
+        self.contended.push(opening(13, 0, 0));
+    }
+
+    /// The accounts that exist before the first transfer.
+    pub fn openings(&self) -> Vec<Opening> {
+        [self.contended.as_slice(), self.probes.as_flattened()].concat()
+    }
+
+    pub fn transfers(&self) -> impl Iterator<Item = Transfer> {
+        self.transfers.iter().copied()
+    }
+
+    /// Mostly lately sent, since those are the ones that race, and sometimes long forgotten.
+    pub fn earlier_transfer(&self, dice: &mut Dice) -> Option<Transfer> {
+        let reach = dice.pick(&[2, 10, usize::MAX]);
+        let lately = &self.transfers[self.transfers.len().saturating_sub(reach)..];
+        (!lately.is_empty()).then(|| dice.pick(lately))
+    }
+
+    pub fn next(&mut self, dice: &mut Dice) -> (Caller, Call) {
+        use Errand::*;
+        if self.operator.percent > 0 && dice.percent(self.operator.percent) {
+            return self.operator.next(dice.pick(&self.contended), account(UNKNOWN_ACCOUNT), dice);
+        }
+        let errand = dice.weighted(&[
+            (50, Transfer),
+            (12, Repeat),
+            (6, OtherContent),
+            (30, Read),
+            (2, Open),
+        ]);
+        let transfer = match (errand, self.earlier_transfer(dice)) {
+            (Read, _) => {
+                let account = self.any_account(dice);
+                return (self.caller(account, dice), Call::Balance(account));
+            }
+            (Open, _) => return (Caller::Operator, self.late_openings(dice)),
+            (Repeat, Some(earlier)) => earlier,
+            (OtherContent, Some(earlier)) => self.transfer(earlier.id, dice),
+            _ => {
+                let id = self.new_id();
+                self.transfer(id, dice)
+            }
+        };
+        (self.caller(transfer.debit, dice), Call::Transfer(transfer))
+    }
+
+    /// A transfer that fits, and involves no other partition.
+    pub fn probe_transfer(&mut self, partition: PartitionId) -> Transfer {
+        self.probe_transfer_between(partition, partition)
+    }
+
+    /// Its ID is at home with its debit.
+    pub fn probe_transfer_between(&mut self, from: PartitionId, to: PartitionId) -> Transfer {
+        self.transfer_homed_with_debit(
+            self.probes[from.index()][0].account,
+            self.probe_account(to),
+            1,
+        )
+    }
+
+    /// Pays out of the account that a partition's probes credit.
+    pub fn spend_probe_account(
+        &mut self,
+        from: PartitionId,
+        to: PartitionId,
+        units: u64,
+    ) -> Transfer {
+        self.transfer_homed_with_debit(
+            self.probe_account(from),
+            self.probes[to.index()][0].account,
+            units,
+        )
+    }
+
+    fn transfer_homed_with_debit(
+        &mut self,
+        debit: AccountId,
+        credit: AccountId,
+        units: u64,
+    ) -> Transfer {
+        loop {
+            let id = self.new_id();
+            if self.placement.of_id(id) == self.placement.of_account(debit) {
+                let transfer =
+                    Transfer::new(id, debit, credit, amount(units)).expect("the accounts differ");
+                self.transfers.push(transfer);
+                return transfer;
+            }
+        }
+    }
+
+    /// The account that the partition's probes credit.
+    pub fn probe_account(&self, partition: PartitionId) -> AccountId {
+        self.probes[partition.index()][1].account
+    }
+
+    fn new_id(&mut self) -> TransferId {
+        self.ids += 1;
+        TransferId(self.ids)
+    }
+
+    fn transfer(&mut self, id: TransferId, dice: &mut Dice) -> Transfer {
+        let most = if dice.percent(2) { Amount::MAX.get() } else { AMOUNT_MAX };
+        let amount = amount(dice.within(1..=most));
+        loop {
+            let doomed = dice.percent(self.doomed_percent);
+            let credit = if doomed { account(UNKNOWN_ACCOUNT) } else { self.any_account(dice) };
+            if let Ok(transfer) = Transfer::new(id, self.any_account(dice), credit, amount) {
+                self.transfers.push(transfer);
+                return transfer;
+            }
+        }
+    }
+
+    fn late_openings(&mut self, dice: &mut Dice) -> Call {
+        let first = self.late_accounts;
+        self.late_accounts += dice.pick(&[1, 3, 12]);
+        Call::open_accounts(
+            (first..self.late_accounts).map(|number| opening(number, 70, 0)).collect(),
+        )
+    }
+
+    fn any_account(&self, dice: &mut Dice) -> AccountId {
+        if dice.percent(2) {
+            account(UNKNOWN_ACCOUNT)
+        } else if dice.percent(self.hot_percent) {
+            self.contended[0].account
+        } else {
+            dice.pick(&self.contended).account
+        }
+    }
+
+    fn caller(&self, account: AccountId, dice: &mut Dice) -> Caller {
+        let [owner, stranger] =
+            [0, 1].map(|shift| Caller::Member(member(account.get() % MEMBERS + shift)));
+        dice.weighted(&[(80, owner), (15, Caller::Operator), (5, stranger)])
+    }
+}
+
+fn opening(number: u64, balance: i64, limit: u64) -> Opening {
+    let limit = limit.try_into().expect("a valid limit");
+    Opening::new(account(number), member(number % MEMBERS), Balance(balance), limit)
+        .expect("within its limit")
+}
+
+fn account(number: u64) -> AccountId {
+    number.try_into().expect("a valid account")
+}
+
+fn member(from_zero: u64) -> MemberId {
+    (from_zero + 1).try_into().expect("a valid member")
+}
+
+fn amount(units: u64) -> Amount {
+    units.try_into().expect("a valid amount")
+}

@@ -1,0 +1,124 @@
+//! The random runs, and the evidence that the simulator itself can be believed.
+
+use meridian_sim::{Detail, Kind, Plan, Rule, Script, Summary, cores};
+
+const SEEDS_A_CORE: u64 = 200;
+/// Enough for the rarest path to be all but sure to come up.
+const SEEDS_MIN: u64 = 1000;
+
+#[test]
+fn random_faults_break_no_promise_and_reach_every_rare_path() {
+    let mut summary = Summary::default();
+    summary.soak(
+        &Plan::default(),
+        0..SEEDS_MIN.max(SEEDS_A_CORE * cores().get() as u64),
+        cores(),
+        |_, _| {},
+    );
+    assert_eq!(summary.failed, 0, "{summary}");
+    assert_eq!(summary.seen.never_seen(), [], "no run took these paths");
+}
+
+#[test]
+fn random_faults_break_no_promise_where_each_machine_holds_only_some_partitions() {
+    let mut summary = Summary::default();
+    for (machines, seeds) in [(6, 0..40), (12, 0..4)] {
+        summary.soak(
+            &Plan { machines: Some(machines), ..Plan::default() },
+            seeds,
+            cores(),
+            |_, _| {},
+        );
+    }
+    assert_eq!(summary.failed, 0, "{summary}");
+}
+
+#[test]
+fn a_gateway_that_holds_no_replica_is_told_the_ruling_on_a_transfer_sent_twice() {
+    let script =
+        Script::named("one_transfer_at_two_gateways_at_once").expect("there is such a script");
+    let mut summary = Summary::default();
+    summary.soak(
+        &Plan { script: Some(script), machines: Some(5), removed: None },
+        0..4,
+        cores(),
+        |_, _| {},
+    );
+    assert_eq!(summary.failed, 0, "{summary}");
+}
+
+#[test]
+fn the_same_seed_gives_the_same_run_down_to_every_message() {
+    for seed in 0..4 {
+        let [first, second] = [(); 2].map(|()| Plan::default().run(seed, Detail::Everything));
+        let parting = first.trace.iter().zip(&second.trace).find(|(one, other)| one != other);
+        assert!(first == second, "seed {seed} parts at {parting:?}");
+    }
+}
+
+#[test]
+fn watching_a_run_does_not_change_it() {
+    for seed in 0..10 {
+        let [blind, watched] =
+            [Detail::Nothing, Detail::Calls].map(|detail| Plan::default().run(seed, detail));
+        assert_eq!((blind.simulated, blind.tally), (watched.simulated, watched.tally));
+    }
+}
+
+/// Where the lack of each rule shows. With no script, it is in random faults.
+fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
+    match rule {
+        Rule::WitnessGate => &["link_is_cut"],
+        Rule::Grant => &[],
+        Rule::WitnessFilter => &["commit_on_a_forgotten_grant"],
+        Rule::WaitForWitness => &["shrink_on_a_forgotten_grant"],
+        Rule::RestartRecovery => &[
+            "witness_forgets_the_grant_of_a_dead_holder",
+            "read_confirmed_by_a_witness_that_forgot",
+        ],
+        Rule::VoteFloor => &["voter_that_lost_an_entry_is_asked_to_vote"],
+        Rule::Forget => &["acknowledgement_is_forgotten_before_the_commit"],
+        Rule::CompareIncarnations => &[
+            "two_voters_forget_acknowledgements_that_the_leader_has",
+            "two_voters_forget_acknowledgements_that_arrive_late",
+            "voter_and_candidate_forget_an_election",
+            "spare_wins_with_a_forgotten_vote",
+            "spare_commits_with_a_forgotten_acknowledgement",
+        ],
+        Rule::IncarnationOrder => &["acknowledgement_of_an_old_boot_arrives_late"],
+        Rule::Outbid => &["forgotten_grant_returns"],
+        Rule::GrantInUse => &["witness_gets_back_an_unheard_grant_before_the_voters_shrink"],
+        Rule::Retire => &["replaced_witness_runs_on_beside_the_other_site"],
+        Rule::OneVersion => &["second_change_is_asked_for_before_the_first_commits"],
+        Rule::Vacate => &["replica_that_has_vacated_has_the_third_copy"],
+        Rule::FreshRecoveryEntry => &["replica_returns_to_a_marker_from_its_earlier_stay"],
+        Rule::EarlierStay => &["acknowledgement_from_an_earlier_stay_arrives_late"],
+        Rule::ReachWitness => &[
+            "three_voters_restart_without_the_witness",
+            "site_gets_back_its_disks_from_a_recovery_without_the_witness",
+        ],
+        Rule::RecordClosing => &[
+            "site_gets_back_its_disks_from_when_it_served_alone",
+            "site_gets_back_its_old_disks_as_the_witness_restarts",
+            "site_gets_back_its_old_disks_while_the_other_site_holds_the_grant",
+            "site_gets_back_its_old_disks_as_it_is_given_the_grant_again",
+        ],
+        Rule::ReadQuorum => &["read_at_a_leader_that_slept"],
+    }
+}
+
+/// A run that is merely stuck, or a script that misses its aim, does not count. The exception is
+/// the one rule whose lack can do no worse than leave a replica behind for ever.
+#[test]
+fn without_any_one_safety_rule_a_promise_is_seen_to_break() {
+    for rule in Rule::ALL {
+        let harm = if rule == Rule::EarlierStay { Kind::Stuck } else { Kind::Unsafe };
+        let named = |name: &&str| Some(Script::named(name).expect("there is such a script"));
+        let scripts: Vec<_> = scripts_that_need(rule).iter().map(named).collect();
+        for script in if scripts.is_empty() { vec![None] } else { scripts } {
+            let plan = Plan { script, removed: Some(rule), machines: None };
+            let mut failures = (0..50).filter_map(|seed| plan.run(seed, Detail::Nothing).failure);
+            assert!(failures.any(|failure| failure.kind == harm), "nothing goes wrong in {plan:?}");
+        }
+    }
+}
