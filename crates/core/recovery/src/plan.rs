@@ -156,7 +156,7 @@ impl Plan {
 /// without any warning, all that its successor has settled. A later one may be serving, which the
 /// operator's file would not show.
 pub(crate) fn check_ledgers(ledger: Uuid, folders: &Folders) -> Result<(), Refusal> {
-    let with_data = folders.iter().filter(|(_, folder)| !folder.is_blank());
+    let with_data = folders.iter().filter(|(_, folder)| folder.has_heard_from_its_ledger());
     let others = with_data
         .filter_map(|(name, it)| Some((name.clone(), it.ledger.filter(|&it| it != ledger)?)));
     match others.min_by_key(|&(_, found)| Reverse(found)) {

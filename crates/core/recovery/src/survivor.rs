@@ -72,6 +72,13 @@ impl Folder {
             && self.disk.logs.values().all(|log| log.last <= LogId::ORIGIN)
     }
 
+    /// Whether it holds anything at all that its ledger has told it. A node stores the grant and its
+    /// commit dependencies before it has any entry, and those mean nothing in another ledger.
+    pub(crate) fn has_heard_from_its_ledger(&self) -> bool {
+        let DiskSummary { grant, dependencies, .. } = &self.disk;
+        !self.is_blank() || *grant != Default::default() || *dependencies != Default::default()
+    }
+
     /// Whether, as far as anyone can tell, the folder has all that its node ever acknowledged in
     /// the group. A copy of the folder that was taken earlier looks just the same.
     pub(crate) fn is_whole(&self, group: GroupId) -> bool {

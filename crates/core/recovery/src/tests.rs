@@ -232,6 +232,22 @@ fn folders_of_a_ledger_that_is_newer_than_the_cluster_file_are_not_recovered() {
     assert_eq!(plan(&folders), Err(Refusal::NewerLedger { name: "a1".into(), found: NEW }));
 }
 
+/// Its grant and its commit dependencies are the other ledger's, and would falsify the verdict.
+#[test]
+fn a_folder_without_entries_that_has_heard_from_a_newer_ledger_is_not_taken_for_an_empty_one() {
+    let with_b3 = |change: fn(&mut DiskSummary)| {
+        let mut folders = folders(nodes("b1 b2 witness"), Some(Site::A));
+        let mut b3 = Folder { ledger: Some(NEW), ..Folder::default() };
+        change(&mut b3.disk);
+        folders.insert("b3".into(), b3);
+        plan(&folders).err()
+    };
+    let refusal = Some(Refusal::NewerLedger { name: "b3".into(), found: NEW });
+    assert_eq!(with_b3(|_| {}), None);
+    assert_eq!(with_b3(|disk| disk.grant.epoch = 5), refusal);
+    assert_eq!(with_b3(|disk| _ = disk.dependencies.note(GROUP, at(19, 807))), refusal);
+}
+
 #[test]
 fn a_deposed_leaders_tail_does_not_displace_committed_entries() {
     let mut folders = folders(nodes("b1 b2 b3 witness"), Some(Site::A));
