@@ -133,3 +133,14 @@ The first fix let the script for the chases pass without their back-off. That sc
   a probe that is told `conflict`, and now also excuses one whose ID is granted to another transfer. We dropped the fix. The delay that it cured is real, but needs
   more decisions between a search and its claim than a home remembers.
 - A test pinned seed 74240, whose run changes with the schedule. The script `acknowledgement_from_an_earlier_stay_arrives_late` fails without that rule, so the test is gone.
+
+## What a second reading, and the next soak, found
+
+**A witness that died was forgotten.** A site whose disks say that there is no witness waits for one that makes contact. It stopped waiting
+when that witness died, and then elected a leader from its old disks, in 24 of 24 scripted runs. It now waits for any witness that it has met
+since it started. Random runs cannot find a defect of this kind, because the simulator never takes the third disk of a site that has any volume
+from such a period. That exception is wider than the limit in [failures.md](../../docs/failures.md), and only two scripts cover the difference.
+
+**A folder without entries is not always empty.** In one seed of 100,000, a recovery with an old cluster file read a folder that had just
+begun to rejoin a newer ledger. The folder had no entry yet, but it had that ledger's commit dependencies, and the plan refused because of
+them. Its grant could as well have hidden a risk. Such a folder now counts as belonging to the newer ledger.

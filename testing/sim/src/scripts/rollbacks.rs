@@ -19,6 +19,7 @@ scripts![
     site_gets_back_its_old_disks_while_the_other_site_holds_the_grant,
     site_gets_back_its_old_disks_as_it_is_given_the_grant_again,
     site_gets_back_its_disks_from_a_recovery_without_the_witness,
+    site_gets_back_those_disks_and_then_loses_the_witness,
 ];
 
 fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
@@ -63,6 +64,25 @@ fn site_gets_back_its_old_disks_as_it_is_given_the_grant_again(world: &mut World
 /// The old disks say that there is no witness to wait for. There is one now, and site A can reach
 /// it.
 fn site_gets_back_its_disks_from_a_recovery_without_the_witness(world: &mut World) {
+    back_up_site_a_before_the_witness_rejoins(world);
+    if world.dice.percent(50) {
+        world.kill(W);
+    }
+    start_site_a_on_its_backups(world);
+}
+
+/// Site A has met the witness since it started, and must go on waiting for it after it has died.
+fn site_gets_back_those_disks_and_then_loses_the_witness(world: &mut World) {
+    back_up_site_a_before_the_witness_rejoins(world);
+    world.kill(ALL);
+    start_site_a_on_its_backups(world);
+    world.expect_refusal_at(A);
+    world.kill(W);
+    world.wait(1000..=1100);
+    world.expect_refusal_at(A);
+}
+
+fn back_up_site_a_before_the_witness_rejoins(world: &mut World) {
     world.kill(B | W);
     world.settle();
     recover(world, B | W);
@@ -72,10 +92,6 @@ fn site_gets_back_its_disks_from_a_recovery_without_the_witness(world: &mut Worl
     world.rejoin(B | W);
     world.start(B | W);
     commit_in_both_sites(world);
-    if world.dice.percent(50) {
-        world.kill(W);
-    }
-    start_site_a_on_its_backups(world);
 }
 
 fn back_up_site_a_while_it_serves_alone(world: &mut World) {
