@@ -245,7 +245,7 @@ fn a_folder_without_entries_that_has_heard_from_a_newer_ledger_is_not_taken_for_
     let refusal = Some(Refusal::NewerLedger { name: "b3".into(), found: NEW });
     assert_eq!(with_b3(|_| {}), None);
     assert_eq!(with_b3(|disk| disk.grant.epoch = 5), refusal);
-    assert_eq!(with_b3(|disk| _ = disk.dependencies.note(GROUP, at(19, 807))), refusal);
+    assert_eq!(with_b3(|disk| disk.dependencies.note(GROUP, at(19, 807))), refusal);
 }
 
 #[test]
