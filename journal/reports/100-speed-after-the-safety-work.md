@@ -4,7 +4,7 @@
 
 - The safety work did not slow the contract load or a failover, as far as three runs of each can show.
 - The median was 9.7 to 11.2 ms after it, and 10.1 to 97 ms before it. The host disturbed three of the six runs.
-- No run broke a promise. The later changes, among them one fsync a second for the file `up-to-date`, are not in these figures.
+- No run broke a promise. [A second series](#again-after-the-last-fixes), on a quiet host and after the last fixes, found no difference either.
 
 ## Method
 
@@ -36,3 +36,20 @@ any of the new commit's. The bare fsync was also faster in that run, so we canno
 
 The new commit's p99.9 was over the aim of 20 ms in all three runs. Its lower p99 under overload may come from the longer wait between
 repeated requests for a missing vote ([91](../decisions/91-realistic-disks-in-the-simulator.md)), but we did not isolate that.
+
+## Again, after the last fixes
+
+Commit `8f3d52a` adds one fsync a second for the file `up-to-date`, the fixes for stuck channels, and new assertions. We ran
+`meridian bench --seconds 15` and `meridian drill overload --highest 150000 --seconds 15 --accounts 1000000` in the same way. The host withheld
+at most 8 s of core time from any run.
+
+| Three runs each | `814882d` | `8f3d52a` |
+|---|---|---|
+| Bench, p50 ms | 10.1, 9.7, 10.0 | 9.7, 10.0, 10.0 |
+| Bench, p99 ms | 17.3, 12.3, 12.7 | 12.0, 12.9, 13.4 |
+| Bench, p99.9 ms | 22.3, 14.6, 16.4 | 14.5, 15.8, 16.6 |
+| Bench, CPU µs for a transfer | 282, 261, 270 | 259, 271, 270 |
+| Overload, p99 ms | 600, 607, 603 | 591, 599, 600 |
+| Overload, seconds until latency was normal | 1, 1, 1 | 1, 1, 1 |
+
+No run broke a promise or missed a drill's limit. The lower p99 under overload in the first series did not recur at this higher rate.
