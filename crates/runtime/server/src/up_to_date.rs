@@ -17,6 +17,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct UpToDate {
     /// When the present interval began, on both clocks.
     began: (Instant, Duration),
+    /// When the process started, until the first note has been made.
+    started: Option<Duration>,
     writer: SyncSender<replication::offline::UpToDate>,
 }
 
@@ -27,12 +29,22 @@ impl UpToDate {
         crate::spawn("up-to-date", move || {
             notes.iter().for_each(|note| drop(store.note_up_to_date(&note)))
         });
-        Self { began: (Instant::now(), telemetry::unix_time()), writer }
+        let now = telemetry::unix_time();
+        Self { began: (Instant::now(), now), started: Some(now), writer }
     }
 
     /// A node that has just stalled believes what it heard before that, so the interval then
     /// begins again.
     pub fn follow(&mut self, now: Instant, stood_still: bool, node: &Node) {
+        // A recovery counts an emptied node as lost until it has a note, so the first one does not
+        // wait for an interval. A node that has caught up has all that came before its start.
+        if let Some(started) = self.started
+            && let Some(note) =
+                node.replicator().up_to_date(started.saturating_sub(INTERVAL).as_secs())
+        {
+            self.started = None;
+            let _ = self.writer.try_send(note);
+        }
         if stood_still || now >= self.began.0 + INTERVAL {
             let (_, began) = std::mem::replace(&mut self.began, (now, telemetry::unix_time()));
             let at = began.saturating_sub(INTERVAL).as_secs();

@@ -40,6 +40,9 @@ pub struct UpToDate {
     last_turn: Option<Time>,
     /// When the present interval began, on the machine's clock and on the true one.
     began: (Time, Time),
+    /// The true time of the first turn.
+    started: Option<Time>,
+    has_noted: bool,
 }
 
 impl Machine {
@@ -62,6 +65,12 @@ impl World<'_> {
         let Machine { process, clock, disk, .. } = &mut self.machines[nodes::index(node)];
         let (process, reading) = (process.as_mut().expect("it takes a turn"), clock.read(self.now));
         let timer = &mut process.up_to_date;
+        let started = timer.started.get_or_insert(self.now).saturating_sub(INTERVAL).as_secs();
+        if !timer.has_noted
+            && let Some(note) = process.node.replicator().up_to_date(started)
+        {
+            (timer.has_noted, disk.contents.label.up_to_date) = (true, Some(note));
+        }
         let stood_still =
             timer.last_turn.replace(reading).is_none_or(|last| reading > last + STANDSTILL);
         if stood_still || reading >= timer.began.0 + INTERVAL {

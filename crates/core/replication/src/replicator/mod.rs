@@ -257,13 +257,15 @@ impl Replicator {
     pub fn up_to_date(&self, at: u64) -> Option<UpToDate> {
         let ClusterView { topology, me, .. } = &self.cluster;
         let is_led = |group| matches!(self.route(group), Route::Leader { .. });
+        if !topology.groups().all(is_led) || !overview::is_ready(&self.cluster, *me) {
+            return None;
+        }
         let own = self
             .replicas
             .iter()
             .filter(|replica| topology.group_config(replica.group).data().has(*me));
         let stored = own.map(|replica| (replica.group, replica.committed_and_durable())).collect();
-        (topology.groups().all(is_led) && overview::is_ready(&self.cluster, *me))
-            .then_some(UpToDate { at, stored })
+        Some(UpToDate { at, stored })
     }
 
     /// Sets which nodes are drained and which site is evicted. This is not stored, so the caller
