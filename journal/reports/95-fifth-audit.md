@@ -65,3 +65,9 @@ load broke six rules, for four reasons:
 | Three cancellations were `forbidden` | The recovery had given up the opening of their debit accounts | The guide now describes this answer. The checker allows it only if that opening is missing |
 | The background load failed its check | The next disaster came before that run had had one answer, so its checker had nothing to judge | A run without any answer is excused, but only in a ledger that has been replaced |
 | The command warned of a loss where the table says that there is none | A node had just rejoined with an empty disk, and had not yet noted that it had caught up | This is the system's fault, and [is open](../../docs/audit.md#open). The rule is unchanged |
+
+## Afterwards
+
+The needless warning after a rejoin is fixed in `5bdac22`: a node now notes at once that it has caught up. The audit on that commit broke no
+rule. A second reader approved two of the three changes to the checker. The third, which excused a background bench without answers, was
+looser than the rule that it replaced, so we removed it. The run on `5bdac22` had not used it.

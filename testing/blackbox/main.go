@@ -151,9 +151,7 @@ func addLoad(file, dir string, until time.Time) bool {
 				"--rate", strconv.Itoa(*load), "--seconds", left, "--history", name+".history")
 			judging := meridian("check", name+".history")
 			check(os.WriteFile(name+".txt", fmt.Appendln(nil, bench, judging), 0o644))
-			// The next disaster can end a ledger before its run has had one answer, and then there is nothing to judge.
-			endedTooSoon := readClusterFile(file).ID != present && strings.Contains(judging.Complaint, "holds no final answer")
-			if judging.Status != 0 && !endedTooSoon {
+			if judging.Status != 0 {
 				hasFailed.Store(true)
 			}
 		})
