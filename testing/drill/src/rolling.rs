@@ -19,7 +19,7 @@ pub(crate) fn run(trial: &mut Trial) -> Result<()> {
         let has_heard = |view: &Status| {
             view.nodes
                 .iter()
-                .any(|node| node.name == machine.name() && node.duty == DrainState::Stopped)
+                .any(|node| node.name == machine.name() && node.drain_state == DrainState::Stopped)
         };
         let end = trial.now() + 20 * NOTICE;
         while !trial.stage.watch.views().iter().all(has_heard) {

@@ -185,8 +185,8 @@ impl Desk {
         while let page @ [.., last] = &self.operator.audit_log(after).await?[..] {
             after = last.number;
             for entry in page {
-                let Some((id, action)) = entry.deed.admin_op() else { continue };
-                let refusal = if let AuditAction::Changed { refusal, .. } = entry.deed {
+                let Some((id, action)) = entry.action.admin_op() else { continue };
+                let refusal = if let AuditAction::Changed { refusal, .. } = entry.action {
                     refusal
                 } else {
                     None

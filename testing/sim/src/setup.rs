@@ -117,9 +117,9 @@ fn tuning(dice: &mut Dice) -> Tuning {
         resend_after: dice.pick(&[ms(25), usual.resend_after, usual.resend_after]),
         call_deadline: dice.pick(&[ms(250), usual.call_deadline]),
         hand_over_within: dice.pick(&[ms(20), ms(500)]),
-        notice: dice.pick(&[Duration::ZERO, usual.notice]),
+        shutdown_notice: dice.pick(&[Duration::ZERO, usual.shutdown_notice]),
         calls_max: dice.pick(&[3, usual.calls_max, usual.calls_max]),
-        window_min: dice.pick(&[2, usual.window_min, usual.window_min]),
+        concurrency_min: dice.pick(&[2, usual.concurrency_min, usual.concurrency_min]),
         work_in_flight_max: dice.pick(&[8, usual.work_in_flight_max, usual.work_in_flight_max]),
         checkpoint_after_bytes: dice.pick(&[500, 3000, 20_000, usual.checkpoint_after_bytes]),
         dedup_window: dice.pick(&[2, 8, 64]),
@@ -145,10 +145,10 @@ fn bounds(dice: &mut Dice, percent: u32) -> Bounds {
         chases_a_sweep: bound(dice, percent, &[1, 2], usual.chases_a_sweep),
         delivery_messages: bound(dice, percent, &[1, 2], usual.delivery_messages),
         queries: bound(dice, percent, &[2, 6], usual.queries),
-        early_work: bound(dice, percent, &[1, 6], usual.early_work),
-        questions: bound(dice, percent, &[1, 6], usual.questions),
+        early_requests: bound(dice, percent, &[1, 6], usual.early_requests),
+        deferred_requests: bound(dice, percent, &[1, 6], usual.deferred_requests),
         lookups: bound(dice, percent, &[2, 8], usual.lookups),
-        latecomer_ids: bound(dice, percent, &[1, 2], usual.latecomer_ids),
+        duplicate_waiter_ids: bound(dice, percent, &[1, 2], usual.duplicate_waiter_ids),
     }
 }
 

@@ -103,8 +103,8 @@ fn prove(mut proof: Proof, archive: &Archive, crew: &Crew) -> Result<Evidence> {
 
 fn judge(evidence: &[Evidence]) -> Result<(), String> {
     let mut legs = Legs::default();
-    for Evidence { partition, flaws, legs: share, .. } in evidence {
-        flaws
+    for Evidence { partition, discrepancies, legs: share, .. } in evidence {
+        discrepancies
             .first()
             .map_or(Ok(()), |flaw| Err(format!("in partition {}, {flaw}", partition.0)))?;
         legs.merge(share);

@@ -94,7 +94,7 @@ pub struct DecisionNotice {
 pub enum Event {
     /// This partition has made or learnt of a decision. `tell` is the call to answer, if any.
     Decided {
-        ruling: DecisionNotice,
+        notice: DecisionNotice,
         tell: Option<CallRef>,
     },
     /// This call found its ID claimed by a transfer that has not been decided yet.

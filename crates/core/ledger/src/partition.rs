@@ -133,9 +133,9 @@ impl Partition {
                 self.join_cut(delivery.cut);
                 self.state.channels.accept(delivery);
             }
-            Command::Open(origin, openings, signature) => {
+            Command::Open(origin, openings, attribution) => {
                 let results: Vec<_> = openings.iter().map(|&terms| self.open(terms)).collect();
-                self.report_openings(&openings, &results, signature);
+                self.report_openings(&openings, &results, attribution);
                 events.push(Event::Opened(origin, results));
             }
             Command::AdminOp(origin, order) => self.submit_admin_op(origin, *order, events),
@@ -158,8 +158,8 @@ impl Partition {
             .for_each(|vote| self.state.channels.send(Message::ClaimVote(request, vote)));
         if vote != Some(ClaimVote::Granted) {
             match self.id_state(request.transfer.id) {
-                IdState::Decided(ruling) => {
-                    events.push(Event::Decided { ruling, tell: Some(request.origin) })
+                IdState::Decided(notice) => {
+                    events.push(Event::Decided { notice, tell: Some(request.origin) })
                 }
                 IdState::Claimed(_) => events.push(Event::Late(request)),
                 IdState::NotRecent => {}
@@ -274,9 +274,9 @@ impl Partition {
             (ClaimVote::Denied, _) => None,
         };
         if let Some(outcome) = outcome {
-            let ruling =
+            let notice =
                 DecisionNotice { decision: Decision { transfer, outcome }, origin: Some(origin) };
-            events.push(Event::Decided { ruling, tell: Some(origin) });
+            events.push(Event::Decided { notice, tell: Some(origin) });
             self.state.channels.send(Message::FinishClaim(transfer.id, outcome));
         }
         if debit == DebitVote::Reserved {
@@ -310,9 +310,9 @@ impl Partition {
 
     /// Stores the outcome under the transfer's ID for ever, and ends the claim.
     fn finish_claim(&mut self, id: TransferId, outcome: Outcome, events: &mut Vec<Event>) {
-        let ruling = self.state.id_claims.decide(id, outcome, self.records.end());
-        self.records.push(&Record::Decided(ruling.decision));
-        events.push(Event::Decided { ruling, tell: None });
+        let notice = self.state.id_claims.decide(id, outcome, self.records.end());
+        self.records.push(&Record::Decided(notice.decision));
+        events.push(Event::Decided { notice, tell: None });
     }
 
     /// Posts or releases a reservation, and then reconsiders whatever was waiting for it.

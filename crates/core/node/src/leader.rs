@@ -210,7 +210,7 @@ impl Leader {
     /// Every replica sees the events; only the leader acts on them.
     fn act_on(&mut self, event: Event, ledger: &Partition, config: &Config, mail: &mut Outbox) {
         match event {
-            Event::Decided { ruling, tell: Some(origin) } => {
+            Event::Decided { notice: ruling, tell: Some(origin) } => {
                 mail.answer(origin, Response::Decided(ruling))
             }
             Event::Decided { tell: None, .. } | Event::Late(_) => {}

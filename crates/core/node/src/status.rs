@@ -105,7 +105,7 @@ pub(crate) fn status(
         machine: topology.machine(node.node).map(machine_status).unwrap_or_default(),
         up: node.up,
         ready: node.ready,
-        duty: match node.duty {
+        drain_state: match node.drain_state {
             replication::DrainState::Serving => DrainState::Serving,
             replication::DrainState::Drained => DrainState::Drained,
             replication::DrainState::Stopping => DrainState::Stopping,

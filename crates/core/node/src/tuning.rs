@@ -25,11 +25,11 @@ pub struct Tuning {
     pub hand_over_within: Duration,
     /// How long it gives the others to hear that it is stopping, and then to hear that it has
     /// stopped.
-    pub notice: Duration,
+    pub shutdown_notice: Duration,
     /// The most calls that a gateway holds.
     pub calls_max: usize,
     /// How many of them it lets into the cluster at a time, however slow that is.
-    pub window_min: usize,
+    pub concurrency_min: usize,
     /// A partition with this much in flight takes no new transfers. It always finishes old ones.
     pub work_in_flight_max: usize,
     /// The most log that a small partition applies between two checkpoints.
@@ -65,13 +65,13 @@ pub struct Bounds {
     /// Reads that wait for the leader to be confirmed.
     pub queries: usize,
     /// Work that waits for a new leader to be ready.
-    pub early_work: usize,
+    pub early_requests: usize,
     /// Questions that wait while another thread applies the log to the ledger.
-    pub questions: usize,
+    pub deferred_requests: usize,
     /// Lookups that wait for the archive.
     pub lookups: usize,
     /// Claimed IDs for which further calls wait.
-    pub latecomer_ids: usize,
+    pub duplicate_waiter_ids: usize,
 }
 
 impl Tuning {
@@ -93,9 +93,9 @@ impl Default for Tuning {
             resend_after: Duration::from_millis(200),
             call_deadline: Duration::from_millis(1500),
             hand_over_within: Duration::from_secs(3),
-            notice: Duration::from_millis(150),
+            shutdown_notice: Duration::from_millis(150),
             calls_max: 16_384,
-            window_min: 1024,
+            concurrency_min: 1024,
             work_in_flight_max: 200_000,
             checkpoint_after_bytes: 64 << 20,
             dedup_window: ledger::Partition::DEDUP_WINDOW,
@@ -115,10 +115,10 @@ impl Default for Bounds {
             chases_a_sweep: 64,
             delivery_messages: 512,
             queries: 1 << 16,
-            early_work: 1 << 13,
-            questions: 1 << 15,
+            early_requests: 1 << 13,
+            deferred_requests: 1 << 15,
             lookups: 1 << 15,
-            latecomer_ids: 1 << 15,
+            duplicate_waiter_ids: 1 << 15,
         }
     }
 }

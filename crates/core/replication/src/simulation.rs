@@ -78,7 +78,7 @@ impl Packet {
     }
 
     /// The sender's incarnation, and the receiver's as far as the sender knows.
-    pub fn boots(&self) -> [u64; 2] {
+    pub fn incarnation_pair(&self) -> [u64; 2] {
         [self.from_incarnation, self.to_incarnation]
     }
 

@@ -77,11 +77,11 @@ impl Call {
     }
 
     /// Where the front writes who made the call, if it goes in the audit log. Clients send no
-    /// signature.
-    pub fn signature_mut(&mut self) -> Option<&mut Attribution> {
+    /// attribution.
+    pub fn attribution_mut(&mut self) -> Option<&mut Attribution> {
         match self {
-            Self::OpenAccounts(_, signature) => Some(signature),
-            Self::AdminOp(order) => Some(&mut order.signature),
+            Self::OpenAccounts(_, attribution) => Some(attribution),
+            Self::AdminOp(order) => Some(&mut order.attribution),
             _ => None,
         }
     }

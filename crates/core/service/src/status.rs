@@ -61,7 +61,7 @@ pub struct NodeStatus {
     pub up: bool,
     /// Whether it is up, may vote again since its last start, and is level in all its partitions.
     pub ready: bool,
-    pub duty: DrainState,
+    pub drain_state: DrainState,
     /// What it ran when it last spoke to the node whose view this is, if it ever has.
     pub release: Option<String>,
     pub protocol: Option<Versions>,

@@ -39,7 +39,7 @@ pub struct ReplicaCheck {
     /// `None` if damage or trouble kept the archive from being read to its end.
     pub evidence: Option<Evidence>,
     /// Why the check could not be finished.
-    pub trouble: Option<String>,
+    pub error: Option<String>,
 }
 
 /// The first place in a checkpoint's file, or in an archive, that cannot be read back as it was

@@ -46,7 +46,7 @@ async fn read(client: &Client, after: u64, limit: usize) -> Result<Vec<AuditEntr
     Ok(entries)
 }
 
-fn line(&AuditEntry { number, signature, deed }: &AuditEntry) -> String {
+fn line(&AuditEntry { number, attribution, action: deed }: &AuditEntry) -> String {
     let what = match deed {
         AuditAction::Changed { change, refusal: None, .. } => change.to_string(),
         AuditAction::Changed { change, refusal: Some(reason), .. } => {
@@ -60,7 +60,7 @@ fn line(&AuditEntry { number, signature, deed }: &AuditEntry) -> String {
     };
     format!(
         "{number:>6}  {}  {:<12}  {what}\n",
-        admin_json::time(signature.at_unix_ms),
-        signature.operator
+        admin_json::time(attribution.at_unix_ms),
+        attribution.operator
     )
 }

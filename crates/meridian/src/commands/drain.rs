@@ -85,9 +85,9 @@ pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
         let own_views = || views.iter().filter(|view| nodes.contains(&view.seen_by));
         if !drains {
             let is_drained = |view: &&Status| {
-                view.nodes
-                    .iter()
-                    .any(|node| node.name == view.seen_by && node.duty == DrainState::Drained)
+                view.nodes.iter().any(|node| {
+                    node.name == view.seen_by && node.drain_state == DrainState::Drained
+                })
             };
             return own_views()
                 .find(is_drained)

@@ -82,7 +82,7 @@ pub(super) fn led_by(status: &Status, node: &NodeStatus) -> String {
 }
 
 pub(super) fn state(node: &NodeStatus) -> String {
-    match node.duty {
+    match node.drain_state {
         DrainState::Serving => health(node),
         DrainState::Drained => health(node) + ", drained",
         DrainState::Stopping if node.up => "stopping".into(),

@@ -67,7 +67,7 @@ fn sigterm_hands_over_says_goodbye_and_exits_with_zero() {
         until(|| name == "witness" || leaders(&status_at(&room, "b1")).contains(&name));
         signal(&process, &[Signal::TERM]);
         assert_eq!(process.finish(), (Some(0), json!({ "stopped": true })));
-        until(|| entry(&status_at(&room, "b1"), name)["duty"] == "stopped");
+        until(|| entry(&status_at(&room, "b1"), name)["drain_state"] == "stopped");
     }
     until(|| log(&room, "b1").contains("a1 has stopped, as planned"));
 }
@@ -119,7 +119,7 @@ fn a_drain_outlasts_restarts_and_empty_disks_and_never_takes_both_sites() {
             .1
             .contains("draining")
     });
-    assert_eq!(entry(&status_at(&room, "a1"), "a1")["duty"], "drained");
+    assert_eq!(entry(&status_at(&room, "a1"), "a1")["drain_state"], "drained");
 
     room.succeed("drain a --undo --cluster lab.json");
     until(|| is_ready(&room, "a1") && leaders(&status_at(&room, "b1")).contains(&"a1"));

@@ -43,7 +43,7 @@ pub fn time(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(instant).to_string()
 }
 
-fn entry(&AuditEntry { number, signature, deed }: &AuditEntry) -> Value {
+fn entry(&AuditEntry { number, attribution, action: deed }: &AuditEntry) -> Value {
     let mut json = match deed {
         AuditAction::Changed { id, change, refusal } => change_and_outcome(id, change, refusal),
         AuditAction::CutOff { id, cutoff } => {
@@ -55,8 +55,8 @@ fn entry(&AuditEntry { number, signature, deed }: &AuditEntry) -> Value {
         }),
     };
     json["number"] = number.to_string().into();
-    json["operator"] = signature.operator.to_string().into();
-    json["asked_at"] = time(signature.at_unix_ms).into();
+    json["operator"] = attribution.operator.to_string().into();
+    json["asked_at"] = time(attribution.at_unix_ms).into();
     json
 }
 

@@ -122,8 +122,8 @@ impl Session {
     ) {
         let (mut admitted, now) = (Vec::new(), Instant::now());
         for (tag, mut call) in calls {
-            if let Some(signature) = call.signature_mut() {
-                *signature = self.sign();
+            if let Some(attribution) = call.attribution_mut() {
+                *attribution = self.sign();
             }
             let timer = Timer::start(&call, now);
             match self.admit(&call) {

@@ -46,8 +46,8 @@ export function showCluster(cluster) {
 function verdict(cluster, { mode, grant, evicted, seen_by, nodes }) {
   const [holder, other] = grant ? [siteName(grant), siteName(OTHER[grant])] : [];
   if (mode === "normal") {
-    const drained = nodes.filter((node) => node.duty === "drained");
-    const idle = ["a", "b"].find((it) => cluster.nodesOf(it).every((node) => node.duty === "drained"));
+    const drained = nodes.filter((node) => node.drain_state === "drained");
+    const idle = ["a", "b"].find((it) => cluster.nodesOf(it).every((node) => node.drain_state === "drained"));
     const tone = nodes.every((node) => node.ready) && !drained.length ? "good" : "warn";
     return {
       tone,
@@ -96,7 +96,7 @@ function site(cluster, name) {
         ? ["warn", "out of reach"]
         : cluster.status.grant === OTHER[name]
           ? cluster.status.evicted === name ? ["warn", "evicted"] : ["busy", "catching up"]
-          : nodes.every((node) => node.duty === "drained") ? ["warn", "drained"] : ["good", "serving"];
+          : nodes.every((node) => node.drain_state === "drained") ? ["warn", "drained"] : ["good", "serving"];
   return html(
     "article",
     { class: "panel site", "data-site": name, "data-tone": tone },
@@ -133,9 +133,9 @@ function machine(cluster, node) {
   );
 }
 
-function condition(cluster, { name, site, up, ready, duty, catch_up }) {
+function condition(cluster, { name, site, up, ready, drain_state, catch_up }) {
   const { mode, seen_by, partitions } = cluster.status;
-  if (duty === "stopping" || duty === "stopped") return ["warn", up ? "stopping" : "stopped"];
+  if (drain_state === "stopping" || drain_state === "stopped") return ["warn", up ? "stopping" : "stopped"];
   if (!up && cluster.isAlive(name)) return ["warn", `cut off from ${seen_by}`];
   if (!up) return ["bad", name in cluster.silent ? "no answer" : "no contact"];
   if (catch_up) {
@@ -147,7 +147,7 @@ function condition(cluster, { name, site, up, ready, duty, catch_up }) {
   if (!ready && site !== "witness")
     return mode === "unavailable" ? ["warn", "waiting"] : ["busy", "catching up"];
   const led = partitions.filter((it) => it.leader === name).map((it) => it.id);
-  if (!led.length && duty === "drained") return ["warn", "drained"];
+  if (!led.length && drain_state === "drained") return ["warn", "drained"];
   if (!led.length && site === cluster.status.evicted) return ["warn", "evicted"];
   return [
     "good",

@@ -54,11 +54,11 @@ impl Gossip {
         let mut changes = self.policy.watch();
         let mut given = Maintenance::default();
         let mut give = move |policy: &Policy| {
-            let orders = setup::maintenance(policy);
-            if given != orders {
-                tracing::warn!(event = "orders", "{orders}");
-                inbox.push(Arrival::Input(node::Input::Maintenance(orders.clone())));
-                given = orders;
+            let maintenance = setup::maintenance(policy);
+            if given != maintenance {
+                tracing::warn!(event = "maintenance_changed", "{maintenance}");
+                inbox.push(Arrival::Input(node::Input::Maintenance(maintenance.clone())));
+                given = maintenance;
             }
         };
         give(&changes.borrow_and_update());

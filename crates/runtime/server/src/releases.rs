@@ -38,8 +38,11 @@ impl Releases {
                     .waiting_for
                     .insert(0, format!("{} to run a release that fits: {why}", node.name));
                 // Its goodbye is the last that the node has heard, but it has started since.
-                node.duty =
-                    if node.duty == DrainState::Stopped { DrainState::Serving } else { node.duty };
+                node.drain_state = if node.drain_state == DrainState::Stopped {
+                    DrainState::Serving
+                } else {
+                    node.drain_state
+                };
             }
             (node.release, node.protocol) = (Some(release.name), Some(release.protocol));
         }

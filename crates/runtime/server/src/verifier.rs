@@ -87,7 +87,7 @@ impl Verifier {
     }
 
     fn visit(&self, sample: VerifyImage) -> Option<(VerifyId, Proof)> {
-        let id = sample.inspection;
+        let id = sample.id;
         let is_new = self.with_job(id, |job| {
             let is_new = job.sampled.insert(sample.image.partition());
             if is_new {

@@ -8,7 +8,7 @@
 //! `rejoin`, three start empty and fetch everything from the other three meanwhile. Last, one store
 //! restarts.
 
-#[path = "../tests/stories/books.rs"]
+#[path = "../tests/scenarios/books.rs"]
 mod books;
 
 use std::io;

@@ -103,12 +103,12 @@ impl<'a, 'b> Reader<'a, 'b> {
         Self {
             data_dir,
             on_step,
-            check: ReplicaCheck { partition, damage: Vec::new(), evidence: None, trouble: None },
+            check: ReplicaCheck { partition, damage: Vec::new(), evidence: None, error: None },
         }
     }
 
     fn check(mut self, work: impl FnOnce(&mut Self) -> io::Result<()>) -> ReplicaCheck {
-        self.check.trouble = work(&mut self).err().map(|error| error.to_string());
+        self.check.error = work(&mut self).err().map(|error| error.to_string());
         self.check
     }
 

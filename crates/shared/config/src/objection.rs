@@ -67,7 +67,7 @@ impl Amendment {
 
     /// How many of the site's nodes would be in service.
     fn left_in(&self, site: Site, status: &Status) -> usize {
-        let stays = |node: &NodeStatus| match (node.duty, self.drain.get(&node.name)) {
+        let stays = |node: &NodeStatus| match (node.drain_state, self.drain.get(&node.name)) {
             (DrainState::Serving, None)
             | (DrainState::Serving | DrainState::Drained, Some(false)) => node.up,
             _ => false,

@@ -155,7 +155,7 @@ fn prove(
                 .expect("the records are sound");
         }
         let evidence = proof.finish();
-        check!(evidence.flaws.is_empty(), "cut {number}: {:?}", evidence.flaws);
+        check!(evidence.discrepancies.is_empty(), "cut {number}: {:?}", evidence.discrepancies);
         legs.merge(&evidence.legs);
         let mut at = 0;
         while let Ok((record, len)) = Record::decode(&archive[at..], ArchiveOffset(at as u64)) {

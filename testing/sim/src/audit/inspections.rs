@@ -30,7 +30,11 @@ impl World<'_> {
         }
         let (evidence, partitions) = (proof.finish(), self.audit.truths().len());
         let (id, number) = (evidence.partition.0, evidence.round);
-        check!(evidence.flaws.is_empty(), "p{id}: inspection {number} finds {:?}", evidence.flaws);
+        check!(
+            evidence.discrepancies.is_empty(),
+            "p{id}: inspection {number} finds {:?}",
+            evidence.discrepancies
+        );
         let round = self.audit.inspections.0.entry(number).or_default();
         let first = round.entry(evidence.partition).or_insert_with(|| evidence.clone());
         check!(*first == evidence, "p{id}: inspection {number} finds that replicas differ");

@@ -21,7 +21,7 @@ pub fn register(truths: &[Truth]) -> &AuditLog {
 
 /// The changes that were made, with their IDs.
 pub fn changes(truths: &[Truth]) -> impl Iterator<Item = (TransferId, Change)> {
-    register(truths).entries_after(0).filter_map(|entry| match entry.deed {
+    register(truths).entries_after(0).filter_map(|entry| match entry.action {
         AuditAction::Changed { id, change, refusal: None } => Some((id, change)),
         _ => None,
     })
@@ -77,7 +77,7 @@ impl World<'_> {
             "the audit log reads {entries:?}"
         );
         let opened = entries.iter().map(|it| {
-            if let AuditAction::Opened { count, .. } = it.deed { count as usize } else { 0 }
+            if let AuditAction::Opened { count, .. } = it.action { count as usize } else { 0 }
         });
         let accounts: usize = truths.iter().map(|truth| truth.ledger.account_count()).sum();
         check!(
@@ -95,7 +95,7 @@ impl World<'_> {
             );
         }
         for entry in entries {
-            let AuditAction::CutOff { id, cutoff } = entry.deed else { continue };
+            let AuditAction::CutOff { id, cutoff } = entry.action else { continue };
             audit_positions(
                 register(truths).cutoff(Some(cutoff)).expect("it is kept"),
                 &postings,

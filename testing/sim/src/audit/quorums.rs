@@ -38,7 +38,7 @@ struct Acknowledgement {
 impl Quorums {
     pub fn note_sent(&mut self, from: NodeId, packet: &Packet) {
         self.sent += 1;
-        let (machine, [boot, to_boot]) = ((from, packet.since()), packet.boots());
+        let (machine, [boot, to_boot]) = ((from, packet.since()), packet.incarnation_pair());
         let boots = self.boots.entry(machine).or_default();
         boots.extend((boots.last() != Some(&boot)).then_some(boot));
         self.met_at.entry((boot, to_boot)).or_insert(self.sent);

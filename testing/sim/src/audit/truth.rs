@@ -105,7 +105,7 @@ impl Truth {
             }
         }
         for event in events {
-            if let Event::Decided { ruling, .. } = event {
+            if let Event::Decided { notice: ruling, .. } = event {
                 let decision = ruling.decision;
                 self.rulings.entry(decision.transfer.id).or_insert((index, decision));
                 let foretold = self.foretold.remove(&decision.transfer.id).unwrap_or(decision);

@@ -324,7 +324,7 @@ impl World<'_> {
 
     fn expect_exit(&mut self, nodes: Nodes) {
         let tuning = &self.setup.tuning;
-        let limit = tuning.hand_over_within + tuning.notice + ms(100);
+        let limit = tuning.hand_over_within + tuning.shutdown_notice + ms(100);
         if !self.run_until(limit, |world| (world.running() & nodes).is_empty()) {
             fail!(Stuck, "{} has not stopped in {limit:?}", self.running() & nodes);
         }

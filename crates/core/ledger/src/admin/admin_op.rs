@@ -14,13 +14,13 @@ pub type AdminOpId = TransferId;
 pub struct AdminOp {
     pub id: AdminOpId,
     pub action: AdminAction,
-    pub signature: Attribution,
+    pub attribution: Attribution,
 }
 
 impl AdminOp {
     /// The node that takes the call fills in who asked, and when.
     pub fn new(id: AdminOpId, action: AdminAction) -> Self {
-        Self { id, action, signature: Attribution::default() }
+        Self { id, action, attribution: Attribution::default() }
     }
 }
 
@@ -42,8 +42,8 @@ pub struct Attribution {
 pub struct AuditEntry {
     /// Entries are numbered from 1, with no gaps.
     pub number: u64,
-    pub signature: Attribution,
-    pub deed: AuditAction,
+    pub attribution: Attribution,
+    pub action: AuditAction,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]

@@ -54,7 +54,7 @@ impl AuditLog {
 
     /// What was done under an ID, and the call that brought it about.
     pub fn outcome(&self, id: AdminOpId) -> Option<(AuditAction, CallRef)> {
-        self.finished.get(&id).map(|&(place, origin)| (self.entries[place].deed, origin))
+        self.finished.get(&id).map(|&(place, origin)| (self.entries[place].action, origin))
     }
 
     /// The cut-off with this number, or the latest if no number is given.
@@ -93,7 +93,7 @@ impl AuditLog {
         }
         let cutoff = (order.action == AdminAction::CutOff).then(|| Cutoff {
             number: cutoff_number,
-            asked_at_unix_ms: order.signature.at_unix_ms,
+            asked_at_unix_ms: order.attribution.at_unix_ms,
             ..Cutoff::default()
         });
         let in_progress = InProgress {
@@ -145,7 +145,7 @@ impl AuditLog {
         }
         let InProgress { order, first_call, latest_call, cutoff, .. } =
             self.in_progress.swap_remove(&id)?;
-        let deed = match order.action {
+        let action = match order.action {
             AdminAction::Change(change) => AuditAction::Changed { id, change, refusal },
             AdminAction::CutOff => {
                 // Each partition reports its cut-offs in order, so they finish in order.
@@ -160,15 +160,15 @@ impl AuditLog {
             }
         };
         self.finished.insert_mut(id, (self.entries.len(), first_call));
-        self.write(order.signature, deed);
+        self.write(order.attribution, action);
         Some(latest_call)
     }
 
-    pub(crate) fn write(&mut self, signature: Attribution, deed: AuditAction) {
+    pub(crate) fn write(&mut self, attribution: Attribution, action: AuditAction) {
         self.entries.push_back_mut(AuditEntry {
             number: self.entries.len() as u64 + 1,
-            signature,
-            deed,
+            attribution,
+            action,
         });
     }
 }

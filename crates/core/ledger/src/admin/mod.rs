@@ -36,7 +36,7 @@ pub(crate) enum AdminMessage {
     Position(CutoffNumber, MemberId, Position),
     Issuer(CutoffNumber, i128),
     Opened {
-        signature: Attribution,
+        attribution: Attribution,
         count: u32,
         lowest: AccountId,
         highest: AccountId,
@@ -106,10 +106,10 @@ impl Partition {
                 let id = self.state.audit_log.add_issuer(cutoff_number, share);
                 self.count_report(id, None, events);
             }
-            AdminMessage::Opened { signature, count, lowest, highest } => {
+            AdminMessage::Opened { attribution, count, lowest, highest } => {
                 self.state
                     .audit_log
-                    .write(signature, AuditAction::Opened { count, lowest, highest });
+                    .write(attribution, AuditAction::Opened { count, lowest, highest });
             }
         }
     }
@@ -120,14 +120,14 @@ impl Partition {
         &mut self,
         openings: &[Opening],
         results: &[OpeningResult],
-        signature: Attribution,
+        attribution: Attribution,
     ) {
         let opened =
             openings.iter().zip(results).filter(|(_, result)| **result == OpeningResult::Opened);
         let opened = opened.map(|(opening, _)| opening.account);
         if let Some((lowest, highest)) = opened.clone().min().zip(opened.clone().max()) {
             self.send_to_admin_partition(AdminMessage::Opened {
-                signature,
+                attribution,
                 count: opened.count() as u32,
                 lowest,
                 highest,

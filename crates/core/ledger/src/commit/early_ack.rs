@@ -188,7 +188,7 @@ impl Foresight {
         let decision = Decision { transfer, outcome };
         self.count_credit(decision, 1);
         Some(Event::Decided {
-            ruling: DecisionNotice { decision, origin: Some(origin) },
+            notice: DecisionNotice { decision, origin: Some(origin) },
             tell: Some(origin),
         })
     }
@@ -209,7 +209,7 @@ impl Foresight {
     /// Returns whether the event had been reported early.
     fn forget(&mut self, event: &Event) -> bool {
         match event {
-            Event::Decided { ruling: DecisionNotice { decision, .. }, tell: Some(_) } => {
+            Event::Decided { notice: DecisionNotice { decision, .. }, tell: Some(_) } => {
                 let Some(acknowledged) = self.decisions.swap_remove(&decision.transfer) else {
                     return false;
                 };

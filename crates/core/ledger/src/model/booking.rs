@@ -77,7 +77,7 @@ pub(crate) fn book(
         late,
         counterparty,
         previous,
-        shortcut: skip_links.for_posting(id, epoch, previous, records.end()),
+        skip_link: skip_links.for_posting(id, epoch, previous, records.end()),
         mark: FeedChecksum::default(),
     };
     account.last_record = feeds.write(posting, records);

@@ -57,7 +57,7 @@ pub struct Posting {
     pub previous: ArchiveOffset,
     /// A skip link, or zero. This many bytes before `previous` lies another record of the account,
     /// and all its postings since that record belong to the same cut-off as this one.
-    pub shortcut: u64,
+    pub skip_link: u64,
     /// The checksum of the member's feed in this partition, up to and including this posting.
     pub mark: FeedChecksum,
 }

@@ -41,7 +41,7 @@ struct Run {
 
 impl SkipLinks {
     /// Notes a posting that is about to be written `here`, and returns its
-    /// [`crate::Posting::shortcut`].
+    /// [`crate::Posting::skip_link`].
     pub fn for_posting(
         &mut self,
         account: AccountId,

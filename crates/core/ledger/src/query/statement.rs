@@ -133,7 +133,7 @@ impl StatementCursor {
         match self.stage {
             _ if period.through.is_some_and(|through| movement.cutoff > through) => Step::On(
                 Self {
-                    at: ArchiveOffset(posting.previous.0.saturating_sub(posting.shortcut)),
+                    at: ArchiveOffset(posting.previous.0.saturating_sub(posting.skip_link)),
                     ..self
                 },
                 None,

@@ -26,7 +26,7 @@ pub struct Evidence {
     pub postings: u64,
     pub archive_end: ArchiveOffset,
     /// Empty if the balances follow from the postings.
-    pub flaws: Vec<Discrepancy>,
+    pub discrepancies: Vec<Discrepancy>,
     pub rows: Sketch,
     /// A digest of everything in memory besides the accounts, such as the dedup window, the work in
     /// flight and the audit log.
@@ -47,14 +47,14 @@ impl Evidence {
         let digest =
             postcard::to_io(state, digest).expect("a digest takes any state").hasher.finish();
         let round = state.verify.round_number();
-        let (flaws, rows, archive, legs) = Default::default();
+        let (discrepancies, rows, archive, legs) = Default::default();
         Self {
             partition,
             round,
             accounts: 0,
             postings: 0,
             archive_end,
-            flaws,
+            discrepancies,
             rows,
             state: digest,
             archive,

@@ -54,7 +54,7 @@ pub(crate) struct VerifyCut {
 /// A partition as it was at a verification's instant. See [`crate::Proof`].
 #[derive(Clone, Debug)]
 pub struct VerifyImage {
-    pub inspection: VerifyId,
+    pub id: VerifyId,
     pub image: CheckpointImage,
     pub(crate) cut: VerifyCut,
 }
@@ -89,7 +89,7 @@ impl Partition {
         if let Some(finishes_below) = verify.heard_at.iter().copied().collect() {
             let cut = VerifyCut { credits_below: verify.sent_at, finishes_below };
             self.verify_image =
-                Some(Box::new(VerifyImage { inspection: round.id, image: self.freeze(), cut }));
+                Some(Box::new(VerifyImage { id: round.id, image: self.freeze(), cut }));
         }
     }
 

@@ -116,10 +116,10 @@ impl Proof {
     pub fn finish(self) -> Evidence {
         assert_eq!(self.wanted(), None, "a proof needs the whole archive");
         let Self { links, positions, issuer, mut evidence, .. } = self;
-        evidence.flaws.extend(links.remainder().map(Discrepancy::Unexplained));
+        evidence.discrepancies.extend(links.remainder().map(Discrepancy::Unexplained));
         let wrong = positions.into_iter().find(|(_, rest)| *rest != Position::default());
-        evidence.flaws.extend(wrong.map(|(member, _)| Discrepancy::Position(member)));
-        evidence.flaws.extend((issuer != 0).then_some(Discrepancy::Issuer));
+        evidence.discrepancies.extend(wrong.map(|(member, _)| Discrepancy::Position(member)));
+        evidence.discrepancies.extend((issuer != 0).then_some(Discrepancy::Issuer));
         evidence
     }
 
@@ -142,8 +142,8 @@ impl Proof {
         evidence.rows.add(Fact::new(&self.key, id, details));
         evidence.accounts += 1;
         evidence.legs.net += i128::from(balance.0);
-        if balance.spendable(limit) < 0 && evidence.flaws.is_empty() {
-            evidence.flaws.push(Discrepancy::PastLimit(id));
+        if balance.spendable(limit) < 0 && evidence.discrepancies.is_empty() {
+            evidence.discrepancies.push(Discrepancy::PastLimit(id));
         }
     }
 

@@ -70,12 +70,12 @@ impl FairQueue {
     pub fn next(
         &mut self,
         window: usize,
-        window_min: usize,
+        concurrency_min: usize,
         mut is_held: impl FnMut(CallRef) -> bool,
     ) -> Option<CallRef> {
         while self.running.iter().sum::<usize>() < window {
             // Only a line that floods is at its bound, so this search is short.
-            let place = self.rota.iter().position(|&line| self.has_room(line, window_min))?;
+            let place = self.rota.iter().position(|&line| self.has_room(line, concurrency_min))?;
             let line = self.rota.remove(place)?;
             let waiting = &mut self.get(line).waiting;
             if let Some(call) =
@@ -104,11 +104,11 @@ impl FairQueue {
         }
     }
 
-    fn has_room(&self, LineId(caller, kind): LineId, window_min: usize) -> bool {
+    fn has_room(&self, LineId(caller, kind): LineId, concurrency_min: usize) -> bool {
         let [transfers, reads] = self.lines[caller].each_ref().map(|line| line.running);
         let others_pay = self.running[Kind::Transfers as usize] > transfers;
         let parts = if others_pay { READ_PARTS_WHILE_OTHERS_PAY } else { READ_PARTS };
-        kind == Kind::Transfers || reads < window_min.div_ceil(parts).max(transfers)
+        kind == Kind::Transfers || reads < concurrency_min.div_ceil(parts).max(transfers)
     }
 
     fn get(&mut self, LineId(caller, kind): LineId) -> &mut Line {

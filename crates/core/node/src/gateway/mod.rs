@@ -123,7 +123,7 @@ impl Gateway {
     /// A call waits until all its partitions have leaders, so that an outage leaves no half-done
     /// work.
     pub fn start_waiting_calls(&mut self, config: &Config, mail: &mut Outbox) {
-        let least = config.tuning.window_min;
+        let least = config.tuning.concurrency_min;
         while let Some(origin) =
             self.turns.next(self.window.len(least), least, |it| self.calls.get(it).is_some())
         {

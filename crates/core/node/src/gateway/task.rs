@@ -38,7 +38,7 @@ pub(super) enum Task {
     Open {
         shares: Vec<Share>,
         results: Vec<OpeningResult>,
-        signature: Box<Attribution>,
+        attribution: Box<Attribution>,
     },
     Office(AdminTask),
 }
@@ -85,7 +85,7 @@ impl Task {
             Call::OpenAccounts(openings, _) if openings.is_empty() => {
                 Err(Reply::Opened(Vec::new()))
             }
-            Call::OpenAccounts(openings, signature) => {
+            Call::OpenAccounts(openings, attribution) => {
                 let empty =
                     |partition| Share { partition, openings: Vec::new(), places: Vec::new() };
                 let mut shares: Vec<_> = placement.all().map(empty).collect();
@@ -98,7 +98,7 @@ impl Task {
                 Ok(Self::Open {
                     shares,
                     results: vec![OpeningResult::Conflict; openings.len()],
-                    signature: signature.into(),
+                    attribution: attribution.into(),
                 })
             }
             Call::AdminOp(order) => Ok(Self::Office(AdminTask::order(order, placement))),
@@ -155,11 +155,11 @@ impl Task {
                 mail.work(partition, LeaderRequest::Read(origin, account))
             }
             Self::Query(ref query) => query.start(origin, mail),
-            Self::Open { ref shares, ref signature, .. } => {
+            Self::Open { ref shares, ref attribution, .. } => {
                 for share in shares {
                     mail.work(
                         share.partition,
-                        LeaderRequest::Open(origin, share.openings.clone(), **signature),
+                        LeaderRequest::Open(origin, share.openings.clone(), **attribution),
                     );
                 }
             }

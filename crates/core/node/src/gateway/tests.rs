@@ -19,7 +19,7 @@ impl Door {
     fn with_calls(count: u64, route: Route) -> Self {
         let me = NodeId(0);
         let placement = Placement { key: [0; 16], partitions: NonZeroU16::MIN };
-        let tuning = Tuning { window_min: 1, ..Tuning::default() };
+        let tuning = Tuning { concurrency_min: 1, ..Tuning::default() };
         let (config, mut mail) =
             (Config { me, ledger_id: 0, placement, tuning }, Outbox::new(me, 1, Time::ZERO));
         mail.routes[0] = route;

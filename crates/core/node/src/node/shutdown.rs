@@ -41,7 +41,7 @@ impl Node {
         let Departure::HandingOver { since } = self.departure else { return };
         let (now, tuning) = (self.mail.now, &self.config.tuning);
         // A leader that has not heard yet may still choose this node as its heir.
-        if now < since + tuning.notice {
+        if now < since + tuning.shutdown_notice {
             return;
         } else if self.gateway.is_idle() && !self.replicator.has_role_to_hand_over() {
             tracing::info!("nothing is left to hand over");
@@ -53,7 +53,7 @@ impl Node {
         } else {
             return;
         }
-        self.departure = Departure::Lingering { until: now + tuning.notice };
+        self.departure = Departure::Lingering { until: now + tuning.shutdown_notice };
         self.replicator.announce_shutdown(DrainState::Stopped);
     }
 }

@@ -66,7 +66,7 @@ impl Replica {
             self.ask(origin, question, mail);
         }
         let ruling = |event: &Event| {
-            if let Event::Decided { ruling, .. } = *event { Some(ruling) } else { None }
+            if let Event::Decided { notice: ruling, .. } = *event { Some(ruling) } else { None }
         };
         events.iter().filter_map(ruling).for_each(|ruling| self.latecomers.tell(ruling, mail));
         events.into_iter().filter_map(move |event| ruling(&event))

@@ -115,7 +115,7 @@ impl Replica {
         let Some((leader, ledger)) =
             self.leading().filter(|(it, ledger)| it.is_ready_for(&work, ledger))
         else {
-            if self.early.len() < self.bounds.early_work {
+            if self.early.len() < self.bounds.early_requests {
                 self.early.push_back((mail.now, work));
             }
             return;
@@ -146,8 +146,8 @@ impl Replica {
                 replicator.add_dependency(cause);
                 leader.take(delivery, ledger, config, mail);
             }
-            LeaderRequest::Open(origin, openings, signature) => {
-                leader.log(Command::Open(origin, openings, signature))
+            LeaderRequest::Open(origin, openings, attribution) => {
+                leader.log(Command::Open(origin, openings, attribution))
             }
             LeaderRequest::Cut(tag) => leader.log(Command::Cut(tag)),
             LeaderRequest::AdminOp(origin, order) => leader.log(Command::AdminOp(origin, order)),
@@ -208,9 +208,9 @@ impl Replica {
                     Event::Late(request) => self.latecomers.add(
                         request.transfer.id,
                         request.origin,
-                        self.bounds.latecomer_ids,
+                        self.bounds.duplicate_waiter_ids,
                     ),
-                    Event::Decided { ruling, .. } => {
+                    Event::Decided { notice: ruling, .. } => {
                         self.latecomers.tell(ruling, mail);
                         ruled(ruling, mail);
                     }

@@ -37,7 +37,7 @@ impl Replica {
 
     pub fn ask(&mut self, origin: CallRef, question: ReplicaRequest, mail: &mut Outbox) {
         let Some(ledger) = &self.ledger else {
-            return self.loan.keep(origin, question, self.bounds.questions);
+            return self.loan.keep(origin, question, self.bounds.deferred_requests);
         };
         match question {
             ReplicaRequest::Owner(account) => {
@@ -48,7 +48,7 @@ impl Replica {
             }
             ReplicaRequest::Decision(id) => match ledger.id_state(id) {
                 IdState::Claimed(holder) => {
-                    self.latecomers.add(id, origin, self.bounds.latecomer_ids);
+                    self.latecomers.add(id, origin, self.bounds.duplicate_waiter_ids);
                     mail.answer(origin, Response::Claimed(holder));
                 }
                 IdState::Decided(ruling) => mail.answer(origin, Response::Decided(ruling)),

@@ -45,7 +45,7 @@ pub struct Overview {
 pub struct NodeOverview {
     pub node: NodeId,
     pub up: bool,
-    pub duty: DrainState,
+    pub drain_state: DrainState,
     /// Whether it has finished restart recovery, and is caught up, in all its groups.
     pub ready: bool,
     /// Its replication lag, summed over its groups. It is 0 for a node that is caught up.
@@ -143,7 +143,7 @@ fn node_overview(cluster: &ClusterView, node: NodeId) -> NodeOverview {
     NodeOverview {
         node,
         up,
-        duty: cluster.drain_state(node),
+        drain_state: cluster.drain_state(node),
         ready: is_ready(cluster, node),
         entries_behind: if holds_entries { lagging(cluster, node).map(behind).sum() } else { 0 },
         round_trip: (up && node != cluster.me).then(|| cluster.peer(node).round_trip),
@@ -238,12 +238,12 @@ fn obstacle(cluster: &ClusterView, group: GroupId) -> String {
 
 fn lost_logs(cluster: &ClusterView, group: GroupId) -> String {
     let group_config = cluster.topology.group_config(group);
-    let keepers =
+    let log_holders =
         cluster.grant.holder().map_or(group_config.data(), |holder| group_config.site(holder));
     format!(
         "a lost log: the witness knows of entries that no node in contact has. Give {} their newest disks \
          back, or give those entries up with `meridian recover`",
-        cluster.topology.names(keepers)
+        cluster.topology.names(log_holders)
     )
 }
 

@@ -29,7 +29,7 @@ pub(super) async fn ready(session: Caller) -> Result<Json<Value>, ErrorResponse>
         return Ok(Json(json!({ "ready": true })));
     }
     let own = status.nodes.iter().find(|node| node.name == status.seen_by);
-    let state = match own.map(|node| node.duty) {
+    let state = match own.map(|node| node.drain_state) {
         Some(DrainState::Drained) => "is drained",
         Some(DrainState::Stopping | DrainState::Stopped) => "is stopping",
         Some(DrainState::Serving) | None => "is not ready",

@@ -95,7 +95,7 @@ pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<Cutoff> {
 }
 
 pub(super) fn encode_entry(
-    AuditEntry { number, signature, deed }: AuditEntry,
+    AuditEntry { number, attribution, action: deed }: AuditEntry,
 ) -> proto::AuditEntry {
     let deed = match deed {
         AuditAction::Changed { id, change, refusal } => {
@@ -115,8 +115,13 @@ pub(super) fn encode_entry(
             })
         }
     };
-    let operator = signature.operator.to_string();
-    proto::AuditEntry { number, operator, asked_at_unix_ms: signature.at_unix_ms, deed: Some(deed) }
+    let operator = attribution.operator.to_string();
+    proto::AuditEntry {
+        number,
+        operator,
+        asked_at_unix_ms: attribution.at_unix_ms,
+        deed: Some(deed),
+    }
 }
 
 pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
@@ -136,7 +141,7 @@ pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
             }
         }
     };
-    let signature =
+    let attribution =
         Attribution { operator: entry.operator.parse().ok()?, at_unix_ms: entry.asked_at_unix_ms };
-    Some(AuditEntry { number: entry.number, signature, deed })
+    Some(AuditEntry { number: entry.number, attribution, action: deed })
 }

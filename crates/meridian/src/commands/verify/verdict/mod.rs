@@ -136,12 +136,12 @@ impl Verdict {
     }
 
     fn take_check(&mut self, node: &str, check: ReplicaCheck, camps: &mut Camps) {
-        let (ReplicaCheck { partition, damage, evidence, trouble }, name) =
+        let (ReplicaCheck { partition, damage, evidence, error }, name) =
             (check, [node.to_owned()]);
         self.findings
             .extend(damage.into_iter().map(|it| Finding::of_damage(it).at(&name, partition)));
         let Some(evidence) = evidence else {
-            let why = trouble.unwrap_or_else(|| "nothing beyond the damage was read".into());
+            let why = error.unwrap_or_else(|| "nothing beyond the damage was read".into());
             return self.gap(Some(node), Some(partition), why);
         };
         if self.round.is_some_and(|round| round != evidence.round) {
@@ -166,13 +166,13 @@ impl Verdict {
         advice_in_doubt: &'static str,
     ) -> Legs {
         let replicas: usize = camps.iter().map(|camp| camp.nodes.len()).sum();
-        camps.sort_by_key(|camp| (Reverse(camp.nodes.len()), camp.evidence.flaws.len()));
+        camps.sort_by_key(|camp| (Reverse(camp.nodes.len()), camp.evidence.discrepancies.len()));
         let Camp { evidence: usual, nodes: agreeing } = &camps[0];
-        let is_trusted = usual.flaws.is_empty() && 2 * agreeing.len() > replicas;
+        let is_trusted = usual.discrepancies.is_empty() && 2 * agreeing.len() > replicas;
         let advice = if is_trusted { REBUILD } else { advice_in_doubt };
         for Camp { evidence, nodes } in &camps {
             let mut findings: Vec<_> =
-                evidence.flaws.iter().map(|it| Finding::of_flaw(it, advice)).collect();
+                evidence.discrepancies.iter().map(|it| Finding::of_flaw(it, advice)).collect();
             if evidence != usual {
                 findings.extend(Finding::of_differences(
                     evidence,

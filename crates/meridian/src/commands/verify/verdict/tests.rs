@@ -31,7 +31,7 @@ fn judge(partitions: u16, replicas: Vec<Evidence>) -> Verdict {
             partition: PartitionId(0),
             damage: vec![],
             evidence: Some(evidence),
-            trouble: None,
+            error: None,
         };
         (
             format!("n{number}"),
@@ -65,7 +65,7 @@ fn only_a_sound_majority_condemns_a_replica() {
         (vec![REBUILD], &["n1".into()][..])
     );
     assert_eq!(advice(&judge(1, vec![replica(1), replica(0)])), [ESCALATE]);
-    let flawed = Evidence { flaws: vec![ledger::Discrepancy::Issuer], ..replica(0) };
+    let flawed = Evidence { discrepancies: vec![ledger::Discrepancy::Issuer], ..replica(0) };
     assert_eq!(advice(&judge(1, vec![replica(0), flawed.clone(), flawed])), [ESCALATE]);
 }
 

@@ -1,4 +1,4 @@
-//! What the store's stories cannot reach in a few seconds: deep merges, crowded pages, a small
+//! What the store's scenarios cannot reach in a few seconds: deep merges, crowded pages, a small
 //! budget.
 
 use std::os::unix::fs::FileExt;

@@ -21,18 +21,18 @@ fn encode(records: &[Record]) -> Vec<u8> {
     batch.bytes
 }
 
-/// The flaws of all partitions and their legs added up, after `forge` has been at every record.
+/// The discrepancies of all partitions and their legs added up, after `forge` has been at every record.
 fn judge(bank: &mut Bank, forge: impl Fn(&mut Record)) -> (Vec<Discrepancy>, Legs) {
-    let (samples, mut flaws, mut legs) = (bank.take_samples(), Vec::new(), Legs::default());
+    let (samples, mut discrepancies, mut legs) = (bank.take_samples(), Vec::new(), Legs::default());
     assert_eq!(samples.len(), 4);
     for sample in samples {
         let mut records = bank.archive(sample.image.partition());
         records.iter_mut().for_each(&forge);
         let evidence = prove(sample, &encode(&records)).unwrap();
-        flaws.extend(evidence.flaws);
+        discrepancies.extend(evidence.discrepancies);
         legs.merge(&evidence.legs);
     }
-    (flaws, legs)
+    (discrepancies, legs)
 }
 
 fn inspected_bank() -> Bank {
@@ -92,7 +92,7 @@ fn an_inspection_outlives_a_restart_and_gives_way_to_a_later_one() {
     bank.inspect(2);
     bank.restore(bank.images());
     let samples = bank.take_samples();
-    assert_eq!(samples.iter().map(|it| it.inspection.0).collect::<Vec<_>>(), [2; 4]);
+    assert_eq!(samples.iter().map(|it| it.id.0).collect::<Vec<_>>(), [2; 4]);
     bank.inspect(2);
     bank.carry();
     assert!(bank.take_samples().is_empty());
@@ -100,24 +100,24 @@ fn an_inspection_outlives_a_restart_and_gives_way_to_a_later_one() {
 
 #[test]
 fn a_forged_posting_in_the_middle_of_a_history_names_its_account() {
-    let (flaws, legs) = judge(&mut inspected_bank(), |record| match record {
+    let (discrepancies, legs) = judge(&mut inspected_bank(), |record| match record {
         Record::Posted(posting) if posting.change == 30 => posting.change = 31,
         _ => {}
     });
     assert_eq!(
-        (flaws, legs.unmatched.remainder()),
+        (discrepancies, legs.unmatched.remainder()),
         (vec![Discrepancy::Unexplained(only(2))], Some(only(1)))
     );
 }
 
 #[test]
 fn a_forged_opening_does_not_fit_the_balance_the_position_or_the_issuer() {
-    let (flaws, _) = judge(&mut inspected_bank(), |record| match record {
+    let (discrepancies, _) = judge(&mut inspected_bank(), |record| match record {
         Record::Opened(opening) if opening.balance.0 == 100 => opening.balance.0 = 101,
         _ => {}
     });
     assert_eq!(
-        flaws,
+        discrepancies,
         [
             Discrepancy::Unexplained(only(1)),
             Discrepancy::Position(1.try_into().unwrap()),
@@ -128,12 +128,12 @@ fn a_forged_opening_does_not_fit_the_balance_the_position_or_the_issuer() {
 
 #[test]
 fn money_that_moved_needs_a_decision_that_says_so() {
-    let (flaws, legs) = judge(&mut inspected_bank(), |record| match record {
+    let (discrepancies, legs) = judge(&mut inspected_bank(), |record| match record {
         Record::Decided(it) if it.transfer.id.0 == 2 => it.transfer.amount = 11.try_into().unwrap(),
         _ => {}
     });
     assert_eq!(
-        (flaws, legs.unmatched.remainder(), legs.undecided.remainder()),
+        (discrepancies, legs.unmatched.remainder(), legs.undecided.remainder()),
         (vec![], None, Some(only(2)))
     );
 }

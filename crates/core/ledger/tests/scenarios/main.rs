@@ -1,8 +1,8 @@
-//! The ledger's rules, one story each. The simulator tries them in random orders and under faults.
+//! The ledger's rules, one scenario each. The simulator tries them in random orders and under faults.
 
+mod admin;
 mod bank;
 mod feeds;
-mod office;
 mod one_round;
 mod proofs;
 
@@ -269,7 +269,7 @@ fn the_longest_record_is_read_back_and_any_damage_to_it_is_found() {
         late: true,
         counterparty: u64::MAX.try_into().ok(),
         previous: ArchiveOffset(u64::MAX),
-        shortcut: u64::MAX,
+        skip_link: u64::MAX,
         mark: Default::default(),
     });
     let mut batch = ArchiveBatch::at(at);

@@ -18,7 +18,7 @@ use crate::books::{Books, Settled};
 use crate::wire::Wire;
 
 pub const PARTITION: PartitionId = PartitionId(0);
-/// Only a story that has gone wrong waits this long.
+/// Only a scenario that has gone wrong waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn identity(cluster: &str, node: &str) -> Identity {
@@ -161,7 +161,7 @@ impl Machine {
         let lookup = |(id, token)| Lookup { partition: PARTITION, id, token };
         let lookups: Vec<_> = ids.into_iter().zip(0..).map(lookup).collect();
         let (count, mut findings) = (lookups.len(), Vec::new());
-        // Whatever is known at once is taken, so every story holds that path to the same promises.
+        // Whatever is known at once is taken, so every scenario holds that path to the same promises.
         let store = self.store.as_ref().unwrap();
         let mut lookups = lookups;
         lookups.retain(|lookup| {

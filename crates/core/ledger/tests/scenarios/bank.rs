@@ -1,4 +1,4 @@
-//! Four partitions with their channels carried by hand, so that a story can stop a transfer half
+//! Four partitions with their channels carried by hand, so that a scenario can stop a transfer half
 //! way.
 
 use meridian_ledger::{
@@ -8,7 +8,7 @@ use meridian_ledger::{
     Reads, Record, Refusal, Request, Transfer, TransferId, VerifyId, VerifyImage,
 };
 
-/// Few enough that a story soon leaves a decision to the archive alone.
+/// Few enough that a scenario soon leaves a decision to the archive alone.
 const RECALL: usize = 2;
 
 pub struct Bank {
@@ -337,7 +337,7 @@ impl Bank {
     fn act_on(&mut self, id: PartitionId, events: Vec<Event>) {
         for event in events {
             match event {
-                Event::Decided { ruling, .. } => self.rulings.push(ruling.decision),
+                Event::Decided { notice, .. } => self.rulings.push(notice.decision),
                 Event::Opened(_, results) => self.opened.extend(results),
                 Event::DebitEnded(ended) => {
                     self.leaders[id.index()].reads.follow(&ended, |name, account| {

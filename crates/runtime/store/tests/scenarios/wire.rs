@@ -1,4 +1,4 @@
-//! The way to one other store. It counts the bytes that come from there, and a story can meddle
+//! The way to one other store. It counts the bytes that come from there, and a scenario can meddle
 //! with one.
 
 use std::io::{self, Read, Write};

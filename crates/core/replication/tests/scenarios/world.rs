@@ -1,7 +1,7 @@
 //! Seven replicators on a fake network and fake disks, each proposing numbered payloads when it
 //! leads.
 //!
-//! This is for telling stories. Random schedules and narrow races belong to the simulator.
+//! This is for scripted scenarios. Random schedules and narrow races belong to the simulator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

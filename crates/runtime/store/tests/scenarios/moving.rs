@@ -73,6 +73,6 @@ fn a_partition_that_leaves_stays_whole_for_a_verification_under_way() {
         }
         Ok(())
     });
-    assert!(check.evidence.is_some() && check.damage.is_empty(), "{:?}", check.trouble);
+    assert!(check.evidence.is_some() && check.damage.is_empty(), "{:?}", check.error);
     assert!(matches!([machine.next(), machine.next()], [Ok(Done::Released(_)), Ok(Done::Held(_))]));
 }
