@@ -1,10 +1,14 @@
 //! The interface to the write-ahead log (WAL), which the caller implements. The byte strings are
 //! opaque to it.
 
-pub use raft::eraftpb::Entry;
+use std::sync::Arc;
 
-use crate::log::writer::{NodeState, decode};
-use crate::{GroupId, Topology};
+pub use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::decode;
+use crate::grant::Grant;
+use crate::topology::{GroupId, Topology};
 
 /// A write that must be atomic, and fsynced before it is reported as done. Only one is in flight at
 /// a time.
@@ -64,4 +68,12 @@ pub struct StoredGroup {
     /// Every stored entry from the index of the group's checkpoint on, that one included, or all of
     /// them if there is no checkpoint.
     pub entries: Vec<Entry>,
+}
+
+/// What a node stores that belongs to no group.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) struct NodeState {
+    pub grant: Grant,
+    /// `None` until the first write.
+    pub topology: Option<Arc<Topology>>,
 }

@@ -7,28 +7,40 @@
 //!
 //! Read docs/design/replication.md first. [`Replicator`] is the entry point.
 //!
+//! A module imports only from its own row of this table and the rows below it.
+//!
 //! | Module | What it holds |
 //! |---|---|
 //! | `replicator` | The public interface, the filtering of incoming packets, and the poll loop |
-//! | `replica` | One Raft replica: elections, log replication, the witness gate, ReadIndex |
-//! | `failover` | The witness, the grant, and restart recovery |
-//! | `liveness` | Heartbeats, failure detection and incarnation numbers |
-//! | `log` | The log in memory, its control entries, and writes to the write-ahead log |
-//! | `topology` | The machines, placement, quorums, draining and rebalancing |
-//! | `status` | Routing to leaders, and what operators are told |
-//! | `cluster_view` | The node's view of the cluster, which all its groups share |
-//! | `packet`, `disk` | What goes over the network, and what goes to the disk |
 //! | `offline` | What a disaster recovery reads from and writes to a stopped node's log |
+//! | `status` | Routing to leaders, and what operators are told |
+//! | `replica` | One Raft replica: elections, log replication, the witness gate, ReadIndex |
+//! | `failover` | The witness, its decisions about the grant, and restart recovery |
+//! | `membership` | Replacing, adding and removing machines, and rebalancing |
+//! | `writer` | The log write in flight, and the messages that wait for its fsync |
+//! | `cluster_view` | The node's view of the cluster, which all its groups share |
+//! | `liveness` | Heartbeats, failure detection and incarnation numbers |
+//! | `effect`, `packet`, `replica_status`, `disk` | What goes over the network, and to the disk |
+//! | `log` | The log in memory, and its control entries |
+//! | `grant` | The witness's permission for one site to commit alone |
+//! | `topology` | The machines, placement, quorums and drain states |
 //! | `rules`, `tuning` | The list of safety rules, and the timeouts and size limits |
+//! | `log_id`, `codec` | Log positions, and the encoding of stored state |
 
 mod cluster_view;
+mod codec;
 pub mod disk;
+mod effect;
 mod failover;
+mod grant;
 mod liveness;
 mod log;
+mod log_id;
+mod membership;
 pub mod offline;
 mod packet;
 mod replica;
+mod replica_status;
 mod replicator;
 mod rules;
 #[cfg(feature = "simulation")]
@@ -36,17 +48,20 @@ pub mod simulation;
 mod status;
 mod topology;
 mod tuning;
+mod writer;
 
+pub use effect::Effect;
 pub use liveness::clock::Time;
-pub use log::config::{Applied, LogId};
+pub use log::config::Applied;
 pub use log::dependencies::CommitDependency;
+pub use log_id::LogId;
+pub use membership::machines::{Change, ChangeRefused};
 pub use packet::Packet;
-pub use replicator::{Effect, Replicator};
+pub use replicator::Replicator;
 pub use status::overview::{GroupOverview, Mode, NodeOverview, Overview};
 pub use status::routes::Route;
 pub use topology::drain::{DrainState, Maintenance};
 pub use topology::group_config::Move;
-pub use topology::machines::{Change, ChangeRefused};
 pub use topology::{
     Address, GroupId, Location, Machine, NODES_MAX, NodeId, Site, Topology, TopologyError,
 };

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Entry, GroupWrite, LogWrite, StoredLog};
-pub use crate::failover::grant::Grant;
+use crate::codec::{decode, encode};
+use crate::disk::{Entry, GroupWrite, LogWrite, NodeState, StoredLog};
 use crate::failover::witness::WitnessState;
+pub use crate::grant::Grant;
 use crate::log::Log;
-use crate::log::config::{Applied, Control, LogId};
+use crate::log::config::{Applied, Control};
 pub use crate::log::dependencies::CommitDependencies;
-use crate::log::writer::{NodeState, decode, encode};
+use crate::log_id::LogId;
 use crate::replica::storage::{self, GroupState};
 pub use crate::topology::group_config::GroupConfig;
 pub use crate::topology::voters::{NodeSet, Voters};

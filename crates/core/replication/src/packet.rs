@@ -7,11 +7,11 @@ use bytes::Bytes;
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::failover::grant::Grant;
-use crate::liveness::replica_status::ReplicaStatus;
-use crate::log::config::{Control, LogId};
+use crate::grant::Grant;
+use crate::log::config::Control;
 use crate::log::dependencies::CommitDependencies;
-use crate::log::writer::DiskHealth;
+use crate::log_id::LogId;
+use crate::replica_status::ReplicaStatus;
 use crate::topology::drain::DrainState;
 use crate::topology::{GroupId, Topology};
 
@@ -69,6 +69,14 @@ pub struct Echo {
     pub incarnation: u64,
     pub stamp: Stamp,
     pub held: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct DiskHealth {
+    /// A moving average of the time that an fsync takes. One that has not yet returned raises it
+    /// too.
+    pub sync_time: Duration,
+    pub hung: bool,
 }
 
 /// A Raft message within one group.

@@ -4,8 +4,6 @@
 //! program is built without. A build with `--workspace` does turn the feature on, so a real node
 //! also checks as it starts that it keeps every rule.
 
-use crate::Tuning;
-
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Rule {
     /// The witness is told of an entry only once both sites have it, or the grant's holder does.
@@ -73,20 +71,4 @@ impl Rule {
         Self::ReachWitness,
         Self::RecordClosing,
     ];
-}
-
-impl Tuning {
-    pub fn keeps_every_rule(&self) -> bool {
-        Rule::ALL.into_iter().all(|rule| self.keeps(rule))
-    }
-
-    #[cfg(feature = "simulation")]
-    pub(crate) fn keeps(&self, rule: Rule) -> bool {
-        self.removed != Some(rule)
-    }
-
-    #[cfg(not(feature = "simulation"))]
-    pub(crate) fn keeps(&self, _: Rule) -> bool {
-        true
-    }
 }

@@ -4,12 +4,13 @@
 use bytes::Bytes;
 use raft::StateRole;
 
-pub use crate::failover::grant::Grant;
+use crate::codec::decode;
+use crate::disk::NodeState;
 use crate::failover::witness::WitnessState;
-use crate::liveness::replica_status::Backlog;
-use crate::log::writer::{NodeState, decode};
+pub use crate::grant::Grant;
 use crate::packet::{Body, Message};
 use crate::replica::GroupState;
+use crate::replica_status::Backlog;
 pub use crate::rules::Rule;
 use crate::topology::voters::NodeSet;
 use crate::{GroupId, LogId, NodeId, Packet, Replicator};

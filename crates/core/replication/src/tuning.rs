@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::rules::Rule;
+
 const MIB: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
@@ -50,7 +52,7 @@ pub struct Tuning {
     pub read_rounds_max: usize,
 
     #[cfg(feature = "simulation")]
-    pub removed: Option<crate::rules::Rule>,
+    pub removed: Option<Rule>,
 }
 
 impl Default for Tuning {
@@ -78,5 +80,21 @@ impl Default for Tuning {
             #[cfg(feature = "simulation")]
             removed: None,
         }
+    }
+}
+
+impl Tuning {
+    pub fn keeps_every_rule(&self) -> bool {
+        Rule::ALL.into_iter().all(|rule| self.keeps(rule))
+    }
+
+    #[cfg(feature = "simulation")]
+    pub(crate) fn keeps(&self, rule: Rule) -> bool {
+        self.removed != Some(rule)
+    }
+
+    #[cfg(not(feature = "simulation"))]
+    pub(crate) fn keeps(&self, _: Rule) -> bool {
+        true
     }
 }

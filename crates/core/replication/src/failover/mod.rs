@@ -1,8 +1,9 @@
-//! What this crate adds to Raft so that either site can carry on alone: the witness, the grant, and
-//! restart recovery. The witness gate belongs to the leader, and is in `replica::witness_gate`.
+//! What this crate adds to Raft so that either site can carry on alone: the witness, its
+//! decisions about the grant, and restart recovery. The witness gate belongs to the leader, and is
+//! in `replica::witness_gate`.
 //!
 //! See docs/design/replication.md.
 
-pub mod grant;
+pub mod arbitration;
 pub mod restart_recovery;
 pub mod witness;

@@ -15,8 +15,8 @@
 //! See "A node that returns with an old disk" in docs/design/replication.md.
 
 use crate::cluster_view::ClusterView;
-use crate::liveness::replica_status::ReplicaStatus;
-use crate::log::config::LogId;
+use crate::log_id::LogId;
+use crate::replica_status::ReplicaStatus;
 use crate::rules::Rule;
 use crate::topology::GroupId;
 use crate::topology::voters::NodeSet;

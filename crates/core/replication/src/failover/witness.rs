@@ -13,16 +13,18 @@
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_view::ClusterView;
+use crate::codec::{decode, encode};
 use crate::disk::{GroupWrite, StoredLog};
-use crate::failover::grant::{self, Grant, Use};
+use crate::failover::arbitration::{self, Use};
 use crate::failover::restart_recovery::RestartRecovery;
+use crate::grant::Grant;
 use crate::liveness::clock::Time;
-use crate::liveness::replica_status::ReplicaStatus;
-use crate::log::config::LogId;
-use crate::log::writer::{AfterSync, decode, encode};
+use crate::log_id::LogId;
 use crate::packet::Message;
+use crate::replica_status::ReplicaStatus;
 use crate::rules::Rule;
 use crate::topology::{GroupId, NodeId};
+use crate::writer::AfterSync;
 
 /// How many failure timeouts the witness waits after it has rejoined, before it issues a grant.
 /// After a power loss the nodes start one by one, and a grant to the first complete site would be a
@@ -60,7 +62,7 @@ impl Witness {
                     vote: Some(cluster.me),
                     ..replica.state
                 };
-                replica.grant_use = grant::use_in(cluster, replica.group);
+                replica.grant_use = arbitration::use_in(cluster, replica.group);
             }
         }
         if cluster.grant.holder().is_some() {
@@ -70,7 +72,7 @@ impl Witness {
             return;
         }
         if self.rejoined_at.is_none() && cluster.tuning.keeps(Rule::GrantInUse) {
-            cluster.grant = grant::reconcile(
+            cluster.grant = arbitration::reconcile(
                 cluster.grant,
                 self.replicas.iter().filter_map(|replica| replica.grant_use),
             );
@@ -82,7 +84,7 @@ impl Witness {
             let flapping = self
                 .last_held_at
                 .is_some_and(|at| cluster.now < at + cluster.tuning.forget_flaps_after);
-            let next = grant::decide(cluster, flapping);
+            let next = arbitration::decide(cluster, flapping);
             assert!(next >= cluster.grant, "nodes would ignore a grant that is less than the last");
             if next != cluster.grant && cluster.tuning.keeps(Rule::RecordClosing) {
                 self.replicas.iter_mut().for_each(|replica| replica.record_closing(cluster));
@@ -106,7 +108,7 @@ impl Witness {
     ///
     /// During restart recovery it adopts what it hears, with one exception. If this disk gave the
     /// same epoch to the other site, either grant may be the one in use, so it keeps its own until
-    /// `grant::reconcile` decides.
+    /// `arbitration::reconcile` decides.
     pub fn on_unknown_grant(&self, cluster: &ClusterView, heard: Grant) -> Grant {
         let is_rival =
             heard.epoch == self.grant_at_start.epoch && heard.excludes(self.grant_at_start.site);

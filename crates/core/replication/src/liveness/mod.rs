@@ -3,4 +3,3 @@
 
 pub mod clock;
 pub mod peers;
-pub mod replica_status;

@@ -9,31 +9,12 @@ use std::sync::Arc;
 use raft::eraftpb::{Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
-use crate::failover::grant::Grant;
+use crate::grant::Grant;
 use crate::log::dependencies::CommitDependencies;
+use crate::log_id::LogId;
 use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{GroupId, NodeId, Site, Topology};
-
-/// The term and index of a log entry. Comparing the last entries of two logs gives Raft's "more up
-/// to date".
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
-pub struct LogId {
-    pub term: u64,
-    pub index: u64,
-}
-
-impl LogId {
-    /// Where every log starts.
-    pub const ORIGIN: Self = Self { term: 1, index: 1 };
-    /// Where a log that was restored from a backup starts. Every log that holds anything reaches at
-    /// least this far.
-    pub(crate) const RESTORED: Self = Self { term: 1, index: 2 };
-
-    pub(crate) fn of(entry: &Entry) -> Self {
-        Self { term: entry.term, index: entry.index }
-    }
-}
 
 /// A log entry that this crate writes for its own use. It is stored in `Entry::context`, and has no
 /// payload.
@@ -71,7 +52,7 @@ impl Control {
             Self::Voters(_) => EntryType::EntryConfChangeV2,
             _ => EntryType::EntryNormal,
         };
-        Entry { entry_type, context: crate::log::writer::encode(&self).into(), ..Entry::default() }
+        Entry { entry_type, context: crate::codec::encode(&self).into(), ..Entry::default() }
     }
 }
 

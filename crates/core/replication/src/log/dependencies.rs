@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::config::LogId;
+use crate::log_id::LogId;
 use crate::topology::GroupId;
 
 /// Accompanies a message from one group to another, and names the commit in the sending group that

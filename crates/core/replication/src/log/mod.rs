@@ -12,7 +12,6 @@
 
 pub mod config;
 pub mod dependencies;
-pub mod writer;
 
 use std::collections::VecDeque;
 
@@ -20,7 +19,8 @@ use bytes::Bytes;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::log::config::{Applied, Control, LogConfig, LogId};
+use crate::log::config::{Applied, Control, LogConfig};
+use crate::log_id::LogId;
 use crate::topology::voters::NodeSet;
 
 /// What an entry costs beyond its payload, so that bounds in bytes hold for tiny entries too.

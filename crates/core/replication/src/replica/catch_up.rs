@@ -13,8 +13,8 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use super::{Replica, consensus};
-use crate::Effect;
 use crate::cluster_view::ClusterView;
+use crate::effect::Effect;
 use crate::liveness::clock::Time;
 use crate::log::Log;
 use crate::log::config::Applied;

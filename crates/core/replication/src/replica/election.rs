@@ -15,7 +15,7 @@ use raft::eraftpb::{self, MessageType};
 use super::Replica;
 use crate::cluster_view::ClusterView;
 use crate::liveness::clock::Time;
-use crate::liveness::replica_status::{Backlog, ReplicaStatus};
+use crate::replica_status::{Backlog, ReplicaStatus};
 use crate::topology::NodeId;
 
 /// Each term that ends without a leader lengthens the backoff, up to this multiple.

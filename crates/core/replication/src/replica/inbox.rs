@@ -6,7 +6,7 @@ use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
 use crate::cluster_view::ClusterView;
-use crate::log::config::LogId;
+use crate::log_id::LogId;
 use crate::packet::{Append, Message};
 use crate::topology::NodeId;
 

@@ -8,8 +8,7 @@ use raft::eraftpb::{self, MessageType};
 use super::Replica;
 use super::leader::Leader;
 use crate::cluster_view::ClusterView;
-use crate::liveness::replica_status::Backlog;
-use crate::status::overview::is_ready;
+use crate::replica_status::Backlog;
 use crate::topology::NodeId;
 use crate::topology::drain::DrainState;
 use crate::topology::voters::NodeSet;
@@ -108,6 +107,6 @@ impl Replica {
         let ready = (transferees & steady).has(usual) && sync_time(usual) <= tuning.slow_disk / 2;
         let calm = self.log_config.possible_voters == voters.incoming && !self.awaits_control();
         // A node that is still catching up in other groups is too busy to lead well.
-        (ready && calm && is_ready(cluster, usual)).then_some((usual, "it is the usual leader"))
+        (ready && calm && cluster.is_ready(usual)).then_some((usual, "it is the usual leader"))
     }
 }

@@ -43,12 +43,13 @@ pub use self::storage::clearing;
 use crate::cluster_view::ClusterView;
 use crate::disk::StoredGroup;
 use crate::failover::restart_recovery::RestartRecovery;
-use crate::liveness::replica_status::{Backlog, ReplicaStatus};
 use crate::log::Log;
-use crate::log::config::{Applied, LogConfig, LogId};
-use crate::log::writer::AfterSync;
+use crate::log::config::{Applied, LogConfig};
+use crate::log_id::LogId;
+use crate::replica_status::{Backlog, ReplicaStatus};
 use crate::topology::group_config::GroupConfig;
 use crate::topology::{GroupId, NodeId, Site, Topology};
+use crate::writer::AfterSync;
 
 pub struct Replica {
     pub group: GroupId,

@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::Replica;
-use crate::Effect;
 use crate::cluster_view::ClusterView;
+use crate::effect::Effect;
 use crate::liveness::clock::{TICK, Time};
 use crate::packet::Message;
 use crate::rules::Rule;

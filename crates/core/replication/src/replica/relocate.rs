@@ -4,10 +4,9 @@
 use super::{Replica, consensus};
 use crate::cluster_view::ClusterView;
 use crate::log::config::Control;
+use crate::membership::rebalance;
 use crate::rules::Rule;
-use crate::status::routes::serving_leader;
 use crate::topology::drain::DrainState;
-use crate::topology::rebalance;
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, NodeId, Topology};
 
@@ -52,7 +51,7 @@ impl Replica {
     pub fn may_decide(&self, cluster: &ClusterView) -> bool {
         self.group == GroupId::FIRST
             && self.takes_proposals(cluster)
-            && serving_leader(cluster, self.group).is_some_and(|(leader, _)| leader == self.me)
+            && cluster.serving_leader(self.group).is_some_and(|(leader, _)| leader == self.me)
             && (!self.awaits_control() || !cluster.tuning.keeps(Rule::OneVersion))
             && self.log_config.topology <= cluster.topology.version()
     }

@@ -15,15 +15,15 @@ use std::collections::VecDeque;
 use raft::eraftpb::Entry;
 
 use super::Replica;
-use crate::Effect;
 use crate::cluster_view::ClusterView;
 use crate::disk::LogRead;
+use crate::effect::Effect;
 use crate::liveness::clock::{TICK, Time};
-use crate::liveness::replica_status::Backlog;
-use crate::log::config::LogId;
 use crate::log::dependencies::CommitDependencies;
 use crate::log::{Log, weight};
+use crate::log_id::LogId;
 use crate::packet::{Append, Message, WireEntry};
+use crate::replica_status::Backlog;
 use crate::topology::{GroupId, NodeId};
 
 /// The leader's replication state for one follower, like `Progress` in other Raft libraries.

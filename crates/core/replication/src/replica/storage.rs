@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::cluster_view::ClusterView;
+use crate::codec::{decode, encode};
 use crate::disk::{GroupWrite, StoredGroup};
 use crate::log::Log;
-use crate::log::config::{Applied, LogId};
+use crate::log::config::Applied;
 use crate::log::dependencies::CommitDependencies;
-use crate::log::writer::{decode, encode};
+use crate::log_id::LogId;
 use crate::topology::GroupId;
 
 /// Raft's hard state.

@@ -59,7 +59,7 @@ impl GateRule<'_> {
         let Self { group_config, voters, home, needed, opening } = *self;
         let is_safe_at_home = (holders & home).len() >= 2 && holders.covers(needed);
         let may_commit_alone = opening.is_some_and(|at| at <= index);
-        voters.spans_both_sites(holders, group_config) || is_safe_at_home && may_commit_alone
+        group_config.spans_both_sites(voters, holders) || is_safe_at_home && may_commit_alone
     }
 }
 

@@ -6,7 +6,7 @@
 
 use super::{Replicator, witness_replicas};
 use crate::cluster_view::ClusterView;
-use crate::failover::grant::Grant;
+use crate::grant::Grant;
 use crate::liveness::clock::Time;
 use crate::packet::{Body, Packet, Stamp};
 use crate::rules::Rule;

@@ -12,12 +12,13 @@
 
 use std::sync::Arc;
 
-use super::{Effect, Replicator, witness_replicas};
+use super::{Replicator, witness_replicas};
 use crate::disk::GroupWrite;
+use crate::effect::Effect;
 use crate::liveness::peers::Peer;
+use crate::membership::machines::{Change, ChangeRefused};
 use crate::replica::{self, Replica};
 use crate::rules::Rule;
-use crate::topology::machines::{Change, ChangeRefused};
 use crate::topology::{GroupId, NodeId, Topology};
 
 /// What is on the disk, or being done there, for a group of which this node runs no replica.

@@ -13,14 +13,14 @@ use bytes::Bytes;
 
 use self::lifecycle::Remains;
 use crate::cluster_view::ClusterView;
-use crate::disk::{Entry, LogRead, LogWrite, StoredLog};
+use crate::codec::decode;
+use crate::disk::{Entry, LogRead, NodeState, StoredLog};
 use crate::failover::witness::{Witness, WitnessReplica};
 use crate::liveness::clock::{Clock, Time};
-use crate::log::config::{Applied, LogId};
+use crate::log::config::Applied;
 use crate::log::dependencies::CommitDependency;
-use crate::log::writer::{NodeState, Writer, decode};
+use crate::log_id::LogId;
 use crate::offline::UpToDate;
-use crate::packet::Packet;
 use crate::replica::Replica;
 use crate::status::events::EventLogger;
 use crate::status::overview::{self, Overview};
@@ -28,36 +28,7 @@ use crate::status::routes::{Route, Routes};
 use crate::topology::drain::{DrainState, Maintenance};
 use crate::topology::{GroupId, Location, NodeId, Topology};
 use crate::tuning::Tuning;
-
-/// Something that the caller must do, or be told, as a result of `Replicator::poll`.
-#[derive(Debug)]
-pub enum Effect {
-    Send(NodeId, Packet),
-    /// Answer with `log_written`.
-    WriteLog(LogWrite),
-    /// Answer with `log_read`.
-    ReadLog(LogRead),
-    /// This replica is too far behind to catch up from the leader's log, and needs a state
-    /// transfer. Answer with `checkpoint_fetched` or `fetch_failed`. Only one is in flight at a
-    /// time.
-    FetchCheckpoint {
-        group: GroupId,
-        from: NodeId,
-    },
-    /// The reads to which `confirm_read` gave a number up to `through`, in the current term, may
-    /// now be served. `next_committed` has returned every entry that was committed before they
-    /// arrived.
-    ReadsConfirmed {
-        group: GroupId,
-        through: u64,
-    },
-    /// This node has been given a replica of the group, and needs a place for it on its disk.
-    /// Answer with `held`.
-    Hold(GroupId),
-    /// This node has no replica of the group, and must delete any files that it has for it. Answer
-    /// with `released`.
-    Release(GroupId),
-}
+use crate::writer::Writer;
 
 /// The replication state machine of one node, which is either a data node or the witness.
 pub struct Replicator {
@@ -248,7 +219,7 @@ impl Replicator {
     /// Whether `node` is reachable, has finished restart recovery in the group, and is caught up
     /// there.
     pub fn is_caught_up(&self, node: NodeId, group: GroupId) -> bool {
-        overview::is_caught_up(&self.cluster, node, group)
+        self.cluster.is_caught_up(node, group)
     }
 
     /// A record of how current this disk is at the time `at`, for use in a disaster recovery.
@@ -257,7 +228,7 @@ impl Replicator {
     pub fn up_to_date(&self, at: u64) -> Option<UpToDate> {
         let ClusterView { topology, me, .. } = &self.cluster;
         let is_led = |group| matches!(self.route(group), Route::Leader { .. });
-        if !topology.groups().all(is_led) || !overview::is_ready(&self.cluster, *me) {
+        if !topology.groups().all(is_led) || !self.cluster.is_ready(*me) {
             return None;
         }
         let own = self

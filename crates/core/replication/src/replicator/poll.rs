@@ -6,14 +6,14 @@
 
 use std::mem::take;
 
-use super::{Effect, Replicator, witness_replicas};
+use super::{Replicator, witness_replicas};
+use crate::codec::encode;
 use crate::disk::LogWrite;
+use crate::effect::Effect;
 use crate::failover::witness::WitnessReplica;
 use crate::liveness::clock::{TICK, Time};
-use crate::liveness::replica_status::ReplicaStatus;
-use crate::log::writer::encode;
 use crate::replica::Replica;
-use crate::status::overview::is_ready;
+use crate::replica_status::ReplicaStatus;
 
 impl Replicator {
     /// Runs the timers that are due, and appends to `effects` everything that the calls so far have
@@ -74,7 +74,7 @@ impl Replicator {
         self.refresh_statuses();
         self.announce_grant();
         self.cluster.has_caught_up =
-            self.cluster.has_caught_up || is_ready(&self.cluster, self.cluster.me);
+            self.cluster.has_caught_up || self.cluster.is_ready(self.cluster.me);
         self.routes.review(&self.cluster);
         self.events.follow(&self.cluster, &self.routes);
         self.send_heartbeats_if_due();

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use crate::cluster_view::ClusterView;
 use crate::failover::restart_recovery;
-use crate::liveness::replica_status::{Backlog, ReplicaStatus};
-use crate::status::routes::{is_shut_out, newest_leader, serving_leader};
+use crate::membership::rebalance;
+use crate::replica_status::{Backlog, ReplicaStatus};
+use crate::status::routes::is_shut_out;
 use crate::topology::drain::DrainState;
-use crate::topology::rebalance;
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, Location, NodeId, Site};
 
@@ -63,25 +63,6 @@ pub struct GroupOverview {
     pub voters: Vec<NodeId>,
 }
 
-pub fn is_caught_up(cluster: &ClusterView, node: NodeId, group: GroupId) -> bool {
-    cluster.up(group).has(node)
-        && newest_leader(cluster, group).is_some_and(|(_, status)| status.caught_up.has(node))
-}
-
-/// Whether the node is up, and caught up in all its groups.
-pub fn is_ready(cluster: &ClusterView, node: NodeId) -> bool {
-    cluster.alive.has(node) && lagging(cluster, node).next().is_none()
-}
-
-fn lagging(cluster: &ClusterView, node: NodeId) -> impl Iterator<Item = GroupId> {
-    let is_in_group = move |&group: &GroupId| cluster.topology.group_config(group).all().has(node);
-    cluster
-        .topology
-        .groups()
-        .filter(is_in_group)
-        .filter(move |&group| !is_caught_up(cluster, node, group))
-}
-
 pub fn overview(cluster: &ClusterView) -> Overview {
     let nodes: Vec<_> = cluster.topology.nodes().map(|node| node_overview(cluster, node)).collect();
     let groups: Vec<_> =
@@ -111,7 +92,7 @@ pub fn overview(cluster: &ClusterView) -> Overview {
 pub fn serving_mode(cluster: &ClusterView) -> Mode {
     let in_touch = |site| {
         cluster.topology.groups().all(|group| {
-            serving_leader(cluster, group).is_some_and(|(_, status)| {
+            cluster.serving_leader(group).is_some_and(|(_, status)| {
                 (status.up & cluster.topology.group_config(group).site(site)).len() >= 2
             })
         })
@@ -144,15 +125,15 @@ fn node_overview(cluster: &ClusterView, node: NodeId) -> NodeOverview {
         node,
         up,
         drain_state: cluster.drain_state(node),
-        ready: is_ready(cluster, node),
-        entries_behind: if holds_entries { lagging(cluster, node).map(behind).sum() } else { 0 },
+        ready: cluster.is_ready(node),
+        entries_behind: if holds_entries { cluster.lagging(node).map(behind).sum() } else { 0 },
         round_trip: (up && node != cluster.me).then(|| cluster.peer(node).round_trip),
         disk_sync: up.then(|| cluster.disk_of(node).sync_time),
     }
 }
 
 fn group_overview(cluster: &ClusterView, group: GroupId) -> GroupOverview {
-    let leader = serving_leader(cluster, group);
+    let leader = cluster.serving_leader(group);
     let status = leader
         .map(|(_, status)| status)
         .or_else(|| newest_status(cluster, group))
@@ -170,7 +151,7 @@ fn group_overview(cluster: &ClusterView, group: GroupId) -> GroupOverview {
 pub fn obstacles(cluster: &ClusterView) -> Vec<String> {
     let mut groups_by_reason = BTreeMap::<_, Vec<_>>::new();
     let is_stopped =
-        |&group: &GroupId| is_shut_out(cluster, group) || serving_leader(cluster, group).is_none();
+        |&group: &GroupId| is_shut_out(cluster, group) || cluster.serving_leader(group).is_none();
     for group in cluster.topology.groups().filter(is_stopped) {
         groups_by_reason.entry(obstacle(cluster, group)).or_default().push(group.0.to_string());
     }

@@ -5,7 +5,6 @@
 
 use crate::cluster_view::ClusterView;
 use crate::liveness::clock::Time;
-use crate::liveness::replica_status::ReplicaStatus;
 use crate::topology::{GroupId, NodeId};
 
 /// Where a group's requests should go.
@@ -37,7 +36,7 @@ impl Routes {
         for (group, (route, led_at)) in cluster.topology.groups().zip(&mut self.0) {
             *route = if is_shut_out(cluster, group) {
                 Route::OtherSiteServes
-            } else if let Some((node, status)) = serving_leader(cluster, group) {
+            } else if let Some((node, status)) = cluster.serving_leader(group) {
                 *led_at = cluster.now;
                 Route::Leader { node, term: status.term }
             } else if cluster.now < *led_at + cluster.tuning.no_quorum_after && !is_cut_off(cluster)
@@ -65,17 +64,4 @@ fn is_cut_off(cluster: &ClusterView) -> bool {
     let here = cluster.topology.at(cluster.topology.location(cluster.me));
     here.covers(cluster.alive)
         && cluster.grant.holder().is_none_or(|holder| cluster.site_of(cluster.me) != Some(holder))
-}
-
-pub fn newest_leader(cluster: &ClusterView, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
-    cluster
-        .data_statuses(group)
-        .filter(|(_, status)| status.leads)
-        .max_by_key(|(_, status)| status.term)
-}
-
-pub fn serving_leader(cluster: &ClusterView, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
-    newest_leader(cluster, group).filter(|&(node, status)| {
-        status.serves && !cluster.is_excluded(node) && cluster.could_commit(group, node, status)
-    })
 }

@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::config::LogId;
-use crate::topology::voters::NodeSet;
+use crate::log_id::LogId;
+use crate::topology::voters::{NodeSet, Voters};
 use crate::topology::{NodeId, Site};
 
 pub const REPLICAS_PER_SITE: usize = 3;
 
-/// A replica that is moving from one machine to another in the same site. `topology::rebalance`
+/// A replica that is moving from one machine to another in the same site. `membership::rebalance`
 /// describes the steps.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Move {
@@ -110,6 +110,17 @@ impl GroupConfig {
 
     pub fn all(&self) -> NodeSet {
         self.data().with(self.witness)
+    }
+
+    /// Whether `nodes` has three data replicas, among them a voter of each site. An entry that they
+    /// all hold survives the loss of either site, or of any two machines.
+    pub fn spans_both_sites(&self, voters: Voters, nodes: NodeSet) -> bool {
+        let in_each_site = |half: NodeSet| {
+            Site::BOTH.iter().all(|&site| !(self.site(site) & half & nodes).is_empty())
+        };
+        (nodes & self.data()).len() >= 3
+            && in_each_site(voters.incoming)
+            && in_each_site(voters.outgoing)
     }
 
     /// Chooses the voters from `among`: two in each site and the witness, or none from the other

@@ -1,13 +1,11 @@
 //! The topology: which machines there are, and which of them hold each group's replicas.
 //!
 //! Version 0 is computed from the list of initial nodes. Each later version is an entry in the
-//! first group's log, so no two topologies share a version number. `machines` and `rebalance`
-//! produce the later versions.
+//! first group's log, so no two topologies share a version number. `membership` produces the later
+//! versions.
 
 pub mod drain;
 pub mod group_config;
-pub mod machines;
-pub mod rebalance;
 pub mod voters;
 
 use std::collections::BTreeMap;
@@ -237,6 +235,14 @@ impl Topology {
 
     pub fn at(&self, location: Location) -> NodeSet {
         self.nodes().filter(|&node| self.location(node) == location).collect()
+    }
+
+    pub(crate) fn successor(&self) -> Self {
+        Self { version: self.version + 1, ..self.clone() }
+    }
+
+    pub(crate) fn staying(&self, site: Site) -> NodeSet {
+        self.at(Location::Site(site)).those(|node| !self.machines[&node].leaving)
     }
 
     /// The nodes' names for a message, such as "a1, a2".

@@ -5,8 +5,7 @@ use std::ops::{BitAnd, BitOr, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::topology::group_config::GroupConfig;
-use crate::topology::{NodeId, Site};
+use crate::topology::NodeId;
 
 /// A set of nodes, as a bitmap indexed by node ID.
 #[derive(Clone, Copy, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -108,16 +107,5 @@ impl Voters {
     /// Whether `nodes` includes a majority of both sets.
     pub fn is_quorum(self, nodes: NodeSet) -> bool {
         [self.incoming, self.outgoing].iter().all(|&half| 2 * (half & nodes).len() > half.len())
-    }
-
-    /// Whether `nodes` has three data replicas, among them a voter of each site. An entry that they
-    /// all hold survives the loss of either site, or of any two machines.
-    pub fn spans_both_sites(self, nodes: NodeSet, group_config: &GroupConfig) -> bool {
-        let in_each_site = |half: NodeSet| {
-            Site::BOTH.iter().all(|&site| !(group_config.site(site) & half & nodes).is_empty())
-        };
-        (nodes & group_config.data()).len() >= 3
-            && in_each_site(self.incoming)
-            && in_each_site(self.outgoing)
     }
 }

@@ -14,8 +14,6 @@
 //! without it. Otherwise X could delete a copy that a commit still relies on.
 
 use crate::cluster_view::ClusterView;
-use crate::status::overview::is_caught_up;
-use crate::status::routes::serving_leader;
 use crate::topology::group_config::{GroupConfig, Move};
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, Location, NodeId, Site, Topology};
@@ -94,7 +92,7 @@ fn begin(cluster: &ClusterView) -> Option<Topology> {
     let (group, from, to) = wanted.find(|&(group, from, to)| {
         let is_busy = |other| {
             let group_config = topology.group_config(other);
-            planned(group_config).has(to) && !is_caught_up(cluster, to, other)
+            planned(group_config).has(to) && !cluster.is_caught_up(to, other)
         };
         can_spare(cluster, group, from)
             && !is_needed(cluster, group, from)
@@ -110,7 +108,7 @@ fn begin(cluster: &ClusterView) -> Option<Topology> {
 fn can_spare(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
     let group_config = cluster.topology.group_config(group);
     let beside = group_config.beside(node);
-    serving_leader(cluster, group).is_some_and(|(_, status)| {
+    cluster.serving_leader(group).is_some_and(|(_, status)| {
         let needed = (group_config.data() & cluster.alive)
             | if cluster.alive.has(node) { beside } else { NodeSet::EMPTY };
         group_config.moving.is_none() && status.caught_up.covers(needed.without(node))
@@ -191,14 +189,4 @@ pub fn pending_moves(cluster: &ClusterView) -> Vec<String> {
             .then(|| format!("{} to be emptied and removed", topology.names(leaving))),
     );
     lines
-}
-
-impl Topology {
-    pub(crate) fn successor(&self) -> Self {
-        Self { version: self.version + 1, ..self.clone() }
-    }
-
-    pub(crate) fn staying(&self, site: Site) -> NodeSet {
-        self.at(Location::Site(site)).those(|node| !self.machines[&node].leaving)
-    }
 }

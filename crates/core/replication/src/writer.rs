@@ -2,47 +2,13 @@
 //! for its fsync.
 
 use std::mem::discriminant;
-use std::sync::Arc;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-
 use crate::cluster_view::ClusterView;
-use crate::failover::grant::Grant;
+use crate::disk::NodeState;
 use crate::liveness::clock::Time;
-use crate::packet::Message;
-use crate::topology::{GroupId, NodeId, Topology};
-
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("plain data always encodes")
-}
-
-/// Decodes stored state, or returns the default if none is stored. The store has verified the
-/// checksum, so a failure means another format. It panics then, because a guess could pair a log
-/// with the wrong voters.
-pub fn decode<State: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> State {
-    let parse = |bytes| {
-        postcard::from_bytes(bytes).expect("this log was written by another version of the program")
-    };
-    bytes.map(parse).unwrap_or_default()
-}
-
-/// What a node stores that belongs to no group.
-#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct NodeState {
-    pub grant: Grant,
-    /// `None` until the first write.
-    pub topology: Option<Arc<Topology>>,
-}
-
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
-pub struct DiskHealth {
-    /// A moving average of the time that an fsync takes. One that has not yet returned raises it
-    /// too.
-    pub sync_time: Duration,
-    pub hung: bool,
-}
+use crate::packet::{DiskHealth, Message};
+use crate::topology::{GroupId, NodeId};
 
 pub struct Writer {
     pub durable: NodeState,

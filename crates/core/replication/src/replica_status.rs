@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::config::LogId;
+use crate::log_id::LogId;
 use crate::topology::Site;
 use crate::topology::voters::{NodeSet, Voters};
 

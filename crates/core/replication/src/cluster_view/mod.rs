@@ -2,22 +2,26 @@
 //! failure detector's verdicts and the status of every replica. Outgoing packets are queued here
 //! too.
 
+mod drain;
+mod leaders;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::failover::grant::Grant;
+use crate::disk::NodeState;
+use crate::effect::Effect;
+use crate::grant::Grant;
 use crate::liveness::clock::{TICK, Time};
 use crate::liveness::peers::Peer;
-use crate::liveness::replica_status::ReplicaStatus;
-use crate::log::config::LogId;
 use crate::log::dependencies::CommitDependencies;
-use crate::log::writer::{DiskHealth, NodeState};
-use crate::packet::{Body, Heartbeat, Message, Packet, Stamp};
+use crate::log_id::LogId;
+use crate::packet::{Body, DiskHealth, Heartbeat, Message, Packet, Stamp};
+use crate::replica_status::ReplicaStatus;
 use crate::rules::Rule;
 use crate::topology::drain::{DrainState, Maintenance};
 use crate::topology::voters::NodeSet;
 use crate::topology::{GroupId, Location, NODES_MAX, NodeId, Site, Topology};
-use crate::{Effect, Tuning};
+use crate::tuning::Tuning;
 
 pub struct ClusterView {
     pub me: NodeId,
@@ -236,7 +240,7 @@ impl ClusterView {
         let alone =
             grant.covers(site, status.closing) && (status.up & group_config.site(site)).len() >= 2;
         let gate_opens = alone
-            || status.voters.spans_both_sites(status.up, group_config)
+            || group_config.spans_both_sites(status.voters, status.up)
             || !self.tuning.keeps(Rule::WitnessGate);
         let usable = if gate_opens && !grant.excludes(site) {
             status.up

@@ -8,7 +8,6 @@
 //! two changes that conflict, one is refused.
 
 use crate::cluster_view::ClusterView;
-use crate::status::routes::serving_leader;
 use crate::topology::group_config::REPLICAS_PER_SITE;
 use crate::topology::{Address, Location, Machine, NODES_MAX, NodeId, Site, Topology};
 
@@ -136,7 +135,7 @@ fn check_dispensable(cluster: &ClusterView, node: NodeId) -> Result<(), ChangeRe
         return Err(ChangeRefused::StillAnswering(name));
     }
     let waits = |&group: &_| {
-        topology.group_config(group).all().has(node) && serving_leader(cluster, group).is_none()
+        topology.group_config(group).all().has(node) && cluster.serving_leader(group).is_none()
     };
     topology
         .groups()

@@ -1,0 +1,83 @@
+//! What planned maintenance means for each node's roles and clients. `topology::drain` explains why
+//! none of it affects safety.
+
+use super::ClusterView;
+use crate::topology::drain::DrainState;
+use crate::topology::{GroupId, Location, NodeId, Site};
+
+impl ClusterView {
+    /// The drain state of `node`. Only a node itself can announce that it is stopping, and that
+    /// does not carry over to its next incarnation.
+    pub fn drain_state(&self, node: NodeId) -> DrainState {
+        let reported = || {
+            self.peer(node)
+                .heartbeat
+                .as_ref()
+                .map(|heartbeat| heartbeat.drain_state)
+                .unwrap_or_default()
+        };
+        let own_word = if node == self.me { self.own_drain_state } else { reported() };
+        let is_drained = self
+            .topology
+            .machine(node)
+            .is_some_and(|it| it.leaving || self.maintenance.drained.contains(&it.name));
+        own_word.max(if is_drained { DrainState::Drained } else { DrainState::Serving })
+    }
+
+    /// Whether an eviction of this site has taken effect, which it does when the other site gets
+    /// the grant.
+    pub fn is_evicted(&self, site: Site) -> bool {
+        self.maintenance.evicted == Some(site) && self.grant.excludes(site)
+    }
+
+    /// Whether clients should be sent to another node. A node that is drained, or is catching up
+    /// after a start, still serves them while no other node can.
+    pub fn is_draining(&self) -> bool {
+        if self.own_drain_state >= DrainState::Stopping {
+            return true;
+        }
+        let Some(site) = self.site_of(self.me) else { return false };
+        let is_drained = self.drain_state(self.me) == DrainState::Drained;
+        let is_fit = !is_drained && (self.has_caught_up || self.is_ready(self.me));
+        let relieves = |node| {
+            let is_serving =
+                !self.is_excluded(node) && self.drain_state(node) == DrainState::Serving;
+            // No node counts as ready during a leadership transfer, and that should not interrupt a
+            // drain.
+            self.site_of(node).is_some() && is_serving && (is_drained || self.is_ready(node))
+        };
+        // Just after a start, this node has not yet heard from the nodes that could take its
+        // clients.
+        let is_relieved = self.now < self.tuning.no_quorum_after || self.alive.iter().any(relieves);
+        self.is_evicted(site) || !is_fit && is_relieved
+    }
+
+    /// Both sites, with the one that should preferably get a grant first.
+    pub fn sites_by_preference(&self) -> [Site; 2] {
+        let best = |site| {
+            self.topology.at(Location::Site(site)).iter().map(|node| self.drain_state(node)).min()
+        };
+        let mut sites = Site::BOTH;
+        sites.sort_by_key(|&site| (self.maintenance.evicted == Some(site), best(site)));
+        sites
+    }
+
+    /// Whether this node has a role in the group that another could take over.
+    pub fn has_role_to_hand_over(&self, group: GroupId) -> bool {
+        let group_config = self.topology.group_config(group);
+        let Some(site) = group_config.site_of(self.me) else { return false };
+        let staying = (self.up(group) & group_config.data())
+            .those(|node| self.drain_state(node) < DrainState::Stopping);
+        // With no leader, this node's vote or its log may be what the election needs.
+        let Some((_, status)) = self.newest_leader(group).filter(|&(leader, _)| leader != self.me)
+        else {
+            return !staying.is_empty();
+        };
+        // A new leader does not yet know which replicas are caught up, so it may still change the
+        // voters.
+        let learners =
+            (staying & group_config.site(site) & status.caught_up) - status.voters.outgoing;
+        status.voters.all().has(self.me)
+            && (!status.serves || !learners.is_empty() || status.voters.is_joint())
+    }
+}

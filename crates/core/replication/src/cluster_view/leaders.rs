@@ -1,0 +1,38 @@
+//! Which replica leads each group, and which nodes it reports as caught up.
+
+use super::ClusterView;
+use crate::replica_status::ReplicaStatus;
+use crate::topology::{GroupId, NodeId};
+
+impl ClusterView {
+    pub fn newest_leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
+        self.data_statuses(group)
+            .filter(|(_, status)| status.leads)
+            .max_by_key(|(_, status)| status.term)
+    }
+
+    pub fn serving_leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
+        self.newest_leader(group).filter(|&(node, status)| {
+            status.serves && !self.is_excluded(node) && self.could_commit(group, node, status)
+        })
+    }
+
+    pub fn is_caught_up(&self, node: NodeId, group: GroupId) -> bool {
+        self.up(group).has(node)
+            && self.newest_leader(group).is_some_and(|(_, status)| status.caught_up.has(node))
+    }
+
+    /// Whether the node is up, and caught up in all its groups.
+    pub fn is_ready(&self, node: NodeId) -> bool {
+        self.alive.has(node) && self.lagging(node).next().is_none()
+    }
+
+    /// The groups of this node in which it is not caught up.
+    pub fn lagging(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
+        let is_in_group = move |&group: &GroupId| self.topology.group_config(group).all().has(node);
+        self.topology
+            .groups()
+            .filter(is_in_group)
+            .filter(move |&group| !self.is_caught_up(node, group))
+    }
+}

@@ -1,0 +1,35 @@
+//! The output of this crate: the I/O that it asks its caller to perform.
+
+use crate::disk::{LogRead, LogWrite};
+use crate::packet::Packet;
+use crate::topology::{GroupId, NodeId};
+
+/// Something that the caller must do, or be told, as a result of `Replicator::poll`.
+#[derive(Debug)]
+pub enum Effect {
+    Send(NodeId, Packet),
+    /// Answer with `log_written`.
+    WriteLog(LogWrite),
+    /// Answer with `log_read`.
+    ReadLog(LogRead),
+    /// This replica is too far behind to catch up from the leader's log, and needs a state
+    /// transfer. Answer with `checkpoint_fetched` or `fetch_failed`. Only one is in flight at a
+    /// time.
+    FetchCheckpoint {
+        group: GroupId,
+        from: NodeId,
+    },
+    /// The reads to which `confirm_read` gave a number up to `through`, in the current term, may
+    /// now be served. `next_committed` has returned every entry that was committed before they
+    /// arrived.
+    ReadsConfirmed {
+        group: GroupId,
+        through: u64,
+    },
+    /// This node has been given a replica of the group, and needs a place for it on its disk.
+    /// Answer with `held`.
+    Hold(GroupId),
+    /// This node has no replica of the group, and must delete any files that it has for it. Answer
+    /// with `released`.
+    Release(GroupId),
+}
