@@ -23,7 +23,7 @@ halts nothing. Reservations wait for no change and no channel is held, so there 
 through a second fence, since a credit may have been answered meanwhile. The refusal is gone from the API, and both checkers lose an excuse.
 A funding that fits only once a debit is posted waits in the same way.
 
-The script `account_is_emptied_and_closed_while_a_fence_is_open` failed 10 seeds of 10 before.
+The script `account_is_emptied_and_closed_while_a_barrier_is_open` failed 10 seeds of 10 before.
 
 **What it costs:** if a partition fails just after the first fence, the halted account's debits wait until that partition serves again.
 **What remains:** a *transfer* can be declined for `overflow` though a debit that would make room was just answered. To wait there would
@@ -54,7 +54,7 @@ A third reader went through [35](35-acknowledge-after-one-raft-round.md) against
 
 Reading is not proof: the first fix there had also looked whole. So we asked why no seed had found its three bugs. Random faults strike
 machines and links, and those bugs need one *channel* that lags, or a leader that is deposed and not told. The script
-`channels_lag_while_leaders_are_deposed_in_secret` draws only such moves, 60 a run, under load. We removed each rule in turn:
+`channels_lag_while_leaders_are_deposed_without_knowing` draws only such moves, 60 a run, under load. We removed each rule in turn:
 
 | Removed | Random seeds, of 1,600 ([35](35-acknowledge-after-one-raft-round.md)) | This script, of 200 |
 |---|---|---|

@@ -66,12 +66,12 @@ The scripts are in `sim/src/scripts/races.rs`. Each passes with the rule. `merid
 | `two_voters_forget_acknowledgements_that_the_leader_has` | 60 |
 | `two_voters_forget_acknowledgements_that_arrive_late` | 60 |
 | `voter_and_candidate_forget_an_election` | 55 |
-| `spare_wins_with_a_forgotten_vote` | 60 |
-| `spare_commits_with_a_forgotten_acknowledgement` | 60 |
+| `learner_wins_with_a_forgotten_vote` | 60 |
+| `learner_commits_with_a_forgotten_acknowledgement` | 60 |
 
 We also removed each step alone, and ran the first three scripts with 40 seeds each. Of those 120 runs, 52 were unsafe without the first step,
 20 without the second, and 44 without the third.
 
-The new rule hides part of another. Without the ordering of boots, `acknowledgement_of_an_old_boot_arrives_late` used to fail in every run,
+The new rule hides part of another. Without the ordering of boots, `acknowledgement_of_an_old_incarnation_arrives_late` used to fail in every run,
 and then failed in only 8 of 50. The script now lets the leader meet the new boot before any peer names it, and delivers the old boot's
 pings before its acknowledgement. It fails in 50 of 50 again.

@@ -63,7 +63,7 @@ that site before its debit did. If the holder was then destroyed, the surviving 
 
 When the holder is killed under load, the other site used to lack a committed entry in 74 of 100 runs, and now does in none of 400
 (`holder_dies_while_the_other_site_is_evicted`, `holder_dies_in_the_hold_down`). A site that is still catching up, or a link that loses the last
-packets, can still leave logs that do not add up. Entries that are already committed are rationed as before: `returning_site_catches_up_at_its_ration`
+packets, can still leave logs that do not add up. Entries that are already committed are rationed as before: `returning_site_catches_up_within_its_rate_limit`
 allows 60 of them in half a second, and sees 262 if the ration is taken away.
 
 ## A removal that waited for ever

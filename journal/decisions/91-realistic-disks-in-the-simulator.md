@@ -132,7 +132,7 @@ The first fix let the script for the chases pass without their back-off. That sc
   built a fix, and the seed still failed. In fact the probe had lost its ID to a transfer of the load, which was itself still waiting. The script already excused
   a probe that is told `conflict`, and now also excuses one whose ID is granted to another transfer. We dropped the fix. The delay that it cured is real, but needs
   more decisions between a search and its claim than a home remembers.
-- A test pinned seed 74240, whose run changes with the schedule. The script `acknowledgement_from_an_earlier_stay_arrives_late` fails without that rule, so the test is gone.
+- A test pinned seed 74240, whose run changes with the schedule. The script `acknowledgement_from_an_earlier_membership_arrives_late` fails without that rule, so the test is gone.
 
 ## What a second reading, and the next soak, found
 

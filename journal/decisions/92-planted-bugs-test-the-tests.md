@@ -32,7 +32,7 @@ A probe can also ask for more than a branch can, such as "refused because of the
 |---|---|
 | More seeds | Six of the bugs failed in no run of 2,000, so we could not even say how many more it would take |
 | Replay the scripts as random moves | It would catch these bugs and no others |
-| **Check invariants** (`sim/src/audit/invariants.rs`, `quorums.rs`) | Chosen. A lost transfer needs three or four faults in a row, and the invariant behind it breaks at the first |
+| **Check invariants** (`sim/src/invariants/protocol.rs`, `quorums.rs`) | Chosen. A lost transfer needs three or four faults in a row, and the invariant behind it breaks at the first |
 | **Strike just after an event** (`sim/src/triggers.rs`) | Chosen, with a smaller gain. The kill that follows a vote is aimed at the voter or the candidate |
 
 A broken invariant does not end the run. Otherwise it would hide whether a promise breaks too, and the test that removes each `Rule` would
@@ -85,7 +85,7 @@ true anyway, since it follows from committed entries. The rule stays, because wi
 
 **1 is harmless.** The rule lets a spare stand in only for a voter that the leader believes to be down. That belief comes from a timeout, and may
 be wrong at any moment. So whatever the bug lets through the gate, the correct code lets through after a false alarm, and no safety can rest
-on the rule. The entry is still on two disks of the holder, and the spare can be elected (`spare_holds_the_only_full_log`). The rule only
+on the rule. The entry is still on two disks of the holder, and the spare can be elected (`learner_holds_the_only_full_log`). The rule only
 spares a failover from waiting for that.
 
 ## Branches that chance does not reach

@@ -105,7 +105,7 @@ These scripts guard the other ways in which the override could go wrong:
 
 | What went wrong with the override | The script |
 |---|---|
-| The lost holder's power returned before its links | `lost_holder_that_restarts_serves_nothing`, `survivor_on_an_empty_folder_does_not_rejoin_the_old_ledger` |
+| The lost holder's power returned before its links | `lost_holder_that_restarts_serves_nothing`, `survivor_on_an_empty_directory_does_not_rejoin_the_old_ledger` |
 | It was refused although the surviving site was level | `recovery_is_not_refused_when_the_surviving_site_was_evicted`, and `..._was_in_its_hold_down` |
 | A survivor had its volume back afterwards | `survivors_volume_from_before_the_recovery_does_not_start`, `sealed_volume_that_the_plan_was_not_made_from_is_not_converted` |
 | The command died, and the named machines served | `holder_that_returns_before_the_plan_is_stored_loses_nothing`, and the two `site_and_witness_that_wake_...` scripts |

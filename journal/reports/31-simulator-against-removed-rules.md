@@ -22,8 +22,8 @@ does not count.
 | floor | 7 of 1,000 | `voter_that_lost_an_entry_is_asked_to_vote` | 20 |
 | read quorum | 1 of 1,000 | `read_at_a_leader_that_slept` | 20 |
 | forget | 2 of 100, both stuck | `acknowledgement_is_forgotten_before_the_commit` | 20 |
-| confirm | 0 of 1,000 | `spare_commits_with_a_forgotten_acknowledgement` | 20 |
-| boot order | 0 of 1,000 | `acknowledgement_of_an_old_boot_arrives_late` | 20 |
+| confirm | 0 of 1,000 | `learner_commits_with_a_forgotten_acknowledgement` | 20 |
+| boot order | 0 of 1,000 | `acknowledgement_of_an_old_incarnation_arrives_late` | 20 |
 | witness filter | 0 of 1,000 | `commit_on_a_forgotten_grant` | 17 |
 | wait for witness | 0 of 1,000 | `shrink_on_a_forgotten_grant` | 20 |
 | outbid | 0 of 1,000 | `forgotten_grant_returns` | 20: 6 break P1, 14 stop |

@@ -157,7 +157,7 @@ fn simulate(plant: Option<usize>, plan: &Plan, seeds: Range<u64>) -> Vec<Run> {
 /// A script that misses its aim has only been disturbed by the plant. It has not shown that
 /// anything is wrong.
 fn catches(runs: &[Run]) -> impl Iterator<Item = &Failure> {
-    runs.iter().flat_map(|run| &run.failure).filter(|failure| failure.kind != Kind::MissedAim)
+    runs.iter().flat_map(|run| &run.failure).filter(|failure| failure.kind != Kind::SetupFailed)
 }
 
 /// Says how many runs failed. For each kind of failure it gives the count, the first seeds and the
@@ -182,7 +182,7 @@ fn describe(runs: &[Run]) -> String {
 
 fn print_trace(plant: usize, script: Option<&str>, seed: u64) -> anyhow::Result<bool> {
     switch::select(Some(plant));
-    let outcome = plan(script)?.run(seed, Detail::Story);
+    let outcome = plan(script)?.run(seed, Detail::Events);
     let verdict =
         outcome.failure.as_ref().map_or("Every check passed.".to_owned(), ToString::to_string);
     println!("{}\n{verdict}", outcome.trace.join("\n"));

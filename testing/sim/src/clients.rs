@@ -10,18 +10,19 @@ use replication::NodeId;
 use service::{Call, Caller, Reply, RetryReason};
 use uuid::Uuid;
 
-use crate::dice::{Dice, ms};
+use crate::clock::ms;
+use crate::coverage::Seen;
 use crate::failure::check;
 use crate::nodes::{self, A, DATA, name};
 use crate::recovery::FIRST_LEDGER;
+use crate::rng::SimRng;
 use crate::setup::Setup;
-use crate::tally::Seen;
 use crate::trace::say;
 use crate::workload::Workload;
 use crate::world::World;
 
 /// New requests wait while this many are unanswered, so that an outage does not make a run dear.
-const ERRANDS_MAX: usize = 24;
+const PENDING_MAX: usize = 24;
 
 pub struct Clients {
     pub workload: Workload,
@@ -33,7 +34,7 @@ pub struct Clients {
     pub cuts: Vec<(Time, checker::Fault)>,
     /// When the next new request is made. `Time::MAX` while the load is off.
     pub next_request: Time,
-    errands: Vec<Errand>,
+    pending: Vec<PendingRequest>,
     due: Time,
 }
 
@@ -47,23 +48,23 @@ pub struct Sent {
 }
 
 /// A request that has no final answer yet.
-struct Errand {
+struct PendingRequest {
     caller: Caller,
     call: Call,
     next_try: Time,
     tries_left: u32,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Clients {
-    pub fn new(setup: &Setup, dice: &mut Dice) -> Self {
+    pub fn new(setup: &Setup, rng: &mut SimRng) -> Self {
         Self {
-            workload: Workload::new(setup.placement, dice),
+            workload: Workload::new(setup.placement, rng),
             ledger: FIRST_LEDGER,
             calls: Vec::new(),
             cuts: Vec::new(),
             next_request: Time::MAX,
-            errands: Vec::new(),
+            pending: Vec::new(),
             due: Time::MAX,
         }
     }
@@ -73,17 +74,17 @@ impl Clients {
     }
 
     pub fn are_done(&self) -> bool {
-        self.errands.is_empty()
+        self.pending.is_empty()
     }
 
     /// Sends a request until it has a final answer.
-    pub fn insist(&mut self, now: Time, caller: Caller, call: Call) {
-        self.errands.push(Errand {
+    pub fn send_until_answered(&mut self, now: Time, caller: Caller, call: Call) {
+        self.pending.push(PendingRequest {
             caller,
             call,
             next_try: now,
             tries_left: u32::MAX,
-            patience: ms(500),
+            timeout: ms(500),
         });
         self.due = now;
     }
@@ -105,22 +106,22 @@ impl Clients {
         let openings = self.workload.openings().into_iter().map(Event::Opening);
         let cuts = self.cuts.iter().map(|(at, fault)| Event::Fault((*at).into(), fault.clone()));
         let attempts = self.calls.iter().filter_map(Sent::attempt).map(Event::Attempt);
-        let office =
-            self.calls.iter().filter_map(Sent::office_attempt).map(|it| Event::Office(it.into()));
+        let admin_attempts =
+            self.calls.iter().filter_map(Sent::admin_attempt).map(|it| Event::Office(it.into()));
         let mut checker = Checker::default();
-        office.chain([Event::WholeLedger]).for_each(|event| checker.record(&event));
+        admin_attempts.chain([Event::WholeLedger]).for_each(|event| checker.record(&event));
         openings.chain(cuts).chain(attempts).for_each(|event| checker.record(&event));
         read.iter().for_each(|event| checker.record(event));
         checker.verdict()
     }
 
     fn find_due(&mut self) {
-        self.due = self.errands.iter().map(|errand| errand.next_try).min().unwrap_or(Time::MAX);
+        self.due = self.pending.iter().map(|request| request.next_try).min().unwrap_or(Time::MAX);
     }
 }
 
 impl Sent {
-    fn office_attempt(&self) -> Option<AdminAttempt> {
+    fn admin_attempt(&self) -> Option<AdminAttempt> {
         let reply = self.reply.as_ref().map(|(at, reply)| ((*at).into(), reply));
         AdminAttempt::of(self.caller, &self.call, self.at.into(), reply)
     }
@@ -172,14 +173,14 @@ impl World<'_> {
     /// A node that is down refuses the connection at once, so clients call only those that run.
     pub fn any_gateway(&mut self) -> Option<NodeId> {
         let running = self.running() & DATA;
-        running.iter().nth(self.dice.within(0..running.count().max(1)))
+        running.iter().nth(self.rng.within(0..running.count().max(1)))
     }
 
     /// Sends earlier transfers again, all at once.
     pub fn retry_storm(&mut self, calls: usize) {
-        say!(self, Story, "a storm of {calls} retries");
+        say!(self, Events, "a storm of {calls} retries");
         for _ in 0..calls {
-            if let Some(transfer) = self.clients.workload.earlier_transfer(&mut self.dice)
+            if let Some(transfer) = self.clients.workload.earlier_transfer(&mut self.rng)
                 && let Some(node) = self.any_gateway()
             {
                 self.call(node, Caller::Operator, Call::Transfer(transfer));
@@ -189,34 +190,41 @@ impl World<'_> {
 
     /// Makes several requests in the same instant, so that they contend.
     pub fn request(&mut self, count: usize) {
-        let Self { clients, dice, now, .. } = self;
-        for _ in 0..count.min(ERRANDS_MAX.saturating_sub(clients.errands.len())) {
-            let (caller, call) = clients.workload.next(dice);
-            let tries_left = dice.weighted(&[(2, 1), (1, 3), (7, u32::MAX)]);
-            let patience = dice.weighted(&[(1, ms(30)), (4, ms(300)), (5, ms(2000))]);
-            clients.errands.push(Errand { caller, call, next_try: *now, tries_left, patience });
+        let Self { clients, rng, now, .. } = self;
+        for _ in 0..count.min(PENDING_MAX.saturating_sub(clients.pending.len())) {
+            let (caller, call) = clients.workload.next(rng);
+            let tries_left = rng.weighted(&[(2, 1), (1, 3), (7, u32::MAX)]);
+            let timeout = rng.weighted(&[(1, ms(30)), (4, ms(300)), (5, ms(2000))]);
+            clients.pending.push(PendingRequest {
+                caller,
+                call,
+                next_try: *now,
+                tries_left,
+                timeout,
+            });
             clients.due = *now;
         }
     }
 
     pub fn clients_act(&mut self) {
         if self.clients.next_request <= self.now {
-            let count = self.dice.weighted(&[(6, 1), (2, 3), (1, 12)]);
+            let count = self.rng.weighted(&[(6, 1), (2, 3), (1, 12)]);
             self.request(count);
             self.read_something();
             self.clients.next_request =
-                self.now + self.dice.up_to(2 * self.setup.request_gap * count as u32);
+                self.now + self.rng.up_to(2 * self.setup.request_gap * count as u32);
         }
         let now = self.now;
-        for mut errand in
-            self.clients.errands.extract_if(.., |it| it.next_try <= now).collect::<Vec<_>>()
+        for mut request in
+            self.clients.pending.extract_if(.., |it| it.next_try <= now).collect::<Vec<_>>()
         {
             if let Some(node) = self.any_gateway() {
-                self.call(node, errand.caller, errand.call.clone());
+                self.call(node, request.caller, request.call.clone());
             }
-            (errand.next_try, errand.tries_left) = (now + errand.patience, errand.tries_left - 1);
-            if errand.tries_left > 0 {
-                self.clients.errands.push(errand);
+            (request.next_try, request.tries_left) =
+                (now + request.timeout, request.tries_left - 1);
+            if request.tries_left > 0 {
+                self.clients.pending.push(request);
             }
         }
         self.clients.find_due();
@@ -236,30 +244,30 @@ impl World<'_> {
         let (caller, call, sent) = (*caller, call.clone(), *at);
         match (&call, &reply) {
             (&Call::Transfer(transfer), &Reply::Decided { outcome, .. }) => {
-                self.audit_outcome(transfer, outcome)
+                self.check_outcome(transfer, outcome)
             }
             (Call::OpenAccounts(openings, _), Reply::Opened(results)) => {
                 let opened =
                     results.len() == openings.len() && !results.contains(&OpeningResult::Conflict);
                 check!(opened, "new accounts were answered with {results:?}");
-                openings.iter().for_each(|opening| self.audit_opening(opening.account));
+                openings.iter().for_each(|opening| self.check_opening(opening.account));
             }
             (&Call::Balance(account), Reply::Account(_)) => self.check_read(account, sent),
-            (Call::AdminOp(order), reply) => self.audit_order(order, reply),
+            (Call::AdminOp(operation), reply) => self.check_admin_reply(operation, reply),
             _ => {}
         }
-        seen(&reply).for_each(|seen| self.trace.tally.note(seen));
-        let same = |errand: &Errand| errand.caller == caller && errand.call == call;
-        let is_stranger = self.ledgers.active != self.ledgers.current;
+        seen(&reply).for_each(|seen| self.trace.coverage.note(seen));
+        let same = |request: &PendingRequest| request.caller == caller && request.call == call;
+        let is_old_ledger = self.ledgers.active != self.ledgers.current;
         let is_new = matches!(reply, Reply::Decided { replayed: false, .. });
-        self.trace.tally.note_if(is_stranger && is_new, Seen::StrangerDecided);
+        self.trace.coverage.note_if(is_old_ledger && is_new, Seen::OldLedgerDecided);
         if !self.clients_accept_ledger() || matches!(reply, Reply::Retry(_)) {
-            let soon = self.now + self.dice.millis(10..=150);
-            self.clients.errands.iter_mut().filter(|it| same(it)).for_each(|it| it.next_try = soon);
+            let soon = self.now + self.rng.millis(10..=150);
+            self.clients.pending.iter_mut().filter(|it| same(it)).for_each(|it| it.next_try = soon);
         } else {
-            self.clients.errands.retain(|errand| !same(errand));
+            self.clients.pending.retain(|request| !same(request));
         }
-        self.hear_as_reader(caller, &call, sent, &reply);
+        self.check_reply_as_reader(caller, &call, sent, &reply);
         self.clients.calls[id.0 as usize].reply = Some((self.now, reply));
         self.clients.find_due();
     }

@@ -4,6 +4,14 @@ use std::time::Duration;
 
 use node::Time;
 
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub const fn us(micros: u64) -> Duration {
+    Duration::from_micros(micros)
+}
+
 pub struct Clock {
     /// The world's time and this clock's reading, when it was last set.
     set: (Time, Time),

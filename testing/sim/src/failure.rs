@@ -21,7 +21,7 @@ pub enum Kind {
     /// Something that must happen did not.
     Stuck,
     /// A script did not reach the state that it is about, so it proves nothing.
-    MissedAim,
+    SetupFailed,
     /// An assertion failed, in a node or in the simulator.
     Panic,
 }
@@ -46,7 +46,7 @@ impl fmt::Display for Failure {
             Kind::Unsafe => "unsafe",
             Kind::Breach => "broken invariant",
             Kind::Stuck => "stuck",
-            Kind::MissedAim => "missed its aim",
+            Kind::SetupFailed => "missed its aim",
             Kind::Panic => "panic",
         };
         write!(formatter, "{kind}: {}", self.message)

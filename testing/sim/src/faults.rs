@@ -6,14 +6,13 @@ use ledger::PartitionId;
 use node::{Input, Node, Time};
 use replication::NodeId;
 
-use crate::audit::group;
-use crate::clock::Clock;
-use crate::dice::ms;
+use crate::clock::{Clock, ms};
+use crate::coverage::Seen;
 use crate::disk::Task;
+use crate::invariants::group;
 use crate::machine::Process;
 use crate::network::{Envelope, Link};
 use crate::nodes::{self, ALL, Nodes, name};
-use crate::tally::Seen;
 use crate::trace::say;
 pub use crate::volumes::BadDisk;
 use crate::world::World;
@@ -35,30 +34,31 @@ impl World<'_> {
     pub fn kill(&mut self, nodes: Nodes) {
         let nodes = nodes & self.running();
         if !nodes.is_empty() {
-            say!(self, Story, "KILL {nodes}");
+            say!(self, Events, "KILL {nodes}");
         }
         for node in nodes.iter() {
             let changing_voters = self.view(node).is_changing_voters();
-            let (machine, tally) = (&mut self.machines[nodes::index(node)], &mut self.trace.tally);
-            tally.note(Seen::Crash);
-            tally.note_if(changing_voters, Seen::CrashDuringChangeOfVoters);
-            tally.note_if(
+            let (machine, coverage) =
+                (&mut self.machines[nodes::index(node)], &mut self.trace.coverage);
+            coverage.note(Seen::Crash);
+            coverage.note_if(changing_voters, Seen::CrashDuringChangeOfVoters);
+            coverage.note_if(
                 machine.disk.any(|task| matches!(task, Task::WriteLog(..))),
                 Seen::CrashDuringWrite,
             );
-            tally.note_if(
+            coverage.note_if(
                 machine.disk.any(|task| matches!(task, Task::Checkpoint(..))),
                 Seen::CrashDuringCheckpoint,
             );
-            tally.note_if(
+            coverage.note_if(
                 machine.disk.any(|task| matches!(task, Task::Fetch { .. })),
                 Seen::CrashDuringFetch,
             );
             machine.process = None;
-            machine.disk.crash(&mut self.dice);
+            machine.disk.crash(&mut self.rng);
             self.within(self.ledger_of(node), |world| {
                 world.take_view(node);
-                world.audit_old_ledger();
+                world.check_old_ledger();
             });
         }
     }
@@ -69,39 +69,39 @@ impl World<'_> {
         let nodes = ((nodes & self.setup.nodes) - self.running())
             .those(|node| self.machine(node).can_start());
         if !nodes.is_empty() {
-            say!(self, Story, "START {nodes}");
+            say!(self, Events, "START {nodes}");
         }
-        nodes.iter().for_each(|node| self.boot(node));
+        nodes.iter().for_each(|node| self.start_process(node));
     }
 
     /// Starts them in a random order, and lets time pass between one and the next.
     pub fn start_one_by_one(&mut self, nodes: Nodes) {
         let mut waiting: Vec<_> = ((nodes & self.setup.nodes) - self.running()).iter().collect();
         while !waiting.is_empty() {
-            let node = waiting.swap_remove(self.dice.within(0..waiting.len()));
+            let node = waiting.swap_remove(self.rng.within(0..waiting.len()));
             self.start(node.into());
-            let gap = self.dice.up_to(self.setup.start_gap);
+            let gap = self.rng.up_to(self.setup.start_gap);
             self.run(gap);
         }
     }
 
-    pub fn boot(&mut self, id: NodeId) {
-        let (now, boot, reading) = (self.now, self.dice.nonce(), self.dice.up_to(ms(5000)));
+    pub fn start_process(&mut self, id: NodeId) {
+        let (now, incarnation, reading) = (self.now, self.rng.nonce(), self.rng.up_to(ms(5000)));
         let (stored, topology) =
             (self.machine(id).disk.contents.load(), self.machine(id).topology.clone());
         let node = Node::start(
             self.setup.config(id, self.machine(id).ledger),
             topology,
-            boot,
+            incarnation,
             stored,
             reading,
         );
-        let first_turn = now + self.dice.up_to(TICK);
+        let first_iteration = now + self.rng.up_to(TICK);
         let machine = self.machine_mut(id);
         (machine.process, machine.clock) =
-            (Some(Process::new(node, first_turn)), Clock::new(now, reading));
-        machine.disk.contents.label.ledger = Some(machine.ledger);
-        machine.give(Input::Maintenance(machine.orders.clone()), now);
+            (Some(Process::new(node, first_iteration)), Clock::new(now, reading));
+        machine.disk.contents.metadata.ledger = Some(machine.ledger);
+        machine.give(Input::Maintenance(machine.maintenance.clone()), now);
     }
 
     pub fn restart(&mut self, nodes: Nodes) {
@@ -110,9 +110,9 @@ impl World<'_> {
     }
 
     pub fn pause(&mut self, nodes: Nodes, span: Duration) {
-        say!(self, Story, "PAUSE {nodes} for {span:?}");
+        say!(self, Events, "PAUSE {nodes} for {span:?}");
         for node in (nodes & self.setup.nodes).iter() {
-            let until = self.now + span + self.dice.up_to(TICK);
+            let until = self.now + span + self.rng.up_to(TICK);
             self.machine_mut(node)
                 .process
                 .iter_mut()
@@ -122,21 +122,21 @@ impl World<'_> {
 
     /// Has a replica take its leader for dead, as a false alarm would.
     pub fn campaign(&mut self, node: Nodes, partition: PartitionId) {
-        say!(self, Story, "p{}: {node} CAMPAIGNS out of turn", partition.0);
+        say!(self, Events, "p{}: {node} CAMPAIGNS out of turn", partition.0);
         let now = self.now;
         if let Some(process) = &mut self.machine_mut(node.id()).process {
             process.node.replicator_mut().campaign(group(partition));
-            process.turn_at = now;
+            process.next_iteration_at = now;
         }
     }
 
     pub fn jump_clock(&mut self, node: NodeId, ahead: Duration) {
-        say!(self, Story, "CLOCK of {} jumps {ahead:?}", name(node));
+        say!(self, Events, "CLOCK of {} jumps {ahead:?}", name(node));
         self.change_clock(node, |clock, now| clock.jump(now, ahead));
     }
 
     pub fn set_clock_rate(&mut self, node: NodeId, percent: u32) {
-        say!(self, Story, "CLOCK of {} runs at {percent}%", name(node));
+        say!(self, Events, "CLOCK of {} runs at {percent}%", name(node));
         self.change_clock(node, |clock, now| clock.set_rate(now, percent));
     }
 
@@ -144,19 +144,19 @@ impl World<'_> {
         let now = self.now;
         let machine = self.machine_mut(node);
         change(&mut machine.clock, now);
-        machine.process.iter_mut().for_each(|process| process.turn_at = now);
+        machine.process.iter_mut().for_each(|process| process.next_iteration_at = now);
     }
 
     /// Ends every fault. Bad disks stay as they are.
     pub fn heal(&mut self) {
-        say!(self, Story, "HEAL everything");
+        say!(self, Events, "HEAL everything");
         self.heal_but_for(Nodes::default());
     }
 
     pub fn heal_but_for(&mut self, dead: Nodes) {
-        self.mend();
-        self.lay_ghost();
-        self.undo_orders();
+        self.repair_links();
+        self.remove_zombie();
+        self.clear_maintenance();
         self.kill(self.stopping());
         self.start(ALL - dead);
         for machine in &mut self.machines {
@@ -164,8 +164,8 @@ impl World<'_> {
             (disk.sync, disk.hung_until, disk.unreadable_percent) = (self.setup.sync, self.now, 0);
             machine.clock.set_rate(self.now, 100);
             if let Some(process) = &mut machine.process {
-                process.paused_until = process.paused_until.min(self.now + self.dice.up_to(TICK));
-                process.turn_at = self.now;
+                process.paused_until = process.paused_until.min(self.now + self.rng.up_to(TICK));
+                process.next_iteration_at = self.now;
             }
         }
     }
@@ -174,17 +174,17 @@ impl World<'_> {
 /// Disks.
 impl World<'_> {
     pub fn slow_disk(&mut self, node: NodeId, sync: Duration) {
-        say!(self, Story, "DISK of {} syncs in {sync:?}", name(node));
+        say!(self, Events, "DISK of {} syncs in {sync:?}", name(node));
         self.machine_mut(node).disk.sync = sync;
     }
 
     pub fn hang_disk(&mut self, node: NodeId, span: Duration) {
-        say!(self, Story, "DISK of {} hangs for {span:?}", name(node));
+        say!(self, Events, "DISK of {} hangs for {span:?}", name(node));
         self.machine_mut(node).disk.hung_until = self.now + span;
     }
 
     pub fn damage_disk(&mut self, node: NodeId, unreadable_percent: u32) {
-        say!(self, Story, "DISK of {} fails {unreadable_percent}% of reads", name(node));
+        say!(self, Events, "DISK of {} fails {unreadable_percent}% of reads", name(node));
         self.machine_mut(node).disk.unreadable_percent = unreadable_percent;
     }
 }
@@ -192,14 +192,14 @@ impl World<'_> {
 /// The network.
 impl World<'_> {
     pub fn cut(&mut self, one: Nodes, other: Nodes) {
-        say!(self, Story, "CUT {} from {}", one & self.setup.nodes, other & self.setup.nodes);
+        say!(self, Events, "CUT {} from {}", one & self.setup.nodes, other & self.setup.nodes);
         self.change_both_ways(one, other, |link| link.cut = true);
     }
 
     pub fn cut_one_way(&mut self, from: Nodes, to: Nodes) {
         say!(
             self,
-            Story,
+            Events,
             "CUT what {} sends to {}",
             from & self.setup.nodes,
             to & self.setup.nodes
@@ -207,8 +207,8 @@ impl World<'_> {
         self.change_links(from, to, |link| link.cut = true);
     }
 
-    pub fn join(&mut self, one: Nodes, other: Nodes) {
-        say!(self, Story, "JOIN {} and {}", one & self.setup.nodes, other & self.setup.nodes);
+    pub fn reconnect(&mut self, one: Nodes, other: Nodes) {
+        say!(self, Events, "JOIN {} and {}", one & self.setup.nodes, other & self.setup.nodes);
         self.change_both_ways(one, other, |link| link.cut = false);
     }
 
@@ -216,7 +216,7 @@ impl World<'_> {
     pub fn disturb(&mut self, from: Nodes, to: Nodes, like: Link) {
         say!(
             self,
-            Story,
+            Events,
             "LINKS from {} to {}: {like:?}",
             from & self.setup.nodes,
             to & self.setup.nodes
@@ -225,8 +225,8 @@ impl World<'_> {
     }
 
     /// Repairs every link, and lets the held packets go.
-    pub fn mend(&mut self) {
-        say!(self, Story, "MEND every link");
+    pub fn repair_links(&mut self) {
+        say!(self, Events, "MEND every link");
         self.network.hold = None;
         self.network.release(self.now, |_| true);
         self.change_links(ALL, ALL, |link| *link = Link::default());
@@ -240,7 +240,7 @@ impl World<'_> {
     /// Delivers the held packets that match, and returns how many there were.
     pub fn release(&mut self, which: impl Fn(&Envelope) -> bool) -> usize {
         let count = self.network.release(self.now, which);
-        say!(self, Story, "RELEASE {count} held packets");
+        say!(self, Events, "RELEASE {count} held packets");
         count
     }
 

@@ -14,41 +14,41 @@
 //! | `audit`, `ending` | the checks, during a run and after it |
 //! | `run`, `soak`, `tally`, `trace` | running one seed or many, and telling of it |
 
-mod audit;
-mod changes;
+mod admin_workload;
 mod clients;
 mod clock;
-mod dice;
+mod coverage;
 mod disk;
-mod ending;
 mod failure;
 mod faults;
-mod ghost;
+mod invariants;
+mod lifecycle;
 mod machine;
+mod machine_changes;
+mod maintenance;
 mod network;
 mod nodes;
-mod operator;
+mod observe;
 mod readers;
 mod recovery;
+mod rng;
 mod run;
 mod schedule;
 mod scripts;
 mod setup;
 mod soak;
-mod survey;
-mod tally;
 mod trace;
 mod triggers;
-mod upkeep;
 mod volumes;
 mod workload;
 mod world;
+mod zombie;
 
+pub use coverage::{Coverage, Seen};
 pub use failure::{Failure, Kind};
 pub use nodes::MACHINES_A_SITE_MAX;
 pub use replication::simulation::Rule;
 pub use run::{Outcome, Plan, rule_name};
 pub use scripts::Script;
 pub use soak::{FailedRun, Summary, cores};
-pub use tally::{Seen, Tally};
 pub use trace::Detail;

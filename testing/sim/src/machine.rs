@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use crate::clock::Clock;
 use crate::disk::{Contents, Disk, Task};
-use crate::recovery::{FIRST_LEDGER, Label, UpToDate};
+use crate::recovery::{FIRST_LEDGER, Metadata, UpToDate};
 use crate::setup::Setup;
 
 pub struct Machine {
@@ -26,7 +26,7 @@ pub struct Machine {
     /// disk on.
     pub volumes: Vec<Contents>,
     /// The last that it heard. They outlast its process.
-    pub orders: Maintenance,
+    pub maintenance: Maintenance,
     /// What was on the disk before it was swapped for an old or an empty one. No system can help
     /// that loss, so this counts toward P1 until the node has caught up.
     pub lost: Vec<Contents>,
@@ -36,22 +36,23 @@ pub struct Process {
     pub node: Node,
     pub inbox: Vec<Input>,
     /// The ledgers that are lent out, and when each comes back.
-    pub replays: Vec<(Time, node::ApplyTask)>,
-    pub turn_at: Time,
+    pub apply_tasks: Vec<(Time, node::ApplyTask)>,
+    pub next_iteration_at: Time,
     pub paused_until: Time,
     pub is_stopping: bool,
     /// The calls that await a reply, each with the time on this machine's clock when the node took
     /// it.
     pub calls: BTreeMap<CallId, Time>,
     /// How many turns in a row the node has asked for at once, with nothing coming in or going out.
-    pub idle_turns: u32,
+    pub idle_iterations: u32,
     pub up_to_date: UpToDate,
 }
 
 impl Machine {
-    pub fn new(id: NodeId, setup: &Setup, topology: Topology, founding: bool) -> Self {
-        let label = Label { ledger: founding.then_some(FIRST_LEDGER), ..Label::default() };
-        let disk = Disk::new(Contents { founding, label, ..Contents::default() }, setup.sync);
+    pub fn new(id: NodeId, setup: &Setup, topology: Topology, bootstrap: bool) -> Self {
+        let metadata =
+            Metadata { ledger: bootstrap.then_some(FIRST_LEDGER), ..Metadata::default() };
+        let disk = Disk::new(Contents { bootstrap, metadata, ..Contents::default() }, setup.sync);
         let clock = Clock::new(Time::ZERO, Time::ZERO);
         Self {
             id,
@@ -63,7 +64,7 @@ impl Machine {
             disk,
             backup: Contents::default(),
             lost: Vec::new(),
-            orders: Maintenance::default(),
+            maintenance: Maintenance::default(),
         }
     }
 
@@ -72,15 +73,17 @@ impl Machine {
     }
 
     /// Hands the process an input, which it takes in its next turn, at `turn_by` or sooner.
-    pub fn give(&mut self, input: Input, turn_by: Time) {
+    pub fn give(&mut self, input: Input, wake_by: Time) {
         if let Some(process) = &mut self.process {
             process.inbox.push(input);
-            process.turn_at = process.turn_at.min(turn_by);
+            process.next_iteration_at = process.next_iteration_at.min(wake_by);
         }
     }
 
-    pub fn turn_due(&self) -> Time {
-        self.process.as_ref().map_or(Time::MAX, |process| process.turn_at.max(process.paused_until))
+    pub fn iteration_due(&self) -> Time {
+        self.process
+            .as_ref()
+            .map_or(Time::MAX, |process| process.next_iteration_at.max(process.paused_until))
     }
 
     /// Whether no call and no lookup waits for its answer.
@@ -95,16 +98,16 @@ impl Machine {
 }
 
 impl Process {
-    pub fn new(node: Node, first_turn: Time) -> Self {
+    pub fn new(node: Node, first_iteration: Time) -> Self {
         Self {
             node,
             inbox: Vec::new(),
-            replays: Vec::new(),
-            turn_at: first_turn,
-            paused_until: first_turn,
+            apply_tasks: Vec::new(),
+            next_iteration_at: first_iteration,
+            paused_until: first_iteration,
             is_stopping: false,
             calls: BTreeMap::new(),
-            idle_turns: 0,
+            idle_iterations: 0,
             up_to_date: UpToDate::default(),
         }
     }

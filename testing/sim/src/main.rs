@@ -29,7 +29,7 @@ Examples:
 Exit status: 0 every run passed, 1 a run failed, 2 it could not run.";
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
-const FAILURES_TOLD_AT_ONCE: u64 = 5;
+const FAILURES_PRINTED_AT_ONCE: u64 = 5;
 
 /// Run whole clusters over a fake network, clock and disk, under faults, and check the promises
 ///
@@ -142,11 +142,11 @@ fn run(args: &Args) -> Report {
 }
 
 fn replay(plan: &Plan, seed: u64, verbose: u8) -> Report {
-    let detail = [Detail::Story, Detail::Calls, Detail::Everything][usize::from(verbose.min(2))];
+    let detail = [Detail::Events, Detail::Calls, Detail::Everything][usize::from(verbose.min(2))];
     let outcome = plan.run(seed, detail);
     let verdict =
         outcome.failure.as_ref().map_or("Every check passed.".to_owned(), ToString::to_string);
-    let json = json!({ "seed": seed, "failure": outcome.failure, "seen": outcome.tally, "trace": outcome.trace });
+    let json = json!({ "seed": seed, "failure": outcome.failure, "seen": outcome.coverage, "trace": outcome.trace });
     Report::new(
         &json,
         format!("{}\n{verdict}", outcome.trace.join("\n")),
@@ -160,7 +160,7 @@ fn soak(plans: &[Plan], args: &Args) -> Report {
     let (mut summary, began) = (Summary::default(), Instant::now());
     let mut told = began;
     let mut progress = |&Summary { runs, failed, .. }: &Summary, failure: Option<&FailedRun>| {
-        if let Some(failure) = failure.filter(|_| failed <= FAILURES_TOLD_AT_ONCE) {
+        if let Some(failure) = failure.filter(|_| failed <= FAILURES_PRINTED_AT_ONCE) {
             eprintln!("{failure}");
         }
         if told.elapsed() >= PROGRESS_EVERY {

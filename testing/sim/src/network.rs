@@ -12,14 +12,15 @@ use replication::{NodeId, Packet, Site};
 use slab::Slab;
 use uuid::Uuid;
 
-use crate::dice::{Dice, ms, us};
+use crate::clock::{ms, us};
 use crate::nodes::{self, A, B, Nodes, W};
+use crate::rng::SimRng;
 use crate::setup::Setup;
 
 const WITHIN_A_SITE: Duration = us(100);
 const BETWEEN_SITES: Duration = ms(1);
 const JITTER: Duration = us(20);
-const ECHO_DELAY_MAX: Duration = ms(1000);
+const DUPLICATE_DELAY_MAX: Duration = ms(1000);
 
 #[derive(Clone, Debug)]
 pub struct Envelope {
@@ -74,7 +75,7 @@ pub struct Link {
     /// Each packet is up to this much later, which also reorders them.
     pub lag: Duration,
     /// So many packets arrive a second time, up to a second late.
-    pub echo_percent: u32,
+    pub duplicate_percent: u32,
 }
 
 pub type Filter = Box<dyn Fn(&Envelope) -> bool>;
@@ -95,9 +96,9 @@ pub struct Network {
 
 impl Network {
     pub fn new(setup: &Setup) -> Self {
-        let machines = setup.room.count();
+        let machines = setup.possible_nodes.count();
         Self {
-            nodes: setup.room,
+            nodes: setup.possible_nodes,
             to_witness: setup.to_witness,
             links: vec![vec![Default::default(); machines]; machines],
             arrivals: BinaryHeap::new(),
@@ -109,25 +110,25 @@ impl Network {
         }
     }
 
-    pub fn send(&mut self, now: Time, envelope: Envelope, dice: &mut Dice) {
+    pub fn send(&mut self, now: Time, envelope: Envelope, rng: &mut SimRng) {
         let Envelope { from, to, .. } = envelope;
         let (link, delay) = (self.link(from, to), self.delay(from, to));
-        if link.cut || dice.percent(link.loss_percent) {
+        if link.cut || rng.percent(link.loss_percent) {
             return;
         }
         if self.hold.as_ref().is_some_and(|hold| hold(&envelope)) {
             return self.held.push(envelope);
         }
         let last = &mut self.links[nodes::index(from)][nodes::index(to)].1;
-        *last = (now + delay + dice.up_to(JITTER)).max(*last);
+        *last = (now + delay + rng.up_to(JITTER)).max(*last);
         let arrives = *last;
-        if dice.percent(link.echo_percent) {
-            self.launch_late(arrives + dice.up_to(ECHO_DELAY_MAX), envelope.clone());
+        if rng.percent(link.duplicate_percent) {
+            self.launch_late(arrives + rng.up_to(DUPLICATE_DELAY_MAX), envelope.clone());
         }
         if link.lag.is_zero() {
             self.launch(arrives, envelope);
         } else {
-            self.launch_late(arrives + dice.up_to(link.lag), envelope);
+            self.launch_late(arrives + rng.up_to(link.lag), envelope);
         }
     }
 

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use replication::simulation::Rule;
 
-use crate::dice::Dice;
+use crate::coverage::Coverage;
 use crate::failure::{Failure, Kind};
-use crate::schedule::{Chores, random_faults};
+use crate::rng::SimRng;
+use crate::schedule::{OperatorTasks, random_faults};
 use crate::scripts::Script;
 use crate::setup::Setup;
-use crate::tally::Tally;
 use crate::trace::{Detail, Trace, say};
 use crate::world::World;
 
@@ -30,39 +30,36 @@ pub struct Plan {
 pub struct Outcome {
     pub failure: Option<Failure>,
     pub simulated: Duration,
-    pub tally: Tally,
+    pub coverage: Coverage,
     pub trace: Vec<String>,
 }
 
 impl Plan {
     /// Tracing changes nothing in the run.
     pub fn run(&self, seed: u64, detail: Detail) -> Outcome {
-        let (mut dice, (mut trace, _logging)) = (Dice::new(seed), Trace::begin(detail));
-        let mut setup = if self.script.is_some() {
-            Setup::standard(&mut dice)
-        } else {
-            Setup::random(&mut dice)
-        };
+        let (mut rng, (mut trace, _logging)) = (SimRng::new(seed), Trace::begin(detail));
+        let mut setup =
+            if self.script.is_some() { Setup::standard(&mut rng) } else { Setup::random(&mut rng) };
         if let Some(machines) = self.machines {
-            setup = setup.enlarged(machines, &mut dice);
+            setup = setup.enlarged(machines, &mut rng);
         }
         setup.tuning.replication.removed = self.removed;
-        let mut world = World::new(setup, dice, &mut trace);
-        say!(world, Story, "{:?}", world.setup);
+        let mut world = World::new(setup, rng, &mut trace);
+        say!(world, Events, "{:?}", world.setup);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
             match self.script {
                 Some(script) => script.play(&mut world),
                 None => {
-                    if world.dice.percent(50) {
-                        world.clients.workload.add_operator(&mut world.dice);
+                    if world.rng.percent(50) {
+                        world.clients.workload.add_operator(&mut world.rng);
                     }
                     world.begin();
-                    let chores = Chores {
+                    let tasks = OperatorTasks {
                         recoveries: seed % 5 == 4,
                         cuts: seed % 4 >= 2,
                         changes: seed % 3 == 2,
                     };
-                    random_faults(&mut world, chores);
+                    random_faults(&mut world, tasks);
                 }
             }
             world.end();
@@ -70,10 +67,10 @@ impl Plan {
         let simulated = world.now;
         let breach = world.first_breach().map(|message| Failure { kind: Kind::Breach, message });
         let failure = match result.err().map(Failure::from_unwind) {
-            Some(failure) if failure.kind != Kind::MissedAim => Some(failure),
+            Some(failure) if failure.kind != Kind::SetupFailed => Some(failure),
             failure => breach.or(failure),
         };
-        Outcome { failure, simulated, tally: trace.tally, trace: trace.lines }
+        Outcome { failure, simulated, coverage: trace.coverage, trace: trace.lines }
     }
 
     /// The command that shows one run again.

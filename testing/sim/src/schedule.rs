@@ -13,7 +13,7 @@ use service::Reply;
 use strum::{EnumIter, IntoEnumIterator};
 
 use crate::clients::Sent;
-use crate::dice::{ms, us};
+use crate::clock::{ms, us};
 use crate::disk::Task;
 use crate::network::Link;
 use crate::nodes::{A, ALL, B, DATA, Nodes, W};
@@ -21,7 +21,7 @@ use crate::trace::say;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, EnumIter)]
-enum Move {
+enum FaultKind {
     KillNode,
     KillLeader,
     KillSite,
@@ -30,10 +30,10 @@ enum Move {
     Stop,
     Drain,
     Evict,
-    UndoOrders,
+    ClearMaintenance,
     ChangeMachines,
     BeginBackup,
-    Inspect,
+    Verify,
     BadDisk,
     BadWitnessDisk,
     BadDisks,
@@ -55,20 +55,20 @@ enum Move {
     Flap,
     Lag,
     Loss,
-    Echo,
+    Duplicate,
     Hold,
     Release,
     Campaign,
     RetryStorm,
-    AwaitDelicateMoment,
-    StrikeAfterEvents,
+    AwaitTransition,
+    InjectAfterEvents,
     StartAll,
-    Mend,
+    RepairLinks,
     Heal,
 }
 
 /// Whom a move strikes.
-struct Aim {
+struct Target {
     node: NodeId,
     other: NodeId,
     site: Nodes,
@@ -78,7 +78,7 @@ struct Aim {
 
 /// What an operator does between the faults, on top of the moves that the run has drawn.
 #[derive(Clone, Copy, Default)]
-pub struct Chores {
+pub struct OperatorTasks {
     /// Runs `meridian recover`.
     pub recoveries: bool,
     /// Begins backups and inspections.
@@ -87,67 +87,73 @@ pub struct Chores {
     pub changes: bool,
 }
 
-pub fn random_faults(world: &mut World, Chores { recoveries, cuts, changes }: Chores) {
-    let variety = world.dice.pick(&[15, 30, 60]);
+pub fn random_faults(
+    world: &mut World,
+    OperatorTasks { recoveries, cuts, changes }: OperatorTasks,
+) {
+    let kinds_percent = world.rng.pick(&[15, 30, 60]);
     let weigh = |kind| match kind {
-        Move::StartAll | Move::Mend | Move::Heal => (world.dice.within(1..=3), kind),
-        Move::BackUp | Move::AwaitDelicateMoment => (world.dice.within(1..=2), kind),
-        Move::StrikeAfterEvents => (world.dice.pick(&[0, 0, 4, 30]), kind),
-        // These take several steps to get anywhere, so a run that has them has many.
-        Move::ChangeMachines | Move::BeginBackup | Move::Inspect => {
-            (world.dice.pick(&[0, 0, 2, 10]), kind)
+        FaultKind::StartAll | FaultKind::RepairLinks | FaultKind::Heal => {
+            (world.rng.within(1..=3), kind)
         }
-        _ if world.dice.percent(variety) => (world.dice.pick(&[1, 2, 6]), kind),
+        FaultKind::BackUp | FaultKind::AwaitTransition => (world.rng.within(1..=2), kind),
+        FaultKind::InjectAfterEvents => (world.rng.pick(&[0, 0, 4, 30]), kind),
+        // These take several steps to get anywhere, so a run that has them has many.
+        FaultKind::ChangeMachines | FaultKind::BeginBackup | FaultKind::Verify => {
+            (world.rng.pick(&[0, 0, 2, 10]), kind)
+        }
+        _ if world.rng.percent(kinds_percent) => (world.rng.pick(&[1, 2, 6]), kind),
         _ => (0, kind),
     };
-    let mix: Vec<_> = Move::iter().map(weigh).collect();
-    let gaps: &[u64] = world.dice.pick(&[&[1, 10, 60][..], &[2, 20, 100, 500], &[5, 200, 600]]);
+    let mix: Vec<_> = FaultKind::iter().map(weigh).collect();
+    let gaps: &[u64] = world.rng.pick(&[&[1, 10, 60][..], &[2, 20, 100, 500], &[5, 200, 600]]);
     // A recovery can state a time only once the nodes have been up to date for a while.
-    if recoveries && world.dice.percent(40) {
+    if recoveries && world.rng.percent(40) {
         world.wait(2000..=3000);
     }
     // A run with few recoveries has the time to get a site far behind.
-    let eagerness = if recoveries { world.dice.pick(&[3, 25, 25]) } else { 0 };
-    let mut end = world.now + world.dice.millis(1500..=4000) * if eagerness == 3 { 2 } else { 1 };
+    let recovery_percent = if recoveries { world.rng.pick(&[3, 25, 25]) } else { 0 };
+    let mut end =
+        world.now + world.rng.millis(1500..=4000) * if recovery_percent == 3 { 2 } else { 1 };
     while world.now < end {
-        let (kind, aim) = (world.dice.weighted(&mix), aim(world));
-        let node = aim.other;
-        if world.dice.percent(30) {
+        let (kind, target) = (world.rng.weighted(&mix), draw_target(world));
+        let node = target.other;
+        if world.rng.percent(30) {
             world.snapshot_disk(node);
         }
-        if cuts && world.dice.percent(30) {
-            world.ask_for_cut();
-            world.ask_for_inspection();
+        if cuts && world.rng.percent(30) {
+            world.ask_for_backup_cut();
+            world.ask_for_verify();
         }
-        make(world, kind, aim);
-        if changes && world.dice.percent(20) {
-            let node = self::aim(world).other;
+        inject(world, kind, target);
+        if changes && world.rng.percent(20) {
+            let node = draw_target(world).other;
             world.change_at_random(node);
         }
-        if world.ghost.is_some() && world.dice.percent(15) {
-            let friends = Nodes(world.dice.nonce());
-            if world.dice.percent(30) {
-                world.swap_ghosts_disk();
+        if world.zombie.is_some() && world.rng.percent(15) {
+            let reachable = Nodes(world.rng.nonce());
+            if world.rng.percent(30) {
+                world.swap_zombies_disk();
             }
-            world.haunt(friends);
+            world.connect_zombie(reachable);
         }
         if recoveries {
-            world.audit_dry_runs();
+            world.check_dry_runs();
         }
-        if recoveries && world.dice.percent(eagerness) {
+        if recoveries && world.rng.percent(recovery_percent) {
             let began = world.now;
             world.recover_at_random(&mut |world| {
-                let (kind, aim) = (world.dice.weighted(&mix), self::aim(world));
-                make(world, kind, aim);
+                let (kind, target) = (world.rng.weighted(&mix), draw_target(world));
+                inject(world, kind, target);
             });
             end += (world.now - began) / 2;
         }
-        if !matches!(kind, Move::AwaitDelicateMoment) {
-            let longest = world.dice.pick(gaps);
+        if !matches!(kind, FaultKind::AwaitTransition) {
+            let longest = world.rng.pick(gaps);
             world.wait(0..=longest);
         }
     }
-    if world.dice.percent(25) {
+    if world.rng.percent(25) {
         lose_a_site_after_healing(world);
     }
 }
@@ -155,12 +161,12 @@ pub fn random_faults(world: &mut World, Chores { recoveries, cuts, changes }: Ch
 /// Whatever it has been through, a cluster that calls itself normal must survive that.
 fn lose_a_site_after_healing(world: &mut World) {
     world.heal();
-    world.put_recoveries_right();
+    world.finish_recoveries();
     world
         .await_that("the last late packet is in", |world| !world.network.has_stragglers(world.now));
     world.wait(200..=300);
     world.await_that("the cluster is back to normal", World::is_normal);
-    let site = world.dice.pick(&[A, B]);
+    let site = world.rng.pick(&[A, B]);
     world.kill(site);
     let serves_alone =
         |world: &World, node| world.view(node).grant.holder().is_some() && world.serves(node);
@@ -175,94 +181,102 @@ fn lose_a_site_after_healing(world: &mut World) {
     });
 }
 
-fn aim(world: &mut World) -> Aim {
+fn draw_target(world: &mut World) -> Target {
     let nodes: Vec<_> = world.setup.nodes.iter().collect();
-    let partition = PartitionId(world.dice.within(0..world.setup.placement.partitions.get()));
+    let partition = PartitionId(world.rng.within(0..world.setup.placement.partitions.get()));
     let [node, other] =
-        [(); 2].map(|()| nodes[usize::from(world.dice.within(1..=nodes.len() as u8)) - 1]);
-    let node = world.leader(partition).filter(|_| world.dice.percent(25)).unwrap_or(node);
-    Aim { node, other, site: world.dice.pick(&[A, B]), partition, span: world.dice.up_to(ms(300)) }
+        [(); 2].map(|()| nodes[usize::from(world.rng.within(1..=nodes.len() as u8)) - 1]);
+    let node = world.leader(partition).filter(|_| world.rng.percent(25)).unwrap_or(node);
+    Target { node, other, site: world.rng.pick(&[A, B]), partition, span: world.rng.up_to(ms(300)) }
 }
 
-fn make(world: &mut World, kind: Move, Aim { node, other, site, partition, span }: Aim) {
+fn inject(
+    world: &mut World,
+    kind: FaultKind,
+    Target { node, other, site, partition, span }: Target,
+) {
     let (one, healthy) = (Nodes::from(node), Link::default());
-    let some = world.dice.pick(&[one, site, ALL]);
+    let some = world.rng.pick(&[one, site, ALL]);
     match kind {
-        Move::KillNode => world.kill(one),
-        Move::KillLeader => world.kill(world.leader(partition).into_iter().collect()),
-        Move::KillSite => world.kill(site),
-        Move::KillAll => world.kill(ALL),
-        Move::Restart => world.restart(some),
-        Move::Stop => {
-            let nodes = world.dice.pick(&[one, some]);
+        FaultKind::KillNode => world.kill(one),
+        FaultKind::KillLeader => world.kill(world.leader(partition).into_iter().collect()),
+        FaultKind::KillSite => world.kill(site),
+        FaultKind::KillAll => world.kill(ALL),
+        FaultKind::Restart => world.restart(some),
+        FaultKind::Stop => {
+            let nodes = world.rng.pick(&[one, some]);
             world.stop(nodes);
         }
-        Move::Drain => order(world, some, None),
-        Move::Evict => order(world, other.into(), Some(if site == A { Site::A } else { Site::B })),
-        Move::UndoOrders => order(world, Nodes::default(), None),
-        Move::ChangeMachines => world.change_at_random(other),
-        Move::BeginBackup => world.ask_for_cut(),
-        Move::Inspect => world.ask_for_inspection(),
-        Move::BadDisk => world.restart_on_any_disk(one),
-        Move::BadWitnessDisk => world.restart_on_any_disk(W),
-        Move::BadDisks => {
-            let nodes = world.dice.pick(&[one | other.into(), one | W, site]);
+        FaultKind::Drain => set_maintenance_at_some(world, some, None),
+        FaultKind::Evict => set_maintenance_at_some(
+            world,
+            other.into(),
+            Some(if site == A { Site::A } else { Site::B }),
+        ),
+        FaultKind::ClearMaintenance => set_maintenance_at_some(world, Nodes::default(), None),
+        FaultKind::ChangeMachines => world.change_at_random(other),
+        FaultKind::BeginBackup => world.ask_for_backup_cut(),
+        FaultKind::Verify => world.ask_for_verify(),
+        FaultKind::BadDisk => world.restart_on_any_disk(one),
+        FaultKind::BadWitnessDisk => world.restart_on_any_disk(W),
+        FaultKind::BadDisks => {
+            let nodes = world.rng.pick(&[one | other.into(), one | W, site]);
             world.restart_on_any_disk(nodes);
         }
-        Move::FailToMount => {
-            let nodes = world.dice.pick(&[one, one, W, one | other.into(), site]);
+        FaultKind::FailToMount => {
+            let nodes = world.rng.pick(&[one, one, W, one | other.into(), site]);
             world.fail_to_mount(nodes, 3 * span.as_millis() as u64);
         }
-        Move::BackUp => world.back_up(),
-        Move::SlowDisk => world.slow_disk(node, us(500) + span / 4),
-        Move::HungDisk => world.hang_disk(node, 4 * span),
-        Move::DamagedDisk => world.damage_disk(node, span.subsec_millis() / 3),
-        Move::Pause => world.pause(some, 2 * span),
-        Move::ClockJump => world.jump_clock(node, 20 * span),
-        Move::ClockRate => {
-            let percent = world.dice.pick(&[5, 50, 90, 150, 400]);
+        FaultKind::BackUp => world.back_up(),
+        FaultKind::SlowDisk => world.slow_disk(node, us(500) + span / 4),
+        FaultKind::HungDisk => world.hang_disk(node, 4 * span),
+        FaultKind::DamagedDisk => world.damage_disk(node, span.subsec_millis() / 3),
+        FaultKind::Pause => world.pause(some, 2 * span),
+        FaultKind::ClockJump => world.jump_clock(node, 20 * span),
+        FaultKind::ClockRate => {
+            let percent = world.rng.pick(&[5, 50, 90, 150, 400]);
             world.set_clock_rate(node, percent);
         }
-        Move::CutSites => world.cut(A, B),
-        Move::CutSitesOneWay => world.cut_one_way(site, DATA - site),
-        Move::CutNodeFromAll => world.cut(one, ALL),
-        Move::CutNodeFromSite => world.cut(one, site),
-        Move::CutNodeFromNode => world.cut(one, other.into()),
-        Move::CutSiteFromWitness => world.cut(site, W),
-        Move::CutSiteFromAll => world.cut(site, ALL - site),
-        Move::Flap => flap(world, site, span),
-        Move::Lag => world.disturb(some, ALL, Link { lag: span / 2, ..healthy }),
-        Move::Loss => world.disturb(
+        FaultKind::CutSites => world.cut(A, B),
+        FaultKind::CutSitesOneWay => world.cut_one_way(site, DATA - site),
+        FaultKind::CutNodeFromAll => world.cut(one, ALL),
+        FaultKind::CutNodeFromSite => world.cut(one, site),
+        FaultKind::CutNodeFromNode => world.cut(one, other.into()),
+        FaultKind::CutSiteFromWitness => world.cut(site, W),
+        FaultKind::CutSiteFromAll => world.cut(site, ALL - site),
+        FaultKind::Flap => flap(world, site, span),
+        FaultKind::Lag => world.disturb(some, ALL, Link { lag: span / 2, ..healthy }),
+        FaultKind::Loss => world.disturb(
             some,
             ALL,
             Link { loss_percent: 1 + span.subsec_millis() / 10, ..healthy },
         ),
-        Move::Echo => world.disturb(some, ALL, Link { echo_percent: 10, ..healthy }),
-        Move::Hold => hold(world, some),
-        Move::Release => _ = world.release(|packet| packet.goes(ALL, some)),
-        Move::Campaign => world.campaign(one, partition),
-        Move::RetryStorm => world.retry_storm(40),
-        Move::AwaitDelicateMoment => _ = world.run_until(span, is_delicate),
-        Move::StrikeAfterEvents => world.strike_after_events(),
-        Move::StartAll if world.dice.percent(50) => world.start_one_by_one(ALL),
-        Move::StartAll => world.start(ALL),
-        Move::Mend => world.mend(),
-        Move::Heal => world.heal(),
+        FaultKind::Duplicate => world.disturb(some, ALL, Link { duplicate_percent: 10, ..healthy }),
+        FaultKind::Hold => hold(world, some),
+        FaultKind::Release => _ = world.release(|packet| packet.goes(ALL, some)),
+        FaultKind::Campaign => world.campaign(one, partition),
+        FaultKind::RetryStorm => world.retry_storm(40),
+        FaultKind::AwaitTransition => _ = world.run_until(span, is_in_transition),
+        FaultKind::InjectAfterEvents => world.inject_after_events(),
+        FaultKind::StartAll if world.rng.percent(50) => world.start_one_by_one(ALL),
+        FaultKind::StartAll => world.start(ALL),
+        FaultKind::RepairLinks => world.repair_links(),
+        FaultKind::Heal => world.heal(),
     }
 }
 
 /// Often only some nodes hear of it.
-fn order(world: &mut World, drained: Nodes, evicted: Option<Site>) {
-    let some = Nodes(world.dice.nonce());
-    let hearers = world.dice.pick(&[ALL, some]);
-    world.order(hearers, drained, evicted);
+fn set_maintenance_at_some(world: &mut World, drained: Nodes, evicted: Option<Site>) {
+    let some = Nodes(world.rng.nonce());
+    let recipients = world.rng.pick(&[ALL, some]);
+    world.set_maintenance(recipients, drained, evicted);
 }
 
 /// Holds back some of what these nodes send to some others, until it is released or the links are
 /// mended.
 fn hold(world: &mut World, from: Nodes) {
     use PacketKind::*;
-    let to = Nodes(world.dice.nonce() | world.dice.nonce()) & world.setup.nodes;
+    let to = Nodes(world.rng.nonce() | world.rng.nonce()) & world.setup.nodes;
     let kinds = [
         Some(Append),
         Some(Acknowledgement),
@@ -272,9 +286,9 @@ fn hold(world: &mut World, from: Nodes) {
         Some(TimeoutNow),
         None,
     ];
-    let mut kinds: Vec<_> = kinds.into_iter().filter(|_| world.dice.percent(60)).collect();
-    kinds.extend(world.dice.percent(25).then_some(Some(Heartbeat)));
-    say!(world, Story, "HOLD {kinds:?} from {} to {to}", from & world.setup.nodes);
+    let mut kinds: Vec<_> = kinds.into_iter().filter(|_| world.rng.percent(60)).collect();
+    kinds.extend(world.rng.percent(25).then_some(Some(Heartbeat)));
+    say!(world, Events, "HOLD {kinds:?} from {} to {to}", from & world.setup.nodes);
     world.hold(move |packet| packet.goes(from, to) && kinds.contains(&packet.kind()));
 }
 
@@ -282,12 +296,12 @@ fn flap(world: &mut World, site: Nodes, span: Duration) {
     for _ in 0..3 {
         world.cut(site, DATA - site);
         world.wait(0..=span.as_millis() as u64);
-        world.join(site, DATA - site);
+        world.reconnect(site, DATA - site);
         world.wait(0..=span.as_millis() as u64);
     }
 }
 
-fn is_delicate(world: &World) -> bool {
+fn is_in_transition(world: &World) -> bool {
     world.machines.iter().any(|machine| {
         world.view(machine.id).is_in_transition()
             || machine.disk.any(|task| matches!(task, Task::Fetch { .. }))

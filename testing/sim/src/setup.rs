@@ -11,15 +11,16 @@ use node::{Bounds, Config, Tuning};
 use replication::{NodeId, Topology};
 use uuid::Uuid;
 
-use crate::dice::{Dice, ms, us};
+use crate::clock::{ms, us};
 use crate::nodes::{self, ALL, Nodes};
+use crate::rng::SimRng;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
     /// Those that are in the cluster now.
     pub nodes: Nodes,
     /// Those, and the ones that may be added.
-    pub room: Nodes,
+    pub possible_nodes: Nodes,
     pub placement: Placement,
     pub tuning: Tuning,
     pub to_witness: Duration,
@@ -35,14 +36,14 @@ pub struct Setup {
 
 impl Setup {
     /// Seven nodes and three partitions, with production's intervals and small stores.
-    pub fn standard(dice: &mut Dice) -> Self {
+    pub fn standard(rng: &mut SimRng) -> Self {
         let (window_bytes, retain_absent_bytes) = (2000, 10_000);
         let replication =
             replication::Tuning { window_bytes, retain_absent_bytes, ..Default::default() };
         Self {
             nodes: Nodes::of_cluster(3),
-            room: Nodes::of_cluster(4),
-            placement: placement(3, dice),
+            possible_nodes: Nodes::of_cluster(4),
+            placement: placement(3, rng),
             tuning: Tuning {
                 replication,
                 checkpoint_after_bytes: 5000,
@@ -57,27 +58,27 @@ impl Setup {
         }
     }
 
-    pub fn random(dice: &mut Dice) -> Self {
-        let machines = dice.weighted(&[(17, 3), (2, 4), (1, 5)]);
+    pub fn random(rng: &mut SimRng) -> Self {
+        let machines = rng.weighted(&[(17, 3), (2, 4), (1, 5)]);
         Self {
             nodes: Nodes::of_cluster(machines),
-            room: Nodes::of_cluster(machines + 1),
-            placement: placement(dice.weighted(&[(3, 1), (4, 2), (3, 3), (1, 4)]), dice),
-            tuning: tuning(dice),
-            to_witness: dice.pick(&[ms(5), ms(5), ms(25)]),
-            sync: dice.pick(&[us(100), us(500), ms(2)]),
-            reaction: dice.pick(&[us(20), us(200), us(500)]),
-            request_gap: dice.weighted(&[(1, ms(3)), (3, ms(10)), (4, ms(30))]),
-            start_gap: dice.pick(&[ms(2), ms(20), ms(150)]),
+            possible_nodes: Nodes::of_cluster(machines + 1),
+            placement: placement(rng.weighted(&[(3, 1), (4, 2), (3, 3), (1, 4)]), rng),
+            tuning: tuning(rng),
+            to_witness: rng.pick(&[ms(5), ms(5), ms(25)]),
+            sync: rng.pick(&[us(100), us(500), ms(2)]),
+            reaction: rng.pick(&[us(20), us(200), us(500)]),
+            request_gap: rng.weighted(&[(1, ms(3)), (3, ms(10)), (4, ms(30))]),
+            start_gap: rng.pick(&[ms(2), ms(20), ms(150)]),
         }
     }
 
     /// The same with this many machines in each site, and enough partitions that each holds some.
-    pub fn enlarged(self, machines: u32, dice: &mut Dice) -> Self {
-        let partitions = dice.within(machines as u16 - 2..=2 * machines as u16);
-        let [nodes, room] =
+    pub fn enlarged(self, machines: u32, rng: &mut SimRng) -> Self {
+        let partitions = rng.within(machines as u16 - 2..=2 * machines as u16);
+        let [nodes, possible_nodes] =
             [machines, machines + 1].map(|machines| Nodes::of_cluster(machines) & ALL);
-        Self { nodes, room, placement: placement(partitions, dice), ..self }
+        Self { nodes, possible_nodes, placement: placement(partitions, rng), ..self }
     }
 
     pub fn config(&self, me: NodeId, ledger: Uuid) -> Config {
@@ -100,89 +101,89 @@ impl Setup {
     }
 }
 
-fn placement(partitions: u16, dice: &mut Dice) -> Placement {
+fn placement(partitions: u16, rng: &mut SimRng) -> Placement {
     let partitions = NonZeroU16::new(partitions).expect("at least one partition");
-    Placement { key: u128::from(dice.nonce()).to_le_bytes(), partitions }
+    Placement { key: u128::from(rng.nonce()).to_le_bytes(), partitions }
 }
 
-fn tuning(dice: &mut Dice) -> Tuning {
-    let (usual, tiny_percent) = (Tuning::default(), dice.pick(&[0, 20, 50, 100]));
+fn tuning(rng: &mut SimRng) -> Tuning {
+    let (usual, tiny_percent) = (Tuning::default(), rng.pick(&[0, 20, 50, 100]));
     Tuning {
-        replication: replication_tuning(dice, tiny_percent),
-        entry_gap: dice.pick(&[Duration::ZERO, usual.entry_gap, ms(4)]),
-        apply_gap: dice.pick(&[Duration::ZERO, usual.apply_gap]),
-        tick: dice.pick(&[usual.tick, ms(25)]),
-        expect_for: dice.pick(&[Duration::ZERO, usual.expect_for]),
-        chase_after: dice.pick(&[ms(1), usual.chase_after, ms(80)]),
-        resend_after: dice.pick(&[ms(25), usual.resend_after, usual.resend_after]),
-        call_deadline: dice.pick(&[ms(250), usual.call_deadline]),
-        hand_over_within: dice.pick(&[ms(20), ms(500)]),
-        shutdown_notice: dice.pick(&[Duration::ZERO, usual.shutdown_notice]),
-        calls_max: dice.pick(&[3, usual.calls_max, usual.calls_max]),
-        concurrency_min: dice.pick(&[2, usual.concurrency_min, usual.concurrency_min]),
-        work_in_flight_max: dice.pick(&[8, usual.work_in_flight_max, usual.work_in_flight_max]),
-        checkpoint_after_bytes: dice.pick(&[500, 3000, 20_000, usual.checkpoint_after_bytes]),
-        dedup_window: dice.pick(&[2, 8, 64]),
-        bounds: bounds(dice, tiny_percent),
+        replication: replication_tuning(rng, tiny_percent),
+        entry_gap: rng.pick(&[Duration::ZERO, usual.entry_gap, ms(4)]),
+        apply_gap: rng.pick(&[Duration::ZERO, usual.apply_gap]),
+        tick: rng.pick(&[usual.tick, ms(25)]),
+        expect_for: rng.pick(&[Duration::ZERO, usual.expect_for]),
+        chase_after: rng.pick(&[ms(1), usual.chase_after, ms(80)]),
+        resend_after: rng.pick(&[ms(25), usual.resend_after, usual.resend_after]),
+        call_deadline: rng.pick(&[ms(250), usual.call_deadline]),
+        hand_over_within: rng.pick(&[ms(20), ms(500)]),
+        shutdown_notice: rng.pick(&[Duration::ZERO, usual.shutdown_notice]),
+        calls_max: rng.pick(&[3, usual.calls_max, usual.calls_max]),
+        concurrency_min: rng.pick(&[2, usual.concurrency_min, usual.concurrency_min]),
+        work_in_flight_max: rng.pick(&[8, usual.work_in_flight_max, usual.work_in_flight_max]),
+        checkpoint_after_bytes: rng.pick(&[500, 3000, 20_000, usual.checkpoint_after_bytes]),
+        dedup_window: rng.pick(&[2, 8, 64]),
+        bounds: bounds(rng, tiny_percent),
     }
 }
 
 /// Draws one bound: a tiny value `percent` times in a hundred, and otherwise production's.
-fn bound<T: Copy>(dice: &mut Dice, percent: u32, tiny: &[T], usual: T) -> T {
-    if dice.percent(percent) { dice.pick(tiny) } else { usual }
+fn bound<T: Copy>(rng: &mut SimRng, percent: u32, tiny: &[T], usual: T) -> T {
+    if rng.percent(percent) { rng.pick(tiny) } else { usual }
 }
 
-fn bounds(dice: &mut Dice, percent: u32) -> Bounds {
+fn bounds(rng: &mut SimRng, percent: u32) -> Bounds {
     let usual = Bounds::default();
-    let backlog_bytes = bound(dice, percent, &[300, 700], usual.backlog_bytes);
-    let for_new_work = bound(dice, percent, &[150, 400], usual.backlog_bytes_for_new_work);
+    let backlog_bytes = bound(rng, percent, &[300, 700], usual.backlog_bytes);
+    let for_new_work = bound(rng, percent, &[150, 400], usual.backlog_bytes_for_new_work);
     Bounds {
-        full_entry_bytes: bound(dice, percent, &[1, 60, 200], usual.full_entry_bytes),
-        apply_bytes: bound(dice, percent, &[1, 100], usual.apply_bytes),
+        full_entry_bytes: bound(rng, percent, &[1, 60, 200], usual.full_entry_bytes),
+        apply_bytes: bound(rng, percent, &[1, 100], usual.apply_bytes),
         backlog_bytes_for_new_work: for_new_work.min(backlog_bytes),
         backlog_bytes,
-        reserves_remembered: bound(dice, percent, &[1, 2], usual.reserves_remembered),
-        chases_a_sweep: bound(dice, percent, &[1, 2], usual.chases_a_sweep),
-        delivery_messages: bound(dice, percent, &[1, 2], usual.delivery_messages),
-        queries: bound(dice, percent, &[2, 6], usual.queries),
-        early_requests: bound(dice, percent, &[1, 6], usual.early_requests),
-        deferred_requests: bound(dice, percent, &[1, 6], usual.deferred_requests),
-        lookups: bound(dice, percent, &[2, 8], usual.lookups),
-        duplicate_waiter_ids: bound(dice, percent, &[1, 2], usual.duplicate_waiter_ids),
+        reserves_remembered: bound(rng, percent, &[1, 2], usual.reserves_remembered),
+        chases_a_sweep: bound(rng, percent, &[1, 2], usual.chases_a_sweep),
+        delivery_messages: bound(rng, percent, &[1, 2], usual.delivery_messages),
+        queries: bound(rng, percent, &[2, 6], usual.queries),
+        early_requests: bound(rng, percent, &[1, 6], usual.early_requests),
+        deferred_requests: bound(rng, percent, &[1, 6], usual.deferred_requests),
+        lookups: bound(rng, percent, &[2, 8], usual.lookups),
+        duplicate_waiter_ids: bound(rng, percent, &[1, 2], usual.duplicate_waiter_ids),
     }
 }
 
 /// Most of a run would otherwise be spent waiting for hold-downs to pass.
-fn replication_tuning(dice: &mut Dice, percent: u32) -> replication::Tuning {
+fn replication_tuning(rng: &mut SimRng, percent: u32) -> replication::Tuning {
     let usual = replication::Tuning::default();
-    let retain_absent_bytes = dice.pick(&[500, 5000, usual.retain_absent_bytes]);
-    let large_backlog_bytes = bound(dice, percent, &[100, 400, 1500], usual.large_backlog_bytes);
+    let retain_absent_bytes = rng.pick(&[500, 5000, usual.retain_absent_bytes]);
+    let large_backlog_bytes = bound(rng, percent, &[100, 400, 1500], usual.large_backlog_bytes);
     replication::Tuning {
-        heartbeat_interval: dice.pick(&[usual.heartbeat_interval, ms(30)]),
-        failure_timeout: dice.pick(&[ms(130), usual.failure_timeout]),
-        replace_after: dice.pick(&[ms(20), ms(100), usual.replace_after]),
-        stable_after: dice.pick(&[ms(20), ms(100), ms(300)]),
-        hold_down: dice.pick(&[ms(5), ms(30), ms(150)]),
-        forget_flaps_after: dice.pick(&[ms(100), ms(1000)]),
-        no_quorum_after: dice.pick(&[ms(100), usual.no_quorum_after]),
-        hung_disk: dice.pick(&[ms(150), usual.hung_disk]),
-        window_bytes: dice.pick(&[0, 1000, usual.window_bytes]),
+        heartbeat_interval: rng.pick(&[usual.heartbeat_interval, ms(30)]),
+        failure_timeout: rng.pick(&[ms(130), usual.failure_timeout]),
+        replace_after: rng.pick(&[ms(20), ms(100), usual.replace_after]),
+        stable_after: rng.pick(&[ms(20), ms(100), ms(300)]),
+        hold_down: rng.pick(&[ms(5), ms(30), ms(150)]),
+        forget_flaps_after: rng.pick(&[ms(100), ms(1000)]),
+        no_quorum_after: rng.pick(&[ms(100), usual.no_quorum_after]),
+        hung_disk: rng.pick(&[ms(150), usual.hung_disk]),
+        window_bytes: rng.pick(&[0, 1000, usual.window_bytes]),
         retain_absent_bytes,
-        retain_bytes_max: retain_absent_bytes * dice.pick(&[1, 4]),
-        catch_up_bytes_per_s: dice.pick(&[50_000, usual.catch_up_bytes_per_s]),
-        append_bytes_max: bound(dice, percent, &[100, 400], usual.append_bytes_max),
+        retain_bytes_max: retain_absent_bytes * rng.pick(&[1, 4]),
+        catch_up_bytes_per_s: rng.pick(&[50_000, usual.catch_up_bytes_per_s]),
+        append_bytes_max: bound(rng, percent, &[100, 400], usual.append_bytes_max),
         // A learner gets at most this much a tick, and the heaviest load logs nearly 600 bytes a
         // tick.
-        in_flight_bytes_max: bound(dice, percent, &[1200, 3000], usual.in_flight_bytes_max),
-        unapplied_bytes_max: bound(dice, percent, &[500, 3000], usual.unapplied_bytes_max),
+        in_flight_bytes_max: bound(rng, percent, &[1200, 3000], usual.in_flight_bytes_max),
+        unapplied_bytes_max: bound(rng, percent, &[500, 3000], usual.unapplied_bytes_max),
         large_backlog_bytes,
         full_backlog_bytes: bound(
-            dice,
+            rng,
             percent,
             &[4 * large_backlog_bytes],
             usual.full_backlog_bytes,
         ),
-        read_rounds_max: bound(dice, percent, &[2, 4], usual.read_rounds_max),
+        read_rounds_max: bound(rng, percent, &[2, 4], usual.read_rounds_max),
         ..usual
     }
 }

@@ -8,9 +8,9 @@ use std::thread;
 
 use serde::Serialize;
 
+use crate::coverage::Coverage;
 use crate::failure::Failure;
 use crate::run::{Outcome, Plan};
-use crate::tally::Tally;
 use crate::trace::Detail;
 
 const FAILURES_KEPT: usize = 20;
@@ -22,7 +22,7 @@ pub struct Summary {
     pub simulated_seconds: f64,
     /// Those with the lowest seeds.
     pub failures: Vec<FailedRun>,
-    pub seen: Tally,
+    pub seen: Coverage,
 }
 
 #[derive(Debug, Serialize)]
@@ -56,11 +56,11 @@ impl Summary {
                         .try_for_each(|seed| sender.send((seed, plan.run(seed, Detail::Nothing))))
                 });
             }
-            for (seed, Outcome { failure, simulated, tally, .. }) in outcomes {
+            for (seed, Outcome { failure, simulated, coverage, .. }) in outcomes {
                 self.runs += 1;
                 self.failed += u64::from(failure.is_some());
                 self.simulated_seconds += simulated.as_secs_f64();
-                self.seen.add(&tally);
+                self.seen.add(&coverage);
                 let failed = failure.map(|failure| FailedRun {
                     seed,
                     failure,

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use tracing::Level;
 use tracing::dispatcher::{self, DefaultGuard, Dispatch};
 
-use crate::tally::Tally;
+use crate::coverage::Coverage;
 
 /// Each level includes the ones before it.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
@@ -16,7 +16,7 @@ pub enum Detail {
     #[default]
     Nothing,
     /// Faults, elections, grants and changes of voters.
-    Story,
+    Events,
     /// The nodes' own logs, and every call and reply.
     Calls,
     /// Every message and disk job.
@@ -27,7 +27,7 @@ pub enum Detail {
 pub struct Trace {
     pub detail: Detail,
     pub lines: Vec<String>,
-    pub tally: Tally,
+    pub coverage: Coverage,
 }
 
 thread_local! {

@@ -12,8 +12,8 @@ use replication::NodeId;
 use replication::simulation::{Assertion, PacketKind};
 use strum::{EnumIter, IntoEnumIterator};
 
-use crate::audit::group;
-use crate::dice::ms;
+use crate::clock::ms;
+use crate::invariants::group;
 use crate::network::Envelope;
 use crate::nodes::{A, ALL, B, DATA, Nodes, W, name};
 use crate::trace::say;
@@ -21,7 +21,7 @@ use crate::world::World;
 
 const EVENTS_MAX: usize = 3;
 /// Long enough for a failure to be detected and acted on.
-const PATIENCE: Duration = ms(400);
+const TIMEOUT: Duration = ms(400);
 
 #[derive(Clone, Copy, Debug, EnumIter, Eq, PartialEq)]
 pub enum Event {
@@ -31,7 +31,7 @@ pub enum Event {
     Acknowledgement,
     /// The witness tells a node of a new grant.
     Grant,
-    Admission,
+    RestartRecoveryEnds,
     /// A write to the log begins.
     Write,
     /// A replica begins to copy a peer's checkpoint.
@@ -58,7 +58,7 @@ pub enum Trigger {
 }
 
 #[derive(Clone, Copy, EnumIter)]
-enum Strike {
+enum TriggeredFault {
     Restart,
     BadDisk,
     Kill,
@@ -82,9 +82,9 @@ struct Hold {
 enum Traffic {
     All,
     /// No failure is detected.
-    AllButPings,
+    AllButHeartbeats,
     /// For a while the receiver goes on working, with old news of everyone.
-    Pings,
+    Heartbeats,
 }
 
 impl World<'_> {
@@ -97,7 +97,7 @@ impl World<'_> {
         partition: Option<PartitionId>,
     ) {
         if matches!(self.trigger, Trigger::Awaiting(awaited) if awaited == event) {
-            say!(self, Story, "{event:?} at {}", name(node));
+            say!(self, Events, "{event:?} at {}", name(node));
             self.trigger = Trigger::Fired(Parties { node, peer, partition });
         }
     }
@@ -119,35 +119,35 @@ impl World<'_> {
         self.note_event(event, from, to, envelope.partition());
     }
 
-    pub fn strike_after_events(&mut self) {
+    pub fn inject_after_events(&mut self) {
         // A fetch is listed twice, since its cause works only under some of the bounds that a run
         // may draw.
         let (events, mut holds): (Vec<_>, _) =
             (Event::iter().chain([Event::Fetch]).collect(), Vec::new());
-        if self.dice.percent(50) {
-            self.mend();
+        if self.rng.percent(50) {
+            self.repair_links();
             self.start(ALL);
         }
-        for _ in 0..self.dice.within(1..=EVENTS_MAX) {
-            let event = self.dice.pick(&events);
+        for _ in 0..self.rng.within(1..=EVENTS_MAX) {
+            let event = self.rng.pick(&events);
             self.provoke(event);
             self.trigger = Trigger::Awaiting(event);
-            self.run_until(PATIENCE, |world| matches!(world.trigger, Trigger::Fired(_)));
+            self.run_until(TIMEOUT, |world| matches!(world.trigger, Trigger::Fired(_)));
             let Trigger::Fired(parties) = std::mem::take(&mut self.trigger) else { break };
-            if event == Event::Fetch && self.dice.percent(70) {
-                self.strike_during_fetch(parties, &mut holds);
+            if event == Event::Fetch && self.rng.percent(70) {
+                self.inject_during_fetch(parties, &mut holds);
                 continue;
             }
-            for _ in 0..self.dice.within(1..=4) {
-                let strike = self.dice.pick(&Strike::iter().collect::<Vec<_>>());
-                self.strike(strike, parties, &mut holds);
+            for _ in 0..self.rng.within(1..=4) {
+                let fault = self.rng.pick(&TriggeredFault::iter().collect::<Vec<_>>());
+                self.inject_triggered(fault, parties, &mut holds);
             }
-            let longest = self.dice.pick(&[0, 5, 50]);
+            let longest = self.rng.pick(&[0, 5, 50]);
             self.wait(0..=longest);
         }
         while !holds.is_empty() {
             self.wait(0..=60);
-            holds.swap_remove(self.dice.within(0..holds.len()));
+            holds.swap_remove(self.rng.within(0..holds.len()));
             self.hold_only(&holds);
         }
     }
@@ -156,29 +156,29 @@ impl World<'_> {
     fn provoke(&mut self, event: Event) {
         let partition = self.any_partition();
         let (replica, leader) =
-            (self.any_of(self.holders(partition)), Nodes::from_iter(self.leader(partition)));
+            (self.any_of(self.replicas_of(partition)), Nodes::from_iter(self.leader(partition)));
         match event {
-            Event::Candidacy | Event::Vote | Event::Election if self.dice.percent(70) => {
+            Event::Candidacy | Event::Vote | Event::Election if self.rng.percent(70) => {
                 self.campaign(replica, partition)
             }
             Event::Candidacy | Event::Vote | Event::Election => self.restart(leader),
-            Event::Grant if self.dice.percent(50) => self.cut(A, B),
+            Event::Grant if self.rng.percent(50) => self.cut(A, B),
             Event::Grant => {
-                let site = self.dice.pick(&[A, B]);
+                let site = self.rng.pick(&[A, B]);
                 self.cut(site, ALL - site);
             }
-            Event::Admission => {
+            Event::RestartRecoveryEnds => {
                 let node = self.any_of(ALL);
                 self.restart(node);
             }
             Event::Fetch => {
                 // The others go on keeping their logs for a second one that stays down.
-                let second = self.any_of(self.holders(partition));
+                let second = self.any_of(self.replicas_of(partition));
                 self.kill(replica | second);
                 self.wait(100..=400);
                 // A start drops the log before the checkpoint, so this leader's log is now shorter
                 // than the others.
-                if self.dice.percent(70) {
+                if self.rng.percent(70) {
                     self.restart(leader);
                     self.wait(50..=100);
                     leader.iter().for_each(|node| self.campaign(node.into(), partition));
@@ -192,57 +192,57 @@ impl World<'_> {
 
     /// Makes the copy outlast a fault. If the log then catches up by itself, the two end at about
     /// the same time.
-    fn strike_during_fetch(&mut self, parties: Parties, holds: &mut Vec<Hold>) {
+    fn inject_during_fetch(&mut self, parties: Parties, holds: &mut Vec<Hold>) {
         let (Parties { node, peer, partition: Some(partition) }, now) = (parties, self.now) else {
             return;
         };
         let copied = self.machine(peer).disk.contents.checkpoint_index(group(partition));
-        self.machine_mut(node).disk.end_fetch_at(now + PATIENCE);
-        let any = self.dice.pick(&Strike::iter().collect::<Vec<_>>());
-        let strike = self.dice.pick(&[any, Strike::Rival, Strike::Rival]);
-        self.strike(strike, parties, holds);
-        let margin = self.dice.pick(&[0, 0, 3]);
-        self.run_until(PATIENCE, |world| {
+        self.machine_mut(node).disk.end_fetch_at(now + TIMEOUT);
+        let any = self.rng.pick(&TriggeredFault::iter().collect::<Vec<_>>());
+        let fault = self.rng.pick(&[any, TriggeredFault::Rival, TriggeredFault::Rival]);
+        self.inject_triggered(fault, parties, holds);
+        let margin = self.rng.pick(&[0, 0, 3]);
+        self.run_until(TIMEOUT, |world| {
             world.replica(node, partition).is_some_and(|it| it.last.index + margin >= copied)
         });
-        let longest = self.dice.pick(&[ms(0), ms(0), ms(3)]);
-        let ends = self.now + self.dice.up_to(longest);
+        let longest = self.rng.pick(&[ms(0), ms(0), ms(3)]);
+        let ends = self.now + self.rng.up_to(longest);
         self.machine_mut(node).disk.end_fetch_at(ends);
     }
 
-    fn strike(
+    fn inject_triggered(
         &mut self,
-        strike: Strike,
+        fault: TriggeredFault,
         Parties { node, peer, partition }: Parties,
         holds: &mut Vec<Hold>,
     ) {
         let partition = partition.unwrap_or_else(|| self.any_partition());
         let leader = self.leader(partition).unwrap_or(peer);
-        let victim = self.dice.pick(&[node, node, peer, leader]);
-        let (one, span) = (Nodes::from(victim), self.dice.millis(5..=150));
-        let some = Nodes(self.dice.nonce());
-        let others = self.dice.pick(&[ALL, some]) & self.setup.nodes;
-        let traffic = self.dice.weighted(&[
+        let target = self.rng.pick(&[node, node, peer, leader]);
+        let (one, span) = (Nodes::from(target), self.rng.millis(5..=150));
+        let some = Nodes(self.rng.nonce());
+        let others = self.rng.pick(&[ALL, some]) & self.setup.nodes;
+        let traffic = self.rng.weighted(&[
             (1, Traffic::All),
-            (2, Traffic::AllButPings),
-            (1, Traffic::Pings),
+            (2, Traffic::AllButHeartbeats),
+            (1, Traffic::Heartbeats),
         ]);
-        match strike {
-            Strike::Restart => self.restart(one),
-            Strike::BadDisk => self.restart_on_any_disk(one),
-            Strike::Kill => self.kill(one),
-            Strike::HangDisk => self.hang_disk(victim, span),
-            Strike::Pause => self.pause(one, span),
-            Strike::HoldOutgoing => {
+        match fault {
+            TriggeredFault::Restart => self.restart(one),
+            TriggeredFault::BadDisk => self.restart_on_any_disk(one),
+            TriggeredFault::Kill => self.kill(one),
+            TriggeredFault::HangDisk => self.hang_disk(target, span),
+            TriggeredFault::Pause => self.pause(one, span),
+            TriggeredFault::HoldOutgoing => {
                 holds.push(Hold { from: one, to: others, traffic });
                 self.hold_only(holds);
             }
-            Strike::HoldIncoming => {
+            TriggeredFault::HoldIncoming => {
                 holds.push(Hold { from: others, to: one, traffic });
                 self.hold_only(holds);
             }
-            Strike::Rival => {
-                let rival = self.any_of((self.holders(partition) & DATA) - leader.into());
+            TriggeredFault::Rival => {
+                let rival = self.any_of((self.replicas_of(partition) & DATA) - leader.into());
                 self.campaign(rival, partition);
             }
         }
@@ -251,15 +251,15 @@ impl World<'_> {
     /// Holds these packets back, even if they are on their way, and delivers all others that are
     /// held.
     fn hold_only(&mut self, holds: &[Hold]) {
-        say!(self, Story, "HOLD {holds:?}");
+        say!(self, Events, "HOLD {holds:?}");
         let holds = holds.to_vec();
         let is_held = move |packet: &Envelope| {
-            let is_ping = packet.kind() == Some(PacketKind::Heartbeat);
+            let is_heartbeat = packet.kind() == Some(PacketKind::Heartbeat);
             holds.iter().filter(|hold| packet.goes(hold.from, hold.to)).any(|hold| {
                 match hold.traffic {
                     Traffic::All => true,
-                    Traffic::AllButPings => !is_ping,
-                    Traffic::Pings => is_ping,
+                    Traffic::AllButHeartbeats => !is_heartbeat,
+                    Traffic::Heartbeats => is_heartbeat,
                 }
             })
         };
@@ -269,10 +269,10 @@ impl World<'_> {
     }
 
     fn any_partition(&mut self) -> PartitionId {
-        PartitionId(self.dice.within(0..self.setup.placement.partitions.get()))
+        PartitionId(self.rng.within(0..self.setup.placement.partitions.get()))
     }
 
     fn any_of(&mut self, nodes: Nodes) -> Nodes {
-        self.dice.pick(&(nodes & self.setup.nodes).iter().collect::<Vec<_>>()).into()
+        self.rng.pick(&(nodes & self.setup.nodes).iter().collect::<Vec<_>>()).into()
     }
 }

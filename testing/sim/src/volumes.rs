@@ -9,10 +9,10 @@ use std::mem;
 
 use replication::{NodeId, Site};
 
-use crate::audit::group;
+use crate::coverage::Seen;
 use crate::disk::Contents;
+use crate::invariants::group;
 use crate::nodes::{A, B, Nodes, W, name};
-use crate::tally::Seen;
 use crate::trace::say;
 use crate::world::World;
 
@@ -31,7 +31,7 @@ pub enum BadDisk {
 
 impl World<'_> {
     pub fn back_up(&mut self) {
-        say!(self, Story, "every disk is backed up");
+        say!(self, Events, "every disk is backed up");
         for machine in &mut self.machines {
             machine.backup = machine.disk.contents.clone();
             machine.volumes.push(machine.backup.clone());
@@ -40,16 +40,16 @@ impl World<'_> {
 
     pub fn snapshot_disk(&mut self, node: NodeId) {
         let volume = self.keep_volume(node);
-        say!(self, Story, "the disk of {} is copied to its volume {volume}", name(node));
+        say!(self, Events, "the disk of {} is copied to its volume {volume}", name(node));
     }
 
     /// Kills a node and swaps its disk. The disk that it had becomes the last of its volumes.
-    pub fn spoil_disk(&mut self, node: NodeId, bad: BadDisk) {
+    pub fn swap_disk(&mut self, node: NodeId, bad: BadDisk) {
         self.kill(node.into());
         let volume = self.keep_volume(node);
         say!(
             self,
-            Story,
+            Events,
             "DISK of {} is now {bad:?}, and the last one is its volume {volume}",
             name(node)
         );
@@ -61,24 +61,24 @@ impl World<'_> {
             BadDisk::Earlier(volume) => machine.volumes[volume].clone(),
         };
         contents.reopen();
-        contents.label.is_earlier_copy = matches!(bad, BadDisk::Old | BadDisk::Earlier(_));
+        contents.metadata.is_earlier_copy = matches!(bad, BadDisk::Old | BadDisk::Earlier(_));
         self.within(self.ledger_of(node), |world| {
             let machine = world.machine_mut(node);
             machine.lost.push(mem::replace(&mut machine.disk.contents, contents));
         });
-        let (bad_disks, tally) = (self.bad_disks().count(), &mut self.trace.tally);
-        tally.note(if W.has(node) { Seen::BadWitnessDisk } else { Seen::BadDisk });
-        tally.note_if(matches!(bad, BadDisk::Damaged), Seen::DamagedCheckpoint);
-        tally.note_if(matches!(bad, BadDisk::Earlier(_)), Seen::EarlierVolume);
-        tally.note_if(bad_disks > 1, Seen::TwoBadDisks);
-        tally.note_if(bad_disks > 2, Seen::ThreeBadDisks);
+        let (bad_disks, coverage) = (self.bad_disks().count(), &mut self.trace.coverage);
+        coverage.note(if W.has(node) { Seen::BadWitnessDisk } else { Seen::BadDisk });
+        coverage.note_if(matches!(bad, BadDisk::Damaged), Seen::DamagedCheckpoint);
+        coverage.note_if(matches!(bad, BadDisk::Earlier(_)), Seen::EarlierVolume);
+        coverage.note_if(bad_disks > 1, Seen::TwoBadDisks);
+        coverage.note_if(bad_disks > 2, Seen::ThreeBadDisks);
     }
 
     /// Starts nodes again with an empty disk or the last backup.
     pub fn restart_on_bad_disk(&mut self, nodes: Nodes) {
         for node in nodes.iter() {
-            let bad = self.dice.pick(&[BadDisk::Empty, BadDisk::Old]);
-            self.spoil_disk(node, bad);
+            let bad = self.rng.pick(&[BadDisk::Empty, BadDisk::Old]);
+            self.swap_disk(node, bad);
         }
         self.start(nodes);
     }
@@ -92,7 +92,7 @@ impl World<'_> {
         }
         for node in nodes.iter() {
             let volumes = self.machine(node).volumes.len();
-            let [any, last] = [self.dice.within(0..volumes), volumes - 1].map(BadDisk::Earlier);
+            let [any, last] = [self.rng.within(0..volumes), volumes - 1].map(BadDisk::Earlier);
             let choices = [
                 (2, BadDisk::Empty),
                 (2, BadDisk::Old),
@@ -100,8 +100,8 @@ impl World<'_> {
                 (4, any),
                 (1, last),
             ];
-            let bad = self.dice.weighted(&choices);
-            self.spoil_disk(node, bad);
+            let bad = self.rng.weighted(&choices);
+            self.swap_disk(node, bad);
         }
         self.start(nodes);
     }
@@ -116,15 +116,15 @@ impl World<'_> {
         let since = |world: &Self, node| world.topology.machine(node).map(|machine| machine.since);
         let mut unmounted = Vec::new();
         for node in nodes.iter() {
-            self.spoil_disk(node, BadDisk::Empty);
+            self.swap_disk(node, BadDisk::Empty);
             unmounted.push((node, since(self, node), self.machine(node).volumes.len() - 1));
         }
         self.start(nodes);
         self.wait(0..=millis_max);
         for (node, was_since, volume) in unmounted {
             if since(self, node) == was_since && self.may_lose_disk(node.into()) {
-                self.trace.tally.note(Seen::VolumeMountedAgain);
-                self.spoil_disk(node, BadDisk::Earlier(volume));
+                self.trace.coverage.note(Seen::VolumeMountedAgain);
+                self.swap_disk(node, BadDisk::Earlier(volume));
             }
         }
         self.start(nodes);
@@ -136,13 +136,13 @@ impl World<'_> {
     /// This is "How an acknowledged transfer can be lost" in `docs/failures.md`, for each partition
     /// in turn.
     pub fn may_lose_disk(&self, nodes: Nodes) -> bool {
-        if !(nodes & self.disks_to_spare()).is_empty() {
+        if !(nodes & self.protected_disks()).is_empty() {
             return false;
         }
-        let bad = self.bad_disks() | self.doomed | nodes;
+        let bad = self.bad_disks() | self.being_replaced | nodes;
         self.partitions().all(|partition| {
             // A commit may still rest on a replica that has moved away since.
-            let topologies = self.audit.topologies.values();
+            let topologies = self.invariants.topologies.values();
             let replicas: Nodes = topologies.flat_map(|it| it.replicas(group(partition))).collect();
             let lost = bad & (replicas | W);
             // While both sites serve, a commit is on three disks, at least one in each site, and a
@@ -171,7 +171,7 @@ impl World<'_> {
         let machines = self.machines.iter().filter(|machine| Nodes::of_site(site).has(machine.id));
         machines.flat_map(|machine| &machine.volumes).any(|volume| {
             let grant = volume.grant();
-            volume.label.ledger == Some(self.ledgers.active)
+            volume.metadata.ledger == Some(self.ledgers.active)
                 && !grant.witnessed
                 && grant.holder() == Some(site)
         })

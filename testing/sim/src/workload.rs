@@ -6,8 +6,8 @@ use ledger::{
 };
 use service::{Call, Caller};
 
-use crate::dice::Dice;
-use crate::operator::Operator;
+use crate::admin_workload::AdminWorkload;
+use crate::rng::SimRng;
 
 const MEMBERS: u64 = 3;
 const AMOUNT_MAX: u64 = 120;
@@ -16,13 +16,13 @@ const LATE_ACCOUNTS: u64 = 1 << 40;
 const UNKNOWN_ACCOUNT: u64 = u64::MAX;
 
 pub struct Workload {
-    pub operator: Operator,
+    pub admin: AdminWorkload,
     placement: Placement,
     contended: Vec<Opening>,
     /// How often the first of them is chosen outright.
     hot_percent: u32,
     /// How often a credit is sure to be declined, so that its reservation is released.
-    doomed_percent: u32,
+    unknown_credit_percent: u32,
     /// For each partition, two rich accounts with which to ask whether it serves.
     probes: Vec<[Opening; 2]>,
     transfers: Vec<Transfer>,
@@ -31,7 +31,7 @@ pub struct Workload {
 }
 
 #[derive(Clone, Copy)]
-enum Errand {
+enum RequestKind {
     Transfer,
     Repeat,
     OtherContent,
@@ -40,14 +40,14 @@ enum Errand {
 }
 
 impl Workload {
-    pub fn new(placement: Placement, dice: &mut Dice) -> Self {
-        let mut contended: Vec<_> = (1..=dice.within(3..=10))
+    pub fn new(placement: Placement, rng: &mut SimRng) -> Self {
+        let mut contended: Vec<_> = (1..=rng.within(3..=10))
             .map(|number| {
-                let limit = dice.pick(&[0, 0, 50, 200]);
-                opening(number, dice.within(-(limit as i64)..=200), limit)
+                let limit = rng.pick(&[0, 0, 50, 200]);
+                opening(number, rng.within(-(limit as i64)..=200), limit)
             })
             .collect();
-        if dice.percent(40) {
+        if rng.percent(40) {
             contended.push(opening(11, i64::MAX - 100, 0));
             contended.push(opening(12, 100 - i64::MAX, Amount::MAX.get()));
         }
@@ -57,13 +57,13 @@ impl Workload {
             [(); 2].map(|()| opening(here.next().expect("numbers never run out"), 1 << 32, 0))
         });
         let probes = probes.collect();
-        let (hot_percent, doomed_percent) = (dice.pick(&[0, 50]), dice.pick(&[0, 0, 60]));
+        let (hot_percent, unknown_credit_percent) = (rng.pick(&[0, 50]), rng.pick(&[0, 0, 60]));
         Self {
-            operator: Operator::default(),
+            admin: AdminWorkload::default(),
             placement,
             contended,
             hot_percent,
-            doomed_percent,
+            unknown_credit_percent,
             probes,
             transfers: Vec::new(),
             ids: 0,
@@ -72,8 +72,8 @@ impl Workload {
     }
 
     /// Call it before the accounts are opened. One more is empty, so that some can be closed.
-    pub fn add_operator(&mut self, dice: &mut Dice) {
-        self.operator.percent = dice.pick(&[3, 15]);
+    pub fn add_operator(&mut self, rng: &mut SimRng) {
+        self.admin.percent = rng.pick(&[3, 15]);
         self.contended.push(opening(13, 0, 0));
     }
 
@@ -87,38 +87,33 @@ impl Workload {
     }
 
     /// Mostly lately sent, since those are the ones that race, and sometimes long forgotten.
-    pub fn earlier_transfer(&self, dice: &mut Dice) -> Option<Transfer> {
-        let reach = dice.pick(&[2, 10, usize::MAX]);
+    pub fn earlier_transfer(&self, rng: &mut SimRng) -> Option<Transfer> {
+        let reach = rng.pick(&[2, 10, usize::MAX]);
         let lately = &self.transfers[self.transfers.len().saturating_sub(reach)..];
-        (!lately.is_empty()).then(|| dice.pick(lately))
+        (!lately.is_empty()).then(|| rng.pick(lately))
     }
 
-    pub fn next(&mut self, dice: &mut Dice) -> (Caller, Call) {
-        use Errand::*;
-        if self.operator.percent > 0 && dice.percent(self.operator.percent) {
-            return self.operator.next(dice.pick(&self.contended), account(UNKNOWN_ACCOUNT), dice);
+    pub fn next(&mut self, rng: &mut SimRng) -> (Caller, Call) {
+        use RequestKind::*;
+        if self.admin.percent > 0 && rng.percent(self.admin.percent) {
+            return self.admin.next(rng.pick(&self.contended), account(UNKNOWN_ACCOUNT), rng);
         }
-        let errand = dice.weighted(&[
-            (50, Transfer),
-            (12, Repeat),
-            (6, OtherContent),
-            (30, Read),
-            (2, Open),
-        ]);
-        let transfer = match (errand, self.earlier_transfer(dice)) {
+        let kind =
+            rng.weighted(&[(50, Transfer), (12, Repeat), (6, OtherContent), (30, Read), (2, Open)]);
+        let transfer = match (kind, self.earlier_transfer(rng)) {
             (Read, _) => {
-                let account = self.any_account(dice);
-                return (self.caller(account, dice), Call::Balance(account));
+                let account = self.any_account(rng);
+                return (self.caller(account, rng), Call::Balance(account));
             }
-            (Open, _) => return (Caller::Operator, self.late_openings(dice)),
+            (Open, _) => return (Caller::Operator, self.late_openings(rng)),
             (Repeat, Some(earlier)) => earlier,
-            (OtherContent, Some(earlier)) => self.transfer(earlier.id, dice),
+            (OtherContent, Some(earlier)) => self.transfer(earlier.id, rng),
             _ => {
                 let id = self.new_id();
-                self.transfer(id, dice)
+                self.transfer(id, rng)
             }
         };
-        (self.caller(transfer.debit, dice), Call::Transfer(transfer))
+        (self.caller(transfer.debit, rng), Call::Transfer(transfer))
     }
 
     /// A transfer that fits, and involves no other partition.
@@ -128,7 +123,7 @@ impl Workload {
 
     /// Its ID is at home with its debit.
     pub fn probe_transfer_between(&mut self, from: PartitionId, to: PartitionId) -> Transfer {
-        self.transfer_homed_with_debit(
+        self.transfer_with_id_in_debit_partition(
             self.probes[from.index()][0].account,
             self.probe_account(to),
             1,
@@ -142,14 +137,14 @@ impl Workload {
         to: PartitionId,
         units: u64,
     ) -> Transfer {
-        self.transfer_homed_with_debit(
+        self.transfer_with_id_in_debit_partition(
             self.probe_account(from),
             self.probes[to.index()][0].account,
             units,
         )
     }
 
-    fn transfer_homed_with_debit(
+    fn transfer_with_id_in_debit_partition(
         &mut self,
         debit: AccountId,
         credit: AccountId,
@@ -176,41 +171,41 @@ impl Workload {
         TransferId(self.ids)
     }
 
-    fn transfer(&mut self, id: TransferId, dice: &mut Dice) -> Transfer {
-        let most = if dice.percent(2) { Amount::MAX.get() } else { AMOUNT_MAX };
-        let amount = amount(dice.within(1..=most));
+    fn transfer(&mut self, id: TransferId, rng: &mut SimRng) -> Transfer {
+        let most = if rng.percent(2) { Amount::MAX.get() } else { AMOUNT_MAX };
+        let amount = amount(rng.within(1..=most));
         loop {
-            let doomed = dice.percent(self.doomed_percent);
-            let credit = if doomed { account(UNKNOWN_ACCOUNT) } else { self.any_account(dice) };
-            if let Ok(transfer) = Transfer::new(id, self.any_account(dice), credit, amount) {
+            let is_unknown = rng.percent(self.unknown_credit_percent);
+            let credit = if is_unknown { account(UNKNOWN_ACCOUNT) } else { self.any_account(rng) };
+            if let Ok(transfer) = Transfer::new(id, self.any_account(rng), credit, amount) {
                 self.transfers.push(transfer);
                 return transfer;
             }
         }
     }
 
-    fn late_openings(&mut self, dice: &mut Dice) -> Call {
+    fn late_openings(&mut self, rng: &mut SimRng) -> Call {
         let first = self.late_accounts;
-        self.late_accounts += dice.pick(&[1, 3, 12]);
+        self.late_accounts += rng.pick(&[1, 3, 12]);
         Call::open_accounts(
             (first..self.late_accounts).map(|number| opening(number, 70, 0)).collect(),
         )
     }
 
-    fn any_account(&self, dice: &mut Dice) -> AccountId {
-        if dice.percent(2) {
+    fn any_account(&self, rng: &mut SimRng) -> AccountId {
+        if rng.percent(2) {
             account(UNKNOWN_ACCOUNT)
-        } else if dice.percent(self.hot_percent) {
+        } else if rng.percent(self.hot_percent) {
             self.contended[0].account
         } else {
-            dice.pick(&self.contended).account
+            rng.pick(&self.contended).account
         }
     }
 
-    fn caller(&self, account: AccountId, dice: &mut Dice) -> Caller {
-        let [owner, stranger] =
+    fn caller(&self, account: AccountId, rng: &mut SimRng) -> Caller {
+        let [owner, other_member] =
             [0, 1].map(|shift| Caller::Member(member(account.get() % MEMBERS + shift)));
-        dice.weighted(&[(80, owner), (15, Caller::Operator), (5, stranger)])
+        rng.weighted(&[(80, owner), (15, Caller::Operator), (5, other_member)])
     }
 }
 

@@ -9,37 +9,38 @@ use node::disk::{Done, Job, LookupResult};
 use node::{Effect, Input, LeaderRequest, Message, Node, Time};
 use replication::{Applied, Change, NodeId, Topology};
 
-use crate::audit::Audit;
 use crate::clients::Clients;
-use crate::dice::{Dice, us};
+use crate::clock::us;
+use crate::coverage::Seen;
 use crate::disk::CheckpointFile;
 use crate::failure::{check, fail};
-use crate::ghost::Ghost;
+use crate::invariants::Invariants;
 use crate::machine::Machine;
 use crate::network::{Envelope, Network};
 use crate::nodes::{self, Nodes, name};
 use crate::readers::Readers;
 use crate::recovery::Ledgers;
+use crate::rng::SimRng;
 use crate::setup::Setup;
-use crate::tally::Seen;
 use crate::trace::{Trace, say, take_node_log};
 use crate::triggers::{Event, Trigger};
+use crate::zombie::Zombie;
 
 /// How often `run_until` looks.
-const GLANCE: Duration = us(100);
-const SLOW_REPLAY: Duration = us(20_000);
-const IDLE_TURNS_MAX: u32 = 1000;
+const POLL_INTERVAL: Duration = us(100);
+const SLOW_APPLY: Duration = us(20_000);
+const IDLE_ITERATIONS_MAX: u32 = 1000;
 
 pub struct World<'run> {
     pub setup: Setup,
     /// The newest that any node has had.
     pub topology: Topology,
     pub now: Time,
-    pub dice: Dice,
+    pub rng: SimRng,
     pub machines: Vec<Machine>,
-    pub ghost: Option<Ghost>,
+    pub zombie: Option<Zombie>,
     /// Those whose replacement has been asked for, and may yet come about.
-    pub doomed: Nodes,
+    pub being_replaced: Nodes,
     /// The changes of machines, and the tags of the cuts and inspections, that operators have asked
     /// for.
     pub changes: Vec<Change>,
@@ -47,7 +48,7 @@ pub struct World<'run> {
     pub network: Network,
     pub clients: Clients,
     pub readers: Readers,
-    pub audit: Audit,
+    pub invariants: Invariants,
     pub trigger: Trigger,
     pub ledgers: Ledgers,
     pub trace: &'run mut Trace,
@@ -59,34 +60,34 @@ enum Next {
     Packet,
     Client,
     Disk(NodeId),
-    Turn(NodeId),
-    Ghost,
+    Iteration(NodeId),
+    Zombie,
 }
 
 impl<'run> World<'run> {
     /// A cluster with newly formatted disks, and no process running.
-    pub fn new(setup: Setup, mut dice: Dice, trace: &'run mut Trace) -> Self {
+    pub fn new(setup: Setup, mut rng: SimRng, trace: &'run mut Trace) -> Self {
         Self {
             machines: setup
-                .room
+                .possible_nodes
                 .iter()
                 .map(|id| Machine::new(id, &setup, setup.topology(), true))
                 .collect(),
-            ghost: None,
-            doomed: Nodes::default(),
+            zombie: None,
+            being_replaced: Nodes::default(),
             changes: Vec::new(),
             tags: Vec::new(),
             network: Network::new(&setup),
-            clients: Clients::new(&setup, &mut dice),
+            clients: Clients::new(&setup, &mut rng),
             readers: Readers::default(),
-            audit: Audit::new(&setup),
+            invariants: Invariants::new(&setup),
             trigger: Trigger::Idle,
             ledgers: Ledgers::new(&setup.topology()),
             topology: setup.topology(),
             now: Time::ZERO,
             effects: Vec::new(),
             setup,
-            dice,
+            rng,
             trace,
         }
     }
@@ -103,13 +104,13 @@ impl<'run> World<'run> {
                 Next::Disk(node) => {
                     self.within(self.ledger_of(node), |world| world.finish_disk_task(node))
                 }
-                Next::Turn(node) => self.within(self.ledger_of(node), |world| {
+                Next::Iteration(node) => self.within(self.ledger_of(node), |world| {
                     world.note_if_up_to_date(node);
-                    world.turn(node);
+                    world.run_iteration(node);
                     world.follow_topology(node);
-                    world.audit_old_ledger();
+                    world.check_old_ledger();
                 }),
-                Next::Ghost => self.ghost_acts(),
+                Next::Zombie => self.run_zombie(),
             }
         }
         self.now = end;
@@ -122,7 +123,7 @@ impl<'run> World<'run> {
             if self.now >= end {
                 return false;
             }
-            self.run(self.next().0.min(end).saturating_sub(self.now).max(GLANCE));
+            self.run(self.next().0.min(end).saturating_sub(self.now).max(POLL_INTERVAL));
         }
         true
     }
@@ -140,8 +141,8 @@ impl<'run> World<'run> {
     }
 
     pub fn give(&mut self, node: NodeId, input: Input) {
-        let turn_by = self.now + self.dice.up_to(self.setup.reaction);
-        self.machine_mut(node).give(input, turn_by);
+        let wake_by = self.now + self.rng.up_to(self.setup.reaction);
+        self.machine_mut(node).give(input, wake_by);
     }
 
     fn next(&self) -> (Time, Next) {
@@ -152,10 +153,10 @@ impl<'run> World<'run> {
             }
         };
         consider(self.clients.due(), Next::Client);
-        consider(self.ghost.as_ref().map_or(Time::MAX, Ghost::due), Next::Ghost);
+        consider(self.zombie.as_ref().map_or(Time::MAX, Zombie::due), Next::Zombie);
         for machine in &self.machines {
             consider(machine.disk.due(), Next::Disk(machine.id));
-            consider(machine.turn_due(), Next::Turn(machine.id));
+            consider(machine.iteration_due(), Next::Iteration(machine.id));
         }
         first
     }
@@ -163,19 +164,22 @@ impl<'run> World<'run> {
     fn deliver(&mut self) {
         if let Some(Envelope { from, to, message, ledger }) = self.network.arrive() {
             if ledger != self.ledger_of(to) {
-                return self.trace.tally.note_if(self.node(to).is_some(), Seen::StrangerSpoke);
+                return self
+                    .trace
+                    .coverage
+                    .note_if(self.node(to).is_some(), Seen::OtherLedgerSentPacket);
             }
             say!(self, Everything, "{} hears from {}: {message:?}", name(to), name(from));
             self.give(to, Input::Message(from, message));
         }
     }
 
-    pub fn turn(&mut self, node: NodeId) {
+    pub fn run_iteration(&mut self, node: NodeId) {
         let mut effects = mem::take(&mut self.effects);
         let Machine { process, clock, .. } = &mut self.machines[nodes::index(node)];
         let process = process.as_mut().expect("only a process takes turns");
-        let replayed = process.replays.extract_if(.., |(due, _)| *due <= self.now);
-        process.inbox.extend(replayed.map(|(_, replay)| Input::Applied(replay)));
+        let finished = process.apply_tasks.extract_if(.., |(due, _)| *due <= self.now);
+        process.inbox.extend(finished.map(|(_, task)| Input::Applied(task)));
         let (reading, had_input) = (clock.read(self.now), !process.inbox.is_empty());
         for input in process.inbox.drain(..) {
             if let Input::Call(call, ..) = input {
@@ -188,22 +192,25 @@ impl<'run> World<'run> {
             check!(is_told, "a call in this turn would be told of an old topology");
         }
         process.node.poll(reading, &mut effects);
-        process.turn_at = clock.when(process.node.wake_at()).max(self.now + us(1));
+        process.next_iteration_at = clock.when(process.node.wake_at()).max(self.now + us(1));
         for effect in effects.extract_if(.., |effect| matches!(effect, Effect::Apply(_))) {
-            let Effect::Apply(mut replay) = effect else { unreachable!("it was picked out") };
-            replay.run();
-            let longest = if self.dice.percent(3) { SLOW_REPLAY } else { GLANCE };
-            process.replays.push((self.now + us(1) + self.dice.up_to(longest), replay));
+            let Effect::Apply(mut task) = effect else { unreachable!("it was picked out") };
+            task.run();
+            let longest = if self.rng.percent(3) { SLOW_APPLY } else { POLL_INTERVAL };
+            process.apply_tasks.push((self.now + us(1) + self.rng.up_to(longest), task));
         }
-        process.turn_at =
-            process.replays.iter().map(|(due, _)| *due).fold(process.turn_at, Time::min);
+        process.next_iteration_at = process
+            .apply_tasks
+            .iter()
+            .map(|(due, _)| *due)
+            .fold(process.next_iteration_at, Time::min);
         let spins = !had_input && effects.is_empty() && process.node.wake_at() <= reading;
-        process.idle_turns = if spins { process.idle_turns + 1 } else { 0 };
-        if process.idle_turns > IDLE_TURNS_MAX {
+        process.idle_iterations = if spins { process.idle_iterations + 1 } else { 0 };
+        if process.idle_iterations > IDLE_ITERATIONS_MAX {
             fail!(Stuck, "{} spins: it asks for turn after turn, and does nothing", name(node));
         }
         take_node_log().lines().for_each(|line| say!(self, Calls, "{} logs {line}", name(node)));
-        self.audit_turn(node);
+        self.check_iteration(node);
         for effect in effects.drain(..) {
             match effect {
                 Effect::Reply(call, reply) => self.replied(node, call, reply),
@@ -212,45 +219,45 @@ impl<'run> World<'run> {
                 }
                 Effect::Disk(_) | Effect::VerifyImage(_) if self.machine(node).disk.has_failed => {}
                 Effect::Disk(job) => self.begin_disk_job(node, job),
-                Effect::VerifyImage(sample) => self.audit_sample(node, *sample),
+                Effect::VerifyImage(image) => self.check_verify_image(node, *image),
                 Effect::Apply(_) | Effect::Discard(_) => {}
             }
         }
-        self.audit_waiting_calls(node);
+        self.check_waiting_calls(node);
         self.effects = effects;
         self.exit_if_stopped(node);
         if self.machine(node).disk.has_failed {
-            say!(self, Story, "{} stops, because its archive is of another history", name(node));
+            say!(self, Events, "{} stops, because its archive is of another history", name(node));
             self.kill(node.into());
         }
     }
 
     fn send(&mut self, mut envelope: Envelope) {
         // A sample is enough to show that every kind of message survives the wire.
-        if self.dice.percent(2) {
+        if self.rng.percent(2) {
             let bytes = postcard::to_stdvec(&envelope.message).expect("a message can be encoded");
             envelope.message = postcard::from_bytes(&bytes).expect("a message can be decoded");
         }
         match envelope.message {
             Message::LeaderRequest(.., LeaderRequest::ClaimAgain(_)) => {
-                self.trace.tally.note(Seen::ClaimChased)
+                self.trace.coverage.note(Seen::ClaimChased)
             }
             Message::LeaderRequest(.., LeaderRequest::ReserveAgain(_)) => {
-                self.trace.tally.note(Seen::ReserveChased)
+                self.trace.coverage.note(Seen::ReserveChased)
             }
             _ => {}
         }
-        self.audit_message(&envelope);
+        self.check_message(&envelope);
         self.check_sent(&envelope);
         self.note_sent(&envelope);
-        if !self.divert(&envelope) {
-            self.network.send(self.now, envelope, &mut self.dice);
+        if !self.intercept_for_zombie(&envelope) {
+            self.network.send(self.now, envelope, &mut self.rng);
         }
     }
 
     fn begin_disk_job(&mut self, node: NodeId, job: Job) {
         say!(self, Everything, "{} asks its disk: {job:?}", name(node));
-        self.audit_disk_job(node, &job);
+        self.check_disk_job(node, &job);
         match job {
             Job::WriteLog(_) => self.note_event(Event::Write, node, node, None),
             Job::Fetch { partition, from } => {
@@ -264,23 +271,25 @@ impl<'run> World<'run> {
             }
             _ => None,
         };
-        let Self { machines, dice, audit, now, trace, .. } = self;
+        let Self { machines, rng, invariants, now, trace, .. } = self;
         let disk = &mut machines[nodes::index(node)].disk;
         match job {
-            Job::WriteLog(write) => disk.write_log(*now, write, dice),
-            Job::ReadLog(read) => disk.read_log(*now, read, dice),
-            Job::Archive(partition, batch) => disk.archive(*now, partition, &batch, dice),
-            Job::LookUp(lookups) => disk.look_up(*now, lookups, dice),
-            Job::ReadArchive(readings) => disk.read_archive(*now, readings, dice, &mut trace.tally),
+            Job::WriteLog(write) => disk.write_log(*now, write, rng),
+            Job::ReadLog(read) => disk.read_log(*now, read, rng),
+            Job::Archive(partition, batch) => disk.archive(*now, partition, &batch, rng),
+            Job::LookUp(lookups) => disk.look_up(*now, lookups, rng),
+            Job::ReadArchive(readings) => {
+                disk.read_archive(*now, readings, rng, &mut trace.coverage)
+            }
             Job::Checkpoint { partition, applied, image } => disk.checkpoint(
                 *now,
                 partition,
-                checkpoint_file(audit, partition, applied, image),
-                dice,
+                checkpoint_file(invariants, partition, applied, image),
+                rng,
             ),
-            Job::Hold(partition) => disk.hold(*now, partition, dice),
-            Job::Release(partition) => disk.release(*now, partition, dice),
-            Job::Fetch { partition, from } => disk.fetch(*now, (partition, from), offered, dice),
+            Job::Hold(partition) => disk.hold(*now, partition, rng),
+            Job::Release(partition) => disk.release(*now, partition, rng),
+            Job::Fetch { partition, from } => disk.fetch(*now, (partition, from), offered, rng),
         }
     }
 
@@ -288,33 +297,33 @@ impl<'run> World<'run> {
         let source = self.machine(node).disk.copying_from();
         let source_serves = source.is_some_and(|source| self.serves_copies(source, node));
         let Some(done) =
-            self.machines[nodes::index(node)].disk.finish(&mut self.dice, source_serves)
+            self.machines[nodes::index(node)].disk.finish(&mut self.rng, source_serves)
         else {
             return;
         };
         say!(self, Everything, "{} hears from its disk: {done:?}", name(node));
-        let tally = &mut self.trace.tally;
+        let coverage = &mut self.trace.coverage;
         match &done {
-            Done::LogRead(..) => tally.note(Seen::LogReadBack),
-            Done::Checkpointed { .. } => tally.note(Seen::Checkpoint),
-            Done::FetchFailed(_) => tally.note(Seen::FetchFailed),
+            Done::LogRead(..) => coverage.note(Seen::LogReadBack),
+            Done::Checkpointed { .. } => coverage.note(Seen::Checkpoint),
+            Done::FetchFailed(_) => coverage.note(Seen::FetchFailed),
             Done::Fetched(checkpoint) => {
-                tally.note(Seen::CheckpointFetched);
+                coverage.note(Seen::CheckpointFetched);
                 let (partition, index) = (checkpoint.ledger.id().0, checkpoint.applied.index);
                 say!(
                     self,
-                    Story,
+                    Events,
                     "p{partition}: {} has copied the checkpoint at {index}",
                     name(node)
                 );
-                self.audit_copied_archive(node, checkpoint.ledger.id());
+                self.check_copied_archive(node, checkpoint.ledger.id());
             }
             Done::LookedUp(findings) => findings.iter().for_each(|(_, finding)| {
-                tally.note_if(
+                coverage.note_if(
                     matches!(finding, LookupResult::Decided(_)),
                     Seen::DecisionFromArchive,
                 );
-                tally.note_if(*finding == LookupResult::Unreadable, Seen::ArchiveUnreadable);
+                coverage.note_if(*finding == LookupResult::Unreadable, Seen::ArchiveUnreadable);
             }),
             _ => {}
         }
@@ -332,12 +341,12 @@ impl<'run> World<'run> {
 }
 
 fn checkpoint_file(
-    audit: &mut Audit,
+    invariants: &mut Invariants,
     partition: PartitionId,
     applied: Applied,
     image: CheckpointImage,
 ) -> CheckpointFile {
     let file = CheckpointFile::new(applied, image.clone());
-    audit.checkpoint(partition, &file, image);
+    invariants.checkpoint(partition, &file, image);
     file
 }

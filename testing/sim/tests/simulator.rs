@@ -34,7 +34,7 @@ fn random_faults_break_no_promise_where_each_machine_holds_only_some_partitions(
 }
 
 #[test]
-fn a_gateway_that_holds_no_replica_is_told_the_ruling_on_a_transfer_sent_twice() {
+fn a_gateway_that_holds_no_replica_is_told_the_decision_on_a_transfer_sent_twice() {
     let script =
         Script::named("one_transfer_at_two_gateways_at_once").expect("there is such a script");
     let mut summary = Summary::default();
@@ -57,11 +57,11 @@ fn the_same_seed_gives_the_same_run_down_to_every_message() {
 }
 
 #[test]
-fn watching_a_run_does_not_change_it() {
+fn tracing_a_run_does_not_change_it() {
     for seed in 0..10 {
         let [blind, watched] =
             [Detail::Nothing, Detail::Calls].map(|detail| Plan::default().run(seed, detail));
-        assert_eq!((blind.simulated, blind.tally), (watched.simulated, watched.tally));
+        assert_eq!((blind.simulated, blind.coverage), (watched.simulated, watched.coverage));
     }
 }
 
@@ -82,17 +82,19 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
             "two_voters_forget_acknowledgements_that_the_leader_has",
             "two_voters_forget_acknowledgements_that_arrive_late",
             "voter_and_candidate_forget_an_election",
-            "spare_wins_with_a_forgotten_vote",
-            "spare_commits_with_a_forgotten_acknowledgement",
+            "learner_wins_with_a_forgotten_vote",
+            "learner_commits_with_a_forgotten_acknowledgement",
         ],
-        Rule::IncarnationOrder => &["acknowledgement_of_an_old_boot_arrives_late"],
+        Rule::IncarnationOrder => &["acknowledgement_of_an_old_incarnation_arrives_late"],
         Rule::Outbid => &["forgotten_grant_returns"],
         Rule::GrantInUse => &["witness_gets_back_an_unheard_grant_before_the_voters_shrink"],
         Rule::Retire => &["replaced_witness_runs_on_beside_the_other_site"],
         Rule::OneVersion => &["second_change_is_asked_for_before_the_first_commits"],
-        Rule::Vacate => &["replica_that_has_vacated_has_the_third_copy"],
-        Rule::FreshRecoveryEntry => &["replica_returns_to_a_marker_from_its_earlier_stay"],
-        Rule::EarlierStay => &["acknowledgement_from_an_earlier_stay_arrives_late"],
+        Rule::Vacate => &["replica_that_is_moving_away_has_the_third_copy"],
+        Rule::FreshRecoveryEntry => {
+            &["replica_returns_to_a_recovery_entry_from_its_earlier_membership"]
+        }
+        Rule::EarlierStay => &["acknowledgement_from_an_earlier_membership_arrives_late"],
         Rule::ReachWitness => &[
             "three_voters_restart_without_the_witness",
             "site_gets_back_its_disks_from_a_recovery_without_the_witness",

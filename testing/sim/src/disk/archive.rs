@@ -91,7 +91,7 @@ impl Archive {
         (self.confirmed, self.searchable) = (checkpointed, checkpointed);
         if kept < self.end() {
             let tail = self.records.bytes[checkpointed.0 as usize..kept.0 as usize].to_vec();
-            self.cut_back(checkpointed);
+            self.truncate(checkpointed);
             self.put_after_confirmed(&tail);
         }
     }
@@ -120,7 +120,7 @@ impl Archive {
             return;
         }
         if !bytes.starts_with(unconfirmed) {
-            self.cut_back(self.confirmed);
+            self.truncate(self.confirmed);
         }
         let records = Rc::make_mut(&mut self.records);
         while let at = ArchiveOffset(records.bytes.len() as u64)
@@ -134,7 +134,7 @@ impl Archive {
         }
     }
 
-    fn cut_back(&mut self, to: ArchiveOffset) {
+    fn truncate(&mut self, to: ArchiveOffset) {
         let records = Rc::make_mut(&mut self.records);
         records.bytes.truncate(to.0 as usize);
         records.decisions.retain(|_, &mut position| position < to);

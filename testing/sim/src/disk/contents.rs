@@ -11,15 +11,15 @@ use replication::{Applied, GroupId};
 
 use super::archive::Archive;
 use crate::failure::check;
-use crate::recovery::Label;
+use crate::recovery::Metadata;
 
 #[derive(Clone, Default)]
 pub struct Contents {
-    pub founding: bool,
-    pub label: Label,
+    pub bootstrap: bool,
+    pub metadata: Metadata,
     pub node_state: Option<Vec<u8>>,
     pub logs: BTreeMap<GroupId, Log>,
-    pub shelves: BTreeMap<PartitionId, Shelf>,
+    pub partitions: BTreeMap<PartitionId, PartitionFiles>,
 }
 
 #[derive(Clone, Default)]
@@ -30,7 +30,7 @@ pub struct Log {
 
 /// A partition's files.
 #[derive(Clone, Default)]
-pub struct Shelf {
+pub struct PartitionFiles {
     pub checkpoint: Option<Rc<CheckpointFile>>,
     /// Only the part that the checkpoint counts on is sure to be durable.
     pub archive: Archive,
@@ -52,12 +52,12 @@ impl Contents {
         };
         Stored {
             log: StoredLog {
-                bootstrap: self.founding,
+                bootstrap: self.bootstrap,
                 node_state: self.node_state.clone(),
                 groups: self.logs.iter().map(group).collect(),
             },
             checkpoints: self
-                .shelves
+                .partitions
                 .values()
                 .filter_map(|it| Some(it.checkpoint.as_ref()?.load()))
                 .collect(),
@@ -66,17 +66,17 @@ impl Contents {
 
     /// Forgets which archive bytes the last process had confirmed, since that is not stored.
     pub fn reopen(&mut self) {
-        self.shelves
+        self.partitions
             .values_mut()
-            .for_each(|shelf| shelf.archive.reopen(shelf.synced_end(), shelf.archive.end()));
+            .for_each(|files| files.archive.reopen(files.synced_end(), files.archive.end()));
     }
 
     /// What the real store keeps of a folder in which it finds the log or a checkpoint damaged.
     pub fn archives_alone(&self) -> Self {
-        let mut shelves = self.shelves.clone();
-        shelves.values_mut().for_each(|shelf| shelf.checkpoint = None);
-        let label = Label { up_to_date: None, ..self.label.clone() };
-        Self { shelves, label, ..Self::default() }
+        let mut partitions = self.partitions.clone();
+        partitions.values_mut().for_each(|files| files.checkpoint = None);
+        let metadata = Metadata { up_to_date: None, ..self.metadata.clone() };
+        Self { partitions, metadata, ..Self::default() }
     }
 
     pub fn write(&mut self, write: LogWrite) {
@@ -96,12 +96,12 @@ impl Contents {
         fitting.cloned().collect()
     }
 
-    pub fn shelf(&mut self, partition: PartitionId) -> &mut Shelf {
-        self.shelves.entry(partition).or_default()
+    pub fn files(&mut self, partition: PartitionId) -> &mut PartitionFiles {
+        self.partitions.entry(partition).or_default()
     }
 
     pub fn checkpoint(&self, partition: PartitionId) -> Option<&Rc<CheckpointFile>> {
-        self.shelves.get(&partition)?.checkpoint.as_ref()
+        self.partitions.get(&partition)?.checkpoint.as_ref()
     }
 
     /// Whether a committed entry is here, in the log or as part of a checkpoint.
@@ -153,7 +153,7 @@ impl Log {
     }
 }
 
-impl Shelf {
+impl PartitionFiles {
     /// Returns false, and keeps the stored checkpoint, if that is the later one.
     pub fn store(&mut self, file: Rc<CheckpointFile>) -> bool {
         self.archive.publish(file.archive_end);

@@ -15,9 +15,10 @@ use replication::{GroupId, NodeId};
 
 use self::archive::Archive;
 pub use self::contents::{CheckpointFile, Contents, bytes_of};
-use crate::dice::{Dice, ms};
+use crate::clock::ms;
+use crate::coverage::{Coverage, Seen};
 use crate::failure::check;
-use crate::tally::{Seen, Tally};
+use crate::rng::SimRng;
 
 /// Work in flight.
 pub enum Task {
@@ -66,23 +67,23 @@ impl Disk {
         }
     }
 
-    pub fn write_log(&mut self, now: Time, write: LogWrite, dice: &mut Dice) {
+    pub fn write_log(&mut self, now: Time, write: LogWrite, rng: &mut SimRng) {
         check!(
             !self.any(|task| matches!(task, Task::WriteLog(..))),
             "two log writes are in flight"
         );
-        let takes = self.sync / 2 + dice.up_to(self.sync);
+        let takes = self.sync / 2 + rng.up_to(self.sync);
         self.begin(now + takes, Task::WriteLog(write, takes));
     }
 
-    pub fn read_log(&mut self, now: Time, read: LogRead, dice: &mut Dice) {
-        let damaged = dice.percent(self.unreadable_percent);
+    pub fn read_log(&mut self, now: Time, read: LogRead, rng: &mut SimRng) {
+        let damaged = rng.percent(self.unreadable_percent);
         let task = if damaged {
             Task::Report(Done::LogRead(read, Vec::new()))
         } else {
             Task::ReadLog(read)
         };
-        self.begin(now + dice.up_to(4 * self.sync), task);
+        self.begin(now + rng.up_to(4 * self.sync), task);
     }
 
     /// Readings see the batch at once, and lookups only when its task has finished.
@@ -91,9 +92,9 @@ impl Disk {
         now: Time,
         partition: PartitionId,
         batch: &ArchiveBatch,
-        dice: &mut Dice,
+        rng: &mut SimRng,
     ) {
-        let archive = &mut self.contents.shelf(partition).archive;
+        let archive = &mut self.contents.files(partition).archive;
         let (start, held) = (batch.start.0, archive.confirmed().len() as u64);
         check!(
             start <= held,
@@ -101,26 +102,26 @@ impl Disk {
         );
         match archive.append(batch) {
             Ok(()) => self
-                .begin(now + dice.up_to(self.sync + ms(10)), Task::Archive(partition, batch.end())),
+                .begin(now + rng.up_to(self.sync + ms(10)), Task::Archive(partition, batch.end())),
             Err(_) => self.has_failed = true,
         }
     }
 
     /// The findings are made now and told later, when they may be out of date.
-    pub fn look_up(&mut self, now: Time, lookups: Vec<Lookup>, dice: &mut Dice) {
+    pub fn look_up(&mut self, now: Time, lookups: Vec<Lookup>, rng: &mut SimRng) {
         let mut findings = Vec::new();
         for lookup in lookups {
-            let archive = &self.contents.shelf(lookup.partition).archive;
-            let unreadable = dice.percent(self.unreadable_percent);
+            let archive = &self.contents.files(lookup.partition).archive;
+            let unreadable = rng.percent(self.unreadable_percent);
             findings.push((
                 lookup,
                 if unreadable { LookupResult::Unreadable } else { archive.find(lookup.id) },
             ));
         }
         while !findings.is_empty() {
-            let some = findings.split_off(dice.within(0..findings.len()));
-            let longest = if dice.percent(2) { ms(50) } else { self.sync / 4 };
-            self.begin(now + dice.up_to(longest), Task::Report(Done::LookedUp(some)));
+            let some = findings.split_off(rng.within(0..findings.len()));
+            let longest = if rng.percent(2) { ms(50) } else { self.sync / 4 };
+            self.begin(now + rng.up_to(longest), Task::Report(Done::LookedUp(some)));
         }
     }
 
@@ -128,19 +129,19 @@ impl Disk {
         &mut self,
         now: Time,
         readings: Vec<(ArchiveRead, Scan)>,
-        dice: &mut Dice,
-        tally: &mut Tally,
+        rng: &mut SimRng,
+        coverage: &mut Coverage,
     ) {
         for (read @ ArchiveRead { partition, .. }, reading) in readings {
-            let archive = &self.contents.shelf(partition).archive;
+            let archive = &self.contents.files(partition).archive;
             let excerpt = reading.run(&mut |at| {
                 let record = archive.record(at);
-                tally.note_if(matches!(record, Some(Record::Index(_))), Seen::FeedIndexRead);
+                coverage.note_if(matches!(record, Some(Record::Index(_))), Seen::FeedIndexRead);
                 record
             });
             check!(excerpt.is_some(), "p{}: a reading strays from its records", partition.0);
-            let excerpt = excerpt.filter(|_| !dice.percent(self.unreadable_percent));
-            let takes = dice.up_to(self.sync + ms(10));
+            let excerpt = excerpt.filter(|_| !rng.percent(self.unreadable_percent));
+            let takes = rng.up_to(self.sync + ms(10));
             self.begin(now + takes, Task::Report(Done::ArchiveRead(vec![(read, excerpt)])));
         }
     }
@@ -150,22 +151,19 @@ impl Disk {
         now: Time,
         partition: PartitionId,
         file: CheckpointFile,
-        dice: &mut Dice,
+        rng: &mut SimRng,
     ) {
         check!(
             !self.any(|task| matches!(task, Task::Checkpoint(..))),
             "two checkpoints are in flight"
         );
-        self.begin(
-            now + self.sync + dice.up_to(ms(40)),
-            Task::Checkpoint(partition, Rc::new(file)),
-        );
+        self.begin(now + self.sync + rng.up_to(ms(40)), Task::Checkpoint(partition, Rc::new(file)));
     }
 
     /// What a peer may copy, if there is a checkpoint here.
     pub fn offer(&self, partition: PartitionId) -> Option<Offer> {
-        let shelf = self.contents.shelves.get(&partition)?;
-        Some(Offer { file: shelf.checkpoint.clone()?, archive: shelf.archive.clone() })
+        let files = self.contents.partitions.get(&partition)?;
+        Some(Offer { file: files.checkpoint.clone()?, archive: files.archive.clone() })
     }
 
     /// There is no offer if the peer does not answer.
@@ -174,9 +172,9 @@ impl Disk {
         now: Time,
         (partition, from): (PartitionId, NodeId),
         offer: Option<Offer>,
-        dice: &mut Dice,
+        rng: &mut SimRng,
     ) {
-        let takes = self.sync + dice.millis(2..=80);
+        let takes = self.sync + rng.millis(2..=80);
         let Some(offer) = offer else {
             return self.begin(now + takes, Task::Report(Done::FetchFailed(partition)));
         };
@@ -198,11 +196,11 @@ impl Disk {
         }
     }
 
-    pub fn hold(&mut self, now: Time, partition: PartitionId, dice: &mut Dice) {
-        self.begin(now + dice.up_to(4 * self.sync), Task::Report(Done::Held(partition)));
+    pub fn hold(&mut self, now: Time, partition: PartitionId, rng: &mut SimRng) {
+        self.begin(now + rng.up_to(4 * self.sync), Task::Report(Done::Held(partition)));
     }
 
-    pub fn release(&mut self, now: Time, partition: PartitionId, dice: &mut Dice) {
+    pub fn release(&mut self, now: Time, partition: PartitionId, rng: &mut SimRng) {
         let log = self.contents.logs.get(&GroupId(partition.0));
         check!(
             log.is_none_or(|log| log.entries.is_empty()),
@@ -219,7 +217,7 @@ impl Disk {
             partition.0
         );
         self.tasks.retain(|(_, task)| !matches!(task, Task::Archive(of, _) if *of == partition));
-        self.begin(now + self.sync + dice.up_to(ms(40)), Task::Release(partition));
+        self.begin(now + self.sync + rng.up_to(ms(40)), Task::Release(partition));
     }
 
     pub fn due(&self) -> Time {
@@ -232,40 +230,40 @@ impl Disk {
     }
 
     /// Finishes the task that is due. A fetch fails unless its source is still there.
-    pub fn finish(&mut self, dice: &mut Dice, source_serves: bool) -> Option<Done> {
+    pub fn finish(&mut self, rng: &mut SimRng, source_serves: bool) -> Option<Done> {
         match self.tasks.remove(0).1 {
             Task::Fetch { partition, offer, .. } if !source_serves => {
-                self.cut_short(partition, &offer, dice);
+                self.abort_fetch(partition, &offer, rng);
                 Some(Done::FetchFailed(partition))
             }
             // One report may stand for many batches.
-            task @ Task::Archive(..) => Some(self.land(task)).filter(|_| dice.percent(10)),
-            task => Some(self.land(task)),
+            task @ Task::Archive(..) => Some(self.complete(task)).filter(|_| rng.percent(10)),
+            task => Some(self.complete(task)),
         }
     }
 
     /// Each task in flight lands or does not, and each archive loses some or all of its unsynced
     /// tail.
-    pub fn crash(&mut self, dice: &mut Dice) {
+    pub fn crash(&mut self, rng: &mut SimRng) {
         for (_, task) in std::mem::take(&mut self.tasks) {
             match task {
-                task if dice.percent(50) => drop(self.land(task)),
-                Task::Fetch { partition, offer, .. } => self.cut_short(partition, &offer, dice),
+                task if rng.percent(50) => drop(self.complete(task)),
+                Task::Fetch { partition, offer, .. } => self.abort_fetch(partition, &offer, rng),
                 // The store deletes the checkpoint before the archive.
-                Task::Release(partition) if dice.percent(50) => {
+                Task::Release(partition) if rng.percent(50) => {
                     self.contents
-                        .shelves
+                        .partitions
                         .entry(partition)
-                        .and_modify(|shelf| shelf.checkpoint = None);
+                        .and_modify(|files| files.checkpoint = None);
                 }
                 _ => {}
             }
         }
         self.has_failed = false;
-        for shelf in self.contents.shelves.values_mut() {
-            let (synced, written) = (shelf.synced_end(), shelf.archive.end());
-            let between = ArchiveOffset(dice.within(synced.0..=written.0));
-            shelf.archive.reopen(synced, dice.pick(&[synced, between, written]));
+        for files in self.contents.partitions.values_mut() {
+            let (synced, written) = (files.synced_end(), files.archive.end());
+            let between = ArchiveOffset(rng.within(synced.0..=written.0));
+            files.archive.reopen(synced, rng.pick(&[synced, between, written]));
         }
     }
 
@@ -277,7 +275,7 @@ impl Disk {
         self.tasks.insert(self.tasks.partition_point(|&(at, _)| at <= ends), (ends, task));
     }
 
-    fn land(&mut self, task: Task) -> Done {
+    fn complete(&mut self, task: Task) -> Done {
         match task {
             Task::WriteLog(write, took) => {
                 self.contents.write(write);
@@ -285,25 +283,25 @@ impl Disk {
             }
             Task::ReadLog(read) => Done::LogRead(read, self.contents.read(read)),
             Task::Archive(partition, end) => {
-                self.contents.shelf(partition).archive.publish(end);
+                self.contents.files(partition).archive.publish(end);
                 Done::Archived(partition, end)
             }
             Task::Checkpoint(partition, file) => {
                 let index = file.applied.index;
-                self.contents.shelf(partition).store(file);
+                self.contents.files(partition).store(file);
                 Done::Checkpointed { partition, index }
             }
             Task::Fetch { partition, offer: Offer { file, archive }, .. } => {
-                let shelf = self.contents.shelf(partition);
-                match shelf.archive.copy(&archive, file.archive_end).is_ok()
-                    && shelf.store(file.clone())
+                let files = self.contents.files(partition);
+                match files.archive.copy(&archive, file.archive_end).is_ok()
+                    && files.store(file.clone())
                 {
                     true => Done::Fetched(Box::new(file.load())),
                     false => Done::FetchFailed(partition),
                 }
             }
             Task::Release(partition) => {
-                self.contents.shelves.remove(&partition);
+                self.contents.partitions.remove(&partition);
                 Done::Released(partition)
             }
             Task::Report(done) => done,
@@ -311,9 +309,9 @@ impl Disk {
     }
 
     /// A copy that stops leaves some of the archive behind, and no checkpoint.
-    fn cut_short(&mut self, partition: PartitionId, offer: &Offer, dice: &mut Dice) {
-        let reached = ArchiveOffset(dice.within(0..=offer.file.archive_end.0));
+    fn abort_fetch(&mut self, partition: PartitionId, offer: &Offer, rng: &mut SimRng) {
+        let reached = ArchiveOffset(rng.within(0..=offer.file.archive_end.0));
         // A peer with another history is refused, and then nothing is left behind.
-        _ = self.contents.shelf(partition).archive.copy(&offer.archive, reached);
+        _ = self.contents.files(partition).archive.copy(&offer.archive, reached);
     }
 }

@@ -14,9 +14,9 @@ use ledger::{MemberId, Movement, Record, TransferId};
 use node::Time;
 use service::{BadCursor, Call, Caller, Cursor, FeedPage, FeedQuery, Reply};
 
-use crate::audit::Truth;
+use crate::coverage::Seen;
 use crate::failure::check;
-use crate::tally::Seen;
+use crate::invariants::Reference;
 use crate::world::World;
 
 #[derive(Default)]
@@ -56,17 +56,17 @@ impl Readers {
 impl World<'_> {
     /// Sends some read once, or none.
     pub fn read_something(&mut self) {
-        match self.dice.within(0..10) {
+        match self.rng.within(0..10) {
             0 => self.look_up_earlier(),
             1 | 2 => {
                 let member = self.any_opening().member;
-                self.turn_page(
+                self.request_page(
                     member,
                     self.readers.followers.get(&member).cloned().unwrap_or_default().0,
                 );
             }
-            3 if self.dice.percent(30) => self.go_back(),
-            4 if self.dice.percent(30) => {
+            3 if self.rng.percent(30) => self.request_page_with_any_cursor(),
+            4 if self.rng.percent(30) => {
                 let account = self.any_opening().account;
                 self.ask_for_statement(account);
             }
@@ -83,7 +83,7 @@ impl World<'_> {
         members.dedup();
         for member in members {
             let after = self.readers.followers.get(&member).cloned().unwrap_or_default().0;
-            self.clients.insist(
+            self.clients.send_until_answered(
                 self.now,
                 Caller::Member(member),
                 Call::Feed(FeedQuery { member, after, limit: 40 }),
@@ -92,14 +92,20 @@ impl World<'_> {
     }
 
     /// `sent` is when the call was.
-    pub fn hear_as_reader(&mut self, caller: Caller, call: &Call, sent: Time, reply: &Reply) {
+    pub fn check_reply_as_reader(
+        &mut self,
+        caller: Caller,
+        call: &Call,
+        sent: Time,
+        reply: &Reply,
+    ) {
         match (call, reply) {
             (_, Reply::Retry(_)) => {}
             // Just now its claim is likely to be open still, and neither leg posted.
             (Call::Transfer(transfer), Reply::Decided { replayed: false, .. })
-                if self.dice.percent(20) =>
+                if self.rng.percent(20) =>
             {
-                match self.dice.pick(&[None, None, Some(transfer.debit), Some(transfer.credit)]) {
+                match self.rng.pick(&[None, None, Some(transfer.debit), Some(transfer.credit)]) {
                     None => self.look_up(transfer.id),
                     Some(account) => self.ask_for_statement(account),
                 }
@@ -107,7 +113,7 @@ impl World<'_> {
             (&Call::Lookup(id), reply) => {
                 let found =
                     Found::of(reply).unwrap_or_else(|| panic!("a lookup was told {reply:?}"));
-                self.trace.tally.note(if found == Found::Nothing {
+                self.trace.coverage.note(if found == Found::Nothing {
                     Seen::LookupOfNothing
                 } else {
                     Seen::Lookup
@@ -116,56 +122,55 @@ impl World<'_> {
                     Lookup { caller, id, sent: sent.into(), answered: self.now.into(), found };
                 self.readers.history.push(Event::Lookup(lookup));
             }
-            (Call::Feed(query), reply) => self.hear_feed(caller, query, reply),
+            (Call::Feed(query), reply) => self.check_feed_reply(caller, query, reply),
             (Call::Statement(query), Reply::Statement(page)) => {
-                self.hear_statement(query, sent, page)
+                self.check_statement_page(query, sent, page)
             }
             _ => {}
         }
     }
 
     fn look_up_earlier(&mut self) {
-        let earlier = self
-            .clients
-            .workload
-            .earlier_transfer(&mut self.dice)
-            .filter(|_| self.dice.percent(90));
+        let earlier =
+            self.clients.workload.earlier_transfer(&mut self.rng).filter(|_| self.rng.percent(90));
         self.look_up(earlier.map_or(TransferId(u128::MAX), |transfer| transfer.id));
     }
 
     fn look_up(&mut self, id: TransferId) {
         let member = Caller::Member(self.any_opening().member);
-        let caller = self.dice.pick(&[member, member, Caller::Operator]);
+        let caller = self.rng.pick(&[member, member, Caller::Operator]);
         self.call_anywhere(caller, Call::Lookup(id));
     }
 
-    fn turn_page(&mut self, member: MemberId, after: Cursor) {
-        let stranger = Caller::Member(self.any_opening().member);
-        let caller = self.dice.weighted(&[
+    fn request_page(&mut self, member: MemberId, after: Cursor) {
+        let other_member = Caller::Member(self.any_opening().member);
+        let caller = self.rng.weighted(&[
             (8, Caller::Member(member)),
             (1, Caller::Operator),
-            (1, stranger),
+            (1, other_member),
         ]);
-        let limit = self.dice.pick(&[1, 3, 20, 1000]);
+        let limit = self.rng.pick(&[1, 3, 20, 1000]);
         self.call_anywhere(caller, Call::Feed(FeedQuery { member, after, limit }));
     }
 
     /// With any cursor, which may be another member's or have a wrong letter.
-    fn go_back(&mut self) {
-        let place = self.dice.within(0..self.readers.cursors.len().max(1));
+    fn request_page_with_any_cursor(&mut self) {
+        let place = self.rng.within(0..self.readers.cursors.len().max(1));
         let mut cursor = self.readers.cursors.keys().nth(place).cloned().unwrap_or_default();
-        if !cursor.is_empty() && self.dice.percent(20) {
-            let letter = self.dice.within(0..cursor.len());
-            cursor.replace_range(letter..=letter, self.dice.pick(&["A", "_", "é"]));
+        if !cursor.is_empty() && self.rng.percent(20) {
+            let letter = self.rng.within(0..cursor.len());
+            cursor.replace_range(letter..=letter, self.rng.pick(&["A", "_", "é"]));
         }
         let member = self.any_opening().member;
-        self.turn_page(member, Cursor(cursor));
+        self.request_page(member, Cursor(cursor));
     }
 
-    fn hear_feed(&mut self, caller: Caller, query: &FeedQuery, reply: &Reply) {
+    fn check_feed_reply(&mut self, caller: Caller, query: &FeedQuery, reply: &Reply) {
         let FeedQuery { member, ref after, limit } = *query;
-        let beginning =
-            after.0.is_empty().then(|| (member, vec![Vec::new(); self.audit.truths().len()]));
+        let beginning = after
+            .0
+            .is_empty()
+            .then(|| (member, vec![Vec::new(); self.invariants.references().len()]));
         let read = self
             .readers
             .cursors
@@ -176,13 +181,13 @@ impl World<'_> {
         match (caller.acts_for(member), read, reply) {
             (false, _, Reply::Forbidden) => {}
             (true, None, Reply::BadCursor(BadCursor::Invalid)) => {
-                self.trace.tally.note(Seen::CursorRefused)
+                self.trace.coverage.note(Seen::CursorRefused)
             }
             (true, Some(_), Reply::BadCursor(BadCursor::Lost))
                 if self.readers.doubtful.contains(&after.0) => {}
             (true, Some((_, mut read)), Reply::Feed(page)) => {
                 check!(page.postings.len() <= limit.into(), "{query:?} got too long a page");
-                self.audit_page(member, &mut read, page);
+                self.check_page(member, &mut read, page);
                 self.readers.cursors.insert(page.next.0.clone(), (member, read));
                 self.follow(query, page);
             }
@@ -191,16 +196,16 @@ impl World<'_> {
     }
 
     /// In each partition, what has been read must be the beginning of what is committed.
-    fn audit_page(&mut self, member: MemberId, read: &mut [Vec<Movement>], page: &FeedPage) {
-        self.trace.tally.note_if(!page.postings.is_empty(), Seen::FeedPage);
+    fn check_page(&mut self, member: MemberId, read: &mut [Vec<Movement>], page: &FeedPage) {
+        self.trace.coverage.note_if(!page.postings.is_empty(), Seen::FeedPage);
         for (partition, read) in self.partitions().zip(read) {
             let is_here =
                 |posting: &&Movement| self.setup.placement.of_account(posting.account) == partition;
             read.extend(page.postings.iter().filter(is_here));
-            let truth = self.audit.truth(partition);
+            let reference = self.invariants.reference(partition);
             let committed: Vec<_> =
-                postings(truth).filter(|it| it.member == member).map(Movement::from).collect();
-            let is_whole = truth.ledger.closed_cutoff() >= page.complete_through
+                postings(reference).filter(|it| it.member == member).map(Movement::from).collect();
+            let is_whole = reference.ledger.closed_cutoff() >= page.complete_through
                 && committed.iter().skip(read.len()).all(|it| it.cutoff > page.complete_through);
             check!(
                 committed.starts_with(read) && is_whole,
@@ -227,12 +232,12 @@ impl World<'_> {
         }));
         if at_rest && page.more {
             let query = FeedQuery { after: page.next.clone(), ..*query };
-            self.clients.insist(self.now, Caller::Member(member), Call::Feed(query));
+            self.clients.send_until_answered(self.now, Caller::Member(member), Call::Feed(query));
         }
     }
 
     fn any_opening(&mut self) -> ledger::Opening {
-        self.dice.pick(&self.clients.workload.openings())
+        self.rng.pick(&self.clients.workload.openings())
     }
 
     /// The call may have a cursor that only the active ledger's readers know.
@@ -243,8 +248,8 @@ impl World<'_> {
     }
 }
 
-fn postings(truth: &Truth) -> impl Iterator<Item = ledger::Posting> {
-    truth.records().filter_map(|(_, record)| {
+fn postings(reference: &Reference) -> impl Iterator<Item = ledger::Posting> {
+    reference.records().filter_map(|(_, record)| {
         if let Record::Posted(posting) = record { Some(posting) } else { None }
     })
 }

@@ -5,25 +5,25 @@ use node::Time;
 use service::{Call, Caller, Cursor, Reply, StatementPage, StatementQuery};
 
 use super::postings;
-use crate::audit::Truth;
 use crate::clients::Sent;
+use crate::coverage::Seen;
 use crate::failure::check;
-use crate::tally::Seen;
+use crate::invariants::Reference;
 use crate::world::World;
 
 impl World<'_> {
     pub(super) fn ask_for_statement(&mut self, account: AccountId) {
-        let closed = self.audit.truths()[0].ledger.closed_cutoff().0;
-        let after = self.dice.within(0..=closed);
-        let through = Some(CutoffNumber(self.dice.within(after..=closed + 1)))
-            .filter(|it| it.0 > 0 && self.dice.percent(50));
+        let closed = self.invariants.references()[0].ledger.closed_cutoff().0;
+        let after = self.rng.within(0..=closed);
+        let through = Some(CutoffNumber(self.rng.within(after..=closed + 1)))
+            .filter(|it| it.0 > 0 && self.rng.percent(50));
         let (period, limit) =
-            (Period { after: CutoffNumber(after), through }, self.dice.pick(&[2, 30, 1000]));
+            (Period { after: CutoffNumber(after), through }, self.rng.pick(&[2, 30, 1000]));
         let query = StatementQuery { account, period, cursor: Cursor::default(), limit };
         self.call_anywhere(Caller::Operator, Call::Statement(query.into()));
     }
 
-    pub(super) fn hear_statement(
+    pub(super) fn check_statement_page(
         &mut self,
         query: &StatementQuery,
         sent: Time,
@@ -38,23 +38,23 @@ impl World<'_> {
                 let query = StatementQuery { cursor: cursor.clone(), ..*query };
                 self.call_anywhere(Caller::Operator, Call::Statement(query.into()));
             }
-            &Rest::OpeningBalance(opening) => self.audit_statement(query, begun, opening, &shown),
+            &Rest::OpeningBalance(opening) => self.check_statement(query, begun, opening, &shown),
         }
     }
 
-    fn audit_statement(
+    fn check_statement(
         &mut self,
         query: &StatementQuery,
         begun: Time,
         opening: Balance,
         shown: &[Movement],
     ) {
-        self.trace.tally.note(Seen::Statement);
-        let truth = self.audit.truth(self.setup.placement.of_account(query.account));
-        let (true_opening, mut expected) = statement(truth, query.account, query.period);
+        self.trace.coverage.note(Seen::Statement);
+        let reference = self.invariants.reference(self.setup.placement.of_account(query.account));
+        let (true_opening, mut expected) = statement(reference, query.account, query.period);
         if query.period.through.is_none() {
             expected.drain(..expected.len().saturating_sub(shown.len()));
-            let posted = postings(truth)
+            let posted = postings(reference)
                 .filter(|it| it.account == query.account && it.cutoff <= query.period.after);
             let known: Vec<_> =
                 posted.map(|it| it.transfer).chain(shown.iter().map(|it| it.transfer)).collect();
@@ -81,15 +81,20 @@ impl World<'_> {
 
 /// Worked out from the beginning, as a node never does: the opening balance, and the postings
 /// newest first.
-fn statement(truth: &Truth, account: AccountId, period: Period) -> (Balance, Vec<Movement>) {
+fn statement(
+    reference: &Reference,
+    account: AccountId,
+    period: Period,
+) -> (Balance, Vec<Movement>) {
     let opened = |(_, record)| match record {
         Record::Opened(opening) if opening.account == account => Some(opening.balance.0),
         _ => None,
     };
-    let all = || postings(truth).filter(|posting| posting.account == account).map(Movement::from);
+    let all =
+        || postings(reference).filter(|posting| posting.account == account).map(Movement::from);
     let earlier = all().filter(|it| it.cutoff <= period.after).map(|it| it.change);
-    let opening =
-        earlier.fold(truth.records().find_map(opened).expect("it was opened"), i64::wrapping_add);
+    let opening = earlier
+        .fold(reference.records().find_map(opened).expect("it was opened"), i64::wrapping_add);
     let within = |it: &Movement| {
         it.cutoff > period.after && period.through.is_none_or(|last| it.cutoff <= last)
     };

@@ -8,9 +8,9 @@ use replication::{Machine, NodeId, Topology};
 use uuid::Uuid;
 
 use super::succession::SealedDisks;
+use crate::coverage::Seen;
 use crate::failure::check;
 use crate::nodes::{ALL, Nodes, name};
-use crate::tally::Seen;
 use crate::trace::say;
 use crate::world::World;
 
@@ -105,7 +105,7 @@ impl World<'_> {
         let (ledger, version) = (roster.ledger.as_u128(), roster.version);
         say!(
             self,
-            Story,
+            Events,
             "RECOVER from {survivors:?}, with the file of ledger {ledger} at version {version}"
         );
         let (sealed, last_seen) = Default::default();
@@ -127,16 +127,16 @@ impl World<'_> {
 
     fn note_recovery(&mut self, plan: &Plan) {
         let (id, risk, grant) = (plan.ledger.as_u128(), &plan.risk, plan.start.grant);
-        say!(self, Story, "RECOVERED as ledger {id}, with the risk {risk:?} and {grant:?}");
+        say!(self, Events, "RECOVERED as ledger {id}, with the risk {risk:?} and {grant:?}");
         check!(plan.ledger == self.ledgers.current, "the command goes back to ledger {id}");
         (self.ledgers.is_unfinished, self.ledgers.converting) = (false, Nodes::default());
-        self.trace.tally.note(Seen::Recovered);
-        self.trace.tally.note_if(plan.risk.is_none(), Seen::RecoveredWithoutRisk);
-        self.trace.tally.note_if(!plan.old_ledger.is_nil(), Seen::RecoveredAgain);
+        self.trace.coverage.note(Seen::Recovered);
+        self.trace.coverage.note_if(plan.risk.is_none(), Seen::RecoveredWithoutRisk);
+        self.trace.coverage.note_if(!plan.old_ledger.is_nil(), Seen::RecoveredAgain);
     }
 
     fn note_failure(&mut self, failed: &Failed, folders: &Folders) {
-        say!(self, Story, "the recovery ends: {failed:?}");
+        say!(self, Events, "the recovery ends: {failed:?}");
         let seen = match failed {
             Failed::Killed => Seen::RecoveryKilled,
             Failed::Step(..) => Seen::RecoveryStepRefused,
@@ -148,13 +148,13 @@ impl World<'_> {
             Failed::Refused(Refusal::NoCopy(_)) => Seen::RecoveryRefusedForNoCopy,
             Failed::Refused(Refusal::TooFewMachines) => Seen::RecoveryRefusedForTooFew,
             &Failed::Refused(Refusal::WouldNotAddUp { partition, .. }) => {
-                self.audit_refusal(ledger::PartitionId(partition), folders);
+                self.check_refusal(ledger::PartitionId(partition), folders);
                 Seen::RecoveryRefusedForCatchingUp
             }
             Failed::Refused(why @ Refusal::Diverged(_)) => return check!(false, "{why}"),
             Failed::Declined | Failed::Rival(_) | Failed::Unreachable(_) => return,
         };
-        self.trace.tally.note(seen);
+        self.trace.coverage.note(seen);
     }
 }
 
@@ -187,10 +187,10 @@ impl Command<'_, '_> {
     fn leave_behind(&mut self, nodes: Vec<NodeId>, step: &Step) {
         for node in nodes {
             if !self.reaches(node) {
-            } else if self.world.dice.percent(25) {
+            } else if self.world.rng.percent(25) {
                 self.world.ledgers.late_steps.push((node, step.clone()));
             } else {
-                let mut parts = (0..self.world.dice.within(0..=4)).map(drop);
+                let mut parts = (0..self.world.rng.within(0..=4)).map(drop);
                 _ = self.world.perform_step(node, step, &mut |_| parts.next().is_some());
             }
         }
@@ -202,14 +202,14 @@ impl Machines for Command<'_, '_> {
 
     fn perform(&mut self, names: &[String], step: &Step) -> Result<Folders, Failed> {
         if let Step::Adopt { plan, .. } = step
-            && !self.world.found_ledger(plan, &self.sealed)
+            && !self.world.register_ledger(plan, &self.sealed)
         {
             return Err(Failed::Declined);
         }
         let mut waiting: Vec<_> = names.iter().map(|name| node_named(name)).collect();
         let (mut folders, mut failure) = (Folders::new(), None);
         while !waiting.is_empty() {
-            let node = waiting.swap_remove(self.world.dice.within(0..waiting.len()));
+            let node = waiting.swap_remove(self.world.rng.within(0..waiting.len()));
             (self.meanwhile)(self.world);
             let result = match self.reaches(node) {
                 true => {
@@ -254,7 +254,7 @@ impl Machines for Command<'_, '_> {
     /// the earlier one.
     fn confirm_resuming(&mut self, plan: &Plan, _: &[String]) -> Result<bool, Failed> {
         self.begin(Stage::Confirm)?;
-        self.world.trace.tally.note(Seen::RecoveryResumed);
+        self.world.trace.coverage.note(Seen::RecoveryResumed);
         Ok(plan.ledger >= self.world.ledgers.current)
     }
 

@@ -8,34 +8,35 @@ use recovery::{Folders, Plan};
 use uuid::Uuid;
 
 use super::command::roster;
-use crate::audit::group;
+use crate::coverage::Seen;
 use crate::failure::check;
+use crate::invariants::group;
 use crate::nodes::{A, B, Nodes, W, name};
-use crate::tally::Seen;
 use crate::world::World;
 
 const LISTS: usize = 24;
 
 impl World<'_> {
-    pub fn audit_dry_runs(&mut self) {
-        let members = self.setup.nodes.those(|node| self.is_of_active(node));
-        let folders: Vec<_> = members.iter().map(|node| (node, self.folder(node))).collect();
+    pub fn check_dry_runs(&mut self) {
+        let machines = self.setup.nodes.those(|node| self.is_of_active(node));
+        let folders: Vec<_> =
+            machines.iter().map(|node| (node, self.inspect_directory(node))).collect();
         let roster = roster(self.ledgers.current, &self.topology);
         for _ in 0..LISTS {
-            let (some, site) = (Nodes(self.dice.nonce()), self.dice.pick(&[A, B]));
-            let most = some | Nodes(self.dice.nonce());
+            let (some, site) = (Nodes(self.rng.nonce()), self.rng.pick(&[A, B]));
+            let most = some | Nodes(self.rng.nonce());
             let survivors =
-                members & self.dice.pick(&[some, most, site, site | W, most & (site | W)]);
+                machines & self.rng.pick(&[some, most, site, site | W, most & (site | W)]);
             let chosen = folders.iter().filter(|(node, _)| survivors.has(*node));
             let folders: Folders =
                 chosen.map(|(node, it)| (name(*node).to_owned(), it.clone())).collect();
             if let Ok(plan) = Plan::new(&roster, &folders, Uuid::max()) {
-                self.audit_dry_run(&plan, survivors);
+                self.check_dry_run(&plan, survivors);
             }
         }
     }
 
-    pub fn audit_dry_run(&mut self, plan: &Plan, survivors: Nodes) {
+    pub fn check_dry_run(&mut self, plan: &Plan, survivors: Nodes) {
         let safe_before = match &plan.risk {
             Some(risk) => Time::from_secs(risk.since.unwrap_or(0)),
             None if survivors.iter().any(|node| self.is_rolled_back(node)) => return,
@@ -47,7 +48,7 @@ impl World<'_> {
             let kept = logs.find(|log| log.last == start.after && !log.terms.is_empty());
             let holds = |last| kept.is_some_and(|kept| kept.holds(last));
             let [promised, last] =
-                [safe_before, Time::MAX].map(|at| self.audit.committed_before(partition, at));
+                [safe_before, Time::MAX].map(|at| self.invariants.committed_before(partition, at));
             check!(
                 promised.is_none_or(holds),
                 "p{}: a recovery from {survivors} would say {:?}, and lose the entry {promised:?}",
@@ -55,7 +56,7 @@ impl World<'_> {
                 plan.risk
             );
             self.trace
-                .tally
+                .coverage
                 .note_if(promised.is_some() && !last.is_none_or(holds), Seen::DryRunStatedATime);
         }
     }

@@ -13,10 +13,10 @@ use uuid::Uuid;
 
 use super::command::roster;
 use super::succession::Origin;
-use crate::audit::{Audit, voters};
 use crate::clients::Sent;
 use crate::disk::Contents;
 use crate::faults::BadDisk;
+use crate::invariants::{Invariants, voters};
 use crate::machine::Machine;
 use crate::nodes::{Nodes, name};
 use crate::readers::Readers;
@@ -48,10 +48,10 @@ pub struct Ledgers {
 
 /// Each field stands in for the world's field of the same name.
 pub(super) struct Records {
-    pub audit: Audit,
+    pub invariants: Invariants,
     pub topology: Topology,
     pub nodes: Nodes,
-    pub doomed: Nodes,
+    pub being_replaced: Nodes,
     pub calls: Vec<Sent>,
     pub readers: Readers,
     /// By machine.
@@ -95,26 +95,30 @@ impl World<'_> {
 
     /// The first broken invariant of any ledger.
     pub fn first_breach(&self) -> Option<String> {
-        let mut audits =
-            self.ledgers.parked.values().map(|records| &records.audit).chain([&self.audit]);
-        audits.find_map(|audit| audit.invariants.first_breach.clone())
+        let mut all_invariants = self
+            .ledgers
+            .parked
+            .values()
+            .map(|records| &records.invariants)
+            .chain([&self.invariants]);
+        all_invariants.find_map(|invariants| invariants.protocol.first_breach.clone())
     }
 
     pub fn ledger_of(&self, node: NodeId) -> Uuid {
         let machine = self.machine(node);
-        machine.disk.contents.label.ledger.unwrap_or(machine.ledger)
+        machine.disk.contents.metadata.ledger.unwrap_or(machine.ledger)
     }
 
     /// The machines whose folder or cluster file is of another ledger, or whose folder is sealed.
-    pub fn strangers(&self) -> Nodes {
-        let is_member =
+    pub fn outsiders(&self) -> Nodes {
+        let belongs =
             |machine: &Machine| machine.ledger == self.ledgers.active && machine.can_start();
-        self.setup.nodes.those(|node| !is_member(self.machine(node)))
+        self.setup.nodes.those(|node| !belongs(self.machine(node)))
     }
 
     /// The machines whose disks the limits in `volumes` say nothing about.
-    pub fn disks_to_spare(&self) -> Nodes {
-        self.strangers() | self.ledgers.converting
+    pub fn protected_disks(&self) -> Nodes {
+        self.outsiders() | self.ledgers.converting
     }
 
     /// A recovery may leave a site with one voter. Such a group survives the loss of the other site
@@ -126,19 +130,19 @@ impl World<'_> {
                 .is_some_and(|it| !it.joint && Some(voters(it)) == self.voters(partition))
         };
         self.ledgers.active == FIRST_LEDGER
-            || self
-                .partitions()
-                .all(|partition| self.holders(partition).iter().all(|node| knows(node, partition)))
+            || self.partitions().all(|partition| {
+                self.replicas_of(partition).iter().all(|node| knows(node, partition))
+            })
     }
 
     /// Stops these machines, empties their folders, and gives them the current ledger's cluster
     /// file.
     pub fn rejoin(&mut self, nodes: Nodes) {
         for node in (nodes & self.topology.nodes().collect()).iter() {
-            self.spoil_disk(node, BadDisk::Empty);
+            self.swap_disk(node, BadDisk::Empty);
             say!(
                 self,
-                Story,
+                Events,
                 "{} is given the cluster file of ledger {}",
                 name(node),
                 self.ledgers.current.as_u128()
@@ -152,8 +156,8 @@ impl World<'_> {
 
     /// Makes this ledger the current one.
     pub(super) fn move_on_to(&mut self, ledger: Uuid) {
-        say!(self, Story, "ledger {} is now the current one", ledger.as_u128());
-        self.lay_ghost();
+        say!(self, Events, "ledger {} is now the current one", ledger.as_u128());
+        self.remove_zombie();
         self.kill(self.setup.nodes - self.ledgers.parked[&ledger].nodes);
         self.activate(ledger);
         self.ledgers.current = ledger;
@@ -169,7 +173,7 @@ impl World<'_> {
         self.setup.nodes = listed;
         for node in topology.nodes() {
             if self.machine(node).since() != topology.machine(node).map(|machine| machine.since) {
-                self.spoil_disk(node, BadDisk::Empty);
+                self.swap_disk(node, BadDisk::Empty);
                 let (ledger, lost) =
                     (self.ledgers.current, mem::take(&mut self.machine_mut(node).lost));
                 let machine = Machine::new(node, &self.setup, topology.clone(), false);
@@ -180,10 +184,10 @@ impl World<'_> {
 
     fn activate(&mut self, ledger: Uuid) {
         let mut records = self.ledgers.parked.remove(&ledger).expect("the ledger has been founded");
-        mem::swap(&mut records.audit, &mut self.audit);
+        mem::swap(&mut records.invariants, &mut self.invariants);
         mem::swap(&mut records.topology, &mut self.topology);
         mem::swap(&mut records.nodes, &mut self.setup.nodes);
-        mem::swap(&mut records.doomed, &mut self.doomed);
+        mem::swap(&mut records.being_replaced, &mut self.being_replaced);
         mem::swap(&mut records.calls, &mut self.clients.calls);
         mem::swap(&mut records.readers, &mut self.readers);
         for (lost, machine) in records.lost.iter_mut().zip(&mut self.machines) {

@@ -14,12 +14,12 @@
 //! | `operator` | the random operator, and the careful one who puts everything right at the end |
 
 mod command;
+mod directory;
 mod dry_runs;
-mod folder;
 mod ledgers;
 mod operator;
 mod succession;
 
 pub use self::command::{Attempt, Failed, Stage};
-pub use self::folder::{Label, UpToDate};
+pub use self::directory::{Metadata, UpToDate};
 pub use self::ledgers::{FIRST_LEDGER, Ledgers};

@@ -8,11 +8,11 @@ use strum::IntoEnumIterator;
 
 use super::command::{Attempt, Failed, Stage, node_named};
 use crate::clients::Sent;
-use crate::dice::ms;
+use crate::clock::ms;
+use crate::coverage::Seen;
 use crate::failure::fail;
 use crate::faults::BadDisk;
 use crate::nodes::{A, ALL, B, Nodes, W, name};
-use crate::tally::Seen;
 use crate::trace::say;
 use crate::world::World;
 
@@ -21,31 +21,31 @@ enum Act {
     Recover,
     DeliverLateStep,
     Rejoin,
-    SwapStrangersDisk,
+    SwapOutsidersDisk,
     SwapSurvivorsDisk,
 }
 
 impl World<'_> {
     /// One act that has to do with a recovery. `fault` makes one of the run's random faults.
     pub fn recover_at_random(&mut self, fault: &mut dyn FnMut(&mut World)) {
-        let (strangers, is_unfinished) = (self.strangers(), self.ledgers.is_unfinished);
-        let act = self.dice.weighted(&[
+        let (outsiders, is_unfinished) = (self.outsiders(), self.ledgers.is_unfinished);
+        let act = self.rng.weighted(&[
             (if is_unfinished { 12 } else { 3 }, Act::Recover),
             (4 * u32::from(!self.ledgers.late_steps.is_empty()), Act::DeliverLateStep),
-            (3 * u32::from(!strangers.is_empty() && !is_unfinished), Act::Rejoin),
-            (2 * u32::from(!strangers.is_empty()), Act::SwapStrangersDisk),
+            (3 * u32::from(!outsiders.is_empty() && !is_unfinished), Act::Rejoin),
+            (2 * u32::from(!outsiders.is_empty()), Act::SwapOutsidersDisk),
             (3 * u32::from(is_unfinished), Act::SwapSurvivorsDisk),
         ]);
         match act {
             Act::Recover => self.run_command_at_random(fault),
             Act::DeliverLateStep => self.deliver_late_step(),
             Act::Rejoin => {
-                let some = Nodes(self.dice.nonce() | self.dice.nonce());
-                self.rejoin(strangers & some);
-                self.start(strangers & some);
+                let some = Nodes(self.rng.nonce() | self.rng.nonce());
+                self.rejoin(outsiders & some);
+                self.start(outsiders & some);
             }
-            Act::SwapStrangersDisk => {
-                let node = self.pick_node(strangers);
+            Act::SwapOutsidersDisk => {
+                let node = self.pick_node(outsiders);
                 self.within(self.ledger_of(node), |world| world.restart_on_any_disk(node.into()));
             }
             Act::SwapSurvivorsDisk => self.swap_survivors_disk(),
@@ -54,11 +54,11 @@ impl World<'_> {
 
     /// Finishes an interrupted recovery, doing as each refusal says, and then empties the
     /// strangers.
-    pub fn put_recoveries_right(&mut self) {
+    pub fn finish_recoveries(&mut self) {
         self.ledgers.late_steps.clear();
         let mut failures = Vec::new();
         while self.ledgers.is_unfinished {
-            if failures.len() > 2 * self.setup.room.count() {
+            if failures.len() > 2 * self.setup.possible_nodes.count() {
                 fail!(Stuck, "the recovery cannot be finished: {failures:?}");
             }
             self.install_listed_machines();
@@ -74,7 +74,7 @@ impl World<'_> {
             }
             failures.push(failed);
         }
-        self.rejoin(self.strangers());
+        self.rejoin(self.outsiders());
         self.start(ALL);
     }
 
@@ -82,35 +82,35 @@ impl World<'_> {
         let lost = self.choose_lost();
         // The machines that are named as lost may be dead, asleep, cut off, or serving beside the
         // others.
-        match self.dice.within(0..6) {
+        match self.rng.within(0..6) {
             0..=2 => self.kill(lost),
             3 => self.pause(lost, ms(1500)),
             4 => self.cut(lost, ALL - lost),
             _ => {}
         }
-        let longest = self.dice.pick(&[0, 20, 400]);
+        let longest = self.rng.pick(&[0, 20, 400]);
         self.wait(0..=longest);
-        let stage = self.dice.pick(&Stage::iter().collect::<Vec<_>>());
+        let stage = self.rng.pick(&Stage::iter().collect::<Vec<_>>());
         let killed_at =
-            Some((stage, self.dice.pick(&[0, 0, 1, 2, 3]))).filter(|_| self.dice.percent(55));
-        let old_file = self.dice.within(0..self.ledgers.files.len());
-        let file = self.dice.percent(15).then(|| self.ledgers.files[old_file].clone());
-        let (fault_percent, longest) = (self.dice.pick(&[0, 3, 15]), self.dice.pick(&[1, 10, 30]));
+            Some((stage, self.rng.pick(&[0, 0, 1, 2, 3]))).filter(|_| self.rng.percent(55));
+        let old_file = self.rng.within(0..self.ledgers.files.len());
+        let file = self.rng.percent(15).then(|| self.ledgers.files[old_file].clone());
+        let (fault_percent, longest) = (self.rng.pick(&[0, 3, 15]), self.rng.pick(&[1, 10, 30]));
         let attempt = Attempt { lost, killed_at, file, leaves_steps_behind: true };
         let result = self.attempt_recovery_amid(attempt, &mut |world| {
             world.wait(0..=longest);
-            if world.dice.percent(fault_percent) {
+            if world.rng.percent(fault_percent) {
                 fault(world);
             }
-            if world.dice.percent(fault_percent / 3) {
+            if world.rng.percent(fault_percent / 3) {
                 world.swap_survivors_disk();
             }
-            if !world.ledgers.late_steps.is_empty() && world.dice.percent(5) {
+            if !world.ledgers.late_steps.is_empty() && world.rng.percent(5) {
                 world.deliver_late_step();
             }
         });
         if let Ok(plan) = result
-            && self.dice.percent(50)
+            && self.rng.percent(50)
         {
             self.expect_survivors_to_serve(&plan);
         }
@@ -119,14 +119,14 @@ impl World<'_> {
     fn choose_lost(&mut self) -> Nodes {
         let [one, other] = [(); 2].map(|()| Nodes::from(self.pick_node(self.setup.nodes)));
         // It is the holder of the grant that has commits which nobody else has.
-        let holder = self.view(W.id()).grant.holder().filter(|_| self.dice.percent(70));
-        let site = holder.map_or(self.dice.pick(&[A, B]), Nodes::of_site);
-        let any = Nodes(self.dice.nonce());
+        let holder = self.view(W.id()).grant.holder().filter(|_| self.rng.percent(70));
+        let site = holder.map_or(self.rng.pick(&[A, B]), Nodes::of_site);
+        let any = Nodes(self.rng.nonce());
         let dead = self
             .setup
             .nodes
             .those(|node| self.node(node).is_none() && self.machine(node).can_start());
-        let lost = self.dice.weighted(&[
+        let lost = self.rng.weighted(&[
             (1, Nodes::default()),
             (2, one),
             (1, one | other),
@@ -136,16 +136,16 @@ impl World<'_> {
             (2, any),
             (2, dead),
         ]);
-        let outdated = self.strangers() - self.ledgers.converting;
+        let outdated = self.outsiders() - self.ledgers.converting;
         let outdated = outdated.those(|node| !self.is_of_active(node));
-        (if self.dice.percent(70) { lost | outdated } else { lost }) & self.setup.nodes
+        (if self.rng.percent(70) { lost | outdated } else { lost }) & self.setup.nodes
     }
 
     fn deliver_late_step(&mut self) {
-        let place = self.dice.within(0..self.ledgers.late_steps.len());
+        let place = self.rng.within(0..self.ledgers.late_steps.len());
         let (node, step) = self.ledgers.late_steps.remove(place);
-        say!(self, Story, "a step of a killed command reaches {}", name(node));
-        self.trace.tally.note(Seen::RecoveryStepCameLate);
+        say!(self, Events, "a step of a killed command reaches {}", name(node));
+        self.trace.coverage.note(Seen::RecoveryStepCameLate);
         if self.setup.nodes.has(node) {
             _ = self.perform_step(node, &step, &mut |_| true);
         }
@@ -163,17 +163,21 @@ impl World<'_> {
         }
         let node = self.pick_node(converting);
         let has_copy = |partition| {
-            let group = crate::audit::group(partition);
-            let last = self.audit.truth(partition).last_committed_by(u64::MAX).unwrap_or_default();
+            let group = crate::invariants::group(partition);
+            let last = self
+                .invariants
+                .reference(partition)
+                .last_committed_by(u64::MAX)
+                .unwrap_or_default();
             let holds =
                 |other| self.machine(other).disk.contents.holds(group, last.index, last.term);
-            ((converted - node.into()) & self.holders(partition)).iter().any(holds)
+            ((converted - node.into()) & self.replicas_of(partition)).iter().any(holds)
         };
-        if self.partitions().all(has_copy) && !self.audit.any_leader_was_elected() {
-            let volume = self.dice.within(0..self.machine(node).volumes.len());
-            let bad = self.dice.pick(&[BadDisk::Empty, BadDisk::Earlier(volume)]);
-            self.trace.tally.note(Seen::SurvivorsDiskSwapped);
-            self.spoil_disk(node, bad);
+        if self.partitions().all(has_copy) && !self.invariants.any_leader_was_elected() {
+            let volume = self.rng.within(0..self.machine(node).volumes.len());
+            let bad = self.rng.pick(&[BadDisk::Empty, BadDisk::Earlier(volume)]);
+            self.trace.coverage.note(Seen::SurvivorsDiskSwapped);
+            self.swap_disk(node, bad);
         }
     }
 
@@ -182,7 +186,7 @@ impl World<'_> {
     fn expect_survivors_to_serve(&mut self, plan: &Plan) {
         let survivors: Nodes = plan.survivors.keys().map(|name| node_named(name)).collect();
         let is_converted =
-            |node| self.folder(node).has_written(plan) && !self.strangers().has(node);
+            |node| self.inspect_directory(node).has_written(plan) && !self.outsiders().has(node);
         if survivors.iter().all(is_converted) {
             self.heal_but_for(ALL - survivors);
             self.await_that("the survivors lead every partition", |world| {
@@ -199,6 +203,6 @@ impl World<'_> {
     }
 
     fn pick_node(&mut self, nodes: Nodes) -> NodeId {
-        self.dice.pick(&nodes.iter().collect::<Vec<_>>())
+        self.rng.pick(&nodes.iter().collect::<Vec<_>>())
     }
 }

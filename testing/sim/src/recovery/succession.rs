@@ -18,12 +18,12 @@ use uuid::Uuid;
 
 use super::command::node_named;
 use super::ledgers::Records;
-use crate::audit::{Audit, Truth, group};
 use crate::clients::Sent;
+use crate::coverage::Seen;
 use crate::disk::Contents;
 use crate::failure::check;
+use crate::invariants::{Invariants, Reference, group};
 use crate::nodes::{Nodes, W, name};
-use crate::tally::Seen;
 use crate::trace::say;
 use crate::world::World;
 
@@ -59,7 +59,7 @@ impl World<'_> {
     ///
     /// Returns false if the plan gives up even the opening of the accounts, on which the clients'
     /// checker relies.
-    pub(super) fn found_ledger(&mut self, plan: &Plan, sealed: &SealedDisks) -> bool {
+    pub(super) fn register_ledger(&mut self, plan: &Plan, sealed: &SealedDisks) -> bool {
         let survivors: Nodes = plan.survivors.keys().map(|name| node_named(name)).collect();
         // The audit waives the witness's record of a grant, and the wait for the witness, if the
         // grant says so.
@@ -75,9 +75,9 @@ impl World<'_> {
                 None if is_rolled_back => Time::ZERO,
                 None => Time::MAX,
             };
-            if !self
-                .within(plan.old_ledger, |world| world.bequeath(plan, sealed, survivors, void_from))
-            {
+            if !self.within(plan.old_ledger, |world| {
+                world.create_successor(plan, sealed, survivors, void_from)
+            }) {
                 return false;
             }
         }
@@ -100,23 +100,23 @@ impl World<'_> {
     }
 
     /// Checks the active ledger against the recoveries that have replaced it.
-    pub fn audit_old_ledger(&mut self) {
+    pub fn check_old_ledger(&mut self) {
         let (ledger, is_down) =
             (self.ledgers.active, self.running().iter().all(|it| !self.is_of_active(it)));
-        let Some(heir) = self.heir_of(ledger) else { return };
+        let Some(successor) = self.successor_of(ledger) else { return };
         // A site that a recovery has left to serve without a witness does not wait for one.
         let needs_witness =
             self.setup.nodes.iter().flat_map(|it| self.disks_of(it)).all(|it| it.grant().witnessed);
-        let origin = self.ledgers.origins.get_mut(&heir).expect("it was found there");
+        let origin = self.ledgers.origins.get_mut(&successor).expect("it was found there");
         let has_witness = origin.plan.survivors.contains_key(name(W.id()));
         origin.has_fenced_parent |= has_witness && needs_witness && is_down;
-        let (origin, id) = (&self.ledgers.origins[&heir], ledger.as_u128());
-        for (truth, kept) in self.audit.truths().iter().zip(&origin.kept) {
-            let last = truth.last_committed_by(u64::MAX).unwrap_or_default();
+        let (origin, id) = (&self.ledgers.origins[&successor], ledger.as_u128());
+        for (reference, kept) in self.invariants.references().iter().zip(&origin.kept) {
+            let last = reference.last_committed_by(u64::MAX).unwrap_or_default();
             check!(
                 origin.void_from < Time::MAX || kept.holds(last),
                 "p{}: the plan said that nothing can be lost, and ledger {id} has committed {last:?}",
-                truth.ledger.id().0
+                reference.ledger.id().0
             );
         }
         let leader = self.partitions().find_map(|partition| self.leader(partition));
@@ -128,10 +128,10 @@ impl World<'_> {
     }
 
     /// Judges each earlier ledger's history on its own.
-    pub fn audit_earlier_histories(&mut self) {
+    pub fn check_earlier_histories(&mut self) {
         for ledger in self.ledgers.parked.keys().copied().collect::<Vec<_>>() {
             self.within(ledger, |world| {
-                world.audit_old_ledger();
+                world.check_old_ledger();
                 let (id, verdict) =
                     (ledger.as_u128(), world.clients.verdict(&world.readers.history));
                 check!(
@@ -151,9 +151,12 @@ impl World<'_> {
         let (active, known) = (self.ledgers.active, self.clients.ledger);
         if active == self.ledgers.current && active > known {
             self.clients.ledger = active;
-            let heirs =
-                self.ledgers.origins.range(known..=active).filter(|(heir, _)| **heir > known);
-            let since = heirs.map(|(_, origin)| origin.void_from).min().unwrap_or(Time::MAX);
+            let successors = self
+                .ledgers
+                .origins
+                .range(known..=active)
+                .filter(|(successor, _)| **successor > known);
+            let since = successors.map(|(_, origin)| origin.void_from).min().unwrap_or(Time::MAX);
             let mut transfers = BTreeSet::new();
             for Sent { caller, call, reply, .. } in self.ledgers.parked[&known].calls.clone() {
                 if let (Call::Transfer(transfer), Some((at, Reply::Decided { .. }))) =
@@ -161,8 +164,8 @@ impl World<'_> {
                     && at >= since
                     && transfers.insert(*transfer)
                 {
-                    self.trace.tally.note(Seen::TransferSentAgainAfterRecovery);
-                    self.clients.insist(self.now, caller, call);
+                    self.trace.coverage.note(Seen::TransferSentAgainAfterRecovery);
+                    self.clients.send_until_answered(self.now, caller, call);
                 }
             }
         }
@@ -171,12 +174,13 @@ impl World<'_> {
 
     /// Only a partition whose surviving logs all lack a committed entry can make a recovery not add
     /// up.
-    pub(super) fn audit_refusal(&mut self, partition: PartitionId, folders: &Folders) {
+    pub(super) fn check_refusal(&mut self, partition: PartitionId, folders: &Folders) {
         let with_data = || folders.values().filter(|folder| !folder.is_blank());
         let ledger =
             with_data().filter_map(|folder| folder.ledger).max().expect("some folder has data");
-        let last =
-            self.within(ledger, |world| world.audit.truth(partition).last_committed_by(u64::MAX));
+        let last = self.within(ledger, |world| {
+            world.invariants.reference(partition).last_committed_by(u64::MAX)
+        });
         let topologies = with_data().filter_map(|folder| folder.disk.topology.as_ref());
         let topology =
             topologies.max_by_key(|it| it.version()).expect("a folder with data has one");
@@ -195,20 +199,20 @@ impl World<'_> {
     }
 
     /// The ledger that was recovered from this one, on the way to the current one.
-    fn heir_of(&self, ledger: Uuid) -> Option<Uuid> {
-        let parent = |heir: &Uuid| Some(self.ledgers.origins.get(heir)?.plan.old_ledger);
+    fn successor_of(&self, ledger: Uuid) -> Option<Uuid> {
+        let parent = |successor: &Uuid| Some(self.ledgers.origins.get(successor)?.plan.old_ledger);
         std::iter::successors(Some(self.ledgers.current), parent)
-            .find(|heir| parent(heir) == Some(ledger))
+            .find(|successor| parent(successor) == Some(ledger))
     }
 
     /// Whether the disk is an earlier copy of itself, and its node has not caught up since.
     pub(super) fn is_rolled_back(&mut self, node: NodeId) -> bool {
-        self.machine(node).disk.contents.label.is_earlier_copy
+        self.machine(node).disk.contents.metadata.is_earlier_copy
             && self.within(self.ledger_of(node), |world| !world.machine(node).lost.is_empty())
     }
 
     /// The old ledger is the active one.
-    fn bequeath(
+    fn create_successor(
         &mut self,
         plan: &Plan,
         sealed: &SealedDisks,
@@ -216,31 +220,34 @@ impl World<'_> {
         void_from: Time,
     ) -> bool {
         let topology = Topology::clone(&plan.start.topology);
-        let (truths, kept): (Vec<_>, Vec<_>) =
+        let (references, kept): (Vec<_>, Vec<_>) =
             self.partitions().map(|partition| self.inherited_log(plan, sealed, partition)).unzip();
         let is_open =
-            |account| truths[self.setup.placement.of_account(account).index()].opening(account);
+            |account| references[self.setup.placement.of_account(account).index()].opening(account);
         if self.clients.workload.openings().iter().any(|opening| is_open(opening.account).is_none())
         {
             return false;
         }
-        let lasts =
-            self.audit.truths().iter().filter_map(|truth| truth.last_committed_by(u64::MAX));
+        let lasts = self
+            .invariants
+            .references()
+            .iter()
+            .filter_map(|reference| reference.last_committed_by(u64::MAX));
         let gives_up_commits = lasts.zip(&kept).any(|(last, kept)| !kept.holds(last));
-        self.trace.tally.note_if(gives_up_commits, Seen::RecoveryGaveUpCommits);
+        self.trace.coverage.note_if(gives_up_commits, Seen::RecoveryGaveUpCommits);
         self.trace
-            .tally
+            .coverage
             .note_if(gives_up_commits && void_from > Time::ZERO, Seen::RecoveryStatedATime);
         say!(
             self,
-            Story,
+            Events,
             "ledger {} is planned, with answers void from {void_from:?}",
             plan.ledger.as_u128()
         );
-        self.audit_risk_is_passed_on(plan);
+        self.check_risk_is_passed_on(plan);
 
-        let mut audit = Audit::inheriting(&self.setup, truths);
-        audit.topologies.insert(topology.version(), plan.start.topology.clone());
+        let mut invariants = Invariants::inheriting(&self.setup, references);
+        invariants.topologies.insert(topology.version(), plan.start.topology.clone());
         let keep = |sent: &Sent| Sent {
             reply: sent.reply.clone().filter(|(at, _)| *at < void_from),
             ..sent.clone()
@@ -248,23 +255,23 @@ impl World<'_> {
         // Until a survivor has caught up, it may lack entries that the new ledger counts as
         // committed. A witness that loses its disk before it is converted leaves the same state as
         // one that loses it just after.
-        let stand_in = |node| {
+        let placeholder = |node| {
             let mut disk = Contents::default();
             if W.has(node) {
-                disk.label.ledger = Some(plan.ledger);
+                disk.metadata.ledger = Some(plan.ledger);
                 disk.write(plan.survivors[name(node)].conversion(node, &plan.start));
             }
             disk
         };
-        let lost = |node| survivors.has(node).then(|| stand_in(node)).into_iter().collect();
+        let lost = |node| survivors.has(node).then(|| placeholder(node)).into_iter().collect();
         let records = Records {
-            audit,
+            invariants,
             nodes: topology.nodes().collect(),
             topology,
-            doomed: Nodes::default(),
+            being_replaced: Nodes::default(),
             calls: self.clients.calls.iter().map(keep).collect(),
             readers: self.readers.inherited(void_from),
-            lost: self.setup.room.iter().map(lost).collect(),
+            lost: self.setup.possible_nodes.iter().map(lost).collect(),
         };
         self.ledgers.parked.insert(plan.ledger, records);
         self.ledgers.origins.insert(
@@ -287,45 +294,45 @@ impl World<'_> {
         plan: &Plan,
         sealed: &SealedDisks,
         partition: PartitionId,
-    ) -> (Truth, LogSummary) {
-        let (group, old) = (group(partition), self.audit.truth(partition));
+    ) -> (Reference, LogSummary) {
+        let (group, old) = (group(partition), self.invariants.reference(partition));
         let (after, topology) = (plan.start.groups[partition.index()].after, &plan.start.topology);
         let summary = |node: NodeId| plan.survivors.get(name(node));
         let keeps = |&node: &NodeId| {
             summary(node).and_then(|it| it.logs.get(&group)).is_some_and(|it| it.last == after)
         };
-        let keeper = topology
+        let source = topology
             .replicas(group)
             .into_iter()
             .find(keeps)
             .expect("the plan keeps a survivor's log");
         let (mut disk, summary) =
-            (sealed.disks[&keeper].clone(), summary(keeper).expect("it is a survivor"));
-        disk.write(summary.conversion(keeper, &plan.start));
+            (sealed.disks[&source].clone(), summary(source).expect("it is a survivor"));
+        disk.write(summary.conversion(source, &plan.start));
 
-        let mut truth = Truth::new(self.setup.empty_ledger(partition));
-        for index in truth.last_index() + 1..=topology.group_config(group).changed_at.index {
+        let mut reference = Reference::new(self.setup.empty_ledger(partition));
+        for index in reference.last_index() + 1..=topology.group_config(group).changed_at.index {
             let is_checkpointed = index <= disk.checkpoint_index(group);
             let entry = if is_checkpointed { old.entry(index) } else { disk.entry(group, index) };
             let entry = entry.expect("a log has no holes");
             if old.entry(index) == Some(entry) {
-                truth.inherited_commits = index;
+                reference.inherited_commits = index;
             }
-            truth.commit(entry.clone(), 0);
+            reference.commit(entry.clone(), 0);
         }
-        (truth, summary.logs[&group].clone())
+        (reference, summary.logs[&group].clone())
     }
 
     /// Members hear only of a ledger that serves. So if one never did, its successor must state its
     /// risk too.
-    fn audit_risk_is_passed_on(&self, plan: &Plan) {
+    fn check_risk_is_passed_on(&self, plan: &Plan) {
         let Some(Origin { plan: earlier, .. }) = self.ledgers.origins.get(&plan.old_ledger) else {
             return;
         };
         let since =
             |plan: &Plan| plan.risk.as_ref().map_or(u64::MAX, |risk| risk.since.unwrap_or(0));
         check!(
-            since(plan) <= since(earlier) || self.audit.every_partition_has_had_a_leader(),
+            since(plan) <= since(earlier) || self.invariants.every_partition_has_had_a_leader(),
             "a recovery with the risk {:?} never served, and the next one says {:?}",
             earlier.risk,
             plan.risk

@@ -3,11 +3,11 @@
 use ledger::PartitionId;
 use replication::Site;
 
+use super::helpers::P0;
 use super::scripts;
-use super::stage::P0;
-use crate::audit::group;
-use crate::dice::ms;
+use crate::clock::ms;
 use crate::failure::check;
+use crate::invariants::group;
 use crate::nodes::*;
 use crate::world::World;
 
@@ -25,7 +25,7 @@ scripts![
     holder_dies_and_the_other_site_insists,
     holder_dies_while_the_other_site_is_evicted,
     holder_dies_in_the_hold_down,
-    returning_site_catches_up_at_its_ration,
+    returning_site_catches_up_within_its_rate_limit,
     holders_leader_dies_as_the_link_returns,
     power_fails_in_the_only_site,
     power_fails_in_the_only_site_and_at_the_witness,
@@ -93,22 +93,22 @@ fn site_dies_and_then_a_leader_with_a_lagging_follower(world: &mut World) {
 }
 
 fn voters_follow_a_machine_that_comes_and_goes(world: &mut World) {
-    let home = world.dice.pick(&[A, B]) & world.setup.nodes;
-    let machine = Nodes::from(world.dice.pick(&home.iter().collect::<Vec<_>>()));
-    world.kill(DATA - home);
-    world.expect_voters(home);
+    let site = world.rng.pick(&[A, B]) & world.setup.nodes;
+    let machine = Nodes::from(world.rng.pick(&site.iter().collect::<Vec<_>>()));
+    world.kill(DATA - site);
+    world.expect_voters(site);
     world.kill(machine);
-    world.expect_voters((home - machine) | W);
+    world.expect_voters((site - machine) | W);
     world.expect_service();
     world.start(machine);
-    world.expect_voters(home);
+    world.expect_voters(site);
     world.expect_service();
 }
 
 fn machine_flaps_in_the_only_site(world: &mut World) {
     lose_site_b(world);
     for _ in 0..6 {
-        let machine = world.dice.pick(&[A1, A2, A3]);
+        let machine = world.rng.pick(&[A1, A2, A3]);
         world.kill(machine);
         world.wait(0..=700);
         world.start(machine);
@@ -120,9 +120,9 @@ fn machine_flaps_in_the_only_site(world: &mut World) {
 /// One partition has closed the epoch and others have not, so site A needs a new one.
 fn link_is_cut_again_on_the_way_back(world: &mut World) {
     cut_off_site_b(world);
-    world.mend();
+    world.repair_links();
     world.hold(|packet| packet.goes(ALL, B) && packet.partition() == Some(PartitionId(2)));
-    world.reach("one partition has closed the epoch", |world| world.member(A1).closed == 1);
+    world.reach("one partition has closed the epoch", |world| world.p0_replica(A1).closed == 1);
     world.require("the grant is still held", world.holder().is_some());
     world.cut(A, B);
     world.expect_service();
@@ -134,7 +134,7 @@ fn holder_dies(world: &mut World) {
     world.cut(A, W);
     world.pay_until_settled(A1);
     world.kill(A);
-    world.mend();
+    world.repair_links();
     world.expect_refusal_at(B);
 }
 
@@ -152,13 +152,13 @@ fn holder_dies_and_the_other_site_insists(world: &mut World) {
     world.cut(A, B);
     world.reach("site A holds the grant", |world| world.grant(A1).holder().is_some());
     world.wait(0..=300);
-    world.mend();
+    world.repair_links();
     world.cut(A, W);
     world.wait(0..=200);
     world.cut(A, B);
     world.wait(0..=50);
     world.kill(A);
-    world.mend();
+    world.repair_links();
     for node in [B1, B2, B3] {
         world.partitions().for_each(|partition| world.campaign(node, partition));
         world.wait(100..=120);
@@ -175,7 +175,7 @@ fn holder_dies_while_the_other_site_is_evicted(world: &mut World) {
 /// Site B is back and level, and has yet to vote again.
 fn holder_dies_in_the_hold_down(world: &mut World) {
     cut_off_site_b(world);
-    world.mend();
+    world.repair_links();
     lose_the_holder_under_load(world);
 }
 
@@ -190,8 +190,8 @@ fn lose_the_holder_under_load(world: &mut World) {
     world.setup.request_gap = ms(20);
     world.wait(20..=30);
     for partition in world.partitions() {
-        let committed = world.audit.truth(partition).last_index();
-        for node in (world.holders(partition) & B).iter() {
+        let committed = world.invariants.reference(partition).last_index();
+        for node in (world.replicas_of(partition) & B).iter() {
             let last = world.disk(node.into()).last_index(group(partition));
             check!(
                 last >= committed,
@@ -203,7 +203,7 @@ fn lose_the_holder_under_load(world: &mut World) {
 }
 
 /// Site B is sent new entries at once, but that must not let what it has missed flood the link.
-fn returning_site_catches_up_at_its_ration(world: &mut World) {
+fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     let tuning = &mut world.setup.tuning.replication;
     // No entry weighs less than 64 bytes, so this is at most one entry in each tick of 10 ms.
     (tuning.catch_up_bytes_per_s, tuning.retain_absent_bytes) = (6400, 1 << 20);
@@ -212,16 +212,17 @@ fn returning_site_catches_up_at_its_ration(world: &mut World) {
     cut_off_site_b(world);
     (0..200).for_each(|_| world.pay_until_settled(A1));
     world.stop_load();
-    world.settle();
-    let before = world.member(B1).last.index;
-    world.mend();
-    world.reach("b1 begins to catch up", |world| world.member(B1).last.index > before);
+    world.wait_about_a_second();
+    let before = world.p0_replica(B1).last.index;
+    world.repair_links();
+    world.reach("b1 begins to catch up", |world| world.p0_replica(B1).last.index > before);
     world.run(ms(500));
-    let sent = world.member(B1).last.index - before;
+    let sent = world.p0_replica(B1).last.index - before;
     check!(sent <= 60, "b1 was sent {sent} entries in 50 ticks");
     world.start_load();
-    world
-        .expect("b1 catches up under load", |world| world.member(B1).last == world.member(A1).last);
+    world.expect("b1 catches up under load", |world| {
+        world.p0_replica(B1).last == world.p0_replica(A1).last
+    });
 }
 
 fn holders_leader_dies_as_the_link_returns(world: &mut World) {
@@ -229,7 +230,7 @@ fn holders_leader_dies_as_the_link_returns(world: &mut World) {
     world.cut(A, W);
     world.wait(0..=300);
     world.kill(A1);
-    world.mend();
+    world.repair_links();
     world.expect_service();
 }
 
@@ -291,16 +292,16 @@ fn power_fails_during_the_shrink(world: &mut World) {
 
 fn power_fails_during_the_way_back(world: &mut World) {
     cut_off_site_b(world);
-    world.mend();
+    world.repair_links();
     fail_power_during_a_change_of_voters(world);
 }
 
 fn fail_power_during_a_change_of_voters(world: &mut World) {
-    let node = world.dice.pick(&[A1, A2]);
+    let node = world.rng.pick(&[A1, A2]);
     world.reach("the old and the new voters both count", |world| {
         world.view(node.id()).is_changing_voters()
     });
     world.restart(ALL);
-    world.mend();
+    world.repair_links();
     world.expect_service();
 }

@@ -1,14 +1,14 @@
 //! Disks that are old, empty, slow or hung, and copies that are interrupted.
 
 use super::degraded::{cut_off_site_b, lose_site_b};
+use super::helpers::P0;
 use super::scripts;
-use super::stage::P0;
-use crate::audit::group;
-use crate::dice::ms;
+use crate::clock::ms;
+use crate::coverage::Seen;
 use crate::disk::Task;
 use crate::faults::{BadDisk, FOR_EVER};
+use crate::invariants::group;
 use crate::nodes::*;
-use crate::tally::Seen;
 use crate::world::World;
 
 scripts![
@@ -20,14 +20,14 @@ scripts![
     witness_forgets_the_grant,
     witness_forgets_the_grant_of_a_dead_holder,
     three_voters_restart_and_one_has_a_bad_disk,
-    empty_disks_never_found_a_cluster,
+    empty_disks_never_bootstrap_a_cluster,
     node_crashes_while_it_copies_a_checkpoint,
     source_crashes_while_its_checkpoint_is_copied,
     logs_keep_nothing_that_every_checkpoint_holds,
-    spare_catches_up_from_a_log_that_grows_by_several_appends_a_tick,
-    spares_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_flight,
+    learner_catches_up_from_a_log_that_grows_by_several_appends_a_tick,
+    learners_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_flight,
     replica_whose_backlog_fills_for_moments_gets_its_role_back,
-    spare_catches_up_although_each_copy_outlasts_the_retained_log,
+    learner_catches_up_although_each_copy_outlasts_the_retained_log,
     leaders_leave_a_slow_disk,
     leaders_leave_a_hung_disk,
     unreadable_archive_doubles_nothing,
@@ -47,11 +47,13 @@ fn witness_has_a_bad_disk(world: &mut World) {
 fn two_voters_have_bad_disks(world: &mut World) {
     world.cut(A1, A3 | B2 | B3);
     world.pay_until_settled(A1);
-    world
-        .require("b2 lacks the transfer", world.member(B2).last.index < world.member(A1).committed);
-    let two = world.dice.pick(&[A1 | A2, A1 | B1, A2 | B1]);
+    world.require(
+        "b2 lacks the transfer",
+        world.p0_replica(B2).last.index < world.p0_replica(A1).committed,
+    );
+    let two = world.rng.pick(&[A1 | A2, A1 | B1, A2 | B1]);
     world.restart_on_bad_disk(two);
-    world.mend();
+    world.repair_links();
     expect_recovery(world);
 }
 
@@ -80,7 +82,7 @@ fn witness_forgets_the_grant_of_a_dead_holder(world: &mut World) {
     world.pay_until_settled(A1);
     world.kill(A);
     world.restart_on_bad_disk(W);
-    world.mend();
+    world.repair_links();
     world.expect_refusal_at(B);
 }
 
@@ -97,12 +99,12 @@ fn three_voters_restart_and_one_has_a_bad_disk(world: &mut World) {
 }
 
 /// Every volume fails to mount. The nodes must wait for their data, and not start a new ledger.
-fn empty_disks_never_found_a_cluster(world: &mut World) {
-    world.level_out();
+fn empty_disks_never_bootstrap_a_cluster(world: &mut World) {
+    world.quiesce();
     world.kill(ALL);
     let disks: Vec<_> =
         world.machines.iter().map(|machine| machine.disk.contents.clone()).collect();
-    world.setup.nodes.iter().for_each(|node| world.spoil_disk(node, BadDisk::Empty));
+    world.setup.nodes.iter().for_each(|node| world.swap_disk(node, BadDisk::Empty));
     world.start(ALL);
     world.expect_refusal_at(DATA);
     world.kill(ALL);
@@ -138,11 +140,11 @@ fn source_crashes_while_its_checkpoint_is_copied(world: &mut World) {
 
 fn begin_copy_to_b1(world: &mut World) {
     world.reach("the logs have lost their beginnings", |world| {
-        (world.holders(P0) - B1)
+        (world.replicas_of(P0) - B1)
             .iter()
             .all(|node| world.disk(node.into()).entry(group(P0), 2).is_none())
     });
-    world.spoil_disk(B1.id(), BadDisk::Empty);
+    world.swap_disk(B1.id(), BadDisk::Empty);
     world.start(B1);
     world.reach("b1 copies a checkpoint", is_b1_copying);
 }
@@ -154,8 +156,8 @@ fn is_b1_copying(world: &World) -> bool {
 /// Not even the last such entry, which may be of any size.
 fn logs_keep_nothing_that_every_checkpoint_holds(world: &mut World) {
     (0..60).for_each(|_| world.pay_until_settled(A1));
-    world.level_out();
-    let holders = world.holders(P0);
+    world.quiesce();
+    let holders = world.replicas_of(P0);
     let held = holders
         .iter()
         .map(|node| world.disk(node.into()).checkpoint_index(group(P0)))
@@ -171,25 +173,27 @@ fn logs_keep_nothing_that_every_checkpoint_holds(world: &mut World) {
 
 /// The spare is fed from the leader's disk once a tick, so one append's worth each time would not
 /// do.
-fn spare_catches_up_from_a_log_that_grows_by_several_appends_a_tick(world: &mut World) {
+fn learner_catches_up_from_a_log_that_grows_by_several_appends_a_tick(world: &mut World) {
     let tuning = &mut world.setup.tuning.replication;
     (tuning.append_bytes_max, tuning.window_bytes, tuning.retain_absent_bytes) = (100, 0, u64::MAX);
     world.setup.request_gap = ms(3);
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
     world.kill(A3);
-    world.settle();
-    let read_back = world.trace.tally.of(Seen::LogReadBack);
+    world.wait_about_a_second();
+    let read_back = world.trace.coverage.of(Seen::LogReadBack);
     world.start(A3);
     world.reach("a leader reads its log back", |world| {
-        world.trace.tally.of(Seen::LogReadBack) > read_back
+        world.trace.coverage.of(Seen::LogReadBack) > read_back
     });
     world.expect("a3 is level under the load", World::is_normal);
 }
 
 /// The voters get that much in each round trip, so a spare that got it only once a tick would fall
 /// ever further behind.
-fn spares_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_flight(world: &mut World) {
+fn learners_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_flight(
+    world: &mut World,
+) {
     let tuning = &mut world.setup.tuning.replication;
     (tuning.in_flight_bytes_max, tuning.append_bytes_max) = (200, 100);
     (tuning.window_bytes, tuning.retain_absent_bytes) = (0, u64::MAX);
@@ -207,16 +211,16 @@ fn replica_whose_backlog_fills_for_moments_gets_its_role_back(world: &mut World)
     tuning.retain_absent_bytes = u64::MAX;
     world.setup.request_gap = ms(2);
     world.restart(ALL);
-    world.reach("a backlog is full", |world| world.trace.tally.of(Seen::FullBacklog) > 0);
+    world.reach("a backlog is full", |world| world.trace.coverage.of(Seen::FullBacklog) > 0);
     world.kill(A1);
-    world.settle();
+    world.wait_about_a_second();
     world.start(A1);
     world.expect("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
 }
 
 /// While the spare copies a checkpoint, the log grows by many times what is retained, and the
 /// leader writes newer ones.
-fn spare_catches_up_although_each_copy_outlasts_the_retained_log(world: &mut World) {
+fn learner_catches_up_although_each_copy_outlasts_the_retained_log(world: &mut World) {
     let tuning = &mut world.setup.tuning;
     (tuning.replication.retain_absent_bytes, tuning.replication.retain_bytes_max) = (500, 500);
     tuning.checkpoint_after_bytes = 500;
@@ -263,5 +267,5 @@ fn unreadable_archive_doubles_nothing(world: &mut World) {
         world.retry_storm(30);
         world.wait(50..=150);
     }
-    world.require("a lookup has failed", world.trace.tally.of(Seen::ArchiveUnreadable) > 0);
+    world.require("a lookup has failed", world.trace.coverage.of(Seen::ArchiveUnreadable) > 0);
 }

@@ -6,8 +6,8 @@ use replication::Site;
 use service::{Call, Caller};
 
 use super::degraded::cut_off_site_b;
+use super::helpers::{P0, P1, P2, append, raft};
 use super::scripts;
-use super::stage::{P0, P1, P2, append, raft};
 use crate::disk::Contents;
 use crate::failure::check;
 use crate::faults::BadDisk;
@@ -32,8 +32,8 @@ scripts![
 /// Only b3 will take the old boot's word, since it does not meet the new one.
 fn wipe_witness_unseen_by_b3(world: &mut World) {
     world.hold(|packet| packet.goes(W, B3));
-    world.spoil_disk(W.id(), BadDisk::Empty);
-    world.join(ALL, ALL);
+    world.swap_disk(W.id(), BadDisk::Empty);
+    world.reconnect(ALL, ALL);
     world.cut(B3, DATA);
     world.start(W);
     world.reach("the witness has caught up", |world| world.view(W.id()).has_caught_up());
@@ -62,7 +62,7 @@ fn b3_hears_the_forgotten_grant(world: &mut World) {
 /// A leader in B asks the witness to acknowledge what only B has, under a grant that is on no disk.
 fn commit_on_a_forgotten_grant(world: &mut World) {
     witness_decides_for_b_and_forgets(world);
-    world.join(B, B);
+    world.reconnect(B, B);
     world.wait(60..=80);
     world.cut(A, B);
     b3_hears_the_forgotten_grant(world);
@@ -77,17 +77,17 @@ fn shrink_on_a_forgotten_grant(world: &mut World) {
     world.hold(hold_grants);
     world.reach("the witness decides for A", |world| world.holder() == Some(Site::A));
     world.cut(A, W);
-    world.join(W, B3);
+    world.reconnect(W, B3);
     b3_hears_the_forgotten_grant(world);
     // The link comes and goes, so that B could commit a shrink with A's help and without the
     // witness's.
     for _ in 0..3 {
-        world.join(DATA, DATA);
+        world.reconnect(DATA, DATA);
         world.wait(100..=150);
         world.cut(A, B);
         world.wait(250..=300);
     }
-    world.settle();
+    world.wait_about_a_second();
     world.resume();
 }
 
@@ -96,9 +96,9 @@ fn shrink_on_a_forgotten_grant(world: &mut World) {
 fn b3_brings_up_a_forgotten_grant(world: &mut World, down: Nodes) {
     world.cut(A, B | W);
     world.expect_voters(B);
-    world.mend();
+    world.repair_links();
     world.hold(|packet| packet.goes(ALL, A) && packet.partition() == Some(PartitionId(2)));
-    world.reach("one partition has closed the epoch", |world| world.member(B2).closed == 1);
+    world.reach("one partition has closed the epoch", |world| world.p0_replica(B2).closed == 1);
     world.cut(A, B | W);
     world.hold(|packet| packet.goes(W, ALL) && packet.epoch() > 1);
     world.reach("the witness gives B a second epoch", |world| world.disk(W).grant().epoch == 2);
@@ -110,7 +110,7 @@ fn b3_brings_up_a_forgotten_grant(world: &mut World, down: Nodes) {
     world.cut(B, A | W);
     world.expect_voters(A);
     world.kill(down);
-    world.join(B | W, B | W);
+    world.reconnect(B | W, B | W);
     world.release(|packet| packet.goes(W, B3) && packet.holder() == Some(Site::B));
     world.reach("b3 hears of the forgotten grant", |world| world.grant(B3).epoch >= 2);
 }
@@ -124,7 +124,7 @@ fn forgotten_grant_returns(world: &mut World) {
 /// voters.
 fn forgotten_grant_returns_while_the_witness_is_down(world: &mut World) {
     b3_brings_up_a_forgotten_grant(world, W);
-    world.mend();
+    world.repair_links();
     world.reach("A hears of it too", |world| world.grant(A1).holder() == Some(Site::B));
     world.start(W);
     world.expect_service();
@@ -135,8 +135,8 @@ fn forgotten_grant_returns_while_the_witness_is_down(world: &mut World) {
 /// let B take over without them.
 fn grant_is_held_until_its_closing_reaches_the_other_site(world: &mut World) {
     cut_off_site_b(world);
-    world.mend();
-    world.reach("site B begins to vote again", |world| world.member(A1).joint);
+    world.repair_links();
+    world.reach("site B begins to vote again", |world| world.p0_replica(A1).joint);
     world.hold(|packet| append(packet, ALL, B) && packet.partition() == Some(P0));
     world.reach("the other partitions have closed the epoch", |world| {
         [P1, P2]
@@ -144,7 +144,7 @@ fn grant_is_held_until_its_closing_reaches_the_other_site(world: &mut World) {
             .all(|it| world.replica(A1.id(), it).is_some_and(|replica| replica.closed == 1))
     });
     world.wait(100..=150);
-    let (committed, in_b) = (world.member(A1).committed, world.member(B1).last.index);
+    let (committed, in_b) = (world.p0_replica(A1).committed, world.p0_replica(B1).last.index);
     world.require("site B lacks a committed entry", in_b < committed);
     check!(
         world.holder() == Some(Site::A),
@@ -156,9 +156,9 @@ fn grant_is_held_until_its_closing_reaches_the_other_site(world: &mut World) {
 /// The witness's disk no longer says which of the two grants was its own, so only the logs do.
 fn forgotten_grant_returns_to_a_witness_with_an_empty_disk(world: &mut World) {
     b3_brings_up_a_forgotten_grant(world, W);
-    world.mend();
+    world.repair_links();
     world.reach("A hears of it too", |world| world.grant(A1).holder() == Some(Site::B));
-    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.swap_disk(W.id(), BadDisk::Empty);
     world.start(W);
     world.expect_service();
 }
@@ -171,12 +171,12 @@ fn witness_loses_a_disk_with_an_unheard_grant(world: &mut World, site: Site) -> 
     world.hold(hold_grants);
     world.reach("the witness decides", |world| world.holder() == Some(site));
     let first_disk = world.disk(W).clone();
-    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.swap_disk(W.id(), BadDisk::Empty);
     // A cut swallows the packets that were held.
-    world.mend();
+    world.repair_links();
     world.cut(W, ALL);
     world.wait(20..=30);
-    world.mend();
+    world.repair_links();
     world.start(W);
     world.await_that("the cluster is back to normal", World::is_normal);
     world.require("nobody has heard of that grant", world.grant(W).epoch == 0);
@@ -184,7 +184,7 @@ fn witness_loses_a_disk_with_an_unheard_grant(world: &mut World, site: Site) -> 
 }
 
 fn start_witness_on(world: &mut World, disk: Contents) {
-    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.swap_disk(W.id(), BadDisk::Empty);
     world.machine_mut(W.id()).disk.contents = disk;
     world.start(W);
 }
@@ -205,7 +205,7 @@ fn witness_gets_its_first_disk_back(world: &mut World, unheard: Site) {
     world.kill(DATA - holder);
     world.expect_voters(holder);
     start_witness_on(world, first_disk);
-    if world.dice.percent(50) {
+    if world.rng.percent(50) {
         world.start(ALL);
     }
     world.expect_service_at(holder);
@@ -220,17 +220,20 @@ fn witness_gets_its_first_disk_back(world: &mut World, unheard: Site) {
 /// disk to say so.
 fn witness_gets_back_an_unheard_grant_before_the_voters_shrink(world: &mut World) {
     let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, Site::B);
-    world.level_out();
+    world.quiesce();
     world.cut(B, A | W);
     world.hold(|packet| append(packet, A, B | W));
     world.reach("A holds the grant", |world| world.grant(A1).holder() == Some(Site::A));
     // A would shrink the voters if the witness answered before B is level and in contact again.
-    world.join(ALL, ALL);
+    world.reconnect(ALL, ALL);
     world.wait(60..=70);
     world.hold(|packet| append(packet, A, B));
     world.release(|packet| packet.goes(A, W));
     world.pay_until_settled(A1);
-    world.require("B lacks the transfer", world.member(B1).last.index < world.member(A1).committed);
+    world.require(
+        "B lacks the transfer",
+        world.p0_replica(B1).last.index < world.p0_replica(A1).committed,
+    );
     let spans_both = |voters: Nodes| !(voters & B).is_empty();
     world.require(
         "B still votes",
@@ -238,7 +241,7 @@ fn witness_gets_back_an_unheard_grant_before_the_voters_shrink(world: &mut World
     );
     start_witness_on(world, first_disk);
     world.reach("the witness is admitted", |world| {
-        world.view(W.id()).members().any(|it| it.admitted)
+        world.view(W.id()).hosted().any(|it| it.admitted)
     });
     world.wait(100..=110);
     check!(world.holder() == Some(Site::A), "the witness has stored {:?}", world.disk(W).grant());
@@ -273,7 +276,7 @@ fn witness_backs_no_grant_until_it_is_admitted_in_every_partition(world: &mut Wo
     world.reach("partition 0 has shrunk", |world| world.voters(P0) == Some(A & world.setup.nodes));
     world.stop_load();
     world.kill(W);
-    world.join(ALL, ALL);
+    world.reconnect(ALL, ALL);
     b3_hears_the_forgotten_grant(world);
     world
         .reach("B leads partition 1", |world| world.leader(P1).is_some_and(|leader| B.has(leader)));
@@ -287,8 +290,8 @@ fn witness_backs_no_grant_until_it_is_admitted_in_every_partition(world: &mut Wo
     world.cut(A, B);
     let transfer = world.clients.workload.probe_transfer(P1);
     let call = world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
-    world.settle();
-    world.require("it is not admitted in partition 0", !world.member(W).admitted);
+    world.wait_about_a_second();
+    world.require("it is not admitted in partition 0", !world.p0_replica(W).admitted);
     check!(
         !world.is_answered(call),
         "B has settled a transfer under a grant that will be displaced"

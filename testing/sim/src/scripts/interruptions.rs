@@ -8,13 +8,13 @@ use service::{Caller, Reply};
 use strum::IntoEnumIterator;
 
 use super::degraded::{cut_off_site_b, lose_site_b};
+use super::helpers::raft;
 use super::machines::replace;
 use super::recoveries::{
     attempt, has_given_up_commits, recover, recover_every_commit, recover_without_risk,
 };
 use super::scripts;
-use super::stage::raft;
-use crate::dice::ms;
+use crate::clock::ms;
 use crate::failure::{check, fail};
 use crate::faults::BadDisk;
 use crate::nodes::*;
@@ -30,7 +30,7 @@ scripts![
     plan_that_only_a_lost_machine_stored_never_takes_effect,
     sealed_volume_that_returns_later_takes_nothing_back,
     sealed_volume_that_the_plan_was_not_made_from_is_not_converted,
-    survivor_on_an_empty_folder_does_not_rejoin_the_old_ledger,
+    survivor_on_an_empty_directory_does_not_rejoin_the_old_ledger,
     killed_recovery_neither_revokes_nor_hides_a_later_grant,
     sealed_machine_is_replaced_like_a_dead_one,
     loss_is_still_stated_when_a_second_recovery_follows_a_killed_one,
@@ -51,10 +51,10 @@ fn recovery_killed_at_any_stage_can_be_run_again(world: &mut World) {
 /// some entries.
 fn recovery_killed_at_any_stage_can_be_run_again_without_one_more_machine(world: &mut World) {
     for stage in Stage::iter() {
-        world.level_out();
+        world.quiesce();
         world.kill(B3);
         kill_recovery_in(world, B3, stage);
-        let another = world.dice.pick(&[A1, A2, B1, W]);
+        let another = world.rng.pick(&[A1, A2, B1, W]);
         world.kill(another);
         world.start_load();
         recover_every_commit(world, B3 | another);
@@ -64,11 +64,11 @@ fn recovery_killed_at_any_stage_can_be_run_again_without_one_more_machine(world:
 
 /// The command dies before it reaches the witness. The holder restarts, and settles a transfer.
 fn holder_that_returns_before_the_plan_is_stored_loses_nothing(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     cut_off_site_b(world);
     world.kill(A);
-    world.mend();
-    world.settle();
+    world.repair_links();
+    world.wait_about_a_second();
     kill_recovery(world, A | W, Stage::Seal, 2);
     world.start(A);
     let call = settle_one(world, A1);
@@ -78,9 +78,9 @@ fn holder_that_returns_before_the_plan_is_stored_loses_nothing(world: &mut World
 
 /// All of B is sealed, so the witness lets A serve alone.
 fn site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.pause(A | W, ms(2000));
-    world.settle();
+    world.wait_about_a_second();
     kill_recovery(world, A | W, Stage::StorePlan, 0);
     let call = settle_one(world, A1);
     recover_without_risk(world, Nodes::default());
@@ -91,9 +91,9 @@ fn site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing(world: &mut
 fn site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_risk(
     world: &mut World,
 ) {
-    world.level_out();
+    world.quiesce();
     world.pause(A | W, ms(2000));
-    world.settle();
+    world.wait_about_a_second();
     kill_recovery(world, A | W, Stage::WriteLog, 0);
     let call = world.within(FIRST_LEDGER, |world| {
         let call = settle_one(world, A1);
@@ -113,7 +113,7 @@ fn site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_r
 fn plan_that_only_a_lost_machine_stored_never_takes_effect(world: &mut World) {
     lose_site_b(world);
     kill_recovery(world, B, Stage::StorePlan, 1);
-    let converted = world.setup.nodes.those(|node| world.folder(node).plan.is_some());
+    let converted = world.setup.nodes.those(|node| world.inspect_directory(node).plan.is_some());
     world.start(B);
     recover_every_commit(world, converted);
     world.start(converted);
@@ -126,16 +126,16 @@ fn plan_that_only_a_lost_machine_stored_never_takes_effect(world: &mut World) {
 /// The sealed machine runs on an empty folder, and the cluster is normal again. Its volume returns
 /// much later.
 fn sealed_volume_that_returns_later_takes_nothing_back(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     lose_site_b(world);
     kill_recovery(world, B | W, Stage::Stop, 1);
-    let sealed = world.strangers();
-    world.spoil_disk(sealed.id(), BadDisk::Empty);
+    let sealed = world.outsiders();
+    world.swap_disk(sealed.id(), BadDisk::Empty);
     let volume = world.machine(sealed.id()).volumes.len() - 1;
     world.start(ALL);
     world.await_that("the cluster is back to normal", World::is_normal);
     world.kill(A);
-    world.spoil_disk(sealed.id(), BadDisk::Earlier(volume));
+    world.swap_disk(sealed.id(), BadDisk::Earlier(volume));
     let call = settle_one(world, B1);
     world.start(A);
     check!(!world.running().has(sealed.id()), "{sealed} starts on a sealed folder");
@@ -147,15 +147,15 @@ fn sealed_volume_that_returns_later_takes_nothing_back(world: &mut World) {
 /// own.
 fn sealed_volume_that_the_plan_was_not_made_from_is_not_converted(world: &mut World) {
     cut_off_site_b(world);
-    world.join(A, B1);
+    world.reconnect(A, B1);
     world.wait(500..=600);
     world.kill(A);
-    world.mend();
+    world.repair_links();
     kill_recovery(world, A, Stage::Adopt, 0);
-    world.spoil_disk(B1.id(), BadDisk::Empty);
+    world.swap_disk(B1.id(), BadDisk::Empty);
     let volume = world.machine(B1.id()).volumes.len() - 1;
     kill_recovery(world, A, Stage::WriteLog, 3);
-    world.spoil_disk(B1.id(), BadDisk::Earlier(volume));
+    world.swap_disk(B1.id(), BadDisk::Earlier(volume));
     let answer = attempt(world, A);
     check!(
         answer == Err(Failed::Step(B1.id(), StepRefused::NotTheSealedFolder)),
@@ -164,12 +164,12 @@ fn sealed_volume_that_the_plan_was_not_made_from_is_not_converted(world: &mut Wo
 }
 
 /// If the witness went back, the lost holder could restart and serve beside the new ledger.
-fn survivor_on_an_empty_folder_does_not_rejoin_the_old_ledger(world: &mut World) {
+fn survivor_on_an_empty_directory_does_not_rejoin_the_old_ledger(world: &mut World) {
     cut_off_site_b(world);
     world.kill(A);
-    world.mend();
+    world.repair_links();
     kill_recovery(world, A, Stage::WriteLog, 2);
-    world.spoil_disk(W.id(), BadDisk::Empty);
+    world.swap_disk(W.id(), BadDisk::Empty);
     world.start(A | W);
     world.within(FIRST_LEDGER, |world| world.expect_refusal_at(A));
     recover(world, A);
@@ -179,13 +179,13 @@ fn survivor_on_an_empty_folder_does_not_rejoin_the_old_ledger(world: &mut World)
 /// The command names only a3 as lost. Site A then serves alone, and what the command left in B
 /// returns.
 fn killed_recovery_neither_revokes_nor_hides_a_later_grant(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.kill(A3);
-    world.settle();
+    world.wait_about_a_second();
     kill_recovery(world, A3, Stage::Stop, 1);
-    let sealed = world.strangers();
+    let sealed = world.outsiders();
     if (sealed & B).is_empty() {
-        world.spoil_disk(sealed.id(), BadDisk::Empty);
+        world.swap_disk(sealed.id(), BadDisk::Empty);
         world.start(sealed);
         world.reach("it has caught up", |world| world.bad_disks().is_empty());
     }
@@ -193,7 +193,7 @@ fn killed_recovery_neither_revokes_nor_hides_a_later_grant(world: &mut World) {
     world.expect_voters(A1 | A2 | W);
     world.cut(A, B);
     world.start(B);
-    world.settle();
+    world.wait_about_a_second();
     check!(world.holder() == Some(Site::A), "the grant is revoked");
     settle_one(world, A1);
     world.kill(A);
@@ -205,7 +205,7 @@ fn killed_recovery_neither_revokes_nor_hides_a_later_grant(world: &mut World) {
 
 fn sealed_machine_is_replaced_like_a_dead_one(world: &mut World) {
     kill_recovery(world, Nodes::default(), Stage::Stop, 1);
-    replace(world, world.strangers());
+    replace(world, world.outsiders());
     world.expect("the replacement has caught up", World::is_normal);
     world.expect_service();
 }
@@ -216,7 +216,7 @@ fn loss_is_still_stated_when_a_second_recovery_follows_a_killed_one(world: &mut 
     cut_off_site_b(world);
     world.wait(200..=300);
     world.kill(A);
-    world.mend();
+    world.repair_links();
     kill_recovery(world, A, Stage::Start, 0);
     world.require("commits are given up", has_given_up_commits(world));
     let plan = recover(world, A | W);
@@ -228,7 +228,7 @@ fn loss_is_still_stated_when_a_second_recovery_follows_a_killed_one(world: &mut 
 /// nothing.
 fn ledger_that_met_a_witness_before_it_served_can_be_recovered_again(world: &mut World) {
     world.kill(B | W);
-    world.settle();
+    world.wait_about_a_second();
     world.hold(|packet| raft(packet, ALL, ALL));
     recover(world, B | W);
     world.rejoin(W);
@@ -237,14 +237,14 @@ fn ledger_that_met_a_witness_before_it_served_can_be_recovered_again(world: &mut
         world.disk(A1).grant().witnessed
     });
     world.kill(A | W);
-    world.mend();
+    world.repair_links();
     recover_every_commit(world, B | W);
 }
 
 /// Kills it at the first or the second machine.
 fn kill_recovery_in(world: &mut World, lost: Nodes, stage: Stage) {
     let happens_once = matches!(stage, Stage::Confirm | Stage::Record);
-    let done = if happens_once { 0 } else { world.dice.within(0..=1) };
+    let done = if happens_once { 0 } else { world.rng.within(0..=1) };
     kill_recovery(world, lost, stage, done);
     world.wait(0..=500);
 }
@@ -260,7 +260,7 @@ fn kill_recovery(world: &mut World, lost: Nodes, stage: Stage, done: usize) {
 }
 
 fn return_to_normal(world: &mut World) {
-    world.put_recoveries_right();
+    world.finish_recoveries();
     world.await_that("the cluster is back to normal", World::is_normal);
     // Until a node has noted that it is up to date, a plan counts its disk as lost.
     world.wait(1000..=1100);
@@ -273,7 +273,7 @@ fn settle_one(world: &mut World, gateway: Nodes) -> CallId {
             return call;
         }
     }
-    fail!(MissedAim, "no transfer settles at {gateway}");
+    fail!(SetupFailed, "no transfer settles at {gateway}");
 }
 
 fn expect_replay(world: &mut World, first: CallId, gateway: Nodes) {

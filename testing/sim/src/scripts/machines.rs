@@ -3,12 +3,12 @@
 
 use replication::{Change, ChangeRefused, Site};
 
+use super::helpers::{P0, append};
 use super::scripts;
-use super::stage::{P0, append};
-use crate::audit::group;
-use crate::dice::ms;
+use crate::clock::ms;
 use crate::failure::{check, fail};
 use crate::faults::BadDisk;
+use crate::invariants::group;
 use crate::nodes::{A, A1, A2, A3, ALL, B, B1, B2, B3, DATA, Nodes, W};
 use crate::world::World;
 
@@ -52,8 +52,8 @@ fn replaced_witness_runs_on_beside_the_other_site(world: &mut World) {
     world.reach("the new witness is admitted", |world| world.view(W.id()).has_caught_up());
     world.wait(600..=700);
     world.cut(B, A | W);
-    world.join(B, B);
-    world.haunt(B);
+    world.reconnect(B, B);
+    world.connect_zombie(B);
     world.expect_service_at(A);
     world.expect_refusal_at(B);
 }
@@ -64,8 +64,8 @@ fn replaced_leader_runs_on_with_a_peer_that_has_not_heard(world: &mut World) {
     world.cut(A1, B2);
     world.reach("the new a1 is admitted", |world| world.view(A1.id()).has_caught_up());
     // The old a1, b2 and the witness would be a majority, and so are the new a1, a2 and b1.
-    world.join(B2, W);
-    world.haunt(B2 | W);
+    world.reconnect(B2, W);
+    world.connect_zombie(B2 | W);
     world.expect_service_at(A | B1);
 }
 
@@ -74,17 +74,17 @@ fn replaced_node_returns_to_peers_with_old_disks(world: &mut World) {
     replace(world, A1);
     world.reach("the replacement has caught up", World::is_normal);
     world.cut(B1 | B2, ALL - B1 - B2);
-    world.spoil_disk(B1.id(), BadDisk::Old);
-    world.spoil_disk(B2.id(), BadDisk::Old);
+    world.swap_disk(B1.id(), BadDisk::Old);
+    world.swap_disk(B2.id(), BadDisk::Old);
     world.start(B1 | B2);
-    world.haunt(B1 | B2);
+    world.connect_zombie(B1 | B2);
     world.expect_refusal_at(B1 | B2);
 }
 
 /// Partition 0 serves, and partition 1 has lost three of its five voters.
 fn machine_that_a_partition_waits_for_is_not_replaced(world: &mut World) {
     world.kill(W | B2 | B3);
-    world.settle();
+    world.wait_about_a_second();
     let replacement = world.replacement_of(W);
     let refusal = world.ask(ALL, &replacement);
     check!(matches!(refusal, Err(ChangeRefused::StillNeeded { .. })), "the answer is {refusal:?}");
@@ -92,28 +92,28 @@ fn machine_that_a_partition_waits_for_is_not_replaced(world: &mut World) {
 
 fn two_operators_replace_one_machine_at_two_leaders(world: &mut World) {
     world.kill(B3);
-    world.settle();
+    world.wait_about_a_second();
     let [first, second] = [(); 2].map(|()| world.replacement_of(B3));
     // Some seeds let the first entry reach the next leader, and some do not.
-    let reached = world.dice.pick(&[Nodes::default(), A2, A2 | B1]);
+    let reached = world.rng.pick(&[Nodes::default(), A2, A2 | B1]);
     world.hold(move |packet| append(packet, A1, DATA - reached) && packet.partition() == Some(P0));
     check!(world.ask(A1, &first).is_ok(), "the first is refused");
     world.wait(1..=10);
     world.cut(A1, ALL);
-    world.settle();
-    let answer = insist(world, &second);
+    world.wait_about_a_second();
+    let answer = ask_until_answered(world, &second);
     world.resume();
     let made = [&first, &second].map(|change| change.is_made(&world.topology));
     check!(
         made == [answer.is_err(), answer.is_ok()],
         "{made:?} are made, and the second heard {answer:?}"
     );
-    check!(insist(world, &first).is_ok() == made[0], "the first is not told the truth");
+    check!(ask_until_answered(world, &first).is_ok() == made[0], "the first is not told the truth");
     let winner = world.topology.machine(B3.id()).and_then(|it| it.address.clone());
     let address = winner.expect("a replacement has an address");
     let twin = Change::Add { name: "a4".into(), site: Site::A, address };
     check!(
-        insist(world, &twin) == Err(ChangeRefused::AddressTaken("b3".into())),
+        ask_until_answered(world, &twin) == Err(ChangeRefused::AddressTaken("b3".into())),
         "two machines share an address"
     );
 }
@@ -129,7 +129,7 @@ fn whole_site_is_replaced_while_the_other_serves_alone(world: &mut World) {
 
 fn site_fails_in_the_middle_of_a_move(world: &mut World) {
     begin_moves(world);
-    let site = world.dice.pick(&[A, B]);
+    let site = world.rng.pick(&[A, B]);
     world.kill(site);
     world.expect_service();
     world.heal();
@@ -156,15 +156,15 @@ fn power_fails_at_every_step_of_a_move(world: &mut World) {
 
 fn dead_machine_is_removed_only_once_there_is_a_fourth(world: &mut World) {
     world.kill(A1);
-    world.settle();
-    let refusals = [A1, W].map(|node| insist(world, &world.removal_of(node)));
+    world.wait_about_a_second();
+    let refusals = [A1, W].map(|node| ask_until_answered(world, &world.removal_of(node)));
     check!(
         refusals == [Err(ChangeRefused::TooFewLeft(Site::A)), Err(ChangeRefused::Witness)],
         "{refusals:?}"
     );
     add_a4_and_remove_a1(world);
     check!(
-        insist(world, &world.removal_of(A2)).is_err(),
+        ask_until_answered(world, &world.removal_of(A2)).is_err(),
         "a machine that is leaving counts as one of three"
     );
     expect_removal(world);
@@ -181,12 +181,12 @@ fn node_sleeps_through_every_change(world: &mut World) {
     world.cut(B3, ALL);
     world.await_that("a1 is removed", |world| !world.setup.nodes.has(A1.id()));
     let addition = world.addition().expect("an ID is free");
-    check!(insist(world, &addition).is_ok(), "the name cannot be used again");
-    world.haunt(B3);
+    check!(ask_until_answered(world, &addition).is_ok(), "the name cannot be used again");
+    world.connect_zombie(B3);
     world.expect_service_at(A);
 }
 
-pub fn insist(world: &mut World, change: &Change) -> Result<(), ChangeRefused> {
+pub fn ask_until_answered(world: &mut World, change: &Change) -> Result<(), ChangeRefused> {
     for _ in 0..100 {
         if change.is_made(&world.topology) {
             return Ok(());
@@ -198,20 +198,20 @@ pub fn insist(world: &mut World, change: &Change) -> Result<(), ChangeRefused> {
 }
 
 pub fn replace(world: &mut World, node: Nodes) {
-    world.settle();
+    world.wait_about_a_second();
     let replacement = world.replacement_of(node);
-    let answer = insist(world, &replacement);
+    let answer = ask_until_answered(world, &replacement);
     world.require(&format!("{node} is replaced: {answer:?}"), answer.is_ok());
 }
 
-pub fn make(world: &mut World, change: &Change) {
-    let answer = insist(world, change);
+pub fn make_change(world: &mut World, change: &Change) {
+    let answer = ask_until_answered(world, change);
     world.require(&format!("{change:?} is made: {answer:?}"), answer.is_ok());
 }
 
 pub fn add_a4_and_remove_a1(world: &mut World) {
     for change in [world.addition().expect("there is room"), world.removal_of(A1)] {
-        make(world, &change);
+        make_change(world, &change);
     }
 }
 
@@ -221,7 +221,7 @@ pub fn begin_moves(world: &mut World) {
     world.reach("a replica is to move", |world| {
         world.partitions().any(|it| world.topology.moving(group(it)).is_some())
     });
-    let longest = world.dice.pick(&[5, 30, 100]);
+    let longest = world.rng.pick(&[5, 30, 100]);
     world.wait(0..=longest);
 }
 

@@ -5,23 +5,23 @@
 //! spares. The seed still draws the timing and the load, and every check of a random run applies.
 //! When the script ends all is healed, and the cluster must return to normal.
 
-mod ambushes;
+mod admin;
 mod degraded;
 mod disks;
-mod foresight;
-mod forgetting;
+mod early_ack;
 mod gateways;
 mod grants;
+mod helpers;
 mod interruptions;
+mod lost_state;
 mod machines;
+mod maintenance;
 mod moves;
-mod office;
 mod outages;
 mod races;
 mod recoveries;
 mod rollbacks;
-mod stage;
-mod upkeep;
+mod targeted_faults;
 
 use crate::world::World;
 
@@ -39,17 +39,17 @@ impl Script {
             disks::SCRIPTS,
             rollbacks::SCRIPTS,
             races::SCRIPTS,
-            forgetting::SCRIPTS,
-            foresight::SCRIPTS,
-            ambushes::SCRIPTS,
-            office::SCRIPTS,
+            lost_state::SCRIPTS,
+            early_ack::SCRIPTS,
+            targeted_faults::SCRIPTS,
+            admin::SCRIPTS,
             gateways::SCRIPTS,
             grants::SCRIPTS,
             machines::SCRIPTS,
             moves::SCRIPTS,
             recoveries::SCRIPTS,
             interruptions::SCRIPTS,
-            upkeep::SCRIPTS,
+            maintenance::SCRIPTS,
         ]
         .into_iter()
         .flatten()
@@ -60,7 +60,7 @@ impl Script {
     }
 
     pub(crate) fn play(&self, world: &mut World) {
-        world.set_stage();
+        world.prepare_for_script();
         (self.play)(world);
     }
 }

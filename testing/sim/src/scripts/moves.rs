@@ -8,24 +8,24 @@ use replication::ChangeRefused;
 use replication::simulation::PacketKind;
 use service::{Call, Caller};
 
-use super::machines::{A4, insist, make};
+use super::helpers::{P0, P2, append};
+use super::machines::{A4, ask_until_answered, make_change};
 use super::races::depose_a1_and_wake_it_to_a_read;
 use super::scripts;
-use super::stage::{P0, P2, append};
-use crate::audit::group;
 use crate::failure::{check, fail};
 use crate::faults::FOR_EVER;
+use crate::invariants::group;
 use crate::network::Envelope;
 use crate::nodes::{A1, A2, A3, ALL, B, B1, B2, B3, Nodes, W};
 use crate::world::World;
 
 scripts![
     second_change_is_asked_for_before_the_first_commits,
-    replica_that_has_vacated_has_the_third_copy,
-    replica_returns_to_a_marker_from_its_earlier_stay,
-    acknowledgement_from_an_earlier_stay_arrives_late,
-    question_about_a_read_from_an_earlier_stay_arrives_late,
-    spare_dies_for_good_as_it_is_to_relieve_a_voter,
+    replica_that_is_moving_away_has_the_third_copy,
+    replica_returns_to_a_recovery_entry_from_its_earlier_membership,
+    acknowledgement_from_an_earlier_membership_arrives_late,
+    read_index_request_from_an_earlier_membership_arrives_late,
+    learner_dies_for_good_as_it_is_to_replace_a_voter,
     one_of_two_stopped_machines_is_removed,
     dead_machine_is_removed_while_the_other_site_serves_alone,
     move_in_the_site_that_serves_alone_gives_way_to_a_removal,
@@ -36,7 +36,7 @@ scripts![
 /// the second.
 fn second_change_is_asked_for_before_the_first_commits(world: &mut World) {
     world.kill(B3);
-    world.settle();
+    world.wait_about_a_second();
     let [first, second] = [(); 2].map(|()| world.replacement_of(B3));
     world.hold(|packet| is(packet, PacketKind::Acknowledgement, P0) || packet.version() > 0);
     check!(world.ask(A1, &first).is_ok(), "the first is refused");
@@ -44,7 +44,7 @@ fn second_change_is_asked_for_before_the_first_commits(world: &mut World) {
     world.cut_one_way(ALL, A1);
     check!(world.ask(A1, &second).is_ok(), "the second is refused before the first is made");
     world.wait(4..=5);
-    world.join(ALL, A1);
+    world.reconnect(ALL, A1);
     world.release(|_| true);
     world.reach("the first is made", |world| first.is_made(&world.topology));
     world.hold(|packet| packet.goes(A1 | B3, ALL));
@@ -52,7 +52,7 @@ fn second_change_is_asked_for_before_the_first_commits(world: &mut World) {
         world.replicator(A2.id()).topology().version() > 0
     });
     world.resume();
-    let answer = insist(world, &second);
+    let answer = ask_until_answered(world, &second);
     check!(
         matches!(answer, Err(ChangeRefused::AlreadyReplaced(_))),
         "the second is answered {answer:?}"
@@ -61,35 +61,35 @@ fn second_change_is_asked_for_before_the_first_commits(world: &mut World) {
 
 /// a3, b3 and the witness are a majority, and no other disk has the entries but the one that would
 /// delete them.
-fn replica_that_has_vacated_has_the_third_copy(world: &mut World) {
-    world.level_out();
+fn replica_that_is_moving_away_has_the_third_copy(world: &mut World) {
+    world.quiesce();
     world.hold(|packet| append(packet, A3, ALL - A2 - B3 - W) && packet.partition() == Some(P2));
     add_a4(world);
     await_move(world, P2, A2);
     world.start_load();
     world.wait(200..=300);
-    audit_copies(world, P2);
+    check_copies(world, P2);
     world.require("a2 has entries that are not committed", {
-        world.disk(A2).last_index(group(P2)) > world.audit.truth(P2).last_index()
+        world.disk(A2).last_index(group(P2)) > world.invariants.reference(P2).last_index()
     });
     world.resume();
 }
 
 /// b2 and the witness have missed everything since a1 last voted. With a1 they would be a majority
 /// of that time.
-fn replica_returns_to_a_marker_from_its_earlier_stay(world: &mut World) {
+fn replica_returns_to_a_recovery_entry_from_its_earlier_membership(world: &mut World) {
     world.kill(A1);
-    world.settle();
+    world.wait_about_a_second();
     world.start(A1);
     world.reach("a1 is admitted, and leads again", |world| {
-        world.member(A1).leads && world.is_normal()
+        world.p0_replica(A1).leads && world.is_normal()
     });
-    world.level_out();
+    world.quiesce();
     move_away(world, P0, A1, B2 | W);
     world.pay_until_settled(B1);
     world.hold(|packet| append(packet, ALL, A1) && packet.partition() == Some(P0));
     move_back(world, P0, A1);
-    world.join(B2, A1 | W);
+    world.reconnect(B2, A1 | W);
     for _ in 0..3 {
         world.wait(100..=120);
         world.campaign(B2, P0);
@@ -99,7 +99,7 @@ fn replica_returns_to_a_marker_from_its_earlier_stay(world: &mut World) {
 }
 
 /// If a3 believed it, it would never send a2 the entries that a2 has deleted.
-fn acknowledgement_from_an_earlier_stay_arrives_late(world: &mut World) {
+fn acknowledgement_from_an_earlier_membership_arrives_late(world: &mut World) {
     let term = |world: &World| world.replica(A3.id(), P2).filter(|it| it.leads).map(|it| it.term);
     let before = term(world);
     world.hold(|packet| is(packet, PacketKind::Acknowledgement, P2) && packet.goes(A2, A3));
@@ -107,7 +107,7 @@ fn acknowledgement_from_an_earlier_stay_arrives_late(world: &mut World) {
     world.call(A3.id(), Caller::Operator, Call::Transfer(transfer));
     world.wait(30..=40);
     world.hold(|_| false);
-    world.level_out();
+    world.quiesce();
     move_away(world, P2, A2, Nodes::default());
     world.hold(|packet| append(packet, A3, A2) && packet.partition() == Some(P2));
     move_back(world, P2, A2);
@@ -117,27 +117,27 @@ fn acknowledgement_from_an_earlier_stay_arrives_late(world: &mut World) {
         late > 0 && before.is_some() && term(world) == before,
     );
     world.wait(1..=2);
-    world.mend();
+    world.repair_links();
     world.expect("a2 has caught up", |world| world.view(A2.id()).has_caught_up());
 }
 
 /// b2 and the witness answer it in a1's new term. That must not confirm the reads that a1 has yet
 /// to take.
-fn question_about_a_read_from_an_earlier_stay_arrives_late(world: &mut World) {
-    world.level_out();
+fn read_index_request_from_an_earlier_membership_arrives_late(world: &mut World) {
+    world.quiesce();
     world.hold(|packet| is(packet, PacketKind::ReadIndex, P0));
     world.read(A1);
     world.wait(100..=120);
     world.hold(|_| false);
     move_away(world, P0, A1, B2);
     move_back(world, P0, A1);
-    world.join(B2, ALL);
+    world.reconnect(B2, ALL);
     world.reach("a1 leads the usual voters again", |world| {
-        world.member(A1).leads
+        world.p0_replica(A1).leads
             && world.voters(P0) == Some(world.usual_voters(P0))
             && world.is_normal()
     });
-    world.settle();
+    world.wait_about_a_second();
     for voter in [B2, W] {
         let late = world.release(|packet| packet.goes(A1, voter));
         world.require(&format!("the question reaches {voter}"), late > 0);
@@ -149,13 +149,13 @@ fn question_about_a_read_from_an_earlier_stay_arrives_late(world: &mut World) {
 }
 
 /// a1 must keep its vote, so its move cannot end. That must not keep a3's replicas from moving.
-fn spare_dies_for_good_as_it_is_to_relieve_a_voter(world: &mut World) {
+fn learner_dies_for_good_as_it_is_to_replace_a_voter(world: &mut World) {
     add_a4(world);
     await_move(world, P0, A1);
     world.kill(A3);
-    world.settle();
+    world.wait_about_a_second();
     world.require("a1 still votes", world.voters(P0).is_some_and(|voters| voters.has(A1.id())));
-    make(world, &world.removal_of(A3));
+    make_change(world, &world.removal_of(A3));
     world.expect("a3 is removed", |world| !world.setup.nodes.has(A3.id()));
 }
 
@@ -163,7 +163,7 @@ fn spare_dies_for_good_as_it_is_to_relieve_a_voter(world: &mut World) {
 fn one_of_two_stopped_machines_is_removed(world: &mut World) {
     for node in [A2, A1] {
         world.stop(node);
-        world.settle();
+        world.wait_about_a_second();
     }
     remove_a1_which_votes(world);
 }
@@ -171,14 +171,15 @@ fn one_of_two_stopped_machines_is_removed(world: &mut World) {
 pub fn remove_a1_which_votes(world: &mut World) {
     world.require("a1 votes", world.voters(P0).is_some_and(|voters| voters.has(A1.id())));
     add_a4(world);
-    make(world, &world.removal_of(A1));
+    make_change(world, &world.removal_of(A1));
     world.expect("a1 is removed", |world| !world.setup.nodes.has(A1.id()));
 }
 
 fn dead_machine_is_removed_while_the_other_site_serves_alone(world: &mut World) {
     add_a4(world);
-    world
-        .reach("the moves have ended", |world| world.holders(P2).has(A4.id()) && world.is_normal());
+    world.reach("the moves have ended", |world| {
+        world.replicas_of(P2).has(A4.id()) && world.is_normal()
+    });
     world.kill(B);
     remove_b1_so_that_its_site_can_return(world);
 }
@@ -199,8 +200,8 @@ fn remove_b1_so_that_its_site_can_return(world: &mut World) {
     });
     world.start(B3);
     let addition = world.addition().expect("there is room");
-    make(world, &addition);
-    make(world, &world.removal_of(B1));
+    make_change(world, &addition);
+    make_change(world, &world.removal_of(B1));
     world.expect("b1 is removed", |world| !world.setup.nodes.has(B1.id()));
     world.expect("both sites serve", |world| world.holder().is_none());
     world.expect_service();
@@ -211,9 +212,9 @@ fn remove_b1_so_that_its_site_can_return(world: &mut World) {
 fn leader_that_announces_its_own_move_hands_over_at_the_first_try(world: &mut World) {
     add_a4(world);
     await_move(world, P0, A1);
-    if !world
-        .run_until(world.setup.tuning.replication.stable_after / 2, |world| world.member(A2).leads)
-    {
+    if !world.run_until(world.setup.tuning.replication.stable_after / 2, |world| {
+        world.p0_replica(A2).leads
+    }) {
         fail!(Stuck, "a1 has to wait for a second try");
     }
 }
@@ -236,24 +237,24 @@ pub fn await_move(world: &mut World, partition: PartitionId, from: Nodes) {
 }
 
 /// The `sleepers` are cut off before they can hear of it.
-fn move_away(world: &mut World, partition: PartitionId, from: Nodes, sleepers: Nodes) {
-    world.cut(sleepers, ALL);
+fn move_away(world: &mut World, partition: PartitionId, from: Nodes, cut_off: Nodes) {
+    world.cut(cut_off, ALL);
     add_a4(world);
-    world.cut(sleepers, ALL);
+    world.cut(cut_off, ALL);
     world.reach(&format!("{from} has deleted p{}", partition.0), |world| {
-        !world.holders(partition).has(from.id())
-            && !world.disk(from).shelves.contains_key(&partition)
+        !world.replicas_of(partition).has(from.id())
+            && !world.disk(from).partitions.contains_key(&partition)
     });
 }
 
 fn move_back(world: &mut World, partition: PartitionId, to: Nodes) {
-    make(world, &world.removal_of(A4));
+    make_change(world, &world.removal_of(A4));
     world.reach(&format!("{to} is admitted to p{} again", partition.0), |world| {
         world.replica(to.id(), partition).is_some_and(|replica| replica.admitted)
     });
 }
 
 /// P1 is checked as an entry commits. It must still hold once a replica has deleted its files.
-pub fn audit_copies(world: &World, partition: PartitionId) {
-    world.audit_durable(partition, world.audit.truth(partition).last_index());
+pub fn check_copies(world: &World, partition: PartitionId) {
+    world.check_durable(partition, world.invariants.reference(partition).last_index());
 }

@@ -3,17 +3,17 @@
 use replication::Site;
 use service::Reply;
 
+use super::helpers::P0;
 use super::scripts;
-use super::stage::P0;
-use crate::dice::ms;
+use crate::clock::ms;
+use crate::coverage::Seen;
 use crate::failure::check;
 use crate::faults::FOR_EVER;
 use crate::nodes::*;
-use crate::tally::Seen;
 use crate::world::World;
 
 scripts![
-    calm_has_no_election_and_no_grant,
+    healthy_cluster_has_no_election_and_no_grant,
     leader_dies,
     leader_pauses,
     site_a_dies,
@@ -37,10 +37,10 @@ scripts![
     power_fails_and_one_machine_stays_down,
 ];
 
-fn calm_has_no_election_and_no_grant(world: &mut World) {
-    let elections = world.trace.tally.of(Seen::Election);
+fn healthy_cluster_has_no_election_and_no_grant(world: &mut World) {
+    let elections = world.trace.coverage.of(Seen::Election);
     world.expect_service();
-    check!(world.trace.tally.of(Seen::Election) == elections, "a calm cluster held an election");
+    check!(world.trace.coverage.of(Seen::Election) == elections, "a calm cluster held an election");
     check!(world.grant(W).epoch == 0, "a calm cluster needed a grant");
 }
 
@@ -96,7 +96,7 @@ fn link_is_cut_from_b_to_a(world: &mut World) {
 
 fn link_flaps(world: &mut World) {
     for _ in 0..6 {
-        world.mend();
+        world.repair_links();
         world.wait(0..=900);
         world.cut(A, B);
         world.wait(0..=500);
@@ -141,7 +141,7 @@ fn two_machines_die_in_one_site(world: &mut World) {
 fn site_dies_while_the_other_sites_voters_lag(world: &mut World) {
     world.cut(A, B1 | B2);
     world.pay(A1);
-    world.reach("b1 lags", |world| world.member(B1).last < world.member(A2).durable);
+    world.reach("b1 lags", |world| world.p0_replica(B1).last < world.p0_replica(A2).durable);
     world.wait(5..=50);
     world.kill(A);
     world.expect_service();

@@ -4,23 +4,23 @@
 use replication::simulation::PacketKind;
 
 use super::degraded::lose_site_b;
+use super::helpers::{P0, append, raft};
 use super::scripts;
-use super::stage::{P0, append, raft};
-use crate::audit::{group, voters};
-use crate::dice::{ms, us};
+use crate::clock::{ms, us};
 use crate::faults::{BadDisk, FOR_EVER};
+use crate::invariants::{group, voters};
 use crate::network::Envelope;
 use crate::nodes::*;
 use crate::world::World;
 
 scripts![
     each_site_asks_the_witness_for_its_vote_in_one_term,
-    spare_holds_the_only_full_log,
-    spare_wins_with_a_forgotten_vote,
-    spare_commits_with_a_forgotten_acknowledgement,
+    learner_holds_the_only_full_log,
+    learner_wins_with_a_forgotten_vote,
+    learner_commits_with_a_forgotten_acknowledgement,
     voter_that_lost_an_entry_is_asked_to_vote,
     acknowledgement_is_forgotten_before_the_commit,
-    acknowledgement_of_an_old_boot_arrives_late,
+    acknowledgement_of_an_old_incarnation_arrives_late,
     two_voters_forget_acknowledgements_that_the_leader_has,
     two_voters_forget_acknowledgements_that_arrive_late,
     voter_and_candidate_forget_an_election,
@@ -37,55 +37,55 @@ fn last_on_disk(world: &World, node: Nodes) -> u64 {
 fn roll_back_a2(world: &mut World) {
     world.cut(A2, A3);
     world.restart_on_bad_disk(A2);
-    world.reach("a2 is admitted again", |world| world.member(A2).admitted);
+    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
 }
 
 /// Each site has two votes of the five, so the witness decides. Both ask it before it has answered
 /// either.
 fn each_site_asks_the_witness_for_its_vote_in_one_term(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.hold(|packet| raft(packet, A, B) || raft(packet, B, A));
     world.campaign(A2, P0);
     world.campaign(B1, P0);
     world.reach("both are candidates", |world| {
-        world.member(A2).candidate && world.member(B1).candidate
+        world.p0_replica(A2).candidate && world.p0_replica(B1).candidate
     });
     world.wait(50..=100);
     world.resume();
 }
 
 /// a1, the spare a3 and the witness commit, and then a1 is wiped.
-fn spare_holds_the_only_full_log(world: &mut World) {
+fn learner_holds_the_only_full_log(world: &mut World) {
     lose_site_b(world);
     world.cut(A3, ALL);
     world.expect_voters(A1 | A2 | W);
     world.wait(50..=100);
     world.cut(A2, ALL);
     world.wait(250..=300);
-    let before = world.member(A1).committed;
+    let before = world.p0_replica(A1).committed;
     world.pay(A1);
-    world.join(ALL - A2, ALL - A2);
+    world.reconnect(ALL - A2, ALL - A2);
     world.reach("a1 commits with a3, which does not vote", |world| {
-        world.member(A1).committed > before && !voters(&world.member(A3)).has(A3.id())
+        world.p0_replica(A1).committed > before && !voters(&world.p0_replica(A3)).has(A3.id())
     });
-    world.spoil_disk(A1.id(), BadDisk::Empty);
+    world.swap_disk(A1.id(), BadDisk::Empty);
     world.start(A1);
     world.resume();
 }
 
 /// a3 has a2's vote. a2 forgets it and helps another leader, and then a3's other votes arrive.
-fn spare_wins_with_a_forgotten_vote(world: &mut World) {
-    world.level_out();
+fn learner_wins_with_a_forgotten_vote(world: &mut World) {
+    world.quiesce();
     world.hold(|packet| raft(packet, A1, A3));
     world.campaign(A3, P0);
-    world.reach("a3 is a candidate", |world| world.member(A3).candidate);
+    world.reach("a3 is a candidate", |world| world.p0_replica(A3).candidate);
     world.hold(|packet| raft(packet, A3, ALL - A2) || raft(packet, A1, ALL));
-    world.reach("a2 votes for a3", |world| world.member(A2).vote == Some(A3.id()));
+    world.reach("a2 votes for a3", |world| world.p0_replica(A2).vote == Some(A3.id()));
     world.wait(2..=3);
     world.hold(|packet| raft(packet, A3, ALL) || raft(packet, A1 | A2 | B1, A3 | B2 | W));
     roll_back_a2(world);
     world.wait(40..=50);
-    if world.dice.percent(50) {
+    if world.rng.percent(50) {
         world.campaign(B1, P0);
     }
     world.wait(10..=20);
@@ -96,18 +96,20 @@ fn spare_wins_with_a_forgotten_vote(world: &mut World) {
 
 /// a3 leads, and has a2's acknowledgement. a2 forgets the entry, and then the other
 /// acknowledgements arrive.
-fn spare_commits_with_a_forgotten_acknowledgement(world: &mut World) {
-    world.level_out();
-    let handover = |packet: &Envelope| packet.kind() == Some(PacketKind::TimeoutNow);
+fn learner_commits_with_a_forgotten_acknowledgement(world: &mut World) {
+    world.quiesce();
+    let timeout_now = |packet: &Envelope| packet.kind() == Some(PacketKind::TimeoutNow);
     world.hold(move |packet| {
-        append(packet, A3, ALL - A2) || raft(packet, A1, A3) || handover(packet)
+        append(packet, A3, ALL - A2) || raft(packet, A1, A3) || timeout_now(packet)
     });
     world.campaign(A3, P0);
-    world.reach("a3 leads", |world| world.member(A3).leads);
-    world.reach("a2 has its entry", |world| world.member(A2).durable == world.member(A3).last);
+    world.reach("a3 leads", |world| world.p0_replica(A3).leads);
+    world.reach("a2 has its entry", |world| {
+        world.p0_replica(A2).durable == world.p0_replica(A3).last
+    });
     world.wait(1..=100);
     roll_back_a2(world);
-    world.require("a3 still leads", world.member(A3).leads);
+    world.require("a3 still leads", world.p0_replica(A3).leads);
     world.hold(|packet| raft(packet, A3, ALL) || raft(packet, B1 | B2, A1 | A2 | W));
     world.release(|packet| append(packet, A3, B1 | B2));
     world.wait(5..=50);
@@ -119,14 +121,16 @@ fn spare_commits_with_a_forgotten_acknowledgement(world: &mut World) {
 /// a2, b2 and the witness are a majority, and none of them has a transfer that a2 once
 /// acknowledged.
 fn voter_that_lost_an_entry_is_asked_to_vote(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.hold(|packet| raft(packet, A1, ALL - A2 - B1));
     world.pay_until_settled(A1);
     world.hold(|packet| raft(packet, A1 | B1, ALL));
     world.restart_on_bad_disk(A2);
-    world.reach("a2 is admitted again", |world| world.member(A2).admitted);
-    world
-        .require("b2 lacks the transfer", world.member(B2).last.index < world.member(A1).committed);
+    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
+    world.require(
+        "b2 lacks the transfer",
+        world.p0_replica(B2).last.index < world.p0_replica(A1).committed,
+    );
     elect_b2_if_it_may(world);
 }
 
@@ -136,7 +140,7 @@ fn acknowledgement_is_forgotten_before_the_commit(world: &mut World) {
 }
 
 /// The acknowledgement arrives after the leader has met a2's new boot.
-fn acknowledgement_of_an_old_boot_arrives_late(world: &mut World) {
+fn acknowledgement_of_an_old_incarnation_arrives_late(world: &mut World) {
     a2_acknowledges_and_forgets(world, |packet| raft(packet, A1, ALL - A2) || packet.goes(A2, A1));
     // The pings go first, because an answer counts only after a ping of the same boot.
     world.release(|packet| packet.goes(A2, A1) && packet.kind() == Some(PacketKind::Heartbeat));
@@ -148,7 +152,7 @@ fn acknowledgement_of_an_old_boot_arrives_late(world: &mut World) {
 
 /// The leader's disk is slow, so no census finds the entry. Afterwards it is on a1 and b1 alone.
 fn a2_acknowledges_and_forgets(world: &mut World, hold: fn(&Envelope) -> bool) {
-    world.level_out();
+    world.quiesce();
     let before = last_on_disk(world, A1);
     world.hang_disk(A1.id(), FOR_EVER);
     world.hold(hold);
@@ -159,10 +163,10 @@ fn a2_acknowledges_and_forgets(world: &mut World, hold: fn(&Envelope) -> bool) {
     // boot's answers, and would hide the lack of the rules that these scripts are about.
     world.hold(|packet| raft(packet, A1, ALL) || packet.goes(ALL - A2, A1));
     world.restart_on_bad_disk(A2);
-    world.reach("a2 is admitted again", |world| world.member(A2).admitted);
+    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
     world.hold(|packet| raft(packet, A1, ALL));
     world.release(|packet| packet.goes(ALL - A2, A1));
-    world.require("its floor is below the entry", world.member(A2).floor.index == before);
+    world.require("its floor is below the entry", world.p0_replica(A2).floor.index == before);
     world.hang_disk(A1.id(), ms(0));
     world.release(|packet| packet.goes(A1, B1));
     world.reach("a1 and b1 have the entry", |world| {
@@ -184,7 +188,7 @@ fn two_voters_forget_acknowledgements_that_arrive_late(world: &mut World) {
 /// no census finds.
 fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
     let pair = A2 | B1;
-    world.level_out();
+    world.quiesce();
     let before = last_on_disk(world, A1);
     world.hang_disk(A1.id(), FOR_EVER);
     world.hold(move |packet| raft(packet, A1, ALL - pair) || are_late && raft(packet, pair, A1));
@@ -196,7 +200,7 @@ fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
 
     // In half of the runs, b2's acknowledgement is all that the leader hears from those who know
     // the new boots.
-    let muffled = if world.dice.percent(50) { ALL } else { pair };
+    let muffled = if world.rng.percent(50) { ALL } else { pair };
     let hides_restarts = move |packet: &Envelope| {
         raft(packet, A1, ALL)
             || packet.goes(muffled, A1) && packet.kind() == Some(PacketKind::Heartbeat)
@@ -213,12 +217,13 @@ fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
     world.wait(1..=2);
 
     world.hold(move |packet| raft(packet, A1 | B2, ALL) || packet.goes(B2, pair));
-    world
-        .reach("both are admitted", |world| world.member(A2).admitted && world.member(B1).admitted);
-    let floor = world.member(A2).floor.max(world.member(B1).floor);
+    world.reach("both are admitted", |world| {
+        world.p0_replica(A2).admitted && world.p0_replica(B1).admitted
+    });
+    let floor = world.p0_replica(A2).floor.max(world.p0_replica(B1).floor);
     world.require(
         "a1 leads, and their floors are below the entry",
-        world.member(A1).leads && floor.index <= before,
+        world.p0_replica(A1).leads && floor.index <= before,
     );
     world.hang_disk(A1.id(), ms(0));
     world.wait(20..=30);
@@ -230,12 +235,12 @@ fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
 /// a2 votes for b1 and forgets it. The witness reports to the new boot, and only then votes for b1
 /// too. b1 then loses its own disk, so a2 never learns of that term, and votes in it again.
 fn voter_and_candidate_forget_an_election(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.campaign(B1, P0);
-    world.reach("b1 is a candidate", |world| world.member(B1).candidate);
-    let term = world.member(B1).term;
+    world.reach("b1 is a candidate", |world| world.p0_replica(B1).candidate);
+    let term = world.p0_replica(B1).term;
     world.hold(|packet| raft(packet, B1, ALL - A2) || raft(packet, A1, ALL - B2));
-    world.reach("a2 votes for b1", |world| world.member(A2).vote == Some(B1.id()));
+    world.reach("a2 votes for b1", |world| world.p0_replica(A2).vote == Some(B1.id()));
     world.wait(3..=4);
 
     let hides_the_term = |packet: &Envelope| raft(packet, B1, ALL) || raft(packet, A1, ALL - B2);
@@ -247,12 +252,12 @@ fn voter_and_candidate_forget_an_election(world: &mut World) {
     });
     world.release(|packet| raft(packet, B1, W));
     world.wait(12..=13);
-    world.require("the witness votes for b1", world.member(W).vote == Some(B1.id()));
+    world.require("the witness votes for b1", world.p0_replica(W).vote == Some(B1.id()));
 
     world.hold(move |packet| hides_the_term(packet) || packet.goes(W, A2 | B1));
     world.restart_on_bad_disk(B1);
-    world.reach("a2 is admitted again", |world| world.member(A2).admitted);
-    world.require("a2 does not know of b1's term", world.member(A2).term < term);
+    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
+    world.require("a2 does not know of b1's term", world.p0_replica(A2).term < term);
     elect_b2_if_it_may(world);
 }
 
@@ -277,7 +282,7 @@ fn read_at_a_leader_that_slept(world: &mut World) {
 
 pub fn depose_a1_and_wake_it_to_a_read(world: &mut World) {
     world.pay_until_settled(B1);
-    world.require("a1 believes that it leads", world.member(A1).leads);
+    world.require("a1 believes that it leads", world.p0_replica(A1).leads);
     world.read(A1);
     world.pause(A1, ms(0));
     world.wait(100..=150);
@@ -288,7 +293,7 @@ pub fn depose_a1_and_wake_it_to_a_read(world: &mut World) {
 fn read_at_the_losing_site(world: &mut World) {
     world.cut(A, B | W);
     world.wait(120..=350);
-    world.join(A, W);
+    world.reconnect(A, W);
     for _ in 0..20 {
         world.pay(B1);
         world.read(A1);
@@ -301,10 +306,10 @@ fn read_at_the_losing_site(world: &mut World) {
 fn read_confirmed_by_a_witness_that_forgot(world: &mut World) {
     world.cut(A, B | W);
     world.pay_until_settled(B1);
-    world.require("a1 believes that it leads", world.member(A1).leads);
+    world.require("a1 believes that it leads", world.p0_replica(A1).leads);
     world.hold(|packet| packet.goes(B, W) || append(packet, A, W));
     world.restart_on_bad_disk(W);
-    world.join(A, W);
+    world.reconnect(A, W);
     for _ in 0..10 {
         world.wait(50..=100);
         world.read(A1);

@@ -9,19 +9,21 @@ use replication::{GroupId, Site};
 use service::{BadCursor, Call, Caller, Cursor, FeedQuery, Reply};
 
 use super::degraded::{cut_off_site_b, lose_site_b};
-use super::machines::{A4, add_a4_and_remove_a1, begin_moves, expect_removal, make, replace};
-use super::moves::{add_a4, audit_copies, await_move, remove_a1_which_votes};
+use super::helpers::{P0, P1, append, delivery};
+use super::machines::{
+    A4, add_a4_and_remove_a1, begin_moves, expect_removal, make_change, replace,
+};
+use super::moves::{add_a4, await_move, check_copies, remove_a1_which_votes};
 use super::scripts;
-use super::stage::{P0, P1, append, delivery};
-use crate::audit::group;
-use crate::dice::{ms, us};
+use crate::clock::{ms, us};
+use crate::coverage::Seen;
 use crate::disk::Task;
 use crate::failure::{check, fail};
 use crate::faults::BadDisk;
+use crate::invariants::group;
 use crate::nodes::*;
 use crate::recovery::{Attempt, FIRST_LEDGER, Failed};
-use crate::schedule::{Chores, random_faults};
-use crate::tally::Seen;
+use crate::schedule::{OperatorTasks, random_faults};
 use crate::world::World;
 
 scripts![
@@ -36,7 +38,7 @@ scripts![
     recovery_is_refused_while_the_other_site_catches_up,
     recovery_is_not_refused_when_the_surviving_site_was_evicted,
     recovery_is_not_refused_when_the_surviving_site_was_in_its_hold_down,
-    recovery_is_not_refused_for_a_folder_that_was_emptied_during_the_dry_run,
+    recovery_is_not_refused_for_a_directory_that_was_emptied_during_the_dry_run,
     recovery_that_would_leave_two_copies_needs_an_empty_machine,
     recovery_drops_archive_bytes_that_no_surviving_log_accounts_for,
     recovery_does_not_answer_from_an_entry_on_one_disk,
@@ -78,7 +80,7 @@ fn recovery_without_a_site_and_the_witness_keeps_every_commit(world: &mut World)
 /// What is left of A is too little for three copies that span both sites in every majority.
 fn recovery_without_two_machines_of_a_site_and_the_witness_keeps_every_commit(world: &mut World) {
     world.kill(A1 | A2 | W);
-    world.settle();
+    world.wait_about_a_second();
     recover_every_commit(world, A1 | A2 | W);
 }
 
@@ -86,7 +88,7 @@ fn recovery_without_a_holder_that_never_used_its_grant_keeps_every_commit(world:
     world.cut(A, B);
     world.reach("the grant is on the witness's disk", |world| world.holder().is_some());
     world.kill(A);
-    world.mend();
+    world.repair_links();
     world.expect_refusal_at(B);
     recover_every_commit(world, A);
 }
@@ -101,7 +103,7 @@ fn recovery_without_a_machine_of_the_only_site_loses_nothing(world: &mut World) 
 
 /// The opening commits only in the new ledger, and must not keep the leaders from spreading out.
 fn recovery_without_the_witness_as_an_epoch_opens_loses_nothing(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.cut(A, B);
     world.hold(|packet| append(packet, A, W));
     world.reach("site A leads every partition", |world| {
@@ -111,7 +113,7 @@ fn recovery_without_the_witness_as_an_epoch_opens_loses_nothing(world: &mut Worl
     });
     world.wait(20..=30);
     world.kill(ALL);
-    world.mend();
+    world.repair_links();
     world.start(DATA);
     world.expect_refusal_at(DATA);
     recover_without_risk(world, W);
@@ -136,11 +138,11 @@ fn recovery_without_the_holder_states_from_when_transfers_are_lost(world: &mut W
 fn recovery_is_refused_while_the_other_site_catches_up(world: &mut World) {
     cut_off_site_b(world);
     world.wait(500..=600);
-    world.mend();
+    world.repair_links();
     world.hold(|packet| packet.goes(A, B) && packet.partition() == Some(P0));
     world.wait(500..=600);
     world.kill(A);
-    world.settle();
+    world.wait_about_a_second();
     let answer = attempt(world, A);
     check!(
         matches!(answer, Err(Failed::Refused(Refusal::WouldNotAddUp { .. }))),
@@ -159,18 +161,18 @@ fn recovery_is_not_refused_when_the_surviving_site_was_evicted(world: &mut World
 /// B is back and level, and waits two seconds before it votes.
 fn recovery_is_not_refused_when_the_surviving_site_was_in_its_hold_down(world: &mut World) {
     cut_off_site_b(world);
-    world.mend();
+    world.repair_links();
     world.wait(700..=800);
     lose_the_holder_under_load(world);
 }
 
 /// The dry run reads each folder twice. At the first reading, a1 still has the old ledger's last
 /// commits.
-fn recovery_is_not_refused_for_a_folder_that_was_emptied_during_the_dry_run(world: &mut World) {
+fn recovery_is_not_refused_for_a_directory_that_was_emptied_during_the_dry_run(world: &mut World) {
     cut_off_site_b(world);
     world.wait(200..=300);
     world.kill(A);
-    world.mend();
+    world.repair_links();
     recover(world, A);
     world.reach("the new ledger has leaders", |world| world.serves(B1.id()));
     let (lost, mut readings) = (A2 | A3, 0);
@@ -187,30 +189,30 @@ fn recovery_is_not_refused_for_a_folder_that_was_emptied_during_the_dry_run(worl
 
 /// The audit holds every commit of the new ledger to three disks.
 fn recovery_that_would_leave_two_copies_needs_an_empty_machine(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.kill(A1 | A2 | B1 | B2);
-    world.settle();
+    world.wait_about_a_second();
     let answer = attempt(world, A1 | A2 | B1 | B2);
     check!(answer == Err(Failed::Refused(Refusal::TooFewMachines)), "it ends in {answer:?}");
-    world.spoil_disk(A1.id(), BadDisk::Empty);
+    world.swap_disk(A1.id(), BadDisk::Empty);
     world.start_load();
     recover_every_commit(world, A2 | B1 | B2);
 }
 
 /// b1 is left with more of A's archive than the survivors' logs account for, and must not keep it.
 fn recovery_drops_archive_bytes_that_no_surviving_log_accounts_for(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     cut_off_site_b(world);
     (0..300).for_each(|_| world.pay_until_settled(A1));
-    let archive_end = |world: &World| world.disk(B1).shelves[&P0].archive.end();
-    let (shared, last) = (archive_end(world), world.member(B1).last.index);
+    let archive_end = |world: &World| world.disk(B1).partitions[&P0].archive.end();
+    let (shared, last) = (archive_end(world), world.p0_replica(B1).last.index);
     world.require(
         "A's log no longer reaches B's",
         world.disk(A1).entry(GroupId(0), last + 1).is_none(),
     );
     world.hold(|packet| append(packet, A, B) && packet.partition() != Some(P0));
     while archive_end(world).0 < 3 * shared.0 {
-        world.join(A, B1);
+        world.reconnect(A, B1);
         world.reach("b1 copies a checkpoint", |world| {
             world
                 .machine(B1.id())
@@ -226,18 +228,18 @@ fn recovery_drops_archive_bytes_that_no_surviving_log_accounts_for(world: &mut W
 /// The transfer never committed in the old ledger, and b1 alone has it. If b1 answered from that
 /// entry before another disk had it, the loss of one disk would lose an acknowledged transfer.
 fn recovery_does_not_answer_from_an_entry_on_one_disk(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.hold(|packet| append(packet, A1, ALL - B1) && packet.partition() == Some(P0));
     let call = world.pay(A1);
-    world.reach("b1 has the entry", |world| world.member(B1).last > world.member(B2).last);
+    world.reach("b1 has the entry", |world| world.p0_replica(B1).last > world.p0_replica(B2).last);
     world.wait(20..=30);
     world.kill(A | W);
-    world.require("b1 alone has the entry", world.member(B1).last > world.member(B2).last);
+    world.require("b1 alone has the entry", world.p0_replica(B1).last > world.p0_replica(B2).last);
     world.hold(|packet| append(packet, B1, ALL) && packet.partition() == Some(P0));
     recover(world, A | W);
     let transfer = world.clients.calls[call.0 as usize].call.clone();
     for _ in 0..100 {
-        let gateway = world.dice.pick(&[B1, B2]);
+        let gateway = world.rng.pick(&[B1, B2]);
         world.call(gateway.id(), Caller::Operator, transfer.clone());
         world.wait(0..=40);
     }
@@ -246,16 +248,16 @@ fn recovery_does_not_answer_from_an_entry_on_one_disk(world: &mut World) {
 
 fn machine_can_be_named_as_lost_in_two_recoveries(world: &mut World) {
     world.kill(A1);
-    world.settle();
+    world.wait_about_a_second();
     recover_without_risk(world, A1);
     world.kill(B3);
-    world.settle();
+    world.wait_about_a_second();
     recover_without_risk(world, A1 | B3);
 }
 
 fn lost_site_that_returns_with_its_disks_serves_nothing(world: &mut World) {
     world.kill(A | W);
-    world.settle();
+    world.wait_about_a_second();
     recover_every_commit(world, A | W);
     world.start(A | W);
     world.within(FIRST_LEDGER, |world| world.expect_refusal_at(A));
@@ -269,7 +271,7 @@ fn lost_holder_that_restarts_serves_nothing(world: &mut World) {
     world.cut(A, B | W);
     world.start(A);
     world.within(FIRST_LEDGER, |world| world.expect_refusal_at(A));
-    world.mend();
+    world.repair_links();
     world.within(FIRST_LEDGER, |world| world.expect_refusal_at(A));
     world.expect_service_at(B);
 }
@@ -277,21 +279,21 @@ fn lost_holder_that_restarts_serves_nothing(world: &mut World) {
 /// b1 alone has caught up with A. It runs on an empty folder during the recovery, and has its
 /// volume back later.
 fn survivors_volume_from_before_the_recovery_does_not_start(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     cut_off_site_b(world);
     (0..5).for_each(|_| world.pay_until_settled(A1));
-    world.join(A, B1);
+    world.reconnect(A, B1);
     world.wait(500..=600);
     world.pay_until_settled(A1);
     world.wait(100..=110);
     world.kill(A);
-    world.spoil_disk(B1.id(), BadDisk::Empty);
+    world.swap_disk(B1.id(), BadDisk::Empty);
     let volume = world.machine(B1.id()).volumes.len() - 1;
     world.start(B1);
     world.start_load();
     lose_the_holder(world);
     world.require("the volume has commits that were given up", has_given_up_commits(world));
-    world.spoil_disk(B1.id(), BadDisk::Earlier(volume));
+    world.swap_disk(B1.id(), BadDisk::Earlier(volume));
     world.start(B1);
     check!(!world.running().has(B1.id()), "b1 starts on a volume of the old ledger");
     world.expect_service();
@@ -300,7 +302,7 @@ fn survivors_volume_from_before_the_recovery_does_not_start(world: &mut World) {
 /// The claim says how far an archive was searched for its ID, but of an archive that no longer
 /// exists.
 fn claim_from_the_old_ledger_has_no_effect(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     cut_off_site_b(world);
     (0..150).for_each(|_| world.pay_until_settled(A1));
     world.wait(50..=60);
@@ -308,13 +310,13 @@ fn claim_from_the_old_ledger_has_no_effect(world: &mut World) {
     let call = world.pay(A2);
     world.wait(60..=70);
     lose_the_holder(world);
-    world.put_recoveries_right();
+    world.finish_recoveries();
     let again =
         world.call(B1.id(), Caller::Operator, world.clients.calls[call.0 as usize].call.clone());
     world.reach("the transfer is sent again, and settles", |world| world.is_answered(again));
     // Enough for its home to remember it only in the archive.
     (0..2 * world.setup.tuning.dedup_window).for_each(|_| world.pay_until_settled(B1));
-    world.reach("a1 leads again", |world| world.member(A1).leads);
+    world.reach("a1 leads again", |world| world.p0_replica(A1).leads);
     world.wait(50..=60);
     let late = world.release(|_| true);
     world.require("the old claim arrives", late > 0);
@@ -323,32 +325,32 @@ fn claim_from_the_old_ledger_has_no_effect(world: &mut World) {
 /// The new history has a posting that the reader lacks, though it has fewer than the reader has
 /// passed.
 fn cursor_from_a_history_that_was_given_up_is_refused(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     cut_off_site_b(world);
     (0..20).for_each(|_| world.pay_until_settled(A1));
-    let Reply::Feed(page) = turn_page(world, A1, Cursor::default()) else {
-        fail!(MissedAim, "there is no page")
+    let Reply::Feed(page) = request_page(world, A1, Cursor::default()) else {
+        fail!(SetupFailed, "there is no page")
     };
     world.require("the feed is read to its end", !page.more);
     world.kill(A);
-    world.mend();
-    world.settle();
+    world.repair_links();
+    world.wait_about_a_second();
     recover(world, A);
     world.pay_until_settled(B1);
-    let cutoff = world.clients.workload.operator.order(AdminAction::CutOff);
-    world.clients.insist(world.now, Caller::Operator, cutoff);
-    world.settle();
-    let reply = turn_page(world, B1, page.next);
+    let cutoff = world.clients.workload.admin.new_operation(AdminAction::CutOff);
+    world.clients.send_until_answered(world.now, Caller::Operator, cutoff);
+    world.wait_about_a_second();
+    let reply = request_page(world, B1, page.next);
     check!(reply == Reply::BadCursor(BadCursor::Lost), "the old cursor is told {reply:?}");
 }
 
 /// B has both votes of a transfer, and has lost the entry by which the credit's partition expected
 /// it.
 fn read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.evict(Site::B);
     world.expect_voters(A);
-    world.settle();
+    world.wait_about_a_second();
     world.hold(|packet| {
         append(packet, A, B) && packet.partition() == Some(P1) || delivery(packet, P1, P0)
     });
@@ -358,10 +360,13 @@ fn read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged(world
     world.wait(20..=30);
     world.kill(A);
     world.hold(|_| false);
-    world.undo_orders();
+    world.clear_maintenance();
     let plan = recover(world, A);
     check!(plan.risk.is_some(), "the plan says that nothing can be lost");
-    world.require("the votes have survived", world.audit.truth(P0).reserve(transfer).is_some());
+    world.require(
+        "the votes have survived",
+        world.invariants.reference(P0).reserve(transfer).is_some(),
+    );
     // The clients' checker compares the answers.
     for _ in 0..100 {
         for (node, call) in [(B1, Call::Transfer(transfer)), (B2, Call::Balance(transfer.credit))] {
@@ -377,10 +382,10 @@ fn replacement_that_only_lost_machines_knew_of_is_made_again(world: &mut World) 
     world.kill(A3);
     replace(world, A3);
     let successor = world.topology.machine(A3.id()).cloned();
-    world.settle();
+    world.wait_about_a_second();
     world.kill(A | W);
     world.start(B);
-    world.settle();
+    world.wait_about_a_second();
     recover(world, A | W);
     world.expect_service();
     check!(
@@ -425,38 +430,38 @@ fn recovery_keeps_its_copies_when_one_survivor_knows_that_a_move_has_ended(world
     });
     let lost = A2 | B | W;
     world.kill(lost);
-    world.settle();
-    let hearer = world.dice.pick(&[A3, A4]);
-    world.release(|packet| packet.goes(A2, hearer));
+    world.wait_about_a_second();
+    let recipient = world.rng.pick(&[A3, A4]);
+    world.release(|packet| packet.goes(A2, recipient));
     world.wait(5..=10);
     let knows = |node: Nodes| world.replicator(node.id()).topology().version() > announced;
-    let is_so = knows(hearer) && !knows(A1);
+    let is_so = knows(recipient) && !knows(A1);
     world.require("a1 has not heard, and another has", is_so);
     recover(world, lost);
-    if hearer == A3 {
-        world.reach("a1 has deleted p0", |world| !world.disk(A1).shelves.contains_key(&P0));
+    if recipient == A3 {
+        world.reach("a1 has deleted p0", |world| !world.disk(A1).partitions.contains_key(&P0));
     }
     world.expect_service();
-    audit_copies(world, P0);
+    check_copies(world, P0);
 }
 
 /// b1 starts from a checkpoint before the recovery, and reads its change of voters when the members
 /// have changed. If it miscounted, a4 would make it a majority on one side of a cut, while the
 /// grant goes to the other.
 fn replay_of_a_recovery_after_a_move_gives_the_same_voters(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.kill(A1);
-    world.settle();
+    world.wait_about_a_second();
     recover_without_risk(world, A1);
     add_a4(world);
     world.drain(A4);
-    make(world, &world.removal_of(A1));
+    make_change(world, &world.removal_of(A1));
     world.reach("a1 is removed", |world| !world.setup.nodes.has(A1.id()) && world.is_normal());
     world.restart(B1);
     world.reach("b1 is back", World::is_normal);
     world.campaign(B1, P0);
     world.reach("b1 leads, and a4 has no vote", |world| {
-        world.member(B1).leads && world.voters(P0) == Some(A2 | A3 | B1 | B2 | W)
+        world.p0_replica(B1).leads && world.voters(P0) == Some(A2 | A3 | B1 | B2 | W)
     });
     world.wait(10..=20);
     world.cut(B | A4, A2 | A3 | W);
@@ -471,41 +476,41 @@ fn random_faults_and_changes_follow_a_recovery(world: &mut World) {
     world.setup.tuning.checkpoint_after_bytes = node::Tuning::default().checkpoint_after_bytes;
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
-    let lost = world.dice.pick(&[A1, A2 | B1, A1 | W, A | W, B, B | A1]);
+    let lost = world.rng.pick(&[A1, A2 | B1, A1 | W, A | W, B, B | A1]);
     world.kill(lost);
-    world.settle();
+    world.wait_about_a_second();
     recover_every_commit(world, lost);
-    world.put_recoveries_right();
+    world.finish_recoveries();
     world.reach("the cluster is back to normal", World::is_normal);
     world.back_up();
     let addition = world.addition().expect("there is room");
-    make(world, &addition);
-    random_faults(world, Chores { changes: true, ..Chores::default() });
+    make_change(world, &addition);
+    random_faults(world, OperatorTasks { changes: true, ..OperatorTasks::default() });
 }
 
 fn dead_machine_is_removed_beside_one_that_was_lost(world: &mut World) {
     world.kill(A3);
-    world.settle();
+    world.wait_about_a_second();
     recover_without_risk(world, A3);
     world.kill(A1);
-    world.settle();
+    world.wait_about_a_second();
     remove_a1_which_votes(world);
 }
 
 fn lose_b_and_the_witness(world: &mut World) {
     world.kill(B | W);
-    world.settle();
+    world.wait_about_a_second();
     recover(world, B | W);
-    world.mend();
+    world.repair_links();
     world.expect_service();
     [W, B1, B2, B3].into_iter().for_each(|node| replace(world, node));
     expect_removal(world);
 }
 
 /// Of the member whose account `pay` credits.
-fn turn_page(world: &mut World, gateway: Nodes, after: Cursor) -> Reply {
+fn request_page(world: &mut World, gateway: Nodes, after: Cursor) -> Reply {
     let account = world.clients.workload.probe_account(P0);
-    let member = world.audit.truth(P0).ledger.account(account).expect("it is open").member;
+    let member = world.invariants.reference(P0).ledger.account(account).expect("it is open").member;
     let query = FeedQuery { member, after, limit: 1000 };
     let call = world.call(gateway.id(), Caller::Operator, Call::Feed(query));
     world.reach("the page is answered", |world| world.clients.reply(call).is_some());
@@ -515,7 +520,7 @@ fn turn_page(world: &mut World, gateway: Nodes, after: Cursor) -> Reply {
 /// A's nodes tick out of step, under about 1,000 requests a second. Every link is sound.
 fn lose_the_holder_under_load(world: &mut World) {
     for node in (A & world.setup.nodes).iter() {
-        let span = ms(10) + world.dice.up_to(ms(10));
+        let span = ms(10) + world.rng.up_to(ms(10));
         world.pause(node.into(), span);
     }
     let usual_gap = std::mem::replace(&mut world.setup.request_gap, us(1000));
@@ -523,11 +528,11 @@ fn lose_the_holder_under_load(world: &mut World) {
     world.require("A votes alone", world.voters(P0) == Some(A & world.setup.nodes));
     world.kill(A);
     world.setup.request_gap = usual_gap;
-    world.settle();
+    world.wait_about_a_second();
     if let Err(failed) = attempt(world, A) {
         fail!(Stuck, "site B was level, and yet the recovery ends in {failed:?}");
     }
-    world.undo_orders();
+    world.clear_maintenance();
     world.expect_service();
 }
 
@@ -535,8 +540,8 @@ fn lose_the_holder_under_load(world: &mut World) {
 fn lose_the_holder(world: &mut World) -> Box<Plan> {
     world.kill(A);
     world.hold(|_| false);
-    world.join(A, B);
-    world.settle();
+    world.reconnect(A, B);
+    world.wait_about_a_second();
     let plan = recover(world, A);
     check!(plan.risk.is_some(), "the plan says that nothing can be lost");
     world.expect_service();
@@ -566,5 +571,5 @@ pub fn attempt(world: &mut World, lost: Nodes) -> Result<Box<Plan>, Failed> {
 }
 
 pub fn has_given_up_commits(world: &World) -> bool {
-    world.trace.tally.of(Seen::RecoveryGaveUpCommits) > 0
+    world.trace.coverage.of(Seen::RecoveryGaveUpCommits) > 0
 }

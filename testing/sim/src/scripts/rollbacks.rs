@@ -6,9 +6,9 @@
 use replication::Site;
 
 use super::degraded::lose_site_b;
+use super::helpers::append;
 use super::recoveries::recover;
 use super::scripts;
-use super::stage::append;
 use crate::faults::BadDisk;
 use crate::nodes::*;
 use crate::world::World;
@@ -55,7 +55,7 @@ fn site_gets_back_its_old_disks_as_it_is_given_the_grant_again(world: &mut World
     back_up_site_a_while_it_serves_alone(world);
     world.cut(A, B);
     world.reach("site A is given the grant again", |world| world.holder() == Some(Site::A));
-    if world.dice.percent(50) {
+    if world.rng.percent(50) {
         world.kill(W);
     }
     start_site_a_on_its_backups(world);
@@ -65,7 +65,7 @@ fn site_gets_back_its_old_disks_as_it_is_given_the_grant_again(world: &mut World
 /// it.
 fn site_gets_back_its_disks_from_a_recovery_without_the_witness(world: &mut World) {
     back_up_site_a_before_the_witness_rejoins(world);
-    if world.dice.percent(50) {
+    if world.rng.percent(50) {
         world.kill(W);
     }
     start_site_a_on_its_backups(world);
@@ -84,7 +84,7 @@ fn site_gets_back_those_disks_and_then_loses_the_witness(world: &mut World) {
 
 fn back_up_site_a_before_the_witness_rejoins(world: &mut World) {
     world.kill(B | W);
-    world.settle();
+    world.wait_about_a_second();
     recover(world, B | W);
     world.expect_service();
     world.back_up();
@@ -98,7 +98,7 @@ fn back_up_site_a_while_it_serves_alone(world: &mut World) {
     lose_site_b(world);
     world.back_up();
     // No commit needs the witness from here on, so the leaders may fail to tell it of any.
-    if world.dice.percent(50) {
+    if world.rng.percent(50) {
         world.hold(|packet| append(packet, ALL, W));
     }
     world.start(B);
@@ -118,7 +118,7 @@ fn roll_back_site_a(world: &mut World) {
 
 fn start_site_a_on_its_backups(world: &mut World) {
     world.cut(A, B);
-    (A & world.setup.nodes).iter().for_each(|node| world.spoil_disk(node, BadDisk::Old));
+    (A & world.setup.nodes).iter().for_each(|node| world.swap_disk(node, BadDisk::Old));
     world.start(A | W);
     world.wait(1000..=1100);
     world.pay(A1);

@@ -20,7 +20,7 @@ pub struct Quorums {
     /// Counts the packets, in order to tell which of two was sent first.
     sent: u64,
     /// By node and the version of the topology that brought its machine in: its boots, in order.
-    boots: BTreeMap<(NodeId, u64), Vec<u64>>,
+    incarnations: BTreeMap<(NodeId, u64), Vec<u64>>,
     /// When one boot first addressed a packet to another.
     met_at: BTreeMap<(u64, u64), u64>,
     /// By partition and term: those that may still matter to a commit.
@@ -30,7 +30,7 @@ pub struct Quorums {
 #[derive(Clone, Copy)]
 struct Acknowledgement {
     machine: (NodeId, u64),
-    boot: u64,
+    incarnation: u64,
     index: u64,
     sent_at: u64,
 }
@@ -38,14 +38,16 @@ struct Acknowledgement {
 impl Quorums {
     pub fn note_sent(&mut self, from: NodeId, packet: &Packet) {
         self.sent += 1;
-        let (machine, [boot, to_boot]) = ((from, packet.since()), packet.incarnation_pair());
-        let boots = self.boots.entry(machine).or_default();
-        boots.extend((boots.last() != Some(&boot)).then_some(boot));
-        self.met_at.entry((boot, to_boot)).or_insert(self.sent);
+        let (machine, [incarnation, to_incarnation]) =
+            ((from, packet.since()), packet.incarnation_pair());
+        let incarnations = self.incarnations.entry(machine).or_default();
+        incarnations.extend((incarnations.last() != Some(&incarnation)).then_some(incarnation));
+        self.met_at.entry((incarnation, to_incarnation)).or_insert(self.sent);
         if let (Some(group), Some((term, Assertion::Acknowledgement(index)))) =
             (packet.group(), packet.assertion())
         {
-            let acknowledgement = Acknowledgement { machine, boot, index, sent_at: self.sent };
+            let acknowledgement =
+                Acknowledgement { machine, incarnation, index, sent_at: self.sent };
             self.acknowledgements
                 .entry((PartitionId(group.0), term))
                 .or_default()
@@ -67,7 +69,9 @@ impl Quorums {
         // Of one boot's acknowledgements, the first has the fewest conflicts.
         let mut firsts: Vec<Acknowledgement> = Vec::new();
         for &next in all.iter().filter(|it| voters.has(it.machine.0)) {
-            firsts.extend(firsts.iter().all(|first| first.boot != next.boot).then_some(next));
+            firsts.extend(
+                firsts.iter().all(|first| first.incarnation != next.incarnation).then_some(next),
+            );
         }
         let own = Nodes::from_iter((leader.durable.index >= index).then_some(node)) & voters;
         self.has_consistent(&firsts, voters.count() / 2 + 1 - own.count())
@@ -87,9 +91,12 @@ impl Quorums {
     }
 
     fn outdates(&self, one: &Acknowledgement, other: &Acknowledgement) -> bool {
-        let mut later_boots =
-            self.boots[&other.machine].iter().rev().take_while(|&&boot| boot != other.boot);
-        later_boots
-            .any(|&later| self.met_at.get(&(one.boot, later)).is_some_and(|&at| at < one.sent_at))
+        let mut later_incarnations = self.incarnations[&other.machine]
+            .iter()
+            .rev()
+            .take_while(|&&incarnation| incarnation != other.incarnation);
+        later_incarnations.any(|&later| {
+            self.met_at.get(&(one.incarnation, later)).is_some_and(|&at| at < one.sent_at)
+        })
     }
 }

@@ -10,18 +10,18 @@ use ledger::{
 use node::Time;
 use service::{Call, Caller, Reply};
 
-use super::Truth;
+use super::Reference;
+use crate::coverage::Seen;
 use crate::failure::check;
-use crate::tally::Seen;
 use crate::world::World;
 
-pub fn register(truths: &[Truth]) -> &AuditLog {
-    truths[AuditLog::ADMIN_PARTITION.index()].ledger.audit_log()
+pub fn reference_audit_log(references: &[Reference]) -> &AuditLog {
+    references[AuditLog::ADMIN_PARTITION.index()].ledger.audit_log()
 }
 
 /// The changes that were made, with their IDs.
-pub fn changes(truths: &[Truth]) -> impl Iterator<Item = (TransferId, Change)> {
-    register(truths).entries_after(0).filter_map(|entry| match entry.action {
+pub fn changes(references: &[Reference]) -> impl Iterator<Item = (TransferId, Change)> {
+    reference_audit_log(references).entries_after(0).filter_map(|entry| match entry.action {
         AuditAction::Changed { id, change, refusal: None } => Some((id, change)),
         _ => None,
     })
@@ -29,19 +29,19 @@ pub fn changes(truths: &[Truth]) -> impl Iterator<Item = (TransferId, Change)> {
 
 /// The highest that the account has had.
 pub fn highest_limit(
-    truths: &[Truth],
+    references: &[Reference],
     account: AccountId,
     first: OverdraftLimit,
 ) -> OverdraftLimit {
-    let limits = changes(truths).filter_map(|(_, change)| match change {
+    let limits = changes(references).filter_map(|(_, change)| match change {
         Change::SetLimit(of, limit) if of == account => Some(limit),
         _ => None,
     });
     limits.fold(first, Ord::max)
 }
 
-fn postings(truths: &[Truth]) -> impl Iterator<Item = Posting> {
-    let records = truths.iter().flat_map(Truth::records);
+fn postings(references: &[Reference]) -> impl Iterator<Item = Posting> {
+    let records = references.iter().flat_map(Reference::records);
     records.filter_map(
         |(_, record)| if let Record::Posted(posting) = record { Some(posting) } else { None },
     )
@@ -49,46 +49,47 @@ fn postings(truths: &[Truth]) -> impl Iterator<Item = Posting> {
 
 impl World<'_> {
     /// An order is answered only from the committed register.
-    pub fn audit_order(&self, order: &AdminOp, reply: &Reply) {
-        let register = register(self.audit.truths());
-        let deed = register.outcome(order.id).map(|(deed, _)| deed);
-        let is_registered = match (reply, deed) {
+    pub fn check_admin_reply(&self, operation: &AdminOp, reply: &Reply) {
+        let audit_log = reference_audit_log(self.invariants.references());
+        let action = audit_log.outcome(operation.id).map(|(action, _)| action);
+        let is_logged = match (reply, action) {
             (
                 &Reply::Changed { refusal, .. },
-                Some(AuditAction::Changed { change, refusal: registered, .. }),
-            ) => (AdminAction::Change(change), registered) == (order.action, refusal),
+                Some(AuditAction::Changed { change, refusal: logged, .. }),
+            ) => (AdminAction::Change(change), logged) == (operation.action, refusal),
             (Reply::Cutoff(told), Some(AuditAction::CutOff { cutoff, .. })) => {
-                register.cutoff(Some(cutoff)) == Some(told)
+                audit_log.cutoff(Some(cutoff)) == Some(told)
             }
             (Reply::Changed { .. } | Reply::Cutoff(_), _) => false,
             _ => true,
         };
         check!(
-            is_registered,
-            "P1: {order:?} is answered {reply:?}, and the register says {deed:?}"
+            is_logged,
+            "P1: {operation:?} is answered {reply:?}, and the register says {action:?}"
         );
     }
 
-    pub fn audit_office(&mut self) {
+    pub fn check_admin_operations(&mut self) {
         let entries = self.read_audit_log();
-        let truths = self.audit.truths();
+        let references = self.invariants.references();
         check!(
-            register(truths).entries_after(0).eq(entries.iter().copied()),
+            reference_audit_log(references).entries_after(0).eq(entries.iter().copied()),
             "the audit log reads {entries:?}"
         );
         let opened = entries.iter().map(|it| {
             if let AuditAction::Opened { count, .. } = it.action { count as usize } else { 0 }
         });
-        let accounts: usize = truths.iter().map(|truth| truth.ledger.account_count()).sum();
+        let accounts: usize =
+            references.iter().map(|reference| reference.ledger.account_count()).sum();
         check!(
             opened.sum::<usize>() == accounts,
             "the audit log does not account for {accounts} accounts"
         );
 
-        let postings: Vec<_> = postings(truths).collect();
-        let mut epochs = BTreeMap::new();
+        let postings: Vec<_> = postings(references).collect();
+        let mut cutoff_of = BTreeMap::new();
         for leg in postings.iter().filter(|posting| posting.counterparty.is_some()) {
-            let epoch = *epochs.entry(leg.transfer).or_insert(leg.cutoff);
+            let epoch = *cutoff_of.entry(leg.transfer).or_insert(leg.cutoff);
             check!(
                 epoch == leg.cutoff,
                 "a cut-off parts {leg:?} from its other leg, in epoch {epoch}"
@@ -96,19 +97,24 @@ impl World<'_> {
         }
         for entry in entries {
             let AuditAction::CutOff { id, cutoff } = entry.action else { continue };
-            audit_positions(
-                register(truths).cutoff(Some(cutoff)).expect("it is kept"),
+            check_positions(
+                reference_audit_log(references).cutoff(Some(cutoff)).expect("it is kept"),
                 &postings,
-                truths,
+                references,
             );
-            self.audit_instant(AdminOp::new(id, AdminAction::CutOff), cutoff, &epochs);
+            self.check_cutoff_is_linearizable(
+                AdminOp::new(id, AdminAction::CutOff),
+                cutoff,
+                &cutoff_of,
+            );
         }
         self.trace
-            .tally
+            .coverage
             .note_if(postings.iter().any(|posting| posting.late), Seen::DebitPostedAfterItsCutoff);
-        self.trace
-            .tally
-            .note_if(truths.iter().any(|it| it.has_halted_an_account), Seen::ChangeWaitedForDebits);
+        self.trace.coverage.note_if(
+            references.iter().any(|it| it.has_halted_an_account),
+            Seen::ChangeWaitedForDebits,
+        );
     }
 
     fn read_audit_log(&mut self) -> Vec<AuditEntry> {
@@ -116,7 +122,7 @@ impl World<'_> {
         loop {
             let (call, first) =
                 (Call::Audit { after: entries.len() as u64, limit: 50 }, self.clients.calls.len());
-            self.clients.insist(self.now, Caller::Operator, call);
+            self.clients.send_until_answered(self.now, Caller::Operator, call);
             self.await_that("a page of the audit log is read", |world| world.clients.are_done());
             let mut replies = self.clients.calls[first..].iter().flat_map(|sent| &sent.reply);
             match replies.find_map(
@@ -130,23 +136,23 @@ impl World<'_> {
 
     /// It has each transfer that was acknowledged before it was asked for, and none first sent
     /// after its answer.
-    fn audit_instant(
+    fn check_cutoff_is_linearizable(
         &self,
-        order: AdminOp,
+        operation: AdminOp,
         cutoff: CutoffNumber,
-        epochs: &BTreeMap<TransferId, CutoffNumber>,
+        cutoff_of: &BTreeMap<TransferId, CutoffNumber>,
     ) {
-        let order = Call::AdminOp(order.into());
-        let givings = self.clients.calls.iter().filter(|sent| sent.call == order);
-        let asked = givings.clone().map(|sent| sent.at).min().expect("somebody asked for it");
-        let answers = givings
+        let operation = Call::AdminOp(operation.into());
+        let submissions = self.clients.calls.iter().filter(|sent| sent.call == operation);
+        let asked = submissions.clone().map(|sent| sent.at).min().expect("somebody asked for it");
+        let answers = submissions
             .flat_map(|sent| &sent.reply)
             .filter(|(_, reply)| matches!(reply, Reply::Cutoff(_)));
         let answered = answers.map(|(at, _)| *at).min().unwrap_or(Time::MAX);
         let mut first_sent = BTreeMap::new();
         for sent in &self.clients.calls {
             let Call::Transfer(transfer) = sent.call else { continue };
-            let Some(&epoch) = epochs.get(&transfer.id) else { continue };
+            let Some(&epoch) = cutoff_of.get(&transfer.id) else { continue };
             let came_before = matches!(sent.reply, Some((at, Reply::Decided { .. })) if at < asked);
             let came_after = *first_sent.entry(transfer.id).or_insert(sent.at) > answered;
             check!(
@@ -163,7 +169,7 @@ impl World<'_> {
 
 /// A member's postings up to a cut-off add up to its position, and no account spends what came
 /// after it.
-fn audit_positions(cutoff: &Cutoff, postings: &[Posting], truths: &[Truth]) {
+fn check_positions(cutoff: &Cutoff, postings: &[Posting], references: &[Reference]) {
     let (mut members, mut accounts) =
         (BTreeMap::<MemberId, i128>::new(), BTreeMap::<AccountId, i128>::new());
     for posting in postings.iter().filter(|posting| posting.cutoff <= cutoff.number) {
@@ -181,11 +187,11 @@ fn audit_positions(cutoff: &Cutoff, postings: &[Posting], truths: &[Truth]) {
         members.is_empty() && cutoff.total == 0,
         "{cutoff:?} does not add up, or leaves out {members:?}"
     );
-    for (_, record) in truths.iter().flat_map(Truth::records) {
+    for (_, record) in references.iter().flat_map(Reference::records) {
         let Record::Opened(opening) = record else { continue };
         let Some(posted) = accounts.get(&opening.account) else { continue };
         let funds =
-            opening.balance.spendable(highest_limit(truths, opening.account, opening.limit));
+            opening.balance.spendable(highest_limit(references, opening.account, opening.limit));
         check!(
             funds + posted >= 0,
             "P3: at cut-off {}, account {} is past its limit",

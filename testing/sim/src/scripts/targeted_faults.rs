@@ -9,21 +9,21 @@ use std::collections::BTreeSet;
 use ledger::PartitionId;
 use replication::simulation::PacketKind;
 
+use super::helpers::{append, delivery};
 use super::scripts;
-use super::stage::{append, delivery};
-use crate::dice::ms;
+use crate::clock::ms;
 use crate::network::Envelope;
 use crate::nodes::*;
 use crate::trace::say;
 use crate::world::World;
 
-scripts![channels_lag_while_leaders_are_deposed_in_secret];
+scripts![channels_lag_while_leaders_are_deposed_without_knowing];
 
-const MOVES: usize = 60;
+const ACTIONS: usize = 60;
 
 /// What is held back.
 #[derive(Clone, Debug, Default)]
-struct Ambush {
+struct Holds {
     channels: BTreeSet<(PartitionId, PartitionId)>,
     /// It goes on leading, and hears nothing of what commits.
     deaf: Nodes,
@@ -34,56 +34,56 @@ struct Ambush {
 }
 
 #[derive(Clone, Copy)]
-enum Move {
+enum Action {
     Lag,
     Deafen,
     Stall,
     Depose,
-    Relent,
+    ReleaseSomeChannels,
     Clear,
 }
 
-fn channels_lag_while_leaders_are_deposed_in_secret(world: &mut World) {
-    world.clients.workload.operator.percent = world.dice.pick(&[0, 10, 30]);
+fn channels_lag_while_leaders_are_deposed_without_knowing(world: &mut World) {
+    world.clients.workload.admin.percent = world.rng.pick(&[0, 10, 30]);
     world.setup.request_gap = ms(2);
-    let mut ambush = Ambush::default();
-    for _ in 0..MOVES {
-        ambush.make_a_move(world);
-        say!(world, Story, "HOLD {ambush:?}");
-        let held = ambush.clone();
+    let mut holds = Holds::default();
+    for _ in 0..ACTIONS {
+        holds.change_at_random(world);
+        say!(world, Events, "HOLD {holds:?}");
+        let held = holds.clone();
         world.hold(move |packet| held.holds(packet));
-        world.release(|packet| !ambush.holds(packet));
+        world.release(|packet| !holds.holds(packet));
         world.wait(2..=30);
     }
     world.resume();
 }
 
-impl Ambush {
-    fn make_a_move(&mut self, world: &mut World) {
-        use Move::*;
+impl Holds {
+    fn change_at_random(&mut self, world: &mut World) {
+        use Action::*;
         let partitions: Vec<_> = world.partitions().collect();
-        let [partition, other] = [(); 2].map(|()| world.dice.pick(&partitions));
+        let [partition, other] = [(); 2].map(|()| world.rng.pick(&partitions));
         let leader = Nodes::from_iter(world.leader(partition));
-        match world.dice.weighted(&[
+        match world.rng.weighted(&[
             (4, Lag),
             (1, Deafen),
             (2, Stall),
             (3, Depose),
-            (3, Relent),
+            (3, ReleaseSomeChannels),
             (2, Clear),
         ]) {
             Lag => _ = self.channels.insert((other, partition)),
             Deafen => self.deaf = leader,
             Stall => self.stalled = leader,
             Depose => {
-                let heirs: Vec<_> =
+                let candidates: Vec<_> =
                     ((world.usual_voters(partition) & DATA) - leader).iter().collect();
-                let heir = Nodes::from(world.dice.pick(&heirs));
+                let new_leader = Nodes::from(world.rng.pick(&candidates));
                 (self.deaf, self.quiet) =
-                    (leader, if world.dice.percent(50) { heir } else { Nodes::default() });
-                world.campaign(heir, partition);
+                    (leader, if world.rng.percent(50) { new_leader } else { Nodes::default() });
+                world.campaign(new_leader, partition);
             }
-            Relent => self.channels.retain(|_| world.dice.percent(50)),
+            ReleaseSomeChannels => self.channels.retain(|_| world.rng.percent(50)),
             Clear => *self = Self::default(),
         }
     }

@@ -10,12 +10,12 @@ use replication::Site;
 use replication::simulation::PacketKind;
 
 use super::degraded::lose_site_b;
+use super::helpers::{P0, append, raft};
 use super::scripts;
-use super::stage::{P0, append, raft};
-use crate::audit::group;
-use crate::dice::ms;
+use crate::clock::ms;
 use crate::disk::Task;
 use crate::faults::FOR_EVER;
+use crate::invariants::group;
 use crate::network::Envelope;
 use crate::nodes::*;
 use crate::world::World;
@@ -26,26 +26,26 @@ scripts![
     witness_crashes_before_its_grant_is_synced,
     checkpoint_arrives_after_the_log_has_passed_it,
     old_leader_crashes_between_a_fetch_and_clearing_its_log,
-    spare_has_an_entry_that_a_live_voter_lacks,
+    learner_has_an_entry_that_a_live_voter_lacks,
     voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach,
-    voter_hears_the_marker_of_its_earlier_boot,
+    voter_hears_the_recovery_entry_of_its_earlier_incarnation,
 ];
 
 /// b1 wins a term with the votes of b2 and the witness, and then its disk hangs, so no log shows
 /// that it won. b2 loses its disk. a2 has heard nothing of that term, and asks a1 and b2 for their
 /// votes in it.
 fn voter_forgets_its_vote_and_a_rival_asks_for_it(world: &mut World) {
-    world.level_out();
-    let term = world.member(A1).term + 1;
+    world.quiesce();
+    let term = world.p0_replica(A1).term + 1;
     let keeps_a_in_the_dark = |packet: &Envelope| raft(packet, B1, A) || raft(packet, A1, B | W);
     world.hold(move |packet| keeps_a_in_the_dark(packet) || append(packet, B1, ALL));
     world.campaign(B1, P0);
-    world.reach("b2 votes for b1", |world| world.member(B2).vote == Some(B1.id()));
+    world.reach("b2 votes for b1", |world| world.p0_replica(B2).vote == Some(B1.id()));
     world.hang_disk(B1.id(), FOR_EVER);
-    world.reach("b1 leads", |world| world.member(B1).leads);
+    world.reach("b1 leads", |world| world.p0_replica(B1).leads);
     world.restart_on_bad_disk(B2);
-    world.reach("b2 is admitted again", |world| world.member(B2).admitted);
-    world.require("a2 has not heard of b1's term", world.member(A2).term < term);
+    world.reach("b2 is admitted again", |world| world.p0_replica(B2).admitted);
+    world.require("a2 has not heard of b1's term", world.p0_replica(A2).term < term);
     world.wait(10..=15);
     world.campaign(A2, P0);
     world.wait(50..=100);
@@ -57,17 +57,17 @@ fn voter_forgets_its_vote_and_a_rival_asks_for_it(world: &mut World) {
 /// that voted lose their disks. If b1 had won, no disk would know of its term, and a2 could win it
 /// again.
 fn witness_crashes_before_its_vote_is_synced(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     world.hold(|packet| raft(packet, B1, A) || raft(packet, A1, B | W) || append(packet, B1, ALL));
     world.hang_disk(W.id(), FOR_EVER);
     world.campaign(B1, P0);
-    world.reach("the witness decides for b1", |world| world.member(W).vote == Some(B1.id()));
+    world.reach("the witness decides for b1", |world| world.p0_replica(W).vote == Some(B1.id()));
     world.wait(10..=15);
     world.restart(W);
     world.hang_disk(W.id(), ms(0));
     world.restart_on_bad_disk(B1 | B2);
     world.reach("all three are admitted again", |world| {
-        (B1 | B2 | W).iter().all(|node| world.member(node.into()).admitted)
+        (B1 | B2 | W).iter().all(|node| world.p0_replica(node.into()).admitted)
     });
     world.wait(20..=25);
     world.campaign(A2, P0);
@@ -84,10 +84,10 @@ fn witness_crashes_before_its_grant_is_synced(world: &mut World) {
     world.wait(50..=150);
     world.kill(W);
     world.hang_disk(W.id(), ms(0));
-    world.join(A, W);
+    world.reconnect(A, W);
     world.cut(B, W);
     world.start(W);
-    world.settle();
+    world.wait_about_a_second();
     world.resume();
 }
 
@@ -95,8 +95,8 @@ fn witness_crashes_before_its_grant_is_synced(world: &mut World) {
 /// sends b1 all of it. The copy arrives before b1 has written those entries, when its
 /// acknowledgement of them is already queued.
 fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
-    world.level_out();
-    let end_of_b1 = world.member(B1).last.index;
+    world.quiesce();
+    let end_of_b1 = world.p0_replica(B1).last.index;
     // Both go on answering pings, so the others keep their logs for them. b3 stays behind
     // throughout.
     world.hold(|packet| append(packet, ALL, B1 | B3));
@@ -108,7 +108,7 @@ fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
     // A start drops the log before the checkpoint.
     world.restart(A1);
     world.reach("a1 has caught up", |world| {
-        world.member(A1).durable.term > world.member(B1).last.term
+        world.p0_replica(A1).durable.term > world.p0_replica(B1).last.term
     });
     world.wait(20..=30);
     world.campaign(A1, P0);
@@ -129,7 +129,7 @@ fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
     world.start_load();
     world.campaign(A2, P0);
     world.reach("b1 has the entries after the checkpoint", |world| {
-        world.member(A2).leads && world.member(B1).last == world.member(A2).last
+        world.p0_replica(A2).leads && world.p0_replica(B1).last == world.p0_replica(A2).last
     });
     end_b1s_fetch_in(world, ms(0));
     world.wait(100..=150);
@@ -145,18 +145,18 @@ fn end_b1s_fetch_in(world: &mut World, span: Duration) {
 /// replaced them. When it starts again, its disk has that checkpoint and, after it, the rest of its
 /// own entries.
 fn old_leader_crashes_between_a_fetch_and_clearing_its_log(world: &mut World) {
-    world.level_out();
-    let shared = world.member(A1).last.index;
+    world.quiesce();
+    let shared = world.p0_replica(A1).last.index;
     world.hold(|packet| {
         packet.partition() == Some(P0) && (packet.goes(A1, ALL) || packet.goes(ALL, A1))
     });
-    while world.member(A1).last.index < shared + 200 {
+    while world.p0_replica(A1).last.index < shared + 200 {
         world.pay(A1);
         world.wait(1..=2);
     }
     world.kill(A1);
     let checkpoint_of = |world: &World, node: Nodes| world.disk(node).checkpoint_index(group(P0));
-    while (world.holders(P0) - A1)
+    while (world.replicas_of(P0) - A1)
         .iter()
         .any(|node| checkpoint_of(world, node.into()) <= shared + 1)
     {
@@ -165,12 +165,12 @@ fn old_leader_crashes_between_a_fetch_and_clearing_its_log(world: &mut World) {
     // A start drops the log before the checkpoint, so no log reaches back to where a1's parts from
     // it.
     world.restart(ALL);
-    world.mend();
+    world.repair_links();
     world.reach("a1 has copied a checkpoint", |world| checkpoint_of(world, A1) > shared);
     world.kill(A1);
     let after = checkpoint_of(world, A1) + 1;
     let [own, committed] =
-        [world.disk(A1).entry(group(P0), after), world.audit.truth(P0).entry(after)];
+        [world.disk(A1).entry(group(P0), after), world.invariants.reference(P0).entry(after)];
     world.require(
         "a1 has an entry of its own after the checkpoint",
         own.is_some() && own != committed,
@@ -181,7 +181,7 @@ fn old_leader_crashes_between_a_fetch_and_clearing_its_log(world: &mut World) {
 
 /// The voters are a1, a2 and the witness. a3 returns and has an entry that a2 lacks, and then a1
 /// dies.
-fn spare_has_an_entry_that_a_live_voter_lacks(world: &mut World) {
+fn learner_has_an_entry_that_a_live_voter_lacks(world: &mut World) {
     lose_site_b(world);
     world.cut(A3, ALL);
     world.expect_voters(A1 | A2 | W);
@@ -189,8 +189,10 @@ fn spare_has_an_entry_that_a_live_voter_lacks(world: &mut World) {
     world.hold(|packet| append(packet, A1, A2) && packet.partition() == Some(P0));
     world.pay(A1);
     world.wait(5..=10);
-    world.join(ALL, ALL);
-    world.reach("a3 is ahead of a2", |world| world.member(A3).durable > world.member(A2).durable);
+    world.reconnect(ALL, ALL);
+    world.reach("a3 is ahead of a2", |world| {
+        world.p0_replica(A3).durable > world.p0_replica(A2).durable
+    });
     world.wait(5..=30);
     world.kill(A1);
     world.expect_service();
@@ -204,24 +206,24 @@ fn voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach(world: &mut
     world.pay_until_settled(A1);
     world.cut(A1, ALL);
     world.restart_on_bad_disk(A2);
-    world.settle();
+    world.wait_about_a_second();
     world.resume();
 }
 
 /// a2 is admitted by a marker, and then stores a transfer that b2 lacks. It comes back with a bad
 /// disk, and the pings that it gets still carry that marker.
-fn voter_hears_the_marker_of_its_earlier_boot(world: &mut World) {
-    world.level_out();
+fn voter_hears_the_recovery_entry_of_its_earlier_incarnation(world: &mut World) {
+    world.quiesce();
     world.cut(A2, B2);
     world.restart(A2);
-    world.reach("a2 is admitted by a marker", |world| world.member(A2).admitted);
-    world.mend();
-    world.level_out();
+    world.reach("a2 is admitted by a marker", |world| world.p0_replica(A2).admitted);
+    world.repair_links();
+    world.quiesce();
     world.hold(|packet| raft(packet, A1, ALL - A2 - B1));
     world.pay_until_settled(A1);
     world.hold(|packet| raft(packet, A1 | B1, ALL));
     world.restart_on_bad_disk(A2);
-    world.reach("a2 is admitted again", |world| world.member(A2).admitted);
+    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
     world.wait(20..=40);
     world.campaign(B2, P0);
     world.wait(100..=200);

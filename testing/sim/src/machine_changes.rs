@@ -7,18 +7,18 @@ use ledger::PartitionId;
 use replication::{Address, Change, ChangeRefused, Location, NodeId, Topology};
 use service::{Call, Caller, MachineChange, Reply};
 
-use crate::audit::View;
+use crate::coverage::Seen;
 use crate::failure::check;
 use crate::faults::BadDisk;
-use crate::ghost::Ghost;
+use crate::invariants::NodeView;
 use crate::machine::Machine;
 use crate::nodes::{self, A, ALL, B, Nodes, name};
-use crate::tally::Seen;
 use crate::trace::say;
 use crate::world::World;
+use crate::zombie::Zombie;
 
 /// The partition whose log decides the topology.
-const KEEPER: PartitionId = PartitionId(0);
+const TOPOLOGY_PARTITION: PartitionId = PartitionId(0);
 
 impl World<'_> {
     pub fn replacement_of(&mut self, node: Nodes) -> Change {
@@ -28,7 +28,7 @@ impl World<'_> {
 
     /// Of the machine whose ID is the lowest that is free, since that is the one that it will get.
     pub fn addition(&mut self) -> Option<Change> {
-        let node = (self.setup.room - self.setup.nodes).iter().next()?;
+        let node = (self.setup.possible_nodes - self.setup.nodes).iter().next()?;
         let Location::Site(site) = nodes::location(node) else { return None };
         Some(Change::Add { name: name(node).to_owned(), site, address: self.new_address() })
     }
@@ -41,12 +41,12 @@ impl World<'_> {
     /// Asks each of these nodes' replicators once, so that a script can tell one refusal from
     /// another.
     pub fn ask(&mut self, nodes: Nodes, change: &Change) -> Result<(), ChangeRefused> {
-        say!(self, Story, "an operator ASKS {} for {change:?}", nodes & self.running());
+        say!(self, Events, "an operator ASKS {} for {change:?}", nodes & self.running());
         self.changes.push(change.clone());
         let now = self.now;
-        for node in ((nodes & self.running()) - self.strangers()).iter() {
+        for node in ((nodes & self.running()) - self.outsiders()).iter() {
             let process = self.machine_mut(node).process.as_mut().expect("it runs");
-            process.turn_at = now;
+            process.next_iteration_at = now;
             process.node.replicator_mut().change_machines(change)?;
         }
         Ok(())
@@ -58,12 +58,12 @@ impl World<'_> {
         if !self.ledgers.machines_may_change() {
             return;
         }
-        let change = match self.dice.within(0..4) {
+        let change = match self.rng.within(0..4) {
             0 => Some(self.put_out_of_contact(one)),
             1 => self.addition(),
             2 if !self.changes.is_empty() => {
-                self.trace.tally.note(Seen::MachineChangeRepeated);
-                Some(self.changes[self.dice.within(0..self.changes.len())].clone())
+                self.trace.coverage.note(Seen::MachineChangeRepeated);
+                Some(self.changes[self.rng.within(0..self.changes.len())].clone())
             }
             _ => Some(self.removal_of(one)),
         };
@@ -71,9 +71,9 @@ impl World<'_> {
         self.changes.push(change.clone());
         // The real command goes from node to node until it has a final answer. This one may be
         // killed sooner.
-        for _ in 0..self.dice.pick(&[1, 1, 3, 10]) {
+        for _ in 0..self.rng.pick(&[1, 1, 3, 10]) {
             let nodes = self.some_running_nodes();
-            say!(self, Story, "an operator CALLS {nodes} for {change:?}");
+            say!(self, Events, "an operator CALLS {nodes} for {change:?}");
             if nodes.iter().any(|node| self.call_for_change(node, &change)) {
                 return;
             }
@@ -84,10 +84,10 @@ impl World<'_> {
     /// The machine may be dead, or only out of the leader's sight. Returns its replacement.
     fn put_out_of_contact(&mut self, node: Nodes) -> Change {
         let replacement = self.replacement_of(node);
-        match self.dice.within(0..3) {
+        match self.rng.within(0..3) {
             0 => self.kill(node),
             1 => self.cut(node, ALL),
-            _ => self.cut(node, self.leader(KEEPER).into_iter().collect()),
+            _ => self.cut(node, self.leader(TOPOLOGY_PARTITION).into_iter().collect()),
         }
         self.wait(100..=400);
         replacement
@@ -95,37 +95,40 @@ impl World<'_> {
 
     /// Makes the call and has the node answer it at once. Returns whether the answer is final.
     fn call_for_change(&mut self, node: NodeId, change: &Change) -> bool {
-        if !self.ledgers.machines_may_change() || self.strangers().has(node) {
+        if !self.ledgers.machines_may_change() || self.outsiders().has(node) {
             return false;
         }
         // The node first takes its other inputs, so that what it knows cannot change before the
         // call.
-        if !self.turn_if_awake(node) || self.node(node).is_none() || !self.may_ask(node, change) {
+        if !self.run_iteration_if_awake(node)
+            || self.node(node).is_none()
+            || !self.may_ask(node, change)
+        {
             return false;
         }
-        let decides = self.replica(node, KEEPER).is_some_and(|it| it.leads);
+        let decides = self.replica(node, TOPOLOGY_PARTITION).is_some_and(|it| it.leads);
         let call =
             self.call(node, Caller::Operator, Call::ChangeMachines(Box::new(on_the_wire(change))));
-        self.turn_if_awake(node);
+        self.run_iteration_if_awake(node);
         match self.clients.reply(call) {
             Some(Reply::MachinesChanged(_)) => true,
             Some(Reply::MachinesRefused(_)) => {
-                self.trace.tally.note(Seen::MachineChangeRefused);
+                self.trace.coverage.note(Seen::MachineChangeRefused);
                 true
             }
             _ if decides => {
-                self.doomed = self.doomed | self.victim(change);
+                self.being_replaced = self.being_replaced | self.replaced_by(change);
                 false
             }
             _ => false,
         }
     }
 
-    fn turn_if_awake(&mut self, node: NodeId) -> bool {
+    fn run_iteration_if_awake(&mut self, node: NodeId) -> bool {
         let is_awake =
             self.machine(node).process.as_ref().is_some_and(|it| it.paused_until <= self.now);
         if is_awake {
-            self.turn(node);
+            self.run_iteration(node);
             self.follow_topology(node);
         }
         is_awake
@@ -136,14 +139,15 @@ impl World<'_> {
         match change {
             // A replacement gives up a disk.
             Change::Replace { .. } => {
-                let victim = self.victim(change);
+                let victim = self.replaced_by(change);
                 let has_no_data = victim.iter().all(|it| !self.is_of_active(it));
                 has_no_data || self.may_lose_disk(victim)
             }
             // A machine's name and site follow from its ID here, and a new machine gets the lowest
             // free ID.
             Change::Add { name: added, .. } => {
-                let free = self.setup.room.iter().find(|&node| topology.machine(node).is_none());
+                let free =
+                    self.setup.possible_nodes.iter().find(|&node| topology.machine(node).is_none());
                 topology.find(added).is_some() || free.is_some_and(|node| name(node) == added)
             }
             Change::Remove { .. } => true,
@@ -151,7 +155,7 @@ impl World<'_> {
     }
 
     /// The present machine that a change would replace, if any.
-    fn victim(&self, change: &Change) -> Nodes {
+    fn replaced_by(&self, change: &Change) -> Nodes {
         let Change::Replace { name, since, .. } = change else { return Nodes::default() };
         self.setup.nodes.those(|node| {
             self.topology.machine(node).is_some_and(|it| (&it.name, it.since) == (name, *since))
@@ -159,12 +163,12 @@ impl World<'_> {
     }
 
     /// A change that is asked for again must not strike a later machine of the same name.
-    fn audit_changes(&self, next: &Topology) {
+    fn check_changes(&self, next: &Topology) {
         for node in self.setup.nodes.iter() {
             let Some((was, is)) = self.topology.machine(node).zip(next.machine(node)) else {
                 continue;
             };
-            let replaces = |change| self.victim(change).has(node);
+            let replaces = |change| self.replaced_by(change).has(node);
             let is_asked_for = match (is.since != was.since, is.leaving && !was.leaving) {
                 (true, _) => self.changes.iter().any(replaces),
                 (_, true) => self.changes.contains(&self.removal_of(node.into())),
@@ -179,7 +183,7 @@ impl World<'_> {
     }
 
     fn new_address(&mut self) -> Address {
-        let host = self.dice.nonce();
+        let host = self.rng.nonce();
         Address { api: format!("{host:x}:1"), peer: format!("{host:x}:2") }
     }
 
@@ -189,8 +193,11 @@ impl World<'_> {
         let Some(topology) = self.node(node).map(|it| it.replicator().topology().clone()) else {
             return;
         };
-        let first =
-            self.audit.topologies.entry(topology.version()).or_insert_with(|| topology.clone());
+        let first = self
+            .invariants
+            .topologies
+            .entry(topology.version())
+            .or_insert_with(|| topology.clone());
         check!(
             *first == topology,
             "{} has another version {} of the topology",
@@ -200,13 +207,13 @@ impl World<'_> {
         if topology.version() <= self.topology.version() {
             return;
         }
-        self.audit_changes(&topology);
+        self.check_changes(&topology);
         let before = mem::replace(&mut self.topology, Topology::clone(&topology));
-        say!(self, Story, "the topology is at version {}", topology.version());
+        say!(self, Events, "the topology is at version {}", topology.version());
         let moved =
             topology.groups().any(|group| before.replicas(group) != topology.replicas(group));
-        self.trace.tally.note_if(moved, Seen::ReplicaMoved);
-        for node in self.setup.room.those(|_| self.ledgers.machines_may_change()).iter() {
+        self.trace.coverage.note_if(moved, Seen::ReplicaMoved);
+        for node in self.setup.possible_nodes.those(|_| self.ledgers.machines_may_change()).iter() {
             let [was, is] =
                 [&before, &*topology].map(|it| it.machine(node).map(|machine| machine.since));
             if was != is {
@@ -220,8 +227,8 @@ impl World<'_> {
         let (one, blank) =
             (Nodes::from(node), Machine::new(node, &self.setup, self.topology.clone(), false));
         let blank = Machine { ledger: self.ledgers.current, ..blank };
-        if self.strangers().has(node) {
-            self.spoil_disk(node, BadDisk::Empty);
+        if self.outsiders().has(node) {
+            self.swap_disk(node, BadDisk::Empty);
             self.machine_mut(node).ledger = self.ledgers.current;
         }
         let seen = match (goes, comes) {
@@ -229,21 +236,21 @@ impl World<'_> {
             (true, false) => Seen::MachineRemoved,
             (false, _) => Seen::MachineAdded,
         };
-        say!(self, Story, "{one}: {seen:?}");
-        self.trace.tally.note(seen);
+        say!(self, Events, "{one}: {seen:?}");
+        self.trace.coverage.note(seen);
         self.setup.nodes = if comes { self.setup.nodes | one } else { self.setup.nodes - one };
-        self.doomed = self.doomed - one;
+        self.being_replaced = self.being_replaced - one;
         if goes {
-            self.lay_ghost();
+            self.remove_zombie();
         }
-        let (old, view): (_, View) =
+        let (old, view): (_, NodeView) =
             (mem::replace(self.machine_mut(node), blank), self.take_view(node));
         if goes && comes {
             self.machine_mut(node).lost = old.disks().cloned().collect();
         }
         if goes {
-            let friends = self.setup.nodes.those(|other| self.network.connects(node, other));
-            self.ghost = Some(Ghost::new(old, view, friends));
+            let reachable = self.setup.nodes.those(|other| self.network.connects(node, other));
+            self.zombie = Some(Zombie::new(old, view, reachable));
         }
         // A new machine has new cables, but does not bridge a cut between the sites.
         let beyond = if self.network.sites_are_cut() {
@@ -257,7 +264,7 @@ impl World<'_> {
         } else {
             Nodes(0)
         };
-        self.join(one, ALL - beyond);
+        self.reconnect(one, ALL - beyond);
         self.start(one);
     }
 }

@@ -6,21 +6,21 @@ use node::{LeaderRequest, Message};
 use replication::simulation::PacketKind;
 use service::{Call, Caller, Cursor, StatementQuery};
 
+use super::helpers::{P0, P1, P2, append, delivery};
 use super::scripts;
-use super::stage::{P0, P1, P2, append, delivery};
-use crate::dice::ms;
+use crate::clock::ms;
+use crate::coverage::Seen;
 use crate::network::Envelope;
 use crate::nodes::*;
-use crate::tally::Seen;
 use crate::world::World;
 
 scripts![
     credit_answered_by_a_lost_leader_is_read,
     credit_answered_by_a_lost_leader_is_spent,
     credit_is_answered_after_commits_have_stalled,
-    deposed_leader_hears_the_end_of_a_later_debit,
-    deposed_leader_hears_the_end_of_a_debit_that_it_logged,
-    statement_follows_a_debit_whose_ending_a_lost_leader_held,
+    deposed_leader_hears_the_commit_of_a_later_debit,
+    deposed_leader_hears_the_commit_of_a_debit_that_it_logged,
+    statement_follows_a_debit_whose_commit_message_a_lost_leader_held,
     chases_do_not_outrun_a_slow_channel,
     channel_drains_into_a_leader_whose_backlog_is_full,
 ];
@@ -31,7 +31,7 @@ pub(super) fn answer_a_credit_and_lose_its_leader(
     from: PartitionId,
     to: PartitionId,
 ) -> Transfer {
-    world.level_out();
+    world.quiesce();
     let [sender, leader] = [from, to].map(|partition| Nodes::from_iter(world.leader(partition)));
     let votes = move |packet: &Envelope| {
         packet.goes(sender, ALL)
@@ -42,7 +42,7 @@ pub(super) fn answer_a_credit_and_lose_its_leader(
     let transfer = world.clients.workload.probe_transfer_between(from, to);
     let call = world.call(leader.id(), Caller::Operator, Call::Transfer(transfer));
     world.reach("the credit is expected", |world| {
-        world.audit.truth(to).ledger.expected().lists(transfer.credit)
+        world.invariants.reference(to).ledger.expected().lists(transfer.credit)
     });
     world.hold(appends);
     world.release(votes);
@@ -53,7 +53,7 @@ pub(super) fn answer_a_credit_and_lose_its_leader(
     world.wait(20..=30);
     world.require(
         "the credit is not in the log",
-        world.audit.truth(to).ruling(transfer.id).is_none(),
+        world.invariants.reference(to).decision(transfer.id).is_none(),
     );
     transfer
 }
@@ -69,7 +69,8 @@ fn credit_answered_by_a_lost_leader_is_read(world: &mut World) {
 
 fn credit_answered_by_a_lost_leader_is_spent(world: &mut World) {
     let credit = answer_a_credit_and_lose_its_leader(world, P1, P0);
-    let balance = world.audit.truth(P0).ledger.account(credit.credit).expect("it is open").balance;
+    let balance =
+        world.invariants.reference(P0).ledger.account(credit.credit).expect("it is open").balance;
     let all =
         world.clients.workload.spend_probe_account(P0, P0, balance.0 as u64 + credit.amount.get());
     world.call(A2.id(), Caller::Operator, Call::Transfer(all));
@@ -80,7 +81,7 @@ fn credit_answered_by_a_lost_leader_is_spent(world: &mut World) {
 /// a1 hears no acknowledgement for long enough to age the expected accounts several times. Whatever
 /// it logs in that time commits under its successor, ahead of the credit.
 fn credit_is_answered_after_commits_have_stalled(world: &mut World) {
-    world.level_out();
+    world.quiesce();
     let votes = |packet: &Envelope| delivery(packet, P1, P0);
     let acknowledgements = |packet: &Envelope| {
         packet.goes(ALL, A1) && packet.kind() == Some(PacketKind::Acknowledgement)
@@ -89,7 +90,7 @@ fn credit_is_answered_after_commits_have_stalled(world: &mut World) {
     let transfer = world.clients.workload.probe_transfer_between(P1, P0);
     let call = world.call(A1.id(), Caller::Operator, Call::Transfer(transfer));
     world.reach("the credit is expected", |world| {
-        world.audit.truth(P0).ledger.expected().lists(transfer.credit)
+        world.invariants.reference(P0).ledger.expected().lists(transfer.credit)
     });
     world.hold(move |packet| votes(packet) || acknowledgements(packet));
     world.run(4 * world.setup.tuning.expect_for);
@@ -101,28 +102,31 @@ fn credit_is_answered_after_commits_have_stalled(world: &mut World) {
     world.wait(20..=30);
     world.require(
         "the credit is not in the log",
-        world.audit.truth(P0).ruling(transfer.id).is_none(),
+        world.invariants.reference(P0).decision(transfer.id).is_none(),
     );
     world.read(A2);
     world.wait(50..=60);
     world.resume();
 }
 
-fn deposed_leader_hears_the_end_of_a_later_debit(world: &mut World) {
-    let heir = keep_a_succession_secret(world);
-    elect(world, heir);
-    let transfer = pay_from_p0_to_p1(world, heir);
-    let_the_ending_reach_a1(world, transfer);
+fn deposed_leader_hears_the_commit_of_a_later_debit(world: &mut World) {
+    let new_leader = hide_the_next_election(world);
+    elect(world, new_leader);
+    let transfer = pay_from_p0_to_p1(world, new_leader);
+    let_the_commit_message_reach_a1(world, transfer);
 }
 
 /// The ending comes behind an echo, so a1's successor closes that fence without it.
-fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) {
-    world.level_out();
+fn statement_follows_a_debit_whose_commit_message_a_lost_leader_held(world: &mut World) {
+    world.quiesce();
     let transfer = world.clients.workload.probe_transfer_between(P0, P1);
     world.hold(move |packet| delivery(packet, P2, P0));
-    let change =
-        world.clients.workload.operator.order(AdminAction::Change(Change::Unblock(transfer.debit)));
-    world.clients.insist(world.now, Caller::Operator, change);
+    let change = world
+        .clients
+        .workload
+        .admin
+        .new_operation(AdminAction::Change(Change::Unblock(transfer.debit)));
+    world.clients.send_until_answered(world.now, Caller::Operator, change);
     world.wait(50..=60);
 
     world.hold(move |packet| delivery(packet, P1, P0) || delivery(packet, P2, P0));
@@ -153,30 +157,30 @@ fn statement_follows_a_debit_whose_ending_a_lost_leader_held(world: &mut World) 
 
 /// a1 logs the debit and never hears that it committed, so its successor sends the vote before any
 /// mark.
-fn deposed_leader_hears_the_end_of_a_debit_that_it_logged(world: &mut World) {
-    let heir = keep_a_succession_secret(world);
-    let transfer = pay_from_p0_to_p1(world, heir);
+fn deposed_leader_hears_the_commit_of_a_debit_that_it_logged(world: &mut World) {
+    let new_leader = hide_the_next_election(world);
+    let transfer = pay_from_p0_to_p1(world, new_leader);
     world.wait(15..=20);
-    elect(world, heir);
-    let_the_ending_reach_a1(world, transfer);
+    elect(world, new_leader);
+    let_the_commit_message_reach_a1(world, transfer);
 }
 
 /// Neither a1 nor the credit's leader will hear of a1's successor, which is returned. So endings go
 /// to a1.
-fn keep_a_succession_secret(world: &mut World) -> Nodes {
-    world.level_out();
+fn hide_the_next_election(world: &mut World) -> Nodes {
+    world.quiesce();
     let creditor = Nodes::from_iter(world.leader(P1));
-    let heir = if creditor == B1 { B2 } else { B1 };
+    let new_leader = if creditor == B1 { B2 } else { B1 };
     world.hold(move |packet| {
         packet.goes(ALL, A1) && packet.kind().is_some()
-            || packet.goes(heir, creditor) && packet.kind() == Some(PacketKind::Heartbeat)
+            || packet.goes(new_leader, creditor) && packet.kind() == Some(PacketKind::Heartbeat)
     });
-    heir
+    new_leader
 }
 
-fn elect(world: &mut World, heir: Nodes) {
-    world.campaign(heir, P0);
-    world.reach("another leads", |world| world.leader(P0) == Some(heir.id()));
+fn elect(world: &mut World, new_leader: Nodes) {
+    world.campaign(new_leader, P0);
+    world.reach("another leads", |world| world.leader(P0) == Some(new_leader.id()));
 }
 
 fn pay_from_p0_to_p1(world: &mut World, gateway: Nodes) -> Transfer {
@@ -185,10 +189,12 @@ fn pay_from_p0_to_p1(world: &mut World, gateway: Nodes) -> Transfer {
     transfer
 }
 
-fn let_the_ending_reach_a1(world: &mut World, transfer: Transfer) {
-    world.reach("the credit commits", |world| world.audit.truth(P1).ruling(transfer.id).is_some());
+fn let_the_commit_message_reach_a1(world: &mut World, transfer: Transfer) {
+    world.reach("the credit commits", |world| {
+        world.invariants.reference(P1).decision(transfer.id).is_some()
+    });
     world.wait(5..=10);
-    world.require("a1 still thinks that it leads", world.member(A1).leads);
+    world.require("a1 still thinks that it leads", world.p0_replica(A1).leads);
     world.resume();
 }
 
@@ -199,7 +205,7 @@ fn chases_do_not_outrun_a_slow_channel(world: &mut World) {
     (tuning.chase_after, tuning.bounds.delivery_messages) = (ms(1), 1);
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
-    world.level_out();
+    world.quiesce();
     world.hold(|packet| delivery(packet, P1, P0));
     for _ in 0..80 {
         // The second loses the ID to the first, and its home denies it anew whenever it is chased.
@@ -211,10 +217,10 @@ fn chases_do_not_outrun_a_slow_channel(world: &mut World) {
         }
         world.wait(100..=120);
     }
-    world.require("votes are chased", world.trace.tally.of(Seen::ClaimChased) > 0);
+    world.require("votes are chased", world.trace.coverage.of(Seen::ClaimChased) > 0);
     world.hold(|_| false);
     world.expect("no vote is lone", |world| {
-        world.audit.truth(P0).ledger.lone_votes().next().is_none()
+        world.invariants.reference(P0).ledger.lone_votes().next().is_none()
     });
     world.await_quiet();
 }
@@ -227,10 +233,10 @@ fn channel_drains_into_a_leader_whose_backlog_is_full(world: &mut World) {
         (100, 100, 1);
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
-    world.level_out();
+    world.quiesce();
     world.hold(|packet| delivery(packet, P1, P0));
     let unacknowledged = |world: &World| {
-        let channel = world.audit.truth(P1).ledger.channel(P0);
+        let channel = world.invariants.reference(P1).ledger.channel(P0);
         channel.posted() - channel.acknowledged()
     };
     for _ in 0..300 {

@@ -11,7 +11,7 @@ use replication::{GroupId, NodeId};
 use uuid::Uuid;
 
 use super::command::{Failed, Stage};
-use crate::dice::ms;
+use crate::clock::ms;
 use crate::machine::Machine;
 use crate::nodes::{self, W, name};
 use crate::trace::say;
@@ -19,11 +19,11 @@ use crate::world::World;
 
 /// These two are the server's.
 const INTERVAL: Duration = ms(1000);
-const STANDSTILL: Duration = ms(100);
+const STALL: Duration = ms(100);
 
 /// The small files of a data folder.
 #[derive(Clone, Default)]
-pub struct Label {
+pub struct Metadata {
     /// `None` until a node has started on the folder.
     pub ledger: Option<Uuid>,
     pub sealed: bool,
@@ -37,7 +37,7 @@ pub struct Label {
 #[derive(Default)]
 pub struct UpToDate {
     /// On the machine's clock.
-    last_turn: Option<Time>,
+    last_iteration: Option<Time>,
     /// When the present interval began, on the machine's clock and on the true one.
     began: (Time, Time),
     /// The true time of the first turn.
@@ -49,7 +49,7 @@ impl Machine {
     /// The store refuses a folder that is sealed, or that is of another ledger than the cluster
     /// file.
     pub fn can_start(&self) -> bool {
-        let Label { ledger, sealed, .. } = self.disk.contents.label;
+        let Metadata { ledger, sealed, .. } = self.disk.contents.metadata;
         !sealed && ledger.is_none_or(|ledger| ledger == self.ledger)
     }
 
@@ -69,15 +69,15 @@ impl World<'_> {
         if !timer.has_noted
             && let Some(note) = process.node.replicator().up_to_date(started)
         {
-            (timer.has_noted, disk.contents.label.up_to_date) = (true, Some(note));
+            (timer.has_noted, disk.contents.metadata.up_to_date) = (true, Some(note));
         }
-        let stood_still =
-            timer.last_turn.replace(reading).is_none_or(|last| reading > last + STANDSTILL);
-        if stood_still || reading >= timer.began.0 + INTERVAL {
+        let has_stalled =
+            timer.last_iteration.replace(reading).is_none_or(|last| reading > last + STALL);
+        if has_stalled || reading >= timer.began.0 + INTERVAL {
             let (_, began) = std::mem::replace(&mut timer.began, (reading, self.now));
             let at = began.saturating_sub(INTERVAL).as_secs();
-            if let Some(note) = process.node.replicator().up_to_date(at).filter(|_| !stood_still) {
-                disk.contents.label.up_to_date = Some(note);
+            if let Some(note) = process.node.replicator().up_to_date(at).filter(|_| !has_stalled) {
+                disk.contents.metadata.up_to_date = Some(note);
             }
         }
     }
@@ -93,13 +93,13 @@ impl World<'_> {
         let mut begin = |world: &mut Self, stage| {
             let is_alive = goes_on(stage);
             if is_alive && stage != Stage::Inspect {
-                say!(world, Story, "RECOVER on {}: {stage:?}", name(node));
+                say!(world, Events, "RECOVER on {}: {stage:?}", name(node));
                 world.ledgers.is_unfinished = true;
             }
             if is_alive { Ok(()) } else { Err(Failed::Killed) }
         };
         begin(self, Stage::Inspect)?;
-        let folder = self.folder(node);
+        let folder = self.inspect_directory(node);
         if !folder.needs(name(node), step).map_err(|why| Failed::Step(node, why))? {
             return Ok(folder);
         }
@@ -113,8 +113,8 @@ impl World<'_> {
                 begin(self, Stage::Stop)?;
                 self.kill(node.into());
                 begin(self, Stage::Seal)?;
-                let label = self.label(node);
-                (label.ledger, label.sealed) = (Some(*ledger), true);
+                let metadata = self.metadata(node);
+                (metadata.ledger, metadata.sealed) = (Some(*ledger), true);
             }
             Step::Adopt { plan, is_stored: false } if self.machine(node).ledger > plan.ledger => {
                 return Err(Failed::Rival(node));
@@ -135,7 +135,7 @@ impl World<'_> {
             Step::Convert(plan) => {
                 begin(self, Stage::StorePlan)?;
                 self.note_conversion(node, plan);
-                self.label(node).plan = Some(Rc::new(Plan::clone(plan)));
+                self.metadata(node).plan = Some(Rc::new(Plan::clone(plan)));
                 if !folder.has_written(plan) {
                     begin(self, Stage::WriteLog)?;
                     self.machine_mut(node)
@@ -144,35 +144,35 @@ impl World<'_> {
                         .write(folder.disk.conversion(node, &plan.start));
                 }
                 begin(self, Stage::Unseal)?;
-                let label = self.label(node);
-                (label.ledger, label.sealed, label.is_earlier_copy) =
+                let metadata = self.metadata(node);
+                (metadata.ledger, metadata.sealed, metadata.is_earlier_copy) =
                     (Some(plan.ledger), false, false);
             }
         }
-        Ok(self.folder(node))
+        Ok(self.inspect_directory(node))
     }
 
-    pub fn folder(&self, node: NodeId) -> Folder {
+    pub fn inspect_directory(&self, node: NodeId) -> Folder {
         let Machine { disk, topology, process, .. } = self.machine(node);
-        let (stored, label) = (disk.contents.load(), &disk.contents.label);
+        let (stored, metadata) = (disk.contents.load(), &disk.contents.metadata);
         let checkpoints: Vec<_> = stored
             .checkpoints
             .iter()
             .map(|it| (GroupId(it.ledger.id().0), it.applied.clone()))
             .collect();
         let has_data = stored.log.bootstrap || !checkpoints.is_empty();
-        let founders = (has_data && topology.version() == 0).then(|| topology.clone());
+        let initial_topology = (has_data && topology.version() == 0).then(|| topology.clone());
         Folder {
-            ledger: label.ledger,
-            sealed: label.sealed,
+            ledger: metadata.ledger,
+            sealed: metadata.sealed,
             in_use: process.is_some(),
-            plan: label.plan.as_deref().cloned().map(Box::new),
-            up_to_date: label.up_to_date.clone(),
-            disk: DiskSummary::of(stored.log, &checkpoints, W.has(node), founders),
+            plan: metadata.plan.as_deref().cloned().map(Box::new),
+            up_to_date: metadata.up_to_date.clone(),
+            disk: DiskSummary::of(stored.log, &checkpoints, W.has(node), initial_topology),
         }
     }
 
-    fn label(&mut self, node: NodeId) -> &mut Label {
-        &mut self.machine_mut(node).disk.contents.label
+    fn metadata(&mut self, node: NodeId) -> &mut Metadata {
+        &mut self.machine_mut(node).disk.contents.metadata
     }
 }

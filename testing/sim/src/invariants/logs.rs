@@ -7,39 +7,39 @@ use ledger::PartitionId;
 use replication::simulation::{Grant, ReplicaProbe};
 use replication::{GroupId, LogId, NodeId};
 
-use super::invariants::Conduct;
+use super::protocol::ReplicaRecord;
+use crate::coverage::Seen;
 use crate::failure::{check, fail};
 use crate::nodes::{self, A, B, Nodes, W, name};
-use crate::tally::Seen;
 use crate::trace::say;
 use crate::triggers::Event;
 use crate::world::World;
 
 /// A node after its last turn. Everything is blank for one that is down.
 #[derive(Default)]
-pub struct View {
+pub struct NodeView {
     pub grant: Grant,
     /// By partition, for those of which it is a member.
     pub replicas: Vec<Option<ReplicaProbe>>,
     /// By partition.
-    pub(super) conduct: Vec<Conduct>,
+    pub(super) record: Vec<ReplicaRecord>,
 }
 
-impl View {
-    pub fn members(&self) -> impl Iterator<Item = &ReplicaProbe> {
+impl NodeView {
+    pub fn hosted(&self) -> impl Iterator<Item = &ReplicaProbe> {
         self.replicas.iter().flatten()
     }
 
     pub fn is_changing_voters(&self) -> bool {
-        self.members().any(|replica| replica.joint)
+        self.hosted().any(|replica| replica.joint)
     }
 
     pub fn is_in_transition(&self) -> bool {
-        self.members().any(|replica| replica.joint || replica.candidate)
+        self.hosted().any(|replica| replica.joint || replica.candidate)
     }
 
     pub fn has_caught_up(&self) -> bool {
-        !self.replicas.is_empty() && self.members().all(|it| it.admitted && it.durable >= it.floor)
+        !self.replicas.is_empty() && self.hosted().all(|it| it.admitted && it.durable >= it.floor)
     }
 }
 
@@ -52,23 +52,24 @@ pub fn voters(replica: &ReplicaProbe) -> Nodes {
 }
 
 impl World<'_> {
-    pub fn view(&self, node: NodeId) -> &View {
-        &self.audit.views[nodes::index(node)]
+    pub fn view(&self, node: NodeId) -> &NodeView {
+        &self.invariants.views[nodes::index(node)]
     }
 
-    pub fn view_mut(&mut self, node: NodeId) -> &mut View {
-        &mut self.audit.views[nodes::index(node)]
+    pub fn view_mut(&mut self, node: NodeId) -> &mut NodeView {
+        &mut self.invariants.views[nodes::index(node)]
     }
 
-    pub fn take_view(&mut self, node: NodeId) -> View {
+    pub fn take_view(&mut self, node: NodeId) -> NodeView {
         mem::take(self.view_mut(node))
     }
 
-    pub fn audit_turn(&mut self, node: NodeId) {
+    pub fn check_iteration(&mut self, node: NodeId) {
         let mut view = self.take_view(node);
         view.replicas.resize(self.partitions().count(), None);
-        if view.conduct.is_empty() {
-            view.conduct = self.partitions().map(|partition| self.new_conduct(partition)).collect();
+        if view.record.is_empty() {
+            view.record =
+                self.partitions().map(|partition| self.new_replica_record(partition)).collect();
         }
         for partition in self.partitions() {
             let after = self.replicator(node).inspect(group(partition));
@@ -80,41 +81,45 @@ impl World<'_> {
                 partition.0,
                 name(node)
             );
-            self.audit_commits(node, partition, &before, &after);
+            self.check_commits(node, partition, &before, &after);
             if after.leads && (before.leads, before.term) != (true, after.term) {
-                self.audit_election(node, partition, &after);
+                self.check_election(node, partition, &after);
             }
-            self.check_member(
+            self.check_replica(
                 (node, partition),
                 [&before, &after],
-                &mut view.conduct[partition.index()],
+                &mut view.record[partition.index()],
             );
-            self.tell_changes(node, partition, &before, &after);
+            self.trace_changes(node, partition, &before, &after);
             view.replicas[partition.index()] = Some(after);
         }
         let grant = self.replicator(node).grant();
         if mem::replace(&mut view.grant, grant) != grant && W.has(node) {
-            say!(self, Story, "the witness holds {grant:?}");
-            self.trace.tally.note(if grant.released { Seen::GrantReleased } else { Seen::Grant });
+            say!(self, Events, "the witness holds {grant:?}");
+            self.trace.coverage.note(if grant.released {
+                Seen::GrantReleased
+            } else {
+                Seen::Grant
+            });
         }
         // An old disk may not know of the partitions that have moved to its machine.
         let is_whole = |world: &Self| {
             world
                 .partitions()
-                .all(|it| view.replicas[it.index()].is_some() || !world.holders(it).has(node))
+                .all(|it| view.replicas[it.index()].is_some() || !world.replicas_of(it).has(node))
         };
-        let is_mending = !self.machine(node).lost.is_empty() && is_whole(self);
+        let is_recovering = !self.machine(node).lost.is_empty() && is_whole(self);
         let machine = self.machine_mut(node);
-        if is_mending && view.has_caught_up() && machine.disk.contents.grant() == grant {
+        if is_recovering && view.has_caught_up() && machine.disk.contents.grant() == grant {
             machine.lost.clear();
-            say!(self, Story, "{} has made up for its bad disk", name(node));
+            say!(self, Events, "{} has made up for its bad disk", name(node));
         }
-        self.audit.views[nodes::index(node)] = view;
+        self.invariants.views[nodes::index(node)] = view;
     }
 
     /// A replica calls an entry committed only once it is on its own disk, so it is read from
     /// there.
-    fn audit_commits(
+    fn check_commits(
         &mut self,
         node: NodeId,
         partition: PartitionId,
@@ -122,12 +127,12 @@ impl World<'_> {
         after: &ReplicaProbe,
     ) {
         let (p, disk) = (partition.0, &self.machines[nodes::index(node)].disk.contents);
-        let truth = &mut self.audit.truths[partition.index()];
-        let known = truth.last_index();
+        let reference = &mut self.invariants.references[partition.index()];
+        let known = reference.last_index();
         for index in before.committed.max(disk.checkpoint_index(group(partition)).min(known)) + 1
             ..=after.committed
         {
-            match (disk.entry(group(partition), index), truth.entry(index)) {
+            match (disk.entry(group(partition), index), reference.entry(index)) {
                 (Some(entry), Some(first)) => {
                     check!(
                         entry == first,
@@ -137,8 +142,8 @@ impl World<'_> {
                 }
                 (Some(entry), None) => {
                     let is_full = entry.data.len() >= self.setup.tuning.bounds.full_entry_bytes;
-                    self.trace.tally.note_if(is_full, Seen::FullEntry);
-                    truth.commit(entry.clone(), after.term)
+                    self.trace.coverage.note_if(is_full, Seen::FullEntry);
+                    reference.commit(entry.clone(), after.term)
                 }
                 (None, _) if index <= known => {}
                 (None, _) => {
@@ -150,33 +155,33 @@ impl World<'_> {
                 }
             }
         }
-        if truth.last_index() > known {
-            self.audit.commits.extend(
-                truth.last_committed_by(u64::MAX).map(|last| ((partition, self.now), last)),
+        if reference.last_index() > known {
+            self.invariants.commits.extend(
+                reference.last_committed_by(u64::MAX).map(|last| ((partition, self.now), last)),
             );
-            self.audit_durable(partition, after.committed);
+            self.check_durable(partition, after.committed);
         }
     }
 
-    fn audit_election(&mut self, node: NodeId, partition: PartitionId, leader: &ReplicaProbe) {
+    fn check_election(&mut self, node: NodeId, partition: PartitionId, leader: &ReplicaProbe) {
         let (p, who, term) = (partition.0, name(node), leader.term);
-        say!(self, Story, "p{p}: {who} leads term {term}, with the voters {}", voters(leader));
-        self.trace.tally.note(Seen::Election);
+        say!(self, Events, "p{p}: {who} leads term {term}, with the voters {}", voters(leader));
+        self.trace.coverage.note(Seen::Election);
         self.note_event(Event::Election, node, node, Some(partition));
-        self.trace.tally.note_if(!voters(leader).has(node), Seen::LearnerElected);
+        self.trace.coverage.note_if(!voters(leader).has(node), Seen::LearnerElected);
         check!(!W.has(node), "p{p}: the witness leads");
-        if let Some(other) = self.audit.leaders.insert((partition, term), node) {
+        if let Some(other) = self.invariants.leaders.insert((partition, term), node) {
             fail!(Unsafe, "p{p}: {} and {who} both lead term {term}", name(other));
         }
         if let Some(last @ LogId { index, .. }) =
-            self.audit.truth(partition).last_committed_by(term)
+            self.invariants.reference(partition).last_committed_by(term)
         {
             let holds = self.replicator(node).holds(group(partition), last);
             check!(holds, "p{p}: {who} leads term {term} without the committed entry {index}");
         }
     }
 
-    fn tell_changes(
+    fn trace_changes(
         &mut self,
         node: NodeId,
         partition: PartitionId,
@@ -185,35 +190,35 @@ impl World<'_> {
     ) {
         let (p, who) = (partition.0, name(node));
         self.trace
-            .tally
+            .coverage
             .note_if(after.backlog_is_large && !before.backlog_is_large, Seen::LargeBacklog);
         self.trace
-            .tally
+            .coverage
             .note_if(after.backlog_is_full && !before.backlog_is_full, Seen::FullBacklog);
         if after.admitted && !before.admitted {
             let (term, floor) = (after.term, after.floor.index);
             say!(
                 self,
-                Story,
+                Events,
                 "p{p}: {who} is admitted in term {term}, and must catch up to entry {floor}"
             );
-            self.note_event(Event::Admission, node, node, Some(partition));
+            self.note_event(Event::RestartRecoveryEnds, node, node, Some(partition));
         }
         if before.leads && !after.leads {
-            say!(self, Story, "p{p}: {who} no longer leads");
+            say!(self, Events, "p{p}: {who} no longer leads");
         }
         if after.leads && after.closed != before.closed {
-            say!(self, Story, "p{p}: epoch {} is closed", after.closed);
+            say!(self, Events, "p{p}: epoch {} is closed", after.closed);
         }
         if after.leads && before.joint && !after.joint {
             let now = voters(after);
-            say!(self, Story, "p{p}: the voters are {now}");
-            self.trace.tally.note(
+            say!(self, Events, "p{p}: the voters are {now}");
+            self.trace.coverage.note(
                 match ((now & A).is_empty() || (now & B).is_empty(), now & W == W) {
                     (true, false) => Seen::ShrunkToOneSite,
                     (true, true) => Seen::ShrunkToTwoAndWitness,
                     (false, _) if now == self.usual_voters(partition) => Seen::UsualVotersRestored,
-                    (false, _) => Seen::SparePromoted,
+                    (false, _) => Seen::LearnerPromoted,
                 },
             );
         }

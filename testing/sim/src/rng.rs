@@ -7,17 +7,11 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub const fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
+use crate::clock::{ms, us};
 
-pub const fn us(micros: u64) -> Duration {
-    Duration::from_micros(micros)
-}
+pub struct SimRng(ChaCha8Rng);
 
-pub struct Dice(ChaCha8Rng);
-
-impl Dice {
+impl SimRng {
     pub fn new(seed: u64) -> Self {
         Self(ChaCha8Rng::seed_from_u64(seed))
     }
@@ -40,12 +34,12 @@ impl Dice {
 
     /// Picks by weight. At least one weight is above zero.
     pub fn weighted<T: Copy>(&mut self, choices: &[(u32, T)]) -> T {
-        let mut ticket = self.within(0..choices.iter().map(|&(weight, _)| weight).sum());
+        let mut draw = self.within(0..choices.iter().map(|&(weight, _)| weight).sum());
         for &(weight, choice) in choices {
-            if ticket < weight {
+            if draw < weight {
                 return choice;
             }
-            ticket -= weight;
+            draw -= weight;
         }
         unreachable!("the ticket is below the sum of the weights")
     }

@@ -4,61 +4,64 @@ use ledger::{AccountId, Decision, Outcome, PartitionId, Transfer};
 use replication::Site;
 
 use super::logs::group;
+use crate::coverage::Seen;
 use crate::failure::{check, fail};
 use crate::nodes::{DATA, Nodes, W};
 use crate::recovery::FIRST_LEDGER;
-use crate::tally::Seen;
 use crate::triggers::Event;
 use crate::world::World;
 
 impl World<'_> {
     /// The credit partition's ruling must be durable. Or else both votes must be, and the ruling
     /// must follow.
-    pub fn audit_outcome(&mut self, transfer: Transfer, outcome: Outcome) {
+    pub fn check_outcome(&mut self, transfer: Transfer, outcome: Outcome) {
         let (placement, decision) = (self.setup.placement, Decision { transfer, outcome });
-        let home = placement.of_id(transfer.id);
+        let id_partition = placement.of_id(transfer.id);
         let [debit, credit] =
             [transfer.debit, transfer.credit].map(|account| placement.of_account(account));
-        let votes =
-            self.audit.truth(home).claim(transfer).zip(self.audit.truth(debit).reserve(transfer));
-        let in_both_sites = match (self.audit.truth(credit).ruling(transfer.id), votes) {
-            (Some((index, ruled)), _) if ruled == decision => self.audit_durable(credit, index),
+        let votes = self
+            .invariants
+            .reference(id_partition)
+            .claim(transfer)
+            .zip(self.invariants.reference(debit).reserve(transfer));
+        let in_both_sites = match (self.invariants.reference(credit).decision(transfer.id), votes) {
+            (Some((index, decided)), _) if decided == decision => self.check_durable(credit, index),
             (None, Some((claim, reserve))) => {
-                self.trace.tally.note(Seen::AcknowledgedAfterOneRound);
-                self.audit.truths[credit.index()].foretell(decision);
+                self.trace.coverage.note(Seen::AcknowledgedAfterOneRound);
+                self.invariants.references[credit.index()].note_early_ack(decision);
                 if let Some(leader) = self.leader(credit) {
                     self.note_event(Event::EarlyAnswer, leader, leader, Some(credit));
                 }
-                self.audit_durable(home, claim) & self.audit_durable(debit, reserve)
+                self.check_durable(id_partition, claim) & self.check_durable(debit, reserve)
             }
-            (ruled, _) => {
+            (decided, _) => {
                 fail!(
                     Unsafe,
-                    "P1: {transfer:?} is answered {outcome:?}, and the log says {ruled:?}"
+                    "P1: {transfer:?} is answered {outcome:?}, and the log says {decided:?}"
                 )
             }
         };
-        self.trace.tally.note_if(!in_both_sites, Seen::AcknowledgedByOneSite);
+        self.trace.coverage.note_if(!in_both_sites, Seen::AcknowledgedByOneSite);
     }
 
-    pub fn audit_opening(&self, account: AccountId) {
+    pub fn check_opening(&self, account: AccountId) {
         let partition = self.setup.placement.of_account(account);
-        match self.audit.truth(partition).opening(account) {
-            Some(index) => _ = self.audit_durable(partition, index),
+        match self.invariants.reference(partition).opening(account) {
+            Some(index) => _ = self.check_durable(partition, index),
             None => fail!(Unsafe, "P1: account {account} is called open, and is not in the log"),
         }
     }
 
     /// An entry must be on three disks in both sites, or on two in a site whose grant is on the
     /// witness's. Returns whether it is the former.
-    pub fn audit_durable(&self, partition: PartitionId, index: u64) -> bool {
-        if index <= self.audit.truth(partition).inherited_commits {
+    pub fn check_durable(&self, partition: PartitionId, index: u64) -> bool {
+        if index <= self.invariants.reference(partition).inherited_commits {
             return true;
         }
-        let term = self.audit.truth(partition).entry(index).expect("it is committed").term;
+        let term = self.invariants.reference(partition).entry(index).expect("it is committed").term;
         let holds =
             |node| self.disks_of(node).any(|disk| disk.holds(group(partition), index, term));
-        let holders = (self.setup.room & DATA).those(holds);
+        let holders = (self.setup.possible_nodes & DATA).those(holds);
         let within = |site| (holders & Nodes::of_site(site)).count();
         let sites = [Site::A, Site::B];
         let in_both_sites = holders.count() >= 3 && sites.iter().all(|&site| within(site) > 0);

@@ -3,9 +3,9 @@
 use ledger::{AdminAction, AuditLog, Change, CutoffNumber};
 use service::{Call, Caller, Reply};
 
-use super::foresight::answer_a_credit_and_lose_its_leader;
+use super::early_ack::answer_a_credit_and_lose_its_leader;
+use super::helpers::{P0, P1, P2, delivery};
 use super::scripts;
-use super::stage::{P0, P1, P2, delivery};
 use crate::failure::check;
 use crate::nodes::*;
 use crate::world::World;
@@ -13,32 +13,38 @@ use crate::world::World;
 scripts![
     cutoff_after_a_credit_answered_by_a_lost_leader,
     cutoff_outlives_the_site_that_began_it,
-    account_is_emptied_and_closed_while_a_fence_is_open
+    account_is_emptied_and_closed_while_a_barrier_is_open
 ];
 
 /// The news of the next epoch could reach the credit's new leader before the votes do.
 fn cutoff_after_a_credit_answered_by_a_lost_leader(world: &mut World) {
     answer_a_credit_and_lose_its_leader(world, P2, P1);
-    let call = world.clients.workload.operator.order(AdminAction::CutOff);
-    world.clients.insist(world.now, Caller::Operator, call);
+    let call = world.clients.workload.admin.new_operation(AdminAction::CutOff);
+    world.clients.send_until_answered(world.now, Caller::Operator, call);
     world.wait(300..=400);
     world.resume();
 }
 
 /// Nobody asks again, and the other site finishes it all the same.
 fn cutoff_outlives_the_site_that_began_it(world: &mut World) {
-    let call = world.clients.workload.operator.order(AdminAction::CutOff);
+    let call = world.clients.workload.admin.new_operation(AdminAction::CutOff);
     world.call(A1.id(), Caller::Operator, call);
-    let keeper = |world: &World| {
-        world.audit.truth(AuditLog::ADMIN_PARTITION).ledger.audit_log().cutoff(None).is_some()
+    let is_finished = |world: &World| {
+        world
+            .invariants
+            .reference(AuditLog::ADMIN_PARTITION)
+            .ledger
+            .audit_log()
+            .cutoff(None)
+            .is_some()
     };
     world.reach("the next epoch has begun", |world| {
-        world.audit.truth(P0).ledger.epoch() > CutoffNumber(1)
+        world.invariants.reference(P0).ledger.epoch() > CutoffNumber(1)
     });
     world.kill(A);
-    world.require("the cut-off is unfinished", !keeper(world));
-    world.reach("the cut-off is finished", keeper);
-    world.settle();
+    world.require("the cut-off is unfinished", !is_finished(world));
+    world.reach("the cut-off is finished", is_finished);
+    world.wait_about_a_second();
     let fetch = world.call(B1.id(), Caller::Operator, Call::Cutoff(None));
     world.reach("site b shows it", |world| {
         matches!(world.clients.reply(fetch), Some(Reply::Cutoff(_)))
@@ -47,28 +53,30 @@ fn cutoff_outlives_the_site_that_began_it(world: &mut World) {
 
 /// The debit's ending comes behind that fence's echo, so the fence closes while the debit is still
 /// reserved.
-fn account_is_emptied_and_closed_while_a_fence_is_open(world: &mut World) {
-    world.level_out();
+fn account_is_emptied_and_closed_while_a_barrier_is_open(world: &mut World) {
+    world.quiesce();
     let account = world.clients.workload.probe_account(P0);
     world.hold(|packet| delivery(packet, P2, P0));
     let unblock =
-        world.clients.workload.operator.order(AdminAction::Change(Change::Unblock(account)));
-    world.clients.insist(world.now, Caller::Operator, unblock);
+        world.clients.workload.admin.new_operation(AdminAction::Change(Change::Unblock(account)));
+    world.clients.send_until_answered(world.now, Caller::Operator, unblock);
     world.wait(50..=60);
 
     world.hold(|packet| delivery(packet, P1, P0) || delivery(packet, P2, P0));
-    let balance = world.audit.truth(P0).ledger.account(account).expect("it is open").balance;
+    let balance =
+        world.invariants.reference(P0).ledger.account(account).expect("it is open").balance;
     let all = world.clients.workload.spend_probe_account(P0, P1, balance.0 as u64);
     let emptying = world.call(B1.id(), Caller::Operator, Call::Transfer(all));
     world.reach("the transfer is answered", |world| world.is_answered(emptying));
-    let close = world.clients.workload.operator.order(AdminAction::Change(Change::Close(account)));
+    let close =
+        world.clients.workload.admin.new_operation(AdminAction::Change(Change::Close(account)));
     let closing = world.call(B1.id(), Caller::Operator, close);
     world.wait(50..=60);
 
     world.hold(|packet| delivery(packet, P1, P0));
     world.release(|packet| delivery(packet, P2, P0));
     world.wait(50..=60);
-    world.mend();
+    world.repair_links();
     world.expect("the closing is answered", |world| world.clients.reply(closing).is_some());
     let reply = world.clients.reply(closing);
     check!(

@@ -6,23 +6,23 @@ use replication::Site;
 use replication::simulation::PacketKind;
 use service::{Call, Caller, Mode, Reply, RetryReason};
 
+use super::helpers::{P0, append};
 use super::scripts;
-use super::stage::{P0, append};
-use crate::dice::ms;
+use crate::clock::ms;
 use crate::failure::{check, fail};
 use crate::nodes::*;
 use crate::world::World;
 
 scripts![
-    every_process_restarts_in_turn_unnoticed,
+    every_process_restarts_one_by_one_without_a_pause,
     stopping_node_answers_the_calls_that_it_holds,
     node_that_is_catching_up_sends_callers_elsewhere,
     node_that_has_yet_to_meet_its_peers_takes_no_call,
-    stopping_leader_has_no_spare,
+    stopping_leader_has_no_learner,
     site_stops_without_the_wait_for_its_silence,
     stopping_leader_is_cut_off,
-    stopping_leaders_heir_dies,
-    stopping_leaders_heir_stops_too,
+    stopping_leaders_transferee_dies,
+    stopping_leaders_transferee_stops_too,
     goodbye_arrives_after_the_restart,
     everything_stops_at_once,
     drained_node_stays_idle_through_a_restart,
@@ -43,7 +43,7 @@ scripts![
 /// Well short of the failure detector's wait, so that meeting it shows that nobody waited for that.
 const UNNOTICED: Duration = ms(100);
 
-fn every_process_restarts_in_turn_unnoticed(world: &mut World) {
+fn every_process_restarts_one_by_one_without_a_pause(world: &mut World) {
     for node in world.setup.nodes.iter().map(Nodes::from) {
         world.stop(node);
         world.expect_no_pause(world.setup.nodes - node, ms(600));
@@ -60,7 +60,7 @@ fn stopping_node_answers_the_calls_that_it_holds(world: &mut World) {
     world.stop(A3);
     let late = world.pay(A3);
     world.wait(500..=600);
-    world.mend();
+    world.repair_links();
     world.expect("a3 exits", |world| !world.running().has(A3.id()));
     check!(world.is_answered(held), "a3 left with a call unanswered");
     check!(
@@ -71,11 +71,11 @@ fn stopping_node_answers_the_calls_that_it_holds(world: &mut World) {
 
 fn node_that_is_catching_up_sends_callers_elsewhere(world: &mut World) {
     world.kill(A3);
-    world.settle();
+    world.wait_about_a_second();
     world.hold(|packet| append(packet, DATA, A3));
     world.start(A3);
     world.expect_refusal_at(A3);
-    world.mend();
+    world.repair_links();
     world.expect_service_at(A3);
 }
 
@@ -87,7 +87,7 @@ fn node_that_has_yet_to_meet_its_peers_takes_no_call(world: &mut World) {
     world.start(A3);
     let early = world.read(A3);
     world.wait(50..=100);
-    world.mend();
+    world.repair_links();
     world.expect("a3 replies", |world| world.clients.reply(early).is_some());
     check!(
         world.clients.reply(early) == Some(&Reply::Retry(RetryReason::Draining)),
@@ -95,9 +95,9 @@ fn node_that_has_yet_to_meet_its_peers_takes_no_call(world: &mut World) {
     );
 }
 
-fn stopping_leader_has_no_spare(world: &mut World) {
+fn stopping_leader_has_no_learner(world: &mut World) {
     world.kill(A3);
-    world.settle();
+    world.wait_about_a_second();
     world.stop(A1);
     world.expect_no_pause(A2 | B, ms(600));
     check!(!world.running().has(A1.id()), "a1 waits for a spare that is dead");
@@ -116,17 +116,17 @@ fn stopping_leader_is_cut_off(world: &mut World) {
     world.expect_service();
 }
 
-fn stopping_leaders_heir_dies(world: &mut World) {
+fn stopping_leaders_transferee_dies(world: &mut World) {
     world.hold(|packet| packet.kind() == Some(PacketKind::TimeoutNow));
     world.stop(A1);
     world.wait(5..=15);
     world.kill(A2);
-    world.mend();
+    world.repair_links();
     world.expect_exit(A1);
     world.expect_service();
 }
 
-fn stopping_leaders_heir_stops_too(world: &mut World) {
+fn stopping_leaders_transferee_stops_too(world: &mut World) {
     world.stop(A1);
     world.wait(0..=10);
     world.stop(A2);
@@ -167,7 +167,7 @@ fn drained_node_stays_idle_through_a_restart(world: &mut World) {
         world.voters(P0) == Some(A2 | A3 | B1 | B2 | W),
         "a drained node votes, with a spare beside it"
     );
-    world.undo_orders();
+    world.clear_maintenance();
     world.expect("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
 }
 
@@ -223,14 +223,14 @@ fn evicted_site_stays_out_until_that_is_undone(world: &mut World) {
         world.node(B1.id()).is_some_and(|it| it.status().mode == Mode::Degraded),
         "it is not degraded"
     );
-    world.undo_orders();
+    world.clear_maintenance();
     world.expect("the cluster is back to normal", World::is_normal);
 }
 
 /// Too slow for the contract, and too quick to be taken for dead.
 fn evicted_site_is_slow(world: &mut World) {
     (A & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(60)));
-    world.settle();
+    world.wait_about_a_second();
     world.require("no grant has been given", world.grant(W).epoch == 0);
     world.evict(Site::A);
     world.expect_voters(B);
@@ -244,7 +244,7 @@ fn evicted_site_is_slow(world: &mut World) {
 
 fn eviction_waits_for_a_site_that_could_serve_alone(world: &mut World) {
     world.kill(B1 | B2);
-    world.settle();
+    world.wait_about_a_second();
     world.evict(Site::A);
     world.expect_service_at(A);
     world.start(B);
@@ -265,7 +265,7 @@ fn holder_of_the_grant_is_evicted(world: &mut World) {
     world.expect_voters(A);
     world.evict(Site::A);
     world.expect_service_at(A);
-    world.mend();
+    world.repair_links();
     world.expect_voters(B);
     world.expect_service_at(B);
 }
@@ -273,18 +273,18 @@ fn holder_of_the_grant_is_evicted(world: &mut World) {
 fn eviction_comes_as_the_epoch_closes(world: &mut World) {
     world.cut(A, B);
     world.expect_voters(A);
-    world.mend();
-    world.reach("partition 0 closes the epoch", |world| world.member(A1).closed == 1);
+    world.repair_links();
+    world.reach("partition 0 closes the epoch", |world| world.p0_replica(A1).closed == 1);
     world.evict(Site::B);
     world.expect_voters(A);
     world.expect_service_at(A);
 }
 
 fn each_site_believes_the_other_evicted(world: &mut World) {
-    world.order(A, Nodes::default(), Some(Site::B));
-    world.order(B | W, Nodes::default(), Some(Site::A));
+    world.set_maintenance(A, Nodes::default(), Some(Site::B));
+    world.set_maintenance(B | W, Nodes::default(), Some(Site::A));
     world.expect_service_at(B);
-    world.order(W, Nodes::default(), Some(Site::B));
+    world.set_maintenance(W, Nodes::default(), Some(Site::B));
     world.expect_service();
 }
 
@@ -298,7 +298,7 @@ impl World<'_> {
             let mut calls = Vec::new();
             for partition in self.partitions() {
                 let (gateway, transfer) =
-                    (self.dice.pick(&gateways), self.clients.workload.probe_transfer(partition));
+                    (self.rng.pick(&gateways), self.clients.workload.probe_transfer(partition));
                 calls.push((
                     self.call(gateway, Caller::Operator, Call::Transfer(transfer)),
                     transfer,
@@ -308,9 +308,9 @@ impl World<'_> {
             // waits for that transfer, which may be waiting for funds, so its delay says nothing
             // about the planned work.
             let is_final = |world: &Self, (call, probe): (_, ledger::Transfer)| {
-                let home = &world.audit.truth(world.setup.placement.of_id(probe.id)).ledger;
-                let has_lost =
-                    matches!(home.id_state(probe.id), ledger::IdState::Claimed(it) if it != probe);
+                let id_partition =
+                    &world.invariants.reference(world.setup.placement.of_id(probe.id)).ledger;
+                let has_lost = matches!(id_partition.id_state(probe.id), ledger::IdState::Claimed(it) if it != probe);
                 has_lost
                     || world.is_answered(call)
                     || world.clients.reply(call) == Some(&Reply::Conflict)

@@ -10,64 +10,69 @@ use ledger::{
 use node::{Input, Time};
 use service::{Call, Reply};
 
-use super::Truth;
+use super::Reference;
+use crate::coverage::Seen;
 use crate::failure::{check, fail};
-use crate::tally::Seen;
 use crate::world::World;
 
 impl World<'_> {
     /// The tag is the time of first asking, so that the audit knows what had been acknowledged by
     /// then.
-    pub fn ask_for_cut(&mut self) {
+    pub fn ask_for_backup_cut(&mut self) {
         self.ask_some_nodes("a cut", |tag| Input::Cut(CutTag(tag)));
     }
 
-    pub fn audit_cuts(&mut self) {
-        let truths = self.audit.truths();
+    pub fn check_backups(&mut self) {
+        let references = self.invariants.references();
         let whole = |number| {
-            truths.iter().map(|truth| Some((**truth.snapshots.get(number)?).clone())).collect()
+            references
+                .iter()
+                .map(|reference| Some((**reference.backup_cuts.get(number)?).clone()))
+                .collect()
         };
         let cuts: Vec<Vec<BackupCut>> = self
-            .audit
-            .truth(AuditLog::ADMIN_PARTITION)
-            .snapshots
+            .invariants
+            .reference(AuditLog::ADMIN_PARTITION)
+            .backup_cuts
             .keys()
             .filter_map(whole)
             .collect();
         for (place, cut) in cuts.iter().enumerate() {
             let (number, mut ledgers) =
-                (cut[0].cut(), cut.iter().zip(truths).map(revive).collect::<Vec<_>>());
+                (cut[0].cut(), cut.iter().zip(references).map(rebuild).collect::<Vec<_>>());
             let was_busy = ledgers.iter().any(|ledger| ledger.lone_votes().next().is_some());
             Partition::finish_cut(&mut ledgers)
                 .unwrap_or_else(|why| fail!(Unsafe, "cut {number}: {why}"));
-            let decisions = prove(&mut ledgers, truths, number);
+            let decisions = prove(&mut ledgers, references, number);
             for &decision in decisions.values() {
-                let credit =
-                    self.audit.truth(self.setup.placement.of_account(decision.transfer.credit));
-                let is_true =
-                    credit.ruling(decision.transfer.id).is_some_and(|(_, ruled)| ruled == decision);
+                let credit = self
+                    .invariants
+                    .reference(self.setup.placement.of_account(decision.transfer.credit));
+                let is_true = credit
+                    .decision(decision.transfer.id)
+                    .is_some_and(|(_, decided)| decided == decision);
                 check!(is_true, "cut {number} invents {decision:?}");
             }
             let covered = cuts[..=place].iter().rfind(|earlier| BackupCut::covers(cut, earlier));
             if let Some(earlier) = covered {
                 let asked_at = Time::from_nanos(earlier[AuditLog::ADMIN_PARTITION.index()].tag().0);
-                self.audit_acknowledged(
+                self.check_backup_has_acknowledged(
                     asked_at,
                     &decisions,
                     ledgers[AuditLog::ADMIN_PARTITION.index()].audit_log(),
                 );
-                self.trace.tally.note_if(was_busy, Seen::CutAmidTransfers);
+                self.trace.coverage.note_if(was_busy, Seen::BackupCutAmidTransfers);
             }
         }
-        self.compare_snapshots();
-        self.audit.truths().iter().for_each(compare_refolded_accounts);
+        self.compare_backup_cuts();
+        self.invariants.references().iter().for_each(compare_recomputed_accounts);
     }
 
-    fn audit_acknowledged(
+    fn check_backup_has_acknowledged(
         &self,
         by: Time,
         decisions: &BTreeMap<TransferId, Decision>,
-        register: &AuditLog,
+        audit_log: &AuditLog,
     ) {
         for sent in &self.clients.calls {
             let Some((_, reply)) = sent.reply.as_ref().filter(|(at, _)| *at <= by) else {
@@ -77,14 +82,14 @@ impl World<'_> {
                 (&Call::Transfer(transfer), &Reply::Decided { outcome, .. }) => {
                     decisions.get(&transfer.id) == Some(&Decision { transfer, outcome })
                 }
-                (Call::AdminOp(order), Reply::Changed { .. } | Reply::Cutoff(_)) => {
-                    register.outcome(order.id)
+                (Call::AdminOp(operation), Reply::Changed { .. } | Reply::Cutoff(_)) => {
+                    audit_log.outcome(operation.id)
                         == self
-                            .audit
-                            .truth(AuditLog::ADMIN_PARTITION)
+                            .invariants
+                            .reference(AuditLog::ADMIN_PARTITION)
                             .ledger
                             .audit_log()
-                            .outcome(order.id)
+                            .outcome(operation.id)
                 }
                 _ => true,
             };
@@ -96,43 +101,45 @@ impl World<'_> {
         }
     }
 
-    fn compare_snapshots(&self) {
+    fn compare_backup_cuts(&self) {
         for partition in self.partitions() {
             let ledgers = self
-                .holders(partition)
+                .replicas_of(partition)
                 .iter()
                 .filter_map(|node| self.node(node)?.ledger(partition));
-            for snapshot in ledgers.filter_map(Partition::backup_cut) {
-                let truth = self.audit.truth(partition).snapshots.get(&snapshot.cut());
-                let is_same = truth.is_some_and(|truth| truth.to_bytes() == snapshot.to_bytes());
+            for state in ledgers.filter_map(Partition::backup_cut) {
+                let reference = self.invariants.reference(partition).backup_cuts.get(&state.cut());
+                let is_same =
+                    reference.is_some_and(|reference| reference.to_bytes() == state.to_bytes());
                 check!(
                     is_same,
                     "p{}: replicas' snapshots of cut {} differ",
                     partition.0,
-                    snapshot.cut()
+                    state.cut()
                 );
             }
         }
     }
 }
 
-fn revive((snapshot, truth): (&BackupCut, &Truth)) -> Partition {
-    let mut revival =
-        Rebuild::new(BackupCut::from_bytes(&snapshot.to_bytes()).expect("it reads back"));
-    let read = revival.read(&truth.archive[..snapshot.archive_end().0 as usize]);
-    read.and_then(|()| revival.finish())
-        .unwrap_or_else(|why| fail!(Unsafe, "cut {}: {why}", snapshot.cut()))
+fn rebuild((state, reference): (&BackupCut, &Reference)) -> Partition {
+    let mut rebuild =
+        Rebuild::new(BackupCut::from_bytes(&state.to_bytes()).expect("it reads back"));
+    let read = rebuild.read(&reference.archive[..state.archive_end().0 as usize]);
+    read.and_then(|()| rebuild.finish())
+        .unwrap_or_else(|why| fail!(Unsafe, "cut {}: {why}", state.cut()))
 }
 
 /// The archive alone must give each account's balance, limit and status.
-fn compare_refolded_accounts(truth: &Truth) {
-    let mut copy = Partition::from(truth.ledger.image());
+fn compare_recomputed_accounts(reference: &Reference) {
+    let mut copy = Partition::from(reference.ledger.image());
     copy.apply(Command::Cut(CutTag(u64::MAX)), &mut Vec::new());
-    let revived = revive((copy.backup_cut().expect("it has begun a cut"), truth));
-    for (_, record) in truth.records() {
+    let rebuilt = rebuild((copy.backup_cut().expect("it has begun a cut"), reference));
+    for (_, record) in reference.records() {
         if let Record::Opened(Opening { account, .. }) = record {
-            let [refolded, held] = [&revived, &truth.ledger].map(|ledger| ledger.account(account));
-            check!(refolded == held, "the archive gives {refolded:?} for {held:?}");
+            let [recomputed, held] =
+                [&rebuilt, &reference.ledger].map(|ledger| ledger.account(account));
+            check!(recomputed == held, "the archive gives {recomputed:?} for {held:?}");
         }
     }
 }
@@ -140,14 +147,14 @@ fn compare_refolded_accounts(truth: &Truth) {
 /// No transfer may be there by half. Returns the decisions.
 fn prove(
     ledgers: &mut [Partition],
-    truths: &[Truth],
+    references: &[Reference],
     number: u64,
 ) -> BTreeMap<TransferId, Decision> {
     let (mut legs, mut decisions) = (Legs::default(), BTreeMap::new());
-    for (ledger, truth) in ledgers.iter_mut().zip(truths) {
+    for (ledger, reference) in ledgers.iter_mut().zip(references) {
         let finished =
             ledger.take_records().unwrap_or_else(|| ArchiveBatch::at(ledger.archive_end()));
-        let archive = [&truth.archive[..finished.start.0 as usize], &finished.bytes].concat();
+        let archive = [&reference.archive[..finished.start.0 as usize], &finished.bytes].concat();
         let mut proof = Proof::of_image(ledger.image());
         while let Some(wanted) = proof.wanted() {
             proof

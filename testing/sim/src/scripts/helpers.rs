@@ -8,7 +8,7 @@ use replication::Site;
 use replication::simulation::{Grant, PacketKind, ReplicaProbe};
 use service::{Call, Caller, Reply};
 
-use crate::dice::ms;
+use crate::clock::ms;
 use crate::disk::Contents;
 use crate::failure::{check, fail};
 use crate::network::Envelope;
@@ -22,12 +22,12 @@ pub const P2: PartitionId = PartitionId(2);
 
 /// Longer than any failover, and than any step that a script waits for.
 const FAILOVER: Duration = ms(1500);
-const AIM_WITHIN: Duration = ms(8000);
+const REACH_WITHIN: Duration = ms(8000);
 const PROBE_WITHIN: Duration = ms(300);
 
 /// Setting up a situation.
 impl World<'_> {
-    pub(super) fn set_stage(&mut self) {
+    pub(super) fn prepare_for_script(&mut self) {
         self.begin();
         self.wait(400..=500);
         self.back_up();
@@ -38,12 +38,12 @@ impl World<'_> {
     }
 
     /// Lets the faults so far play out.
-    pub(super) fn settle(&mut self) {
+    pub(super) fn wait_about_a_second(&mut self) {
         self.wait(900..=1000);
     }
 
     /// Stops the load, lets the logs level out, and backs up every disk.
-    pub(super) fn level_out(&mut self) {
+    pub(super) fn quiesce(&mut self) {
         self.stop_load();
         self.await_quiet();
         self.wait(300..=320);
@@ -52,24 +52,24 @@ impl World<'_> {
 
     /// Runs until a state that the script is about. Without it, the script would prove nothing.
     pub(super) fn reach(&mut self, state: &str, reached: impl Fn(&Self) -> bool) {
-        if !self.run_until(AIM_WITHIN, reached) {
+        if !self.run_until(REACH_WITHIN, reached) {
             self.describe();
-            fail!(MissedAim, "it never comes about that {state}");
+            fail!(SetupFailed, "it never comes about that {state}");
         }
-        say!(self, Story, "{state}");
+        say!(self, Events, "{state}");
     }
 
     /// Like `reach`, for what must be so already.
     pub(super) fn require(&mut self, state: &str, is_so: bool) {
         if !is_so {
             self.describe();
-            fail!(MissedAim, "it is not so that {state}");
+            fail!(SetupFailed, "it is not so that {state}");
         }
     }
 
     /// Lets go of every packet and repairs every link, and expects service.
     pub(super) fn resume(&mut self) {
-        self.mend();
+        self.repair_links();
         self.start_load();
         self.expect_service();
     }
@@ -91,7 +91,7 @@ impl World<'_> {
 
     /// Pays, as often as it takes to be told that one transfer has settled.
     pub(super) fn pay_until_settled(&mut self, gateway: Nodes) {
-        for _ in 0..AIM_WITHIN.div_duration_f32(PROBE_WITHIN) as u32 {
+        for _ in 0..REACH_WITHIN.div_duration_f32(PROBE_WITHIN) as u32 {
             let call = self.pay(gateway);
             if self.run_until(PROBE_WITHIN, |world| world.is_answered(call)) {
                 return;
@@ -105,7 +105,7 @@ impl World<'_> {
 /// Looking at partition 0.
 impl World<'_> {
     /// Blank while the node is down.
-    pub(super) fn member(&self, node: Nodes) -> ReplicaProbe {
+    pub(super) fn p0_replica(&self, node: Nodes) -> ReplicaProbe {
         self.replica(node.id(), P0).cloned().unwrap_or_default()
     }
 
@@ -180,15 +180,15 @@ impl World<'_> {
                 "{settling} partitions settle transfers and {reading} answer reads, not {partitions}"
             );
         }
-        say!(self, Story, "{partitions} partitions serve, as they should");
+        say!(self, Events, "{partitions} partitions serve, as they should");
     }
 
     pub(super) fn expect(&mut self, state: &str, holds: impl Fn(&Self) -> bool) {
-        if !self.run_until(AIM_WITHIN, holds) {
+        if !self.run_until(REACH_WITHIN, holds) {
             self.describe();
             fail!(Stuck, "it never comes about that {state}");
         }
-        say!(self, Story, "{state}");
+        say!(self, Events, "{state}");
     }
 
     pub(super) fn expect_voters(&mut self, voters: Nodes) {

@@ -21,7 +21,7 @@ use crate::trace::say;
 use crate::world::World;
 
 #[derive(Default)]
-pub struct Invariants {
+pub struct ProtocolChecks {
     pub first_breach: Option<String>,
     /// By partition, term and sender: the highest index that it has acknowledged, in any of its
     /// boots.
@@ -35,7 +35,7 @@ pub struct Invariants {
 
 /// What the audit remembers of one process's part in one partition.
 #[derive(Default)]
-pub struct Conduct {
+pub struct ReplicaRecord {
     /// The index through which the log had committed when the process started.
     committed_at_start: u64,
     /// The term in which it was last admitted.
@@ -49,36 +49,39 @@ pub struct Conduct {
 /// Records a breach unless the condition holds.
 macro_rules! invariant {
     ($world:expr, $condition:expr, $($message:tt)+) => {
-        if !$condition && $world.audit.invariants.first_breach.is_none() {
+        if !$condition && $world.invariants.protocol.first_breach.is_none() {
             let message = format!($($message)+);
-            say!($world, Story, "BREACH {message}");
-            $world.audit.invariants.first_breach = Some(message);
+            say!($world, Events, "BREACH {message}");
+            $world.invariants.protocol.first_breach = Some(message);
         }
     };
 }
 
 impl World<'_> {
     /// Returns the record of a process that is taking its first turn.
-    pub(super) fn new_conduct(&self, partition: PartitionId) -> Conduct {
-        let committed_at_start = self.audit.truth(partition).last_index();
-        Conduct { committed_at_start, ..Conduct::default() }
+    pub(super) fn new_replica_record(&self, partition: PartitionId) -> ReplicaRecord {
+        let committed_at_start = self.invariants.reference(partition).last_index();
+        ReplicaRecord { committed_at_start, ..ReplicaRecord::default() }
     }
 
     /// Checks a member after each of its turns.
-    pub(super) fn check_member(
+    pub(super) fn check_replica(
         &mut self,
         (node, partition): (NodeId, PartitionId),
         [before, after]: [&ReplicaProbe; 2],
-        conduct: &mut Conduct,
+        record: &mut ReplicaRecord,
     ) {
         let (p, who) = (partition.0, name(node));
         if after.admitted && !before.admitted {
-            let committed_at_start = conduct.committed_at_start;
-            *conduct =
-                Conduct { committed_at_start, admitted_in: after.term, ..Conduct::default() };
+            let committed_at_start = record.committed_at_start;
+            *record = ReplicaRecord {
+                committed_at_start,
+                admitted_in: after.term,
+                ..ReplicaRecord::default()
+            };
             // Its disk may have lost any such entry, and then only the floor stops it from voting
             // for a log without it.
-            let entry = self.audit.truth(partition).entry(committed_at_start);
+            let entry = self.invariants.reference(partition).entry(committed_at_start);
             let committed =
                 entry.map(|it| LogId { term: it.term, index: it.index }).unwrap_or_default();
             invariant!(
@@ -90,7 +93,7 @@ impl World<'_> {
         }
         // The leader of that term may yet count the acknowledgement. Only a later leader may
         // replace the entry.
-        let (term, index) = conduct.acknowledged;
+        let (term, index) = record.acknowledged;
         invariant!(
             self,
             !after.admitted || after.term > term || after.last.index >= index,
@@ -101,7 +104,7 @@ impl World<'_> {
         };
         if after.known_committed > before.known_committed && is_steady(before) && is_steady(after) {
             let is_supported =
-                self.audit.invariants.quorums.supports_commit(node, partition, after);
+                self.invariants.protocol.quorums.supports_commit(node, partition, after);
             let index = after.known_committed;
             invariant!(
                 self,
@@ -111,7 +114,7 @@ impl World<'_> {
         }
         // A new leader would serve an account that is not listed, although its balance lacks the
         // credit.
-        let unlisted = self.audit.truth(partition).unlisted_foretold_credit();
+        let unlisted = self.invariants.reference(partition).unexpected_early_credit();
         invariant!(
             self,
             unlisted.is_none(),
@@ -126,7 +129,7 @@ impl World<'_> {
         else {
             return;
         };
-        self.audit.invariants.quorums.note_sent(from, packet);
+        self.invariants.protocol.quorums.note_sent(from, packet);
         if W.has(from) {
             let (told, stored) = (packet.grant(), self.machine(from).disk.contents.grant());
             invariant!(
@@ -145,9 +148,11 @@ impl World<'_> {
             Assertion::Acknowledgement(index) => {
                 self.check_acknowledgement(from, partition, term, index)
             }
-            Assertion::Record(position) => self.check_record(from, partition, term, position),
+            Assertion::Record(position) => {
+                self.check_witness_append(from, partition, term, position)
+            }
             Assertion::Confirmation => {
-                _ = self.audit.invariants.confirmed_at.insert(partition, self.now)
+                _ = self.invariants.protocol.confirmed_at.insert(partition, self.now)
             }
         }
     }
@@ -158,7 +163,7 @@ impl World<'_> {
         let partition = self.setup.placement.of_account(account);
         invariant!(
             self,
-            self.audit.invariants.confirmed_at.get(&partition).is_some_and(|&at| at >= made_at),
+            self.invariants.protocol.confirmed_at.get(&partition).is_some_and(|&at| at >= made_at),
             "p{}: a read is answered, and no member has confirmed the leader since it was made",
             partition.0
         );
@@ -174,9 +179,9 @@ impl World<'_> {
             stored_term > term || (stored_term, stored_vote) == (term, Some(candidate)),
             "p{p}: {who} sends a vote in term {term} that is not on its disk"
         );
-        let conduct = &mut self.view_mut(voter).conduct[partition.index()];
+        let record = &mut self.view_mut(voter).record[partition.index()];
         let (admitted_in, first) =
-            (conduct.admitted_in, *conduct.votes.entry(term).or_insert(candidate));
+            (record.admitted_in, *record.votes.entry(term).or_insert(candidate));
         invariant!(self, first == candidate, "p{p}: {who} votes twice in term {term}");
         invariant!(
             self,
@@ -194,13 +199,13 @@ impl World<'_> {
     ) {
         let (stored_term, _, position) = self.stored_ballot(node, partition);
         let is_stored = if W.has(node) {
-            self.audit
-                .invariants
+            self.invariants
+                .protocol
                 .recorded
                 .get(&(partition, term, index))
                 .is_some_and(|&told| position >= told)
         } else {
-            let own = &mut self.view_mut(node).conduct[partition.index()].acknowledged;
+            let own = &mut self.view_mut(node).record[partition.index()].acknowledged;
             *own = (term, index).max(*own);
             let (disk, group) = (&self.machine(node).disk.contents, group(partition));
             index
@@ -214,21 +219,28 @@ impl World<'_> {
             name(node)
         );
         let highest =
-            self.audit.invariants.acknowledged.entry((partition, term, node)).or_default();
+            self.invariants.protocol.acknowledged.entry((partition, term, node)).or_default();
         *highest = index.max(*highest);
     }
 
     /// The witness refuses every candidate that is behind it, so it must not get ahead of a replica
     /// that may have to take over.
-    fn check_record(&mut self, node: NodeId, partition: PartitionId, term: u64, position: LogId) {
-        let (index, invariants) = (position.index, &mut self.audit.invariants);
-        invariants.recorded.insert((partition, term, index), position);
+    fn check_witness_append(
+        &mut self,
+        node: NodeId,
+        partition: PartitionId,
+        term: u64,
+        position: LogId,
+    ) {
+        let (index, protocol) = (position.index, &mut self.invariants.protocol);
+        protocol.recorded.insert((partition, term, index), position);
         let Some(leader) = self.replica(node, partition).filter(|it| index > it.known_committed)
         else {
             return;
         };
-        let holders = (self.setup.room & DATA).those(|holder| {
-            let acknowledged = self.audit.invariants.acknowledged.get(&(partition, term, holder));
+        let holders = (self.setup.possible_nodes & DATA).those(|holder| {
+            let acknowledged =
+                self.invariants.protocol.acknowledged.get(&(partition, term, holder));
             index
                 <= if holder == node {
                     leader.durable.index
@@ -238,13 +250,16 @@ impl World<'_> {
         });
         let in_both_sites =
             holders.count() >= 3 && !(holders & A).is_empty() && !(holders & B).is_empty();
-        let at_home = self.view(node).grant.holder().map(Nodes::of_site).is_some_and(|home| {
-            let live_voters = (voters(leader) & home).those(|voter| leader.up.has(voter));
-            home.has(node) && (holders & home).count() >= 2 && (live_voters - holders).is_empty()
-        });
+        let in_granted_site =
+            self.view(node).grant.holder().map(Nodes::of_site).is_some_and(|site| {
+                let live_voters = (voters(leader) & site).those(|voter| leader.up.has(voter));
+                site.has(node)
+                    && (holders & site).count() >= 2
+                    && (live_voters - holders).is_empty()
+            });
         invariant!(
             self,
-            in_both_sites || at_home,
+            in_both_sites || in_granted_site,
             "p{}: {} tells the witness of entry {index}, which only {holders} have stored",
             partition.0,
             name(node)

@@ -17,47 +17,47 @@ use crate::failure::check;
 /// Every log starts above this index.
 const ORIGIN: u64 = 1;
 
-pub struct Truth {
+pub struct Reference {
     pub ledger: Partition,
     pub archive: Vec<u8>,
     /// How many claims and reservations have been logged.
-    pub halves: u64,
+    pub prepares: u64,
     pub has_halted_an_account: bool,
     /// The entries through this index were committed in an earlier ledger, which was held to P1 for
     /// them.
     pub inherited_commits: u64,
     /// By the number of their cut.
-    pub snapshots: BTreeMap<u64, Arc<BackupCut>>,
+    pub backup_cuts: BTreeMap<u64, Arc<BackupCut>>,
     /// Each entry, with the term of the replica that first called it committed.
     entries: Vec<(Entry, u64)>,
     /// The entry in which this partition first ruled on an ID, and its ruling.
-    rulings: HashMap<TransferId, (u64, Decision)>,
+    first_decisions: HashMap<TransferId, (u64, Decision)>,
     /// The entry in which a transfer was granted its ID, and the first in which its debit was asked
     /// for.
     claims: HashMap<Transfer, u64>,
     reserves: HashMap<Transfer, u64>,
     /// What clients have been told before this partition ruled.
-    foretold: HashMap<TransferId, Decision>,
+    acknowledged_early: HashMap<TransferId, Decision>,
     openings: HashMap<AccountId, u64>,
     archived: HashSet<TransferId>,
 }
 
-impl Truth {
+impl Reference {
     pub fn new(ledger: Partition) -> Self {
-        let (archive, entries, rulings, openings, archived) = Default::default();
-        let (claims, reserves, foretold, snapshots) = Default::default();
+        let (archive, entries, first_decisions, openings, archived) = Default::default();
+        let (claims, reserves, acknowledged_early, backup_cuts) = Default::default();
         Self {
             ledger,
             archive,
-            halves: 0,
+            prepares: 0,
             has_halted_an_account: false,
             inherited_commits: 0,
-            snapshots,
+            backup_cuts,
             entries,
-            rulings,
+            first_decisions,
             claims,
             reserves,
-            foretold,
+            acknowledged_early,
             openings,
             archived,
         }
@@ -79,7 +79,7 @@ impl Truth {
 
     pub fn commit(&mut self, entry: Entry, in_term: u64) {
         let (index, mut events) = (entry.index, Vec::new());
-        let (archive_end, closed_epoch) = (self.ledger.archive_end(), self.ledger.closed_cutoff());
+        let (archive_end, closed_cutoff) = (self.ledger.archive_end(), self.ledger.closed_cutoff());
         // Replication's own entries have no payload.
         let payload = Some(&entry.data[..]).filter(|payload| !payload.is_empty());
         for command in payload.into_iter().flat_map(node::commands) {
@@ -87,11 +87,11 @@ impl Truth {
                 Command::Open(_, openings, _) => openings
                     .iter()
                     .for_each(|opening| _ = self.openings.entry(opening.account).or_insert(index)),
-                Command::Claim(..) | Command::Reserve(_) => self.halves += 1,
+                Command::Claim(..) | Command::Reserve(_) => self.prepares += 1,
                 _ => {}
             }
             self.ledger.apply(command.clone(), &mut events);
-            self.snapshots.extend(self.ledger.backup_cut().map(|it| (it.cut(), it.clone())));
+            self.backup_cuts.extend(self.ledger.backup_cut().map(|it| (it.cut(), it.clone())));
             match command {
                 Command::Claim(Request { transfer, .. }, _)
                     if self.ledger.id_state(transfer.id) == IdState::Claimed(transfer) =>
@@ -105,13 +105,14 @@ impl Truth {
             }
         }
         for event in events {
-            if let Event::Decided { notice: ruling, .. } = event {
-                let decision = ruling.decision;
-                self.rulings.entry(decision.transfer.id).or_insert((index, decision));
-                let foretold = self.foretold.remove(&decision.transfer.id).unwrap_or(decision);
+            if let Event::Decided { notice, .. } = event {
+                let decision = notice.decision;
+                self.first_decisions.entry(decision.transfer.id).or_insert((index, decision));
+                let acknowledged_early =
+                    self.acknowledged_early.remove(&decision.transfer.id).unwrap_or(decision);
                 check!(
-                    foretold == decision,
-                    "P1: {foretold:?} was acknowledged, and the log says {decision:?}"
+                    acknowledged_early == decision,
+                    "P1: {acknowledged_early:?} was acknowledged, and the log says {decision:?}"
                 );
             }
         }
@@ -122,13 +123,13 @@ impl Truth {
             }
         }
         self.has_halted_an_account |= self.ledger.has_halted_an_account();
-        self.audit_postings(archive_end, closed_epoch);
+        self.check_postings(archive_end, closed_cutoff);
         self.entries.push((entry, in_term));
     }
 
     /// The limit in force binds each new posting, and none belongs to a cut-off that was complete
     /// here.
-    fn audit_postings(&self, from: ArchiveOffset, closed_epoch: CutoffNumber) {
+    fn check_postings(&self, from: ArchiveOffset, closed_cutoff: CutoffNumber) {
         for (_, record) in self.records_from(from) {
             let Record::Posted(posting) = record else { continue };
             let account = self.ledger.account(posting.account).expect("it has a posting");
@@ -137,14 +138,14 @@ impl Truth {
                 "P3: {account:?} is past its limit"
             );
             check!(
-                posting.cutoff > closed_epoch,
+                posting.cutoff > closed_cutoff,
                 "{posting:?} comes after its cut-off was complete"
             );
         }
     }
 
-    pub fn ruling(&self, id: TransferId) -> Option<(u64, Decision)> {
-        self.rulings.get(&id).copied()
+    pub fn decision(&self, id: TransferId) -> Option<(u64, Decision)> {
+        self.first_decisions.get(&id).copied()
     }
 
     pub fn claim(&self, transfer: Transfer) -> Option<u64> {
@@ -156,24 +157,27 @@ impl Truth {
     }
 
     /// The partition must come to this very ruling.
-    pub fn foretell(&mut self, decision: Decision) {
-        let earlier = self.foretold.insert(decision.transfer.id, decision).unwrap_or(decision);
+    pub fn note_early_ack(&mut self, decision: Decision) {
+        let earlier =
+            self.acknowledged_early.insert(decision.transfer.id, decision).unwrap_or(decision);
         check!(earlier == decision, "P2: both {earlier:?} and {decision:?} are acknowledged");
     }
 
     /// An account with an acknowledged credit that is not applied yet, and that the ledger does not
     /// expect.
-    pub fn unlisted_foretold_credit(&self) -> Option<AccountId> {
-        let settled =
-            self.foretold.values().filter(|decision| decision.outcome == ledger::Outcome::Settled);
+    pub fn unexpected_early_credit(&self) -> Option<AccountId> {
+        let settled = self
+            .acknowledged_early
+            .values()
+            .filter(|decision| decision.outcome == ledger::Outcome::Settled);
         settled
             .map(|decision| decision.transfer.credit)
             .filter(|&it| !self.ledger.expected().lists(it))
             .min()
     }
 
-    pub fn has_kept_its_word(&self) -> bool {
-        self.foretold.is_empty()
+    pub fn has_decided_every_early_ack(&self) -> bool {
+        self.acknowledged_early.is_empty()
     }
 
     pub fn opening(&self, account: AccountId) -> Option<u64> {

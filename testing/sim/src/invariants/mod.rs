@@ -9,15 +9,15 @@
 //! commits amid restarts. What clients can see for themselves (P2 to P6) is judged by the `history`
 //! crate.
 
-mod books;
-mod cuts;
+mod admin;
+mod backups;
+mod double_entry;
 mod durability;
-mod inspections;
-mod invariants;
 mod logs;
-mod office;
+mod protocol;
 mod quorums;
-mod truth;
+mod reference;
+mod verify;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,48 +27,52 @@ use node::disk::Job;
 use node::{Message, Time};
 use replication::{LogId, NodeId, Topology};
 
-pub use self::logs::{View, group, voters};
-pub use self::truth::Truth;
+pub use self::logs::{NodeView, group, voters};
+pub use self::reference::Reference;
+use crate::coverage::Seen;
 use crate::disk::{CheckpointFile, bytes_of};
 use crate::failure::{check, fail};
 use crate::network::Envelope;
 use crate::nodes::{W, name};
 use crate::setup::Setup;
-use crate::tally::Seen;
 use crate::world::World;
 
-pub struct Audit {
-    inspections: inspections::Inspections,
+pub struct Invariants {
+    verify_rounds: verify::VerifyRounds,
     /// By version, as the first node that had it.
     pub topologies: BTreeMap<u64, Arc<Topology>>,
-    truths: Vec<Truth>,
+    references: Vec<Reference>,
     /// How far a partition had committed at each time that it committed more.
     commits: BTreeMap<(PartitionId, Time), LogId>,
-    pub invariants: invariants::Invariants,
+    pub protocol: protocol::ProtocolChecks,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
     /// What each node looked like after its last turn.
-    views: Vec<View>,
+    views: Vec<NodeView>,
     /// The first image that any replica took at each index.
     images: BTreeMap<(PartitionId, u64), Vec<u8>>,
 }
 
-impl Audit {
+impl Invariants {
     pub fn new(setup: &Setup) -> Self {
         Self {
-            truths: setup.placement.all().map(|id| Truth::new(setup.empty_ledger(id))).collect(),
-            inspections: Default::default(),
+            references: setup
+                .placement
+                .all()
+                .map(|id| Reference::new(setup.empty_ledger(id)))
+                .collect(),
+            verify_rounds: Default::default(),
             topologies: BTreeMap::new(),
-            invariants: Default::default(),
+            protocol: Default::default(),
             commits: BTreeMap::new(),
             leaders: BTreeMap::new(),
-            views: setup.room.iter().map(|_| View::default()).collect(),
+            views: setup.possible_nodes.iter().map(|_| NodeView::default()).collect(),
             images: BTreeMap::new(),
         }
     }
 
     /// The audit of a ledger that a recovery has founded on these logs.
-    pub fn inheriting(setup: &Setup, truths: Vec<Truth>) -> Self {
-        Self { truths, ..Self::new(setup) }
+    pub fn inheriting(setup: &Setup, references: Vec<Reference>) -> Self {
+        Self { references, ..Self::new(setup) }
     }
 
     /// The last entry that this ledger committed before that time.
@@ -84,15 +88,17 @@ impl Audit {
     }
 
     pub fn every_partition_has_had_a_leader(&self) -> bool {
-        self.truths.iter().all(|truth| self.leaders.keys().any(|(of, _)| *of == truth.ledger.id()))
+        self.references
+            .iter()
+            .all(|reference| self.leaders.keys().any(|(of, _)| *of == reference.ledger.id()))
     }
 
-    pub fn truth(&self, partition: PartitionId) -> &Truth {
-        &self.truths[partition.index()]
+    pub fn reference(&self, partition: PartitionId) -> &Reference {
+        &self.references[partition.index()]
     }
 
-    pub fn truths(&self) -> &[Truth] {
-        &self.truths
+    pub fn references(&self) -> &[Reference] {
+        &self.references
     }
 
     pub fn checkpoint(
@@ -120,14 +126,14 @@ impl Audit {
         }
     }
 
-    pub fn books(&self) {
-        books::audit(&self.truths);
+    pub fn check_double_entry(&self) {
+        double_entry::check_double_entry(&self.references);
     }
 }
 
 impl World<'_> {
     /// The witness learns nothing of accounts or amounts.
-    pub fn audit_message(&self, Envelope { from, to, message, .. }: &Envelope) {
+    pub fn check_message(&self, Envelope { from, to, message, .. }: &Envelope) {
         match message {
             Message::Replication(packet) if W.has(*to) => {
                 check!(packet.payload_bytes() == 0, "{} sent the witness a payload", name(*from));
@@ -137,18 +143,18 @@ impl World<'_> {
         }
     }
 
-    pub fn audit_copied_archive(&self, node: NodeId, partition: PartitionId) {
-        let copy = self.machine(node).disk.contents.shelves[&partition].archive.confirmed();
-        let is_true = self.audit.truth(partition).archive.starts_with(copy);
+    pub fn check_copied_archive(&self, node: NodeId, partition: PartitionId) {
+        let copy = self.machine(node).disk.contents.partitions[&partition].archive.confirmed();
+        let is_true = self.invariants.reference(partition).archive.starts_with(copy);
         check!(is_true, "p{}: {} has copied an archive that differs", partition.0, name(node));
     }
 
-    pub fn audit_disk_job(&mut self, node: NodeId, job: &Job) {
+    pub fn check_disk_job(&mut self, node: NodeId, job: &Job) {
         match job {
             Job::Archive(partition, batch) => {
                 let same = self
-                    .audit
-                    .truth(*partition)
+                    .invariants
+                    .reference(*partition)
                     .archive
                     .get(batch.start.0 as usize..batch.end().0 as usize);
                 let (node, start) = (name(node), batch.start.0);
@@ -162,8 +168,10 @@ impl World<'_> {
                 for write in &write.groups {
                     let last = self.machine(node).disk.contents.last_index(write.group);
                     let overwrites = write.entries.first().is_some_and(|entry| entry.index <= last);
-                    self.trace.tally.note_if(overwrites && !write.clear, Seen::EntriesOverwritten);
-                    self.trace.tally.note_if(write.compact_below.is_some(), Seen::LogCompacted);
+                    self.trace
+                        .coverage
+                        .note_if(overwrites && !write.clear, Seen::EntriesOverwritten);
+                    self.trace.coverage.note_if(write.compact_below.is_some(), Seen::LogCompacted);
                 }
             }
             _ => {}
@@ -171,7 +179,7 @@ impl World<'_> {
     }
 
     /// A gateway looks at a call each time it has been quiet, and notices that in its next sweep.
-    pub fn audit_waiting_calls(&self, node: NodeId) {
+    pub fn check_waiting_calls(&self, node: NodeId) {
         let (machine, tuning) = (self.machine(node), &self.setup.tuning);
         if let Some((call, &taken)) =
             machine.process.as_ref().and_then(|process| process.calls.first_key_value())

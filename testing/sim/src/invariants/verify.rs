@@ -6,36 +6,36 @@ use ledger::{Evidence, Legs, PartitionId, Proof, VerifyId, VerifyImage};
 use node::Input;
 use replication::NodeId;
 
+use crate::coverage::Seen;
 use crate::failure::check;
-use crate::tally::Seen;
 use crate::world::World;
 
 /// By round and partition, what the first replica to yield a sample showed.
 #[derive(Default)]
-pub struct Inspections(BTreeMap<u64, BTreeMap<PartitionId, Evidence>>);
+pub struct VerifyRounds(BTreeMap<u64, BTreeMap<PartitionId, Evidence>>);
 
 impl World<'_> {
-    pub fn ask_for_inspection(&mut self) {
+    pub fn ask_for_verify(&mut self) {
         self.ask_some_nodes("an inspection", |tag| Input::Verify(VerifyId(tag)));
     }
 
-    pub fn audit_sample(&mut self, node: NodeId, sample: VerifyImage) {
-        let mut proof = Proof::of_verify_image(sample, || {});
-        let shelf = self.machine(node).disk.contents.shelves.get(&proof.partition());
-        let archive = shelf.map_or(&[][..], |shelf| shelf.archive.confirmed());
+    pub fn check_verify_image(&mut self, node: NodeId, image: VerifyImage) {
+        let mut proof = Proof::of_verify_image(image, || {});
+        let files = self.machine(node).disk.contents.partitions.get(&proof.partition());
+        let archive = files.map_or(&[][..], |files| files.archive.confirmed());
         while let Some(wanted) = proof.wanted() {
             proof
                 .read(&archive[wanted.start as usize..wanted.end as usize])
                 .expect("the records are sound");
         }
-        let (evidence, partitions) = (proof.finish(), self.audit.truths().len());
+        let (evidence, partitions) = (proof.finish(), self.invariants.references().len());
         let (id, number) = (evidence.partition.0, evidence.round);
         check!(
             evidence.discrepancies.is_empty(),
             "p{id}: inspection {number} finds {:?}",
             evidence.discrepancies
         );
-        let round = self.audit.inspections.0.entry(number).or_default();
+        let round = self.invariants.verify_rounds.0.entry(number).or_default();
         let first = round.entry(evidence.partition).or_insert_with(|| evidence.clone());
         check!(*first == evidence, "p{id}: inspection {number} finds that replicas differ");
         if round.len() == partitions {
@@ -46,7 +46,7 @@ impl World<'_> {
                 "inspection {number} finds half of a transfer: {}",
                 legs.net
             );
-            self.trace.tally.note_if(round.values().any(|it| it.postings > 0), Seen::Inspected);
+            self.trace.coverage.note_if(round.values().any(|it| it.postings > 0), Seen::Verified);
         }
     }
 }

@@ -22,8 +22,8 @@ pub enum Seen {
     ChangeWaitedForDebits,
     Cutoff,
     DebitPostedAfterItsCutoff,
-    CutAmidTransfers,
-    Inspected,
+    BackupCutAmidTransfers,
+    Verified,
     Replayed,
     Conflict,
     Forbidden,
@@ -50,7 +50,7 @@ pub enum Seen {
     GrantReleased,
     ShrunkToOneSite,
     ShrunkToTwoAndWitness,
-    SparePromoted,
+    LearnerPromoted,
     UsualVotersRestored,
     FullEntry,
     LargeBacklog,
@@ -81,7 +81,7 @@ pub enum Seen {
     MachineAdded,
     MachineRemoved,
     ReplicaMoved,
-    GhostSpoke,
+    ZombieSentPacket,
     Recovered,
     RecoveredWithoutRisk,
     RecoveredAgain,
@@ -99,15 +99,15 @@ pub enum Seen {
     RecoveryRefusedForTooFew,
     RecoveryRefusedForCatchingUp,
     SurvivorsDiskSwapped,
-    StrangerSpoke,
-    StrangerDecided,
+    OtherLedgerSentPacket,
+    OldLedgerDecided,
     TransferSentAgainAfterRecovery,
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]
-pub struct Tally(BTreeMap<Seen, u64>);
+pub struct Coverage(BTreeMap<Seen, u64>);
 
-impl Tally {
+impl Coverage {
     pub fn of(&self, seen: Seen) -> u64 {
         self.0.get(&seen).copied().unwrap_or(0)
     }
@@ -131,7 +131,7 @@ impl Tally {
     }
 }
 
-impl fmt::Display for Tally {
+impl fmt::Display for Coverage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         Seen::iter().try_for_each(|seen| {
             writeln!(formatter, "{:>12}  {}", self.of(seen), seen.to_string().replace('_', " "))

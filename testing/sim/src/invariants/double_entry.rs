@@ -6,16 +6,16 @@ use ledger::{
     AccountId, ArchiveOffset, Balance, Change, Decision, Opening, Outcome, Record, TransferId,
 };
 
-use super::{Truth, office};
+use super::{Reference, admin};
 use crate::failure::check;
 
 /// The change that a transfer makes to one of its two accounts, and whether it is a funding
 /// instead.
 type Leg = (TransferId, AccountId, i64, bool);
 
-pub fn audit(truths: &[Truth]) {
+pub fn check_double_entry(references: &[Reference]) {
     let (mut posted, mut owed) = (Vec::<Leg>::new(), Vec::<Leg>::new());
-    for (_, record) in truths.iter().flat_map(Truth::records) {
+    for (_, record) in references.iter().flat_map(Reference::records) {
         match record {
             Record::Posted(posting) => posted.push((
                 posting.transfer,
@@ -33,7 +33,7 @@ pub fn audit(truths: &[Truth]) {
             _ => {}
         }
     }
-    for (id, change) in office::changes(truths) {
+    for (id, change) in admin::changes(references) {
         if let Change::Fund(account, amount) = change {
             owed.push((id, account, amount.get() as i64, true));
         }
@@ -45,21 +45,21 @@ pub fn audit(truths: &[Truth]) {
         .find(|(one, other)| one != other);
     check!(odd.is_none(), "P3: the postings and the settled transfers part at {odd:?}");
     check!(
-        truths.iter().all(Truth::has_kept_its_word),
+        references.iter().all(Reference::has_decided_every_early_ack),
         "P1: an acknowledged transfer was never ruled on"
     );
-    truths.iter().for_each(|truth| audit_accounts(truth, truths));
-    let total: i128 = truths.iter().map(|truth| truth.ledger.net_position()).sum();
+    references.iter().for_each(|reference| check_accounts(reference, references));
+    let total: i128 = references.iter().map(|reference| reference.ledger.net_position()).sum();
     check!(total == 0, "P3: all balances add up to {total}");
 }
 
 /// Each account's postings form a chain from its opening to its balance, always within its limit.
-fn audit_accounts(truth: &Truth, truths: &[Truth]) {
+fn check_accounts(reference: &Reference, references: &[Reference]) {
     let mut accounts = BTreeMap::<AccountId, (Opening, ArchiveOffset, Balance)>::new();
-    for (position, record) in truth.records() {
+    for (position, record) in reference.records() {
         match record {
             Record::Opened(mut opening) => {
-                opening.limit = office::highest_limit(truths, opening.account, opening.limit);
+                opening.limit = admin::highest_limit(references, opening.account, opening.limit);
                 let earlier =
                     accounts.insert(opening.account, (opening, position, opening.balance));
                 check!(earlier.is_none(), "account {} is opened twice", opening.account);
@@ -80,7 +80,7 @@ fn audit_accounts(truth: &Truth, truths: &[Truth]) {
         }
     }
     for (id, (.., balance)) in accounts {
-        let held = truth.ledger.account(id).map(|account| account.balance);
+        let held = reference.ledger.account(id).map(|account| account.balance);
         check!(
             held == Some(balance),
             "P3: account {id} holds {held:?}, and its postings say {balance:?}"

@@ -6,7 +6,7 @@ use ledger::PartitionId;
 use replication::simulation::ReplicaProbe;
 use replication::{NodeId, Replicator, Route, Site};
 
-use crate::audit::{group, voters};
+use crate::invariants::{group, voters};
 use crate::nodes::{Nodes, W, name};
 use crate::trace::say;
 use crate::world::World;
@@ -14,7 +14,7 @@ use crate::world::World;
 impl World<'_> {
     /// Lets a random number of milliseconds pass.
     pub fn wait(&mut self, millis: RangeInclusive<u64>) {
-        let span = self.dice.millis(millis);
+        let span = self.rng.millis(millis);
         self.run(span);
     }
 
@@ -23,7 +23,7 @@ impl World<'_> {
     }
 
     /// The six nodes with the partition's data.
-    pub fn holders(&self, partition: PartitionId) -> Nodes {
+    pub fn replicas_of(&self, partition: PartitionId) -> Nodes {
         self.topology.replicas(group(partition)).into_iter().collect()
     }
 
@@ -67,7 +67,7 @@ impl World<'_> {
     pub fn may_hold_grant(&self, site: Site) -> bool {
         self.machines.iter().any(|machine| {
             let disks =
-                machine.disks().filter(|disk| disk.label.ledger == Some(self.ledgers.active));
+                machine.disks().filter(|disk| disk.metadata.ledger == Some(self.ledgers.active));
             let mut grants = disks.map(|disk| disk.grant()).chain([self.view(machine.id).grant]);
             grants.any(|grant| grant.holder() == Some(site))
         })
@@ -80,7 +80,7 @@ impl World<'_> {
             let grant = self.view(node).grant;
             say!(
                 self,
-                Story,
+                Events,
                 "{}: {:?}, {grant:?}, waiting for {:?}",
                 name(node),
                 status.mode,
@@ -88,17 +88,17 @@ impl World<'_> {
             );
         }
         for partition in self.partitions() {
-            let truth = self.audit.truth(partition);
-            let (last, in_flight) = (truth.last_index(), truth.ledger.work_in_flight());
+            let reference = self.invariants.reference(partition);
+            let (last, in_flight) = (reference.last_index(), reference.ledger.work_in_flight());
             say!(
                 self,
-                Story,
+                Events,
                 "p{}: {last} entries are committed, and {in_flight} things in flight",
                 partition.0
             );
             for node in self.setup.nodes.iter() {
                 if let Some(replica) = self.replica(node, partition).cloned() {
-                    say!(self, Story, "p{}: {} is {replica:?}", partition.0, name(node));
+                    say!(self, Events, "p{}: {} is {replica:?}", partition.0, name(node));
                 }
             }
         }

@@ -7,8 +7,8 @@
 use node::Input;
 use replication::{Maintenance, NodeId, Site};
 
+use crate::coverage::Seen;
 use crate::nodes::{ALL, DATA, Nodes, name};
-use crate::tally::Seen;
 use crate::trace::say;
 use crate::world::World;
 
@@ -16,7 +16,7 @@ impl World<'_> {
     /// SIGTERM. Each process exits when it sees fit.
     pub fn stop(&mut self, nodes: Nodes) {
         let nodes = nodes & self.running();
-        say!(self, Story, "STOP {nodes}");
+        say!(self, Events, "STOP {nodes}");
         for node in nodes.iter() {
             self.machine_mut(node)
                 .process
@@ -34,8 +34,8 @@ impl World<'_> {
 
     pub fn exit_if_stopped(&mut self, node: NodeId) {
         if self.node(node).is_some_and(|node| node.has_stopped()) {
-            say!(self, Story, "{} has stopped", name(node));
-            self.trace.tally.note(Seen::Stopped);
+            say!(self, Events, "{} has stopped", name(node));
+            self.trace.coverage.note(Seen::Stopped);
             self.kill(node.into());
         }
     }
@@ -43,13 +43,13 @@ impl World<'_> {
     /// Gives one node or several a request whose tag is the time. Some requests repeat an earlier
     /// tag, as a command that was left running would. Nobody waits for the outcome.
     pub fn ask_some_nodes(&mut self, what: &str, request: impl Fn(u64) -> Input) {
-        if self.tags.is_empty() || self.dice.percent(75) {
+        if self.tags.is_empty() || self.rng.percent(75) {
             self.tags.push(self.now.as_nanos() as u64);
         } else {
-            self.tags.push(self.dice.pick(&self.tags));
+            self.tags.push(self.rng.pick(&self.tags));
         }
         let (tag, nodes) = (self.tags[self.tags.len() - 1], self.some_running_nodes());
-        say!(self, Story, "an operator ASKS {nodes} for {what} with the tag {tag}");
+        say!(self, Events, "an operator ASKS {nodes} for {what} with the tag {tag}");
         nodes.iter().for_each(|node| self.give(node, request(tag)));
     }
 
@@ -57,36 +57,37 @@ impl World<'_> {
     pub fn some_running_nodes(&mut self) -> Nodes {
         let running = self.running();
         let one =
-            running.iter().nth(self.dice.within(0..running.count().max(1))).into_iter().collect();
-        let several = running & Nodes(self.dice.nonce());
-        self.dice.pick(&[one, several, running])
+            running.iter().nth(self.rng.within(0..running.count().max(1))).into_iter().collect();
+        let several = running & Nodes(self.rng.nonce());
+        self.rng.pick(&[one, several, running])
     }
 
     pub fn drain(&mut self, nodes: Nodes) {
-        self.order(ALL, nodes, None);
+        self.set_maintenance(ALL, nodes, None);
     }
 
     pub fn evict(&mut self, site: Site) {
-        self.order(ALL, Nodes::default(), Some(site));
+        self.set_maintenance(ALL, Nodes::default(), Some(site));
     }
 
-    pub fn undo_orders(&mut self) {
-        if self.machines.iter().any(|machine| machine.orders != Maintenance::default()) {
-            self.order(ALL, Nodes::default(), None);
+    pub fn clear_maintenance(&mut self) {
+        if self.machines.iter().any(|machine| machine.maintenance != Maintenance::default()) {
+            self.set_maintenance(ALL, Nodes::default(), None);
         }
     }
 
     /// Replaces the orders of the `hearers`. Nothing is refused here, however foolish.
-    pub fn order(&mut self, hearers: Nodes, drained: Nodes, evicted: Option<Site>) {
-        let (hearers, drained) = (hearers & self.setup.nodes, drained & DATA & self.setup.nodes);
-        let orders = Maintenance {
+    pub fn set_maintenance(&mut self, recipients: Nodes, drained: Nodes, evicted: Option<Site>) {
+        let (recipients, drained) =
+            (recipients & self.setup.nodes, drained & DATA & self.setup.nodes);
+        let maintenance = Maintenance {
             drained: drained.iter().map(|node| name(node).to_owned()).collect(),
             evicted,
         };
-        say!(self, Story, "ORDERS at {hearers}: {orders}");
-        for node in hearers.iter() {
-            self.machine_mut(node).orders = orders.clone();
-            self.give(node, Input::Maintenance(orders.clone()));
+        say!(self, Events, "ORDERS at {recipients}: {maintenance}");
+        for node in recipients.iter() {
+            self.machine_mut(node).maintenance = maintenance.clone();
+            self.give(node, Input::Maintenance(maintenance.clone()));
         }
     }
 }

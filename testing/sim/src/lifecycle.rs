@@ -8,17 +8,17 @@ use std::time::Duration;
 use ledger::{PartitionId, Transfer};
 use service::{Call, Caller, Mode, OPENINGS_MAX, Reply};
 
-use crate::audit::group;
-use crate::dice::ms;
+use crate::clock::ms;
 use crate::disk::bytes_of;
 use crate::failure::{check, fail};
+use crate::invariants::group;
 use crate::machine::Machine;
 use crate::nodes::{A, ALL, B, Nodes, name};
 use crate::trace::say;
 use crate::world::World;
 
 /// Ample for any recovery, the longest hold-down included. Waiting costs only a run that is stuck.
-const PATIENCE: Duration = Duration::from_secs(100);
+const TIMEOUT: Duration = Duration::from_secs(100);
 const STORM_CALLS: usize = 30;
 
 impl World<'_> {
@@ -26,7 +26,11 @@ impl World<'_> {
     pub fn begin(&mut self) {
         self.start_one_by_one(ALL);
         for openings in self.clients.workload.openings().chunks(OPENINGS_MAX) {
-            self.clients.insist(self.now, Caller::Operator, Call::open_accounts(openings.to_vec()));
+            self.clients.send_until_answered(
+                self.now,
+                Caller::Operator,
+                Call::open_accounts(openings.to_vec()),
+            );
         }
         self.await_that("the accounts are open", |world| world.clients.are_done());
         self.back_up();
@@ -35,14 +39,14 @@ impl World<'_> {
 
     pub fn end(&mut self) {
         self.heal();
-        self.put_recoveries_right();
+        self.finish_recoveries();
         self.await_that("the cluster is back to normal", Self::is_normal);
         self.await_that("the leaders are spread out", Self::leaders_are_spread);
         self.stop_load();
         // Before anything is sent again: a transfer whose client has gone must finish by itself.
         self.await_quiet();
         self.resolve_transfers();
-        self.repeat_orders();
+        self.repeat_admin_operations();
         self.retries_write_nothing();
         self.read_accounts();
         self.finish_feeds();
@@ -54,19 +58,19 @@ impl World<'_> {
                 .machines
                 .iter()
                 .flat_map(|machine| &machine.process)
-                .all(|process| process.replays.is_empty())
+                .all(|process| process.apply_tasks.is_empty())
         });
         self.compare_replicas();
-        self.audit.books();
-        self.audit_office();
-        self.audit_cuts();
+        self.invariants.check_double_entry();
+        self.check_admin_operations();
+        self.check_backups();
         let verdict = self.clients.verdict(&self.readers.history);
         check!(verdict.violations() == 0, "the history breaks a promise\n{verdict}");
-        self.audit_earlier_histories();
+        self.check_earlier_histories();
     }
 
     pub fn await_that(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
-        let end = self.now + PATIENCE;
+        let end = self.now + TIMEOUT;
         while !done(self) {
             if self.now > end {
                 self.describe();
@@ -74,7 +78,7 @@ impl World<'_> {
             }
             self.run(ms(10));
         }
-        say!(self, Story, "{what}");
+        say!(self, Events, "{what}");
     }
 
     /// By the nodes' own account, and by what the audit sees in them.
@@ -131,43 +135,43 @@ impl World<'_> {
     }
 
     fn is_at_rest(&self, partition: PartitionId) -> bool {
-        let truth = self.audit.truth(partition);
-        let is_level = |node| {
+        let reference = self.invariants.reference(partition);
+        let is_caught_up = |node| {
             let archived = self
                 .machine(node)
                 .disk
                 .contents
-                .shelves
+                .partitions
                 .get(&partition)
                 .map(|it| it.archive.searchable());
             let applied = self.replicator(node).applied(group(partition)).index;
             self.replica(node, partition)
-                .is_some_and(|it| [applied, it.last.index] == [truth.last_index(); 2])
-                && archived == Some(truth.ledger.archive_end())
+                .is_some_and(|it| [applied, it.last.index] == [reference.last_index(); 2])
+                && archived == Some(reference.ledger.archive_end())
         };
-        truth.ledger.work_in_flight() + truth.ledger.expected().count() == 0
-            && self.holders(partition).iter().all(is_level)
+        reference.ledger.work_in_flight() + reference.ledger.expected().count() == 0
+            && self.replicas_of(partition).iter().all(is_caught_up)
     }
 
     /// A log reaches back to a checkpoint, and some way beyond for the sake of others.
     fn logs_are_short(&self) -> bool {
         let tuning = &self.setup.tuning;
         self.partitions().all(|partition| {
-            let image = bytes_of(self.audit.truth(partition).ledger.image()).len() as u64;
+            let image = bytes_of(self.invariants.reference(partition).ledger.image()).len() as u64;
             let bound =
                 2 * (tuning.checkpoint_after_bytes + image) + tuning.replication.retain_bytes_max;
             let bytes = |node| self.machine(node).disk.contents.log_bytes(group(partition));
-            self.holders(partition).iter().all(|node| bytes(node) <= bound)
+            self.replicas_of(partition).iter().all(|node| bytes(node) <= bound)
         })
     }
 
     fn disks_are_tidy(&self) -> bool {
         self.partitions().all(|partition| {
-            let mut disks = (self.setup.nodes - self.holders(partition))
+            let mut disks = (self.setup.nodes - self.replicas_of(partition))
                 .iter()
                 .map(|it| &self.machine(it).disk.contents);
             disks.all(|disk| {
-                !disk.shelves.contains_key(&partition) && disk.last_index(group(partition)) == 0
+                !disk.partitions.contains_key(&partition) && disk.last_index(group(partition)) == 0
             })
         })
     }
@@ -179,15 +183,16 @@ impl World<'_> {
                 open.remove(&transfer);
             }
         }
-        open.into_iter()
-            .for_each(|it| self.clients.insist(self.now, Caller::Operator, Call::Transfer(it)));
+        open.into_iter().for_each(|it| {
+            self.clients.send_until_answered(self.now, Caller::Operator, Call::Transfer(it))
+        });
         self.await_quiet();
     }
 
     /// As late as can be, and before the last reads, which would show it if one took effect again.
-    fn repeat_orders(&mut self) {
-        for call in self.clients.workload.operator.orders().collect::<Vec<_>>() {
-            self.clients.insist(self.now, Caller::Operator, call);
+    fn repeat_admin_operations(&mut self) {
+        for call in self.clients.workload.admin.operations().collect::<Vec<_>>() {
+            self.clients.send_until_answered(self.now, Caller::Operator, call);
             self.await_that("an order is answered", |world| world.clients.are_done());
         }
     }
@@ -197,35 +202,40 @@ impl World<'_> {
         // A replica keeps work that came to it by mistake for this long, and logs it if it comes to
         // lead.
         self.run(self.setup.tuning.resend_after + self.setup.tuning.tick);
-        let halves =
-            |world: &Self| world.audit.truths().iter().map(|truth| truth.halves).sum::<u64>();
-        let (before, first) = (halves(self), self.clients.calls.len());
+        let prepares = |world: &Self| {
+            world.invariants.references().iter().map(|reference| reference.prepares).sum::<u64>()
+        };
+        let (before, first) = (prepares(self), self.clients.calls.len());
         self.retry_storm(STORM_CALLS);
         self.await_that("the storm is answered", |world| {
             world.clients.calls[first..].iter().all(|sent| sent.reply.is_some())
         });
         self.await_quiet();
         check!(
-            halves(self) == before,
+            prepares(self) == before,
             "retries of stored outcomes logged {} commands",
-            halves(self) - before
+            prepares(self) - before
         );
     }
 
     fn read_accounts(&mut self) {
         for opening in self.clients.workload.openings() {
-            self.clients.insist(self.now, Caller::Operator, Call::Balance(opening.account));
+            self.clients.send_until_answered(
+                self.now,
+                Caller::Operator,
+                Call::Balance(opening.account),
+            );
         }
     }
 
     fn compare_replicas(&self) {
         for partition in self.partitions() {
-            let truth = bytes_of(self.audit.truth(partition).ledger.image());
-            for node in self.holders(partition).iter() {
+            let reference = bytes_of(self.invariants.reference(partition).ledger.image());
+            for node in self.replicas_of(partition).iter() {
                 let ledger =
                     self.node(node).and_then(|node| node.ledger(partition)).expect("it holds it");
                 check!(
-                    bytes_of(ledger.image()) == truth,
+                    bytes_of(ledger.image()) == reference,
                     "p{}: {}'s ledger differs",
                     partition.0,
                     name(node)

@@ -1,0 +1,144 @@
+//! A machine that has been replaced or removed, and has not been told.
+//!
+//! It has the ID of its successor, so its friends' packets for that ID reach both, and they hear
+//! both. For each of its turns it takes the successor's place in the world, so that every check
+//! applies to it too.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use node::{Input, Time};
+use replication::NodeId;
+
+use crate::clock::ms;
+use crate::coverage::Seen;
+use crate::disk::Contents;
+use crate::invariants::NodeView;
+use crate::machine::Machine;
+use crate::network::Envelope;
+use crate::nodes::{A, B, Nodes, name};
+use crate::trace::say;
+use crate::volumes::BadDisk;
+use crate::world::World;
+
+const DELAY: Duration = ms(1);
+
+pub struct Zombie {
+    machine: Machine,
+    view: NodeView,
+    reachable: Nodes,
+    /// Whether it has changed places with its successor just now.
+    is_swapped_in: bool,
+    /// To and from it, each with when it arrives.
+    packets: VecDeque<(Time, Envelope)>,
+}
+
+impl Zombie {
+    pub fn new(machine: Machine, view: NodeView, reachable: Nodes) -> Self {
+        Self { machine, view, reachable, is_swapped_in: false, packets: VecDeque::new() }
+    }
+
+    pub fn due(&self) -> Time {
+        let packets = self.packets.front().map_or(Time::MAX, |&(arrives, _)| arrives);
+        packets.min(self.machine.disk.due()).min(self.machine.iteration_due())
+    }
+}
+
+impl World<'_> {
+    /// From now on the ghost reaches these and no others. If it was dead, it starts again from its
+    /// old disk.
+    pub fn connect_zombie(&mut self, reachable: Nodes) {
+        let Some(zombie) = &mut self.zombie else { return };
+        zombie.reachable = reachable;
+        let node = zombie.machine.id;
+        say!(self, Events, "the old {} HAUNTS {}", name(node), reachable & self.setup.nodes);
+        self.as_zombie(|world| {
+            if world.node(node).is_none() && world.machine(node).can_start() {
+                world.start_process(node);
+            }
+        });
+    }
+
+    /// Kills the ghost, and gives it an empty disk or any that it has had.
+    pub fn swap_zombies_disk(&mut self) {
+        let Some(Zombie { machine, view, .. }) = &mut self.zombie else { return };
+        // `kill` passes over a machine that has been removed from the cluster.
+        (machine.process, *view) = (None, NodeView::default());
+        machine.disk.crash(&mut self.rng);
+        let (node, any) = (machine.id, BadDisk::Earlier(self.rng.within(0..machine.volumes.len())));
+        let bad = self.rng.pick(&[BadDisk::Empty, any]);
+        say!(self, Events, "the next disk to be swapped is that of the old {}", name(node));
+        self.as_zombie(|world| world.swap_disk(node, bad));
+    }
+
+    pub fn remove_zombie(&mut self) {
+        if let Some(Zombie { machine, .. }) = self.zombie.take() {
+            let lost = &mut self.machine_mut(machine.id).lost;
+            if !lost.is_empty() {
+                lost.extend(machine.disks().cloned());
+            }
+        }
+    }
+
+    /// Every disk that has served as this node's in the active ledger, and still counts.
+    pub fn disks_of(&self, node: NodeId) -> impl Iterator<Item = &Contents> {
+        let zombie = self
+            .zombie
+            .iter()
+            .map(|zombie| &zombie.machine)
+            .filter(move |machine| machine.id == node);
+        let disks = zombie.chain([self.machine(node)]).flat_map(Machine::disks);
+        disks.filter(|disk| disk.metadata.ledger == Some(self.ledgers.active))
+    }
+
+    pub fn run_zombie(&mut self) {
+        let Some(zombie) = &mut self.zombie else { return };
+        let (node, now) = (zombie.machine.id, self.now);
+        match zombie.packets.pop_front_if(|(arrives, _)| *arrives <= now) {
+            Some((_, Envelope { from, to, message, .. })) if to == node => {
+                zombie.machine.give(Input::Message(from, message), now);
+            }
+            Some((_, Envelope { from, to, message, .. })) => {
+                if self.is_of_active(to) {
+                    self.trace.coverage.note(Seen::ZombieSentPacket);
+                    self.give(to, Input::Message(from, message));
+                }
+            }
+            None if zombie.machine.disk.due() <= now => {
+                self.as_zombie(|world| world.finish_disk_task(node))
+            }
+            None => self.as_zombie(|world| world.run_iteration(node)),
+        }
+    }
+
+    /// Returns whether the packet is the ghost's own, and so none of the network's business.
+    pub fn intercept_for_zombie(&mut self, envelope: &Envelope) -> bool {
+        let Some(zombie) = &mut self.zombie else { return false };
+        let crosses = envelope.goes(A, B) || envelope.goes(B, A);
+        let peer = if zombie.is_swapped_in { envelope.to } else { envelope.from };
+        if (zombie.is_swapped_in || envelope.to == zombie.machine.id)
+            && envelope.ledger == self.ledgers.current
+            && zombie.reachable.has(peer)
+            && !(crosses && self.network.sites_are_cut())
+        {
+            zombie.packets.push_back((self.now + DELAY, envelope.clone()));
+        }
+        zombie.is_swapped_in
+    }
+
+    fn as_zombie(&mut self, act: impl FnOnce(&mut Self)) {
+        self.swap_with_successor();
+        act(self);
+        self.swap_with_successor();
+    }
+
+    fn swap_with_successor(&mut self) {
+        let mut zombie = self.zombie.take().expect("nothing lays a ghost while it walks");
+        let node = zombie.machine.id;
+        mem::swap(&mut zombie.machine, self.machine_mut(node));
+        mem::swap(&mut zombie.view, self.view_mut(node));
+        zombie.is_swapped_in = !zombie.is_swapped_in;
+        self.zombie = Some(zombie);
+    }
+}
