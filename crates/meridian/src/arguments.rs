@@ -13,10 +13,10 @@ use wire::text;
 
 #[derive(clap::Args)]
 pub struct ClusterArgs {
-    /// The cluster file: a lab's lab.json, or the one that `meridian init` wrote
+    /// The cluster file: a lab's lab.json, or the cluster.json that `meridian init` wrote
     #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
     cluster: PathBuf,
-    /// Use this operator's certificate, from the folder `operator` beside the cluster file
+    /// Use this operator's certificate, from the `operator` directory next to the cluster file
     #[arg(long = "as", env = "MERIDIAN_OPERATOR", value_name = "NAME")]
     acting_as: Option<ledger::OperatorName>,
 }
@@ -29,7 +29,7 @@ impl ClusterArgs {
 
 #[derive(clap::Args)]
 pub struct CallerArgs {
-    /// Act as this member, with its certificate, and not as the operator
+    /// Use this member's certificate instead of the operator's
     #[arg(long, value_name = "N", value_parser = text::member)]
     member: Option<MemberId>,
 }

@@ -1,17 +1,17 @@
-//! Keeping off the core that serves the disk.
+//! Keeps the process off the CPU core that handles the disk's interrupts.
 //!
-//! A disk with one queue completes every request on one core. On a virtual machine that can take
-//! half of the core, and Linux still leaves a busy thread there for seconds. If that is an engine,
-//! its node falls behind.
+//! A disk with a single queue completes every request on one core. On a virtual machine that can
+//! use half of the core, and Linux may still leave a busy thread there for seconds. If that thread
+//! is the event loop, the node falls behind.
 
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
-/// With fewer, a core is too much to give up.
+/// On a machine with fewer cores than this, giving one up would cost too much.
 const CORES_MIN: u32 = 16;
 
-/// Call it before any thread starts, since they inherit it. If it cannot be done, the program is
-/// only slower.
-pub fn leave_the_disk_its_core() {
+/// Removes the disk's core from this thread's CPU affinity. Call it before any other thread starts,
+/// because threads inherit the affinity. A failure is ignored, since it only costs speed.
+pub fn avoid_disk_interrupt_core() {
     let counts = std::fs::read_to_string("/proc/softirqs").unwrap_or_default();
     if let (Some(core), Ok(mut allowed)) = (core_of_the_disk(&counts), sched_getaffinity(None))
         && allowed.count() >= CORES_MIN
@@ -21,7 +21,7 @@ pub fn leave_the_disk_its_core() {
     }
 }
 
-/// The one that has completed most of all requests, if there is such a one.
+/// Returns the core that has completed more than half of all block requests, if there is one.
 fn core_of_the_disk(counts: &str) -> Option<usize> {
     let row = counts.lines().find_map(|line| line.trim_start().strip_prefix("BLOCK:"))?;
     let completions: Vec<u64> =

@@ -1,4 +1,4 @@
-//! Keeps the operators' documents true to the program.
+//! Tests that the operators' documents match the program's commands, options and configuration.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -65,7 +65,7 @@ fn the_reference_lists_exactly_the_environment_variables() {
     assert_eq!(listed("Environment"), variables);
 }
 
-/// What is written as a command: in backquotes, or on a line of code.
+/// Returns the `meridian` commands that a document quotes, in backquotes or in code blocks.
 fn commands(text: &str) -> Vec<String> {
     let (mut is_fenced, mut code) = (false, Vec::new());
     let text = text.replace("\\\n", "");

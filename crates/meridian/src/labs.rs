@@ -1,4 +1,4 @@
-//! What `lab`, `demo`, `bench` and `drill` share: the shape of a new lab, and bringing one up.
+//! Code that `lab`, `demo`, `bench` and `drill` share: the options for a new lab, and starting one.
 
 use std::env::current_exe;
 use std::num::NonZeroU16;
@@ -16,17 +16,17 @@ const DELAY_MAX_MS: f64 = 10_000.0;
 #[derive(clap::Args, Default)]
 #[group(id = "shape")]
 pub struct Shape {
-    /// How many machines a new lab has in each site; with over three, each holds only some
-    /// partitions [default: 3]
+    /// How many machines a new lab has in each site. With more than three, each machine holds only
+    /// some of the partitions [default: 3]
     #[arg(long, value_name = "N")]
     machines: Option<Roster>,
-    /// How many partitions a new lab has [default: one for each machine of the sites]
+    /// How many partitions a new lab has [default: one for each machine in the two sites]
     #[arg(long, value_name = "N")]
     partitions: Option<NonZeroU16>,
-    /// The delay each way between the sites [default: 1]
+    /// The one-way delay between the sites [default: 1]
     #[arg(long, value_name = "MS", value_parser = delay)]
     link_ms: Option<Duration>,
-    /// The delay each way to the witness [default: 5]
+    /// The one-way delay between a site and the witness [default: 5]
     #[arg(long, value_name = "MS", value_parser = delay)]
     witness_ms: Option<Duration>,
 }
@@ -38,7 +38,8 @@ fn delay(text: &str) -> Result<Duration, String> {
 }
 
 impl Shape {
-    /// The workload's banks get certificates in every lab, so that any lab can be put under load.
+    /// Returns the plan for a lab. Every lab issues certificates to the workload's members, so that
+    /// any lab can be put under load.
     pub fn plan(&self) -> Plan {
         let Self { machines: roster, partitions, link_ms: link_delay, witness_ms: witness_delay } =
             *self;
@@ -52,17 +53,18 @@ impl Shape {
     }
 }
 
-/// A lab that lasts as long as its keeper: in `folder`, which stays, or else in one that does not.
+/// Starts a lab, which runs for as long as the returned watchdog exists. If `directory` is given,
+/// the lab's files are kept there. Otherwise they go in a temporary directory, which is removed.
 pub fn bring_up(
     folder: Option<&Path>,
     plan: &Plan,
     progress: &Progress,
     farewell: Farewell,
 ) -> Result<Watchdog> {
-    let keeper = match folder {
+    let watchdog = match folder {
         Some(folder) => {
-            // A plan that does not fit a running lab must be refused before there is a keeper to
-            // end it.
+            // Check the plan against an existing lab before creating the watchdog. Otherwise a
+            // rejected plan would drop the watchdog, which would stop the running lab.
             if let Ok(lab) = Lab::open(folder, &current_exe()?) {
                 lab.prepare(plan)?;
             }
@@ -70,10 +72,10 @@ pub fn bring_up(
         }
         None => Watchdog::of_temporary_lab(&current_exe()?)?,
     };
-    keeper.clean_up_on_signal(farewell)?;
-    keeper.lab().prepare(plan)?;
-    keeper
+    watchdog.clean_up_on_signal(farewell)?;
+    watchdog.lab().prepare(plan)?;
+    watchdog
         .lab()
-        .up(|trouble| progress.show(&format!("starting the lab: waiting for {trouble}")))?;
-    Ok(keeper)
+        .up(|what| progress.show(&format!("starting the lab: waiting for {what}")))?;
+    Ok(watchdog)
 }

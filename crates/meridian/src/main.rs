@@ -8,8 +8,8 @@ mod documents;
 mod help;
 mod labs;
 mod memory;
-mod orders;
-mod parcel;
+mod admin_op;
+mod bundle;
 mod policy;
 mod progress;
 mod report;
@@ -19,7 +19,7 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::report::Report;
 
-/// A clearing ledger for two sites and a witness.
+/// A replicated clearing ledger that runs in two sites, with a witness at a third location.
 #[derive(Parser)]
 #[command(name = "meridian", version, help_template = help::template(), after_help = AFTER_HELP)]
 struct CommandLine {
@@ -37,11 +37,12 @@ Example:
   meridian lab up --dir lab --sample 1000
   meridian transfer --cluster lab/lab.json --debit 1 --credit 2 --amount 500
 
-Exit status: 0 done, 1 it ran and the answer is no, 2 it could not run.";
+Exit status: 0 success; 1 the command ran and its answer is no, such as a declined transfer;
+2 the command could not run.";
 
 fn main() {
-    memory::keep_what_is_freed();
-    cores::leave_the_disk_its_core();
+    memory::disable_purging();
+    cores::avoid_disk_interrupt_core();
     match CommandLine::try_parse() {
         Ok(CommandLine { json: true, command: Command::Feed(args) }) if args.follow => {
             Report::failure(

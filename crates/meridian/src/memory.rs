@@ -1,8 +1,8 @@
-//! The allocator, told to keep the memory that it has.
+//! Configures the allocator never to return freed memory to the operating system.
 //!
-//! On a virtual machine the first touch of a page can take 13 µs, since the host must find it too.
-//! An allocator that gives freed memory back makes us pay that again and again, several
-//! milliseconds a megabyte.
+//! On a virtual machine the first access to a page can take 13 µs, because the host must map the
+//! page too. An allocator that returns freed memory pays that cost repeatedly, at several
+//! milliseconds for each megabyte.
 
 use std::env;
 use std::os::unix::process::CommandExt;
@@ -14,10 +14,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_DELAY: &str = "MIMALLOC_PURGE_DELAY";
 const NEVER: &str = "-1";
 
-/// The allocator reads its settings before `main`, and has no safe way to change them. So unless
-/// the user has chosen a delay, the program starts over, in the same process. If it cannot, it is
-/// only slower.
-pub fn keep_what_is_freed() {
+/// Re-executes the program with mimalloc's purging disabled, unless the user has set a purge delay.
+///
+/// The allocator reads its settings from the environment before `main`, and has no safe API to
+/// change them. A failure to re-execute is ignored, since it only costs speed.
+pub fn disable_purging() {
     let mut arguments = env::args_os();
     if let (None, Ok(program), Some(name)) =
         (env::var_os(PURGE_DELAY), env::current_exe(), arguments.next())

@@ -1,4 +1,5 @@
-//! What `certs` and `limits` share: reading the cluster's policy, and amending it.
+//! Code that `certs`, `limits`, `drain` and `evict` share: reading and amending the cluster's
+//! policy.
 
 use anyhow::{Result, bail};
 use client::{Broken, NodePolicy};
@@ -15,7 +16,8 @@ pub struct Answers {
 }
 
 impl Answers {
-    /// Fails if no node answers.
+    /// Asks every node for its policy, after applying `amendment` if there is one. Fails if no node
+    /// answers.
     pub fn gather(cluster: &Cluster, amendment: Option<&Amendment>) -> Result<Self> {
         let mut answers = Self { heard: Vec::new(), unheard: Vec::new() };
         for (name, answer) in block_on(client::policies(cluster, amendment))?? {
@@ -25,37 +27,38 @@ impl Answers {
             }
         }
         if answers.heard.is_empty() {
-            bail!("no node obliged:\n{}", answers.troubles().trim_end());
+            bail!("no node accepted the request:\n{}", answers.describe_failures().trim_end());
         }
         Ok(answers)
     }
 
-    /// All that any of them knows.
+    /// Returns the result of merging the policies of all nodes that answered.
     pub fn merged(&self) -> Policy {
         let mut merged = Policy::default();
         self.heard.iter().for_each(|(_, answer)| merged.merge(answer.policy.clone()));
         merged
     }
 
-    fn troubles(&self) -> String {
+    fn describe_failures(&self) -> String {
         self.unheard.iter().map(|(name, why)| format!("  {name}: {why}\n")).collect()
     }
 }
 
-/// The answer is yes once most nodes have it on disk. `done` says in words what the amendment does.
+/// Sends an amendment to every node. The exit status is 0 if more than half of the nodes saved it.
+/// `done` describes the amendment for the report.
 pub fn amend(cluster: &Cluster, amendment: &Amendment, done: &str) -> Result<Report> {
     let answers = Answers::gather(cluster, Some(amendment))?;
     let saved_at: Vec<_> = answers.heard.iter().map(|(name, _)| name.as_str()).collect();
     let mut text = format!("{done}\nIt is in force and on disk at {}.\n", saved_at.join(", "));
     if !answers.unheard.is_empty() {
         text += &format!(
-            "The others will have it once they are in touch with one of those:\n{}",
-            answers.troubles()
+            "The other nodes will get it when they next connect to one of those:\n{}",
+            answers.describe_failures()
         );
     }
     let is_safe = answers.heard.len() > answers.unheard.len();
     if !is_safe {
-        text += "That is fewer than half of the nodes. Run this again when more can be reached.\n";
+        text += "That is not a majority of the nodes. Run this again when more can be reached.\n";
     }
     let unreached: Map<_, _> =
         answers.unheard.iter().map(|(name, why)| (name.clone(), why.to_string().into())).collect();

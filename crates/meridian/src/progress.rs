@@ -1,11 +1,11 @@
-//! Says on stderr what a long command is doing.
+//! Shows a long command's progress on stderr.
 
 use std::cell::Cell;
 use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
-/// On a terminal, one line that is rewritten, and cleared at the end. In a log, a line now and
-/// then.
+/// A progress display. On a terminal it is one line, which is rewritten in place and cleared at the
+/// end. Otherwise it prints at most one line a second.
 pub struct Progress {
     is_terminal: bool,
     last_shown: Cell<Instant>,
@@ -16,7 +16,7 @@ impl Progress {
         Self { is_terminal: io::stderr().is_terminal(), last_shown: Instant::now().into() }
     }
 
-    /// Call it as often as there is news.
+    /// Shows `line`, unless another was shown very recently. It is safe to call this often.
     pub fn show(&self, line: &str) {
         let interval = Duration::from_millis(if self.is_terminal { 100 } else { 1_000 });
         if self.last_shown.get().elapsed() >= interval {
@@ -26,7 +26,8 @@ impl Progress {
     }
 
     fn write(&self, line: &str) {
-        // Wrapping is turned off meanwhile, so that a long line can be erased like a short one.
+        // Line wrapping is turned off while the line is written, so that a long line can be erased
+        // like a short one.
         let text = if self.is_terminal {
             format!("\r\x1b[K\x1b[?7l{line}\x1b[?7h")
         } else {

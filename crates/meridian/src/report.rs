@@ -1,7 +1,7 @@
-//! What a command has to say when it ends.
+//! A command's result: its output and its exit status.
 //!
-//! Commands return a report and never print to stdout themselves. That is how `--json` can promise
-//! exactly one JSON value there, whatever happens. Progress goes to stderr.
+//! Commands return a report instead of printing to stdout. This is what lets `--json` print exactly
+//! one JSON value there, even after an error. Progress goes to stderr.
 
 use std::any::Any;
 use std::io::{self, Write};
@@ -25,24 +25,27 @@ enum Exit {
 }
 
 impl Report {
-    /// The same result twice: for scripts, and for people.
+    /// Creates a successful report from two forms of one result: JSON for scripts, and text for
+    /// people.
     pub fn new(json: &impl Serialize, text: impl Into<String>) -> Self {
         let json = serde_json::to_string(json).expect("a report is plain data");
         Self { json, text: text.into(), exit: Exit::Done, service: None }
     }
 
-    /// Unless `yes`, the command ran and its answer is no: a transfer declined, a promise broken.
+    /// Sets the exit status to 0 if `yes`, and otherwise to 1. Status 1 means that the command ran
+    /// and its answer is no, for example because a transfer was declined.
     pub fn answer(self, yes: bool) -> Self {
         Self { exit: if yes { Exit::Done } else { Exit::No }, ..self }
     }
 
-    /// The command came to no answer, and the report says why.
+    /// Sets the exit status to 2, which means that the command could not get an answer.
     pub fn could_not_run(self) -> Self {
         Self { exit: Exit::CouldNotRun, ..self }
     }
 
-    /// The report tells of a service, which goes on until the process is stopped.
-    pub fn and_stay(self, service: impl Any) -> Self {
+    /// Keeps the process and `service` running after the report is printed, until the process is
+    /// stopped.
+    pub fn keep_running(self, service: impl Any) -> Self {
         Self { service: Some(Box::new(service)), ..self }
     }
 
@@ -51,7 +54,7 @@ impl Report {
         Self::new(&json!({ "reason": reason, "message": message }), message).could_not_run()
     }
 
-    /// The cluster file names a ledger that has been replaced.
+    /// Reports that the cluster file names a ledger that a recovery or a restore has replaced.
     pub fn ledger_changed(change: LedgerChanged) -> Self {
         let message = config::Error::LedgerChanged(change).to_string();
         let (ledger, loss, resend_since) =
@@ -62,7 +65,7 @@ impl Report {
         Self::new(&json, message).could_not_run()
     }
 
-    /// For the error with which a command ended.
+    /// Reports the error that a command returned.
     pub fn of_error(error: anyhow::Error) -> Self {
         match error.downcast_ref() {
             Some(&config::Error::LedgerChanged(change)) => Self::ledger_changed(change),

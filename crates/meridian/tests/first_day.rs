@@ -1,4 +1,4 @@
-//! An operator's first day: `meridian init`, a parcel installed on each machine, and the everyday
+//! An operator's first day: `meridian init`, a bundle installed on each machine, and the everyday
 //! commands.
 
 use std::fs;
@@ -55,7 +55,7 @@ impl Desk {
         assert!(error["message"].as_str().unwrap().contains(complaint), "{words}: {error}");
     }
 
-    /// Runs the unit's own command, on a machine that has nothing but what its parcel brought.
+    /// Runs the unit's own command, on a machine that has nothing but what its bundle brought.
     fn start(&mut self, name: &str) {
         let setting = |file: &str, key: &str| {
             let text = fs::read_to_string(self.path(name).join(file)).unwrap();
@@ -75,7 +75,7 @@ impl Desk {
     }
 
     fn install(&self, name: &str) {
-        let (status, report) = self.run(&format!("install prod/parcels/{name}.tar --root {name}"));
+        let (status, report) = self.run(&format!("install prod/bundles/{name}.tar --root {name}"));
         assert_eq!(status, 0, "{report}");
     }
 
@@ -186,21 +186,21 @@ fn no_key_goes_or_stays_where_it_is_not_needed() {
 }
 
 #[test]
-fn a_parcel_fits_only_its_own_machine_and_never_replaces_data() {
+fn a_bundle_fits_only_its_own_machine_and_never_replaces_data() {
     let desk = Desk::init();
     assert_eq!(desk.run("pack").0, 0);
     desk.refuses("pack a1", "packed only once");
-    let parcel = fs::read(desk.path("prod/parcels/a1.tar")).unwrap();
-    for len in (0..parcel.len() - 1_536).step_by(512) {
-        fs::write(desk.path("copy.tar"), &parcel[..len]).unwrap();
-        desk.refuses("install copy.tar --root a1", "not a whole parcel");
+    let bundle = fs::read(desk.path("prod/bundles/a1.tar")).unwrap();
+    for len in (0..bundle.len() - 1_536).step_by(512) {
+        fs::write(desk.path("copy.tar"), &bundle[..len]).unwrap();
+        desk.refuses("install copy.tar --root a1", "not a whole bundle");
     }
     fs::create_dir_all(desk.path("a1/var/lib/meridian/unpacking/by/an/interrupted/install"))
         .unwrap();
     desk.install("a1");
-    fs::write(desk.path("copy.tar"), &parcel).unwrap();
+    fs::write(desk.path("copy.tar"), &bundle).unwrap();
     desk.refuses("install copy.tar --root a1", "never replaces data");
-    desk.refuses("install prod/parcels/a2.tar --root a1", "this machine is a1");
+    desk.refuses("install prod/bundles/a2.tar --root a1", "this machine is a1");
     desk.refuses(
         "pack --cluster a1/etc/meridian/cluster.json",
         "where the cluster's certificates are issued",
@@ -210,7 +210,7 @@ fn a_parcel_fits_only_its_own_machine_and_never_replaces_data() {
         "run this on a machine that has one",
     );
 
-    // A later parcel brings a new certificate, and no data.
+    // A later bundle brings a new certificate, and no data.
     let cert = || fs::read(desk.path("a1/etc/meridian/nodes/a1/node.pem")).unwrap();
     let old = cert();
     assert_eq!((desk.run("certs rotate --node a1").0, desk.run("pack").0), (0, 0));
@@ -219,12 +219,12 @@ fn a_parcel_fits_only_its_own_machine_and_never_replaces_data() {
 
     desk.run("init --dir far --site-a 203.0.113.1,h2,h3 --site-b h4,h5,h6 --witness h7");
     desk.run("pack --cluster far/cluster.json");
-    desk.refuses("install far/parcels/a1.tar --root new", "is not this machine");
+    desk.refuses("install far/bundles/a1.tar --root new", "is not this machine");
     desk.refuses(
-        "install far/parcels/a1.tar --root a1 --listen 0.0.0.0",
+        "install far/bundles/a1.tar --root a1 --listen 0.0.0.0",
         "this machine is a1 of cluster",
     );
-    assert_eq!(desk.run("install far/parcels/a1.tar --root new --listen 0.0.0.0").0, 0);
+    assert_eq!(desk.run("install far/bundles/a1.tar --root new --listen 0.0.0.0").0, 0);
 }
 
 #[test]
@@ -320,7 +320,7 @@ fn machines_are_replaced_added_and_removed_as_the_guide_says() {
     let bring_in = |desk: &mut Desk, name: &str, words: &str| {
         let (status, report) = desk.run(&format!("machines {words}"));
         assert_eq!(status, 0, "{report}");
-        let _ = fs::remove_file(desk.path(&format!("prod/parcels/{name}.tar")));
+        let _ = fs::remove_file(desk.path(&format!("prod/bundles/{name}.tar")));
         let _ = fs::remove_dir_all(desk.path(name));
         assert_eq!(desk.run(&format!("pack {name}")).0, 0);
         desk.install(name);

@@ -12,7 +12,7 @@ use wire::text;
 
 use super::block_on;
 use crate::arguments::ClientArgs;
-use crate::orders::OrderArgs;
+use crate::admin_op::AdminOpArgs;
 use crate::progress::Progress;
 use crate::report::Report;
 
@@ -21,7 +21,7 @@ Example:
   printf 'account,member,opening_balance,overdraft_limit\\n12,7,5000,0\\n34,8,-250,1000\\n' > accounts.csv
   meridian accounts import accounts.csv --cluster lab/lab.json";
 
-/// Open, fund, block and close accounts, and change their limits
+/// Open, fund, block and close accounts, and change their overdraft limits
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -31,32 +31,32 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Open the accounts in a CSV file
+    /// Open the accounts listed in a CSV file
     ///
-    /// Every row is checked before any account is opened. It is safe to run again, as after an
-    /// interruption: an account that is already open is never changed. The exit status is 1 if some
-    /// were open on other terms than the file's.
+    /// Every row is checked before any account is opened. The import is safe to run again after an
+    /// interruption, because it never changes an account that is already open. The exit status is 1
+    /// if an account was already open with a different member, opening balance or overdraft limit.
     #[command(after_help = EXAMPLE)]
     Import {
-        /// With the header account,member,opening_balance,overdraft_limit
+        /// A CSV file with the header account,member,opening_balance,overdraft_limit
         #[arg(value_name = "FILE.csv")]
         file: PathBuf,
         #[command(flatten)]
         client: ClientArgs,
     },
-    /// Open one account; it is safe to run again
+    /// Open one account. This is safe to run again
     #[command(after_help = example("open 12 --owner 7 --limit 1000"), allow_negative_numbers = true)]
     Open {
         /// The account's number
         #[arg(value_parser = text::account)]
         account: AccountId,
-        /// The member that it belongs to, for good
+        /// The member that owns the account. It can never be changed
         #[arg(long, value_name = "MEMBER", value_parser = text::member)]
         owner: MemberId,
-        /// Its opening balance, which comes from the issuer
+        /// The opening balance in minor units, which is debited to the issuer
         #[arg(long, default_value = "0", value_parser = text::balance)]
         balance: Balance,
-        /// How far below zero it may go
+        /// The overdraft limit: how far below zero the balance may go
         #[arg(long, default_value = "0", value_parser = text::limit)]
         limit: OverdraftLimit,
         #[command(flatten)]
@@ -65,16 +65,17 @@ enum Action {
     /// Credit an account with new money from the issuer
     #[command(after_help = example("fund 12 --amount 5000"))]
     Fund {
-        /// In whole minor units
+        /// The amount, in whole minor units
         #[arg(long, value_parser = text::amount)]
         amount: Amount,
         #[command(flatten)]
         target: Target,
     },
-    /// Change how far below zero an account may go; refused if it is overdrawn by more
+    /// Change an account's overdraft limit. This is refused if the account is overdrawn by more
+    /// than the new limit
     #[command(after_help = example("set-limit 12 --limit 250"))]
     SetLimit {
-        /// In whole minor units
+        /// The new overdraft limit, in whole minor units
         #[arg(long, value_parser = text::limit)]
         limit: OverdraftLimit,
         #[command(flatten)]
@@ -83,10 +84,10 @@ enum Action {
     /// Stop all money moving in or out of an account
     #[command(after_help = example("block 12"))]
     Block(Target),
-    /// Lift a block
+    /// Let money move in and out of a blocked account again
     #[command(after_help = example("unblock 12"))]
     Unblock(Target),
-    /// Close an account whose balance is zero, for good
+    /// Permanently close an account whose balance is zero
     #[command(after_help = example("close 12"))]
     Close(Target),
 }
@@ -97,12 +98,12 @@ struct Target {
     #[arg(value_parser = text::account)]
     account: AccountId,
     #[command(flatten)]
-    order: OrderArgs,
+    operation: AdminOpArgs,
 }
 
 impl Target {
-    fn make(self, change: impl FnOnce(AccountId) -> Change) -> anyhow::Result<Report> {
-        self.order.make(change(self.account))
+    fn submit_change(self, change: impl FnOnce(AccountId) -> Change) -> anyhow::Result<Report> {
+        self.operation.submit_change(change(self.account))
     }
 }
 
@@ -118,13 +119,13 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
                 (Opening::new(account, owner, balance, limit)?, client.client()?);
             open(&client, client::import(&client, [opening], |_| {}))
         }
-        Action::Fund { amount, target } => target.make(|account| Change::Fund(account, amount)),
+        Action::Fund { amount, target } => target.submit_change(|account| Change::Fund(account, amount)),
         Action::SetLimit { limit, target } => {
-            target.make(|account| Change::SetLimit(account, limit))
+            target.submit_change(|account| Change::SetLimit(account, limit))
         }
-        Action::Block(target) => target.make(Change::Block),
-        Action::Unblock(target) => target.make(Change::Unblock),
-        Action::Close(target) => target.make(Change::Close),
+        Action::Block(target) => target.submit_change(Change::Block),
+        Action::Unblock(target) => target.submit_change(Change::Unblock),
+        Action::Close(target) => target.submit_change(Change::Close),
     }
 }
 
@@ -149,7 +150,8 @@ fn open(
     import: impl Future<Output = Result<Tally, ImportError>>,
 ) -> anyhow::Result<Report> {
     let tally = block_on(async {
-        // An import is patient with a failover. It need not be with a cluster that is not there.
+        // An import keeps retrying so that it survives a failover. Asking for the status first
+        // reports an unreachable cluster sooner.
         client.call(Call::Status).await.map_err(|error| match error {
             CallError::NoAnswer(no_answer) => anyhow!("no node answers ({})", no_answer.last),
             CallError::LedgerChanged(change) => config::Error::LedgerChanged(change).into(),

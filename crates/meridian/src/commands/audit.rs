@@ -6,17 +6,17 @@ use ledger::{AuditAction, AuditEntry};
 
 use super::block_on;
 use crate::arguments::ClientArgs;
-use crate::orders::came_to_nothing;
+use crate::admin_op::report_admin_error;
 use crate::report::Report;
 
-/// Read the audit log: who opened or changed what, and who took each cut-off
+/// Read the audit log, which records who changed each account and who took each cut-off
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian audit --after 120 --cluster lab/lab.json")]
 pub struct Args {
     /// Start after the entry with this number
     #[arg(long, value_name = "N", default_value_t = 0)]
     after: u64,
-    /// Stop after this many entries [default: at the end]
+    /// Stop after this many entries [default: read to the end]
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
     #[command(flatten)]
@@ -29,7 +29,7 @@ pub fn run(Args { after, limit, client }: Args) -> anyhow::Result<Report> {
             &admin_json::audit_page(&entries, after),
             entries.iter().map(line).collect::<String>(),
         ),
-        Err(error) => came_to_nothing(&error),
+        Err(error) => report_admin_error(&error),
     })
 }
 

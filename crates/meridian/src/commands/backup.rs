@@ -15,14 +15,15 @@ use crate::progress::Progress;
 use crate::report::Report;
 
 const AFTER_HELP: &str = "\
-A backup holds every transfer that was acknowledged before it began, and never half of one. It also holds the
-cluster's placement key, so guard it as you do a node's disk. `meridian restore` makes a cluster of it.
+A backup contains every transfer that was acknowledged before the backup began, and never one leg
+without the other. It also contains the cluster's placement key, so protect it as you would a node's
+disk. `meridian restore` creates a new cluster from a backup.
 
 Example:
   meridian backup take --to /backups/prod --cluster cluster.json
   meridian backup check /backups/prod";
 
-/// Back the whole ledger up while it serves, and check backups offline
+/// Back up the ledger while it is running, and check backups offline
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
@@ -32,24 +33,24 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Add a backup to a folder, copying only what is new since its last; if interrupted, run it
-    /// again
+    /// Take a backup, copying only what is new since the previous one in the directory. If it is
+    /// interrupted, run it again
     #[command(after_help = AFTER_HELP)]
     Take(Take),
-    /// Name the backups in a folder
+    /// List the backups in a directory
     #[command(after_help = AFTER_HELP)]
     List {
         #[arg(value_name = "DIR")]
         folder: PathBuf,
     },
-    /// Read a backup through, with no cluster, and prove that a sound ledger can be restored from
-    /// it
+    /// Read a whole backup and check that a consistent ledger can be restored from it. This needs
+    /// no cluster
     #[command(after_help = AFTER_HELP)]
     Check {
         #[arg(value_name = "DIR")]
         folder: PathBuf,
         #[command(flatten)]
-        which: Which,
+        which: BackupChoice,
     },
 }
 
@@ -57,32 +58,32 @@ enum Action {
 struct Take {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// The folder of this ledger's backups
+    /// The directory that holds this ledger's backups
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
-    /// Copy everything, so that this backup needs none of the earlier ones
+    /// Take a full backup, which does not depend on any earlier one
     #[arg(long)]
     full: bool,
-    /// The most megabytes a second to read, from all nodes together [default: 20]
+    /// Read at most this many megabytes a second, from all nodes together [default: 20]
     #[arg(long, value_name = "N")]
     mb_per_s: Option<NonZeroU16>,
-    /// Call only the nodes of this site
+    /// Read only from the nodes of this site
     #[arg(long, value_parser = PossibleValuesParser::new(["a", "b"]).try_map(|name| name.parse::<Site>()))]
     site: Option<Site>,
-    /// How long to keep trying while no node obliges
+    /// How long to keep retrying while no node can serve the backup
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u16,
 }
 
 #[derive(clap::Args)]
-pub struct Which {
+pub struct BackupChoice {
     /// The backup's number [default: the newest]
     #[arg(long, value_name = "N")]
     backup: Option<u32>,
 }
 
-impl Which {
-    /// Checks the backup, and goes on with it if it is sound. If not, the answer is no.
+impl BackupChoice {
+    /// Checks the backup, and calls `then` if it is sound. A defect is reported with exit status 1.
     pub fn if_sound(
         &self,
         folder: &Folder,
@@ -125,13 +126,13 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
         backup::take(&cluster.load()?, &Folder::new(&to), options, &|line| progress.show(line))?;
     let (seconds, mut json) = (started.elapsed().as_millis() as f64 / 1e3, summary(&manifest));
     let mut text = format!(
-        "Took backup {} in {seconds:.1} s: {}.\nIt holds all that was acknowledged before {}.\n",
+        "Took backup {} in {seconds:.1} s: {}.\nIt contains everything that was acknowledged before {}.\n",
         manifest.number,
         size(&manifest),
         manifest.begun_at
     );
     text.extend(
-        began_afresh.iter().map(|why| format!("It could not build on the last one: {why}\n")),
+        began_afresh.iter().map(|why| format!("This is a full backup, because the previous one could not be extended: {why}\n")),
     );
     (json["seconds"], json["began_afresh"]) = (seconds.into(), began_afresh.into());
     Ok(Report::new(&json, text))
@@ -165,10 +166,10 @@ pub fn describe(Checked { manifest, contents, .. }: &Checked) -> (Value, String)
     (json["sound"], json["contents"]) = (true.into(), json!(contents));
     let text = format!(
         "\
-Backup {} is sound. It holds all that was acknowledged before {}:
+Backup {} is sound. It contains everything that was acknowledged before {}:
   {accounts} accounts, whose balances follow from {postings} postings and add up to zero
-  {transfers} decided transfers, of which {finished_after_the_cut} were in flight at the cut
-  {cutoffs} cut-offs, {audit_entries} entries of the audit log, {revocations} revoked certificates
+  {transfers} decided transfers, of which {finished_after_the_cut} were in flight when the backup was taken
+  {cutoffs} cut-offs, {audit_entries} audit log entries, {revocations} revoked certificates
 ",
         manifest.number, manifest.begun_at
     );

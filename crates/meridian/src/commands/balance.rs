@@ -9,7 +9,7 @@ use super::block_on;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
 
-/// Read an account, with every transfer acknowledged so far
+/// Show an account's balance, which includes every transfer acknowledged so far
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian balance 12 --cluster lab/lab.json --site b")]
 pub struct Args {

@@ -14,14 +14,14 @@ use config::Cluster;
 use drill::{Figures, Settings, Stage};
 use lab::Lab;
 
-use super::living_status;
+use super::require_status;
 use crate::labs::{Shape, bring_up};
 use crate::progress::Progress;
 use crate::report::Report;
 
 const AFTER_HELP: &str = "\
-The defaults are the contract, which needs a large machine. The exit status is 1 if a promise was broken,
-a request was never answered, or the cluster fell behind.
+The defaults are the contract workload of docs/promises.md, which needs a large machine. The exit
+status is 1 if a promise was broken, a request was never answered, or the cluster fell behind.
 
 Example:
   meridian bench --rate 5000 --seconds 20 --accounts 100000 --plot latency.svg
@@ -31,25 +31,27 @@ Example:
   meridian bench --cluster cluster.json --rate 200000 --generators 2 --listen 0.0.0.0:7500
   meridian bench --cluster cluster.json --join first.example.com:7500      on a second machine";
 
-const SEVERAL: &str = "Several generators";
+const SEVERAL: &str = "Load from several machines";
 
-/// Offer the contract workload, time every answer, and check them all against the promises
+/// Run a load test, measure latency, and check every answer against the promises
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
     #[command(flatten)]
     run: Run,
-    /// Have one member also send this many lookups a second, whatever it is told
+    /// Make one member also send this many lookups a second, without backing off when it is refused
     #[arg(long, value_name = "N", conflicts_with = "join", value_parser = value_parser!(u64).range(1..=10_000_000))]
     flood: Option<u64>,
-    /// Share the rate among this many generators: this one, and others that --join it
+    /// Divide the rate among this many load generators: this one, and others started with --join
     #[arg(long, value_name = "N", requires_all = ["cluster", "listen"], help_heading = SEVERAL)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
     generators: Option<u16>,
-    /// Where they join. Anyone may, so choose a network that you trust
+    /// The address on which to wait for the other generators. It has no authentication, so use a
+    /// network that you trust
     #[arg(long, value_name = "HOST:PORT", requires = "generators", help_heading = SEVERAL)]
     listen: Option<String>,
-    /// Send a share of the run that is led from there, on its settings, and hand in the history
+    /// Join the generator at this address: take its settings, send a share of the load, and return
+    /// the recorded history to it
     #[arg(long, value_name = "HOST:PORT", requires = "cluster", help_heading = SEVERAL)]
     #[arg(conflicts_with_all = ["generators", "rate", "seconds", "accounts", "seed", "feeds", "history", "plot", "Traffic"])]
     join: Option<String>,
@@ -57,41 +59,43 @@ pub struct Args {
 
 #[derive(clap::Args)]
 pub struct Run {
-    /// New transfers a second; reads and resubmissions come on top
+    /// New transfers a second. Reads and resubmissions are sent in addition
     #[arg(long, value_name = "N", default_value_t = 40_000, value_parser = value_parser!(u64).range(1..=10_000_000))]
     rate: u64,
-    /// How long to offer them; a drill goes on until the cluster is back to normal
+    /// How long to send load. A drill continues past this until the cluster is back to normal
     #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u64).range(1..=86_400))]
     seconds: u64,
     /// How many accounts to open for this run
     #[arg(long, value_name = "N", default_value_t = 30_000_000)]
     #[arg(value_parser = value_parser!(u64).range(load::ACCOUNTS_MIN..=10_000_000_000))]
     accounts: u64,
-    /// Repeats an earlier run's payments and faults [default: a fresh one]
+    /// The random seed, with which an earlier run's transfers and faults can be repeated [default:
+    /// a new one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// Follow every member's feed and look transfers up, check those too, and time credits to their
-    /// feeds
+    /// Also follow every member's feed and look up transfers, check those answers, and measure how
+    /// long a credit takes to appear in its feed
     #[arg(long)]
     feeds: bool,
-    /// Take a cut-off every so many seconds, and report how long they took
+    /// Take a cut-off at this interval, and report how long the cut-offs took
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=86_400))]
     cutoff_every: Option<u64>,
-    /// Have an operator keep funding and blocking the busiest accounts, and changing their limits
+    /// Also fund and block the busiest accounts, and change their overdraft limits, throughout the
+    /// run
     #[arg(long)]
     changes: bool,
-    /// Keep what the clients saw, for `meridian check`
+    /// Record the clients' requests and answers in this file, for `meridian check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
-    /// Draw latency over time
+    /// Write a chart of latency over time to this file
     #[arg(long, value_name = "FILE.svg")]
     plot: Option<PathBuf>,
-    /// Use this cluster, not a lab of its own. The run opens new accounts there, which stay for
-    /// ever
-    // Never taken from the environment: that may name a production cluster.
+    /// Use this cluster instead of a temporary lab. The run opens new accounts in it, which can
+    /// never be deleted
+    // This is never read from MERIDIAN_CLUSTER, which may name a production cluster.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["shape", "keep"])]
     cluster: Option<PathBuf>,
-    /// Make its lab in this new folder, and leave the disks and logs there
+    /// Create the lab in this new directory, and keep its data and logs after the run
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
     #[command(flatten)]
@@ -101,23 +105,24 @@ pub struct Run {
 }
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Other shapes of traffic")]
+#[command(next_help_heading = "Workload variations")]
 struct Traffic {
-    /// The share of debits that come from one account
+    /// The percentage of debits that come from a single hot account
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(..=99))]
     #[arg(default_value_t = load::Shape::CONTRACT.hot_debit_percent)]
     hot_debits: u8,
-    /// The share of credits that go to one account
+    /// The percentage of credits that go to a single hot account
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(..=99))]
     #[arg(default_value_t = load::Shape::CONTRACT.hot_credit_percent)]
     hot_credits: u8,
-    /// Send this many transfers at one instant, and then none for a while, at the same rate overall
+    /// Send transfers in bursts of this size, at the same average rate
     #[arg(long, value_name = "N")]
     burst: Option<NonZeroU32>,
-    /// Keep every account equally busy and near its limit; with --accounts 140, each bank has one
+    /// Keep every account equally busy and close to its overdraft limit. With --accounts 140, each
+    /// member has one account
     #[arg(long, conflicts_with_all = ["hot_debits", "hot_credits"])]
     near_limits: bool,
-    /// Use prefixes and counters for IDs, and round numbers for accounts
+    /// Build transfer IDs from prefixes and counters, and use round account numbers
     #[arg(long)]
     structured: bool,
 }
@@ -127,15 +132,16 @@ pub fn run(Args { run, flood, generators, listen, join }: Args) -> Result<Report
         let progress = Progress::start();
         let attempts = load::join(&Cluster::load(file)?, &first, &|line| progress.show(line))?;
         let text =
-            format!("Handed in {attempts} attempts. The generator at {first} has the verdict.");
+            format!("Sent the history of {attempts} attempts to the generator at {first}, which \
+                reports the result.");
         return Ok(Report::new(&serde_json::json!({ "attempts": attempts }), text));
     }
     let bind = |address| {
         TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))
     };
-    let crew = listen.map(bind).transpose()?.zip(generators);
+    let others = listen.map(bind).transpose()?.zip(generators);
     run.perform(false, |mut stage| {
-        crew.map(|(port, generators)| stage.gather_crew(&port, generators)).transpose()?;
+        others.map(|(port, generators)| stage.gather_crew(&port, generators)).transpose()?;
         drill::bench(stage, flood)
     })
 }
@@ -144,20 +150,21 @@ impl Run {
     pub fn perform(
         self,
         needs_lab: bool,
-        play: impl FnOnce(Stage) -> Result<Figures>,
+        scenario: impl FnOnce(Stage) -> Result<Figures>,
     ) -> Result<Report> {
-        // A long run must not end by finding that it has nowhere to write.
+        // Create the output files first, so that a bad path fails before a long run and not after
+        // it.
         let (history, plot) = (create(self.history.as_deref())?, create(self.plot.as_deref())?);
         let progress = Progress::start();
-        let (cluster, lab, _keeper) = match &self.cluster {
+        let (cluster, lab, _watchdog) = match &self.cluster {
             Some(file) => {
                 let cluster = Cluster::load(file)?;
                 let lab = Lab::open(cluster.folder(), &current_exe()?).ok();
                 ensure!(
                     lab.is_some() || !needs_lab,
-                    "this drill strikes its cluster, so that must be a lab"
+                    "this drill injects faults, so --cluster must name a lab"
                 );
-                living_status(&cluster)?;
+                require_status(&cluster)?;
                 (cluster, lab, None)
             }
             None => {
@@ -165,15 +172,16 @@ impl Run {
                     self.keep.as_ref().is_some_and(|folder| folder.join("lab.json").exists());
                 ensure!(
                     !is_used,
-                    "there is a lab in that folder already; use --cluster, or another folder"
+                    "that directory already holds a lab; use it with --cluster, or choose another \
+                     directory"
                 );
-                let keeper = bring_up(
+                let watchdog = bring_up(
                     self.keep.as_deref(),
                     &self.shape.plan(),
                     &progress,
                     lab::interrupted,
                 )?;
-                (keeper.lab().cluster()?, Some(keeper.lab().clone()), Some(keeper))
+                (watchdog.lab().cluster()?, Some(watchdog.lab().clone()), Some(watchdog))
             }
         };
         let stage = Stage::set(
@@ -183,7 +191,7 @@ impl Run {
             history,
             Box::new(move |line| progress.show(line)),
         )?;
-        let figures = play(stage)?;
+        let figures = scenario(stage)?;
         if let Some(mut file) = plot {
             file.write_all(figures.plot.svg().as_bytes()).context("cannot write the plot")?;
         }
@@ -206,7 +214,7 @@ impl Run {
             rate: self.rate,
             span: Duration::from_secs(self.seconds),
             accounts: self.accounts,
-            // Few enough digits to survive any JSON reader.
+            // A 32-bit seed is exact even in JSON readers that hold numbers as doubles.
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             owns_lab: self.cluster.is_none(),
             cutoff_every: self.cutoff_every.map(Duration::from_secs),

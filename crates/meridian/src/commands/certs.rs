@@ -22,7 +22,7 @@ Example:
   meridian certs revoke --member 7 --superseded
   meridian certs list";
 
-/// Issue, rotate and revoke certificates, with no restart
+/// Issue, rotate and revoke certificates, without restarting any node
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -32,30 +32,31 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Give members and operators their certificates, which running nodes accept at once
+    /// Issue certificates to members and operators. Running nodes accept them at once
     ///
-    /// This needs the authority's key. A holder that already has a certificate keeps it.
+    /// This needs the certificate authority's private key. A holder that already has a certificate
+    /// keeps it.
     #[command(after_help = EXAMPLE)]
     Issue(Issuing),
-    /// Put a new key and certificate in a holder's files
+    /// Replace the key and certificate in a holder's files with new ones
     ///
-    /// This needs the authority's key. The old certificate stays good until it is revoked. A node
-    /// uses its new one as soon as the two files are on its machine.
+    /// This needs the certificate authority's private key. The old certificate stays valid until it
+    /// is revoked. A node uses its new certificate as soon as the two files are on its machine.
     #[command(after_help = EXAMPLE)]
     Rotate(Issuing),
-    /// Shut certificates out of every node for good, and end their open connections
+    /// Permanently revoke certificates on every node, and close the connections that use them
     ///
-    /// The exit status is 1 if fewer than half of the nodes could be reached.
+    /// The exit status is 1 unless more than half of the nodes could be reached.
     #[command(after_help = EXAMPLE)]
     Revoke(Revoking),
-    /// List the certificates that were issued from this folder, and whether each is revoked
+    /// List the certificates that were issued from this directory, and whether each is revoked
     #[command(after_help = EXAMPLE)]
     List(ClusterArgs),
 }
 
 #[derive(clap::Args)]
 struct Holders {
-    /// A member's number; each of these options may be repeated
+    /// A member's number. --member, --operator and --node may each be repeated
     #[arg(long = "member", value_name = "N", group = "whom", value_parser = wire::text::member)]
     members: Vec<MemberId>,
     /// An operator's name, as the audit log will show it
@@ -71,10 +72,11 @@ struct Holders {
 struct Issuing {
     #[command(flatten)]
     holders: Holders,
-    /// Certify the key in this member's own signing request, so that it never leaves the member
+    /// Sign the member's own certificate signing request, so that its private key never leaves the
+    /// member
     #[arg(long, value_name = "FILE.csr", conflicts_with_all = ["operators", "nodes"])]
     request: Option<PathBuf>,
-    /// How long the certificates last
+    /// How many days the certificates are valid for
     #[arg(long, value_name = "N", default_value_t = CERTIFICATE_DAYS, value_parser = value_parser!(u16).range(1..))]
     days: u16,
     #[command(flatten)]
@@ -89,7 +91,7 @@ struct Revoking {
     /// One certificate, by its serial number
     #[arg(long = "serial", value_name = "HEX", group = "whom")]
     serials: Vec<Serial>,
-    /// Spare each holder's newest certificate: the last step of a rotation
+    /// Revoke all but each holder's newest certificate, which is the last step of a rotation
     #[arg(long, conflicts_with = "serials")]
     superseded: bool,
     #[command(flatten)]
@@ -118,17 +120,17 @@ fn issue(
     is_rotation: bool,
 ) -> Result<Report> {
     let (mut cluster, holders) = (cluster.load()?, holders.identities());
-    let lacking: BTreeSet<_> =
+    let without_certificate: BTreeSet<_> =
         holders.iter().filter(|holder| !cluster.has_issued_to(holder)).cloned().collect();
-    if let Some(stranger) = lacking.first().filter(|_| is_rotation) {
-        bail!("{stranger} has no certificate to rotate; `meridian certs issue` gives it its first");
+    if let Some(holder) = without_certificate.first().filter(|_| is_rotation) {
+        bail!("{holder} has no certificate to rotate; use `meridian certs issue` to issue its first");
     }
     if let Some(request) = request {
-        let is_due = is_rotation || !lacking.is_empty();
-        ensure!(is_due, "it has a certificate already; `meridian certs rotate` gives it another");
-        return grant(&mut cluster, holders, &request, days);
+        let is_due = is_rotation || !without_certificate.is_empty();
+        ensure!(is_due, "that holder already has a certificate; use `meridian certs rotate` to replace it");
+        return sign_request(&mut cluster, holders, &request, days);
     }
-    cluster.issue(if is_rotation { &holders } else { &lacking }, days)?;
+    cluster.issue(if is_rotation { &holders } else { &without_certificate }, days)?;
 
     let mut json = json!({ "ca": cluster.ca, "members": {}, "operators": {}, "nodes": {} });
     let mut text = format!("Give each holder {}, and its own two files:\n", cluster.ca.display());
@@ -143,19 +145,20 @@ fn issue(
         json[kind][name] = json!(files);
     }
     if is_rotation {
-        text += "Once they have changed over, end the old ones with `meridian certs revoke --superseded`.\n";
+        text += "Once the holders use the new certificates, revoke the old ones with `meridian \
+            certs revoke --superseded`.\n";
     }
     Ok(Report::new(&json, text))
 }
 
-fn grant(
+fn sign_request(
     cluster: &mut Cluster,
     holders: BTreeSet<Identity>,
     request: &Path,
     days: u16,
 ) -> Result<Report> {
     let [Identity::Member(member)] = Vec::from_iter(holders)[..] else {
-        bail!("a request is for one member");
+        bail!("--request needs exactly one --member");
     };
     let cert = cluster.grant(member, request, days)?.cert;
     let text = format!(
@@ -174,10 +177,10 @@ fn revoke(Revoking { holders, mut serials, superseded, cluster }: Revoking) -> R
     for holder in holders.identities() {
         let newest =
             superseded.then(|| Certificate::load(&cluster.files_of(&holder)?.cert)).transpose()?;
-        let mut doomed = cluster.issued()?;
-        doomed.retain(|it| it.identity == holder && Some(it) != newest.as_ref());
-        ensure!(!doomed.is_empty(), "{holder} has no such certificate; see `meridian certs list`");
-        serials.extend(doomed.iter().map(|certificate| certificate.serial));
+        let mut to_revoke = cluster.issued()?;
+        to_revoke.retain(|it| it.identity == holder && Some(it) != newest.as_ref());
+        ensure!(!to_revoke.is_empty(), "{holder} has no such certificate; see `meridian certs list`");
+        serials.extend(to_revoke.iter().map(|certificate| certificate.serial));
     }
     if superseded {
         for (name, node) in Answers::gather(&cluster, None)?.heard {

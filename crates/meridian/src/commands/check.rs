@@ -17,17 +17,17 @@ Example:
   meridian bench --seconds 10 --history run.history
   meridian check run.history --export run.jsonl
 
-Exit status: 0 no promise was broken, 1 one was, 2 the file cannot be judged.";
+Exit status: 0 no promise was broken, 1 one was, 2 the file could not be checked.";
 
-/// Judge a recorded history against the promises
+/// Check a recorded history of requests and answers against the promises
 ///
-/// It uses only what clients sent and were told, so it needs no cluster.
+/// The check uses only what the clients sent and received, so it needs no cluster.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
-    /// A history from `bench` or `drill`, or one in JSON lines
+    /// A history written by `bench` or `drill`, or a history in JSON Lines
     file: PathBuf,
-    /// Also write the history to this new file as JSON lines, to search or to feed to other tools
+    /// Also write the history to this new file as JSON Lines, for searching or for other tools
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
 }
@@ -58,11 +58,11 @@ pub fn run(Args { file, export }: Args) -> anyhow::Result<Report> {
     }
     export.as_mut().map(Write::flush).transpose().context("cannot write the export")?;
 
-    eprintln!("judging {count} events");
+    eprintln!("checking {count} events");
     let verdict = checker.verdict();
     let violations = verdict.violations();
     if violations == 0 && verdict.checked.attempts == verdict.checked.inconclusive {
-        bail!("{} holds no final answer, so there is nothing to judge", file.display());
+        bail!("{} contains no final answer, so there is nothing to check", file.display());
     }
     Ok(Report::new(&Summary { violations, verdict: &verdict }, verdict.to_string())
         .answer(violations == 0))

@@ -13,7 +13,7 @@ Example:
   source <(meridian completions zsh)        in ~/.zshrc, after compinit
   meridian completions fish | source        in ~/.config/fish/config.fish";
 
-/// Print the script with which a shell completes these commands and their options
+/// Print a shell completion script
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {

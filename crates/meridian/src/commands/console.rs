@@ -17,29 +17,31 @@ Example:
 
 From another machine:  ssh -L 7480:127.0.0.1:7480 HOST meridian console --port 7480 --cluster ...";
 
-/// Open the console in a browser: print a link that works until this command ends
+/// Serve the web console locally, and print a link to it
 ///
-/// The operator's certificate stays with this command, which listens on this machine only and
-/// passes on nothing but reads. Keep the link to yourself. A lab's console also has buttons to
-/// break it.
+/// The link works until this command ends. The command is a proxy that listens only on 127.0.0.1
+/// and forwards only reads, so the operator's key never reaches the browser. Anyone on this machine
+/// who has the link can use the console, so keep it private. A lab's console also has buttons that
+/// inject faults.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// The port on 127.0.0.1 [default: any that is free]
+    /// The port to listen on at 127.0.0.1 [default: any free port]
     #[arg(long, value_name = "N")]
     port: Option<u16>,
 }
 
 pub fn run(Args { cluster, port }: Args) -> Result<Report> {
     let cluster = cluster.load()?;
-    // A real cluster's file may lie in a lab's folder.
+    // A real cluster's file may be stored in a lab's directory, so compare the IDs before offering
+    // the lab's fault buttons.
     let lab = Lab::open(cluster.folder(), &current_exe()?).ok();
     let lab = lab.filter(|lab| lab.cluster().is_ok_and(|its| its.id == cluster.id));
-    let door = Proxy::open(&cluster, port.unwrap_or(0), lab.map(switches))?;
-    let text = format!("The console is at {}\nCtrl-C closes it.", door.link());
-    Ok(Report::new(&serde_json::json!({ "link": door.link() }), text).and_stay(door))
+    let proxy = Proxy::open(&cluster, port.unwrap_or(0), lab.map(switches))?;
+    let text = format!("The console is at {}\nCtrl-C closes it.", proxy.link());
+    Ok(Report::new(&serde_json::json!({ "link": proxy.link() }), text).keep_running(proxy))
 }
 
 const MACHINES: [(&str, Target); 3] =
@@ -55,8 +57,8 @@ struct LabSwitches(Lab);
 impl Switches for LabSwitches {
     fn broken(&self) -> Result<BTreeMap<&'static str, bool>> {
         let (roster, running) = (self.0.roster()?, self.0.running()?);
-        let is_short = |target| roster.of(target).any(|machine| !running.contains(&machine));
-        let machines = MACHINES.into_iter().map(|(part, target)| (part, is_short(target)));
+        let is_any_down = |target| roster.of(target).any(|machine| !running.contains(&machine));
+        let machines = MACHINES.into_iter().map(|(part, target)| (part, is_any_down(target)));
         Ok(machines.chain([(LINK, self.0.is_cut(Link::BETWEEN_SITES)?)]).collect())
     }
 

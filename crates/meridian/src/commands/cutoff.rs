@@ -6,7 +6,7 @@ use wire::{Problem, text};
 
 use super::block_on;
 use crate::arguments::ClientArgs;
-use crate::orders::{OrderArgs, came_to_nothing};
+use crate::admin_op::{AdminOpArgs, report_admin_error};
 use crate::report::Report;
 
 const EXAMPLE: &str = "\
@@ -14,7 +14,7 @@ Example:
   meridian cutoff take --cluster lab/lab.json
   meridian cutoff show 1 --member 7 --cluster lab/lab.json";
 
-/// Close a period: every member's position at one instant, while transfers go on
+/// Take or show a cut-off: every member's position at one instant
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -24,16 +24,17 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Take a cut-off, with every transfer acknowledged so far
+    /// Take a cut-off that includes every transfer acknowledged so far. Transfers continue
+    /// meanwhile
     #[command(after_help = EXAMPLE)]
-    Take(OrderArgs),
-    /// Show a cut-off again; a member sees only its own position
+    Take(AdminOpArgs),
+    /// Show an earlier cut-off. A member sees only its own position
     #[command(after_help = EXAMPLE)]
     Show {
-        /// Its number, or `latest`
+        /// The cut-off's number, or `latest`
         #[arg(default_value = "latest", value_parser = text::cutoff_or_latest)]
-        // Spelt out, or clap would take the argument for optional and expect a bare number of the
-        // parser.
+        // The full path stops clap from treating the argument as optional, in which case it would
+        // expect the parser to return a plain number.
         cutoff: std::option::Option<CutoffNumber>,
         #[command(flatten)]
         client: ClientArgs,
@@ -42,14 +43,14 @@ enum Action {
 
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
-        Action::Take(order) => {
-            order.give(async |client, id| Ok(report(&client.take_cutoff(id).await?)))
+        Action::Take(operation) => {
+            operation.submit(async |client, id| Ok(report(&client.take_cutoff(id).await?)))
         }
         Action::Show { cutoff, client } => Ok(match block_on(client.client()?.cutoff(cutoff))? {
             Ok(Some(cutoff)) => report(&cutoff),
             Ok(None) => Report::new(&Problem::unknown_cutoff(), Problem::unknown_cutoff().message)
                 .answer(false),
-            Err(no_answer) => came_to_nothing(&no_answer.into()),
+            Err(no_answer) => report_admin_error(&no_answer.into()),
         }),
     }
 }

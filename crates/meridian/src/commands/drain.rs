@@ -1,4 +1,5 @@
-//! `meridian drain` and `meridian evict`: give an order, and wait to see it take effect.
+//! `meridian drain` and `meridian evict`. Each amends the policy, and waits for the change to take
+//! effect.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use config::{Amendment, Cluster, Eviction, Site};
 use serde_json::json;
 use service::{Caller, DrainState, Mode, Status};
 
-use super::{block_on, living_status};
+use super::{block_on, require_status};
 use crate::arguments::ClusterArgs;
 use crate::policy::Answers;
 use crate::progress::Progress;
@@ -20,22 +21,25 @@ Example:
   meridian drain b --cluster prod/cluster.json
   meridian drain b --undo --cluster prod/cluster.json
 
-Exit status: 0 once it has taken effect; 1 if it is refused, or is given and has yet to take effect.";
+Exit status: 0 once the change has taken effect; 1 if it was refused, or was saved and has not yet
+taken effect.";
 
 const EVICT_HELP: &str = "\
 Example:
   meridian evict b --cluster prod/cluster.json
   meridian evict b --undo --cluster prod/cluster.json
 
-Exit status: 0 once it has taken effect; 1 if it is refused, or is given and has yet to take effect.";
+Exit status: 0 once the change has taken effect; 1 if it was refused, or was saved and has not yet
+taken effect.";
 
-const GLANCE: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Move the work off a node or a site, until that is undone
+/// Move leadership and client traffic off a node or a site, for maintenance
 ///
-/// A drained node leads nothing, sends callers elsewhere, and gives its vote to a spare if its site
-/// has one. It keeps up with the logs, so transfers are still saved in both sites, and it stands in
-/// if the others fail. The order outlasts restarts.
+/// A drained node leads no partition and tells clients to use other nodes. If its site has a
+/// learner, the learner votes in its place. The node keeps replicating, so transfers are still
+/// saved in both sites, and it takes over if the other nodes fail. A drain survives restarts, and
+/// lasts until you run this command with --undo.
 #[derive(clap::Args)]
 #[command(after_help = DRAIN_HELP)]
 pub struct DrainArgs {
@@ -45,15 +49,16 @@ pub struct DrainArgs {
     common: Common,
 }
 
-/// Have the other site serve alone, until that is undone
+/// Stop a site from voting, so that the other site serves alone
 ///
-/// For a site that is slow or comes and goes, and so is never taken for dead. The witness grants
-/// service to the other, and NEW TRANSFERS ARE THEN ACKNOWLEDGED BY ONE SITE ONLY. The evicted site
-/// sends callers away, keeps up as well as it can, and has no vote. The order outlasts restarts.
+/// Use this for a site that is slow or intermittent, and is therefore never detected as failed. The
+/// witness gives the grant to the other site, and NEW TRANSFERS ARE THEN ACKNOWLEDGED BY ONE SITE
+/// ONLY. The evicted site tells clients to use the other, and keeps replicating as well as it can.
+/// An eviction survives restarts, and lasts until you run this command with --undo.
 #[derive(clap::Args)]
 #[command(after_help = EVICT_HELP)]
 pub struct EvictArgs {
-    /// The site to put out: a or b
+    /// The site to evict: a or b
     site: Site,
     #[command(flatten)]
     common: Common,
@@ -61,10 +66,11 @@ pub struct EvictArgs {
 
 #[derive(clap::Args)]
 struct Common {
-    /// Put it back in service
+    /// Put the node or site back in service
     #[arg(long)]
     undo: bool,
-    /// How long to wait for the order to take effect. It stands either way
+    /// How long to wait for the change to take effect. The change stays in force even if the wait
+    /// times out
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
     #[command(flatten)]
@@ -91,20 +97,20 @@ pub fn drain(DrainArgs { target, common }: DrainArgs) -> Result<Report> {
             };
             return own_views()
                 .find(is_drained)
-                .map(|view| format!("{} to hear the order", view.seen_by));
+                .map(|view| format!("{} to learn that it is no longer drained", view.seen_by));
         }
         let mut leaders =
             views[0].partitions.iter().filter_map(|partition| partition.leader.as_ref());
         let leading = leaders.find(|leader| nodes.contains(leader));
         still_serving(own_views())
-            .or_else(|| Some(format!("another node to lead for {}", leading?)))
+            .or_else(|| Some(format!("another node to take over leadership from {}", leading?)))
     };
     let done = if drains {
         format!("{what} is drained. `meridian drain {target} --undo` puts it back in service.")
     } else {
         format!("{what} is no longer drained.")
     };
-    give(&cluster, Amendment { drain, ..Amendment::default() }, &common, awaited, done)
+    amend_and_wait(&cluster, Amendment { drain, ..Amendment::default() }, &common, awaited, done)
 }
 
 pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
@@ -112,18 +118,18 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
     let eviction = Eviction::of(site).context("only site a or site b can be evicted")?;
     if common.undo {
         if let Some(other) =
-            living_status(&cluster)?.evicted.filter(|evicted| evicted != site.name())
+            require_status(&cluster)?.evicted.filter(|evicted| evicted != site.name())
         {
-            bail!("it is site {other} that is evicted, and not site {site}");
+            bail!("site {other} is evicted, not site {site}");
         }
         let awaited = |views: &[Status]| {
-            let unsettled =
+            let not_yet_normal =
                 views.iter().find(|view| view.evicted.is_some() || view.mode != Mode::Normal);
-            unsettled.map(|view| view.waiting_for.join("; "))
+            not_yet_normal.map(|view| view.waiting_for.join("; "))
         };
         let amendment = Amendment { evict: Some(Eviction::None), ..Amendment::default() };
         let done = format!("Site {site} is back, and every transfer is saved in both sites.");
-        return give(&cluster, amendment, &common, awaited, done);
+        return amend_and_wait(&cluster, amendment, &common, awaited, done);
     }
     let awaited = |views: &[Status]| {
         let status = &views[0];
@@ -135,7 +141,8 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
         if counts_on_it || status.mode == Mode::Unavailable {
             return Some(format!("site {site} to lose its votes"));
         }
-        // One that is cut off may not have heard, and refuses calls for that reason.
+        // A node that is cut off may not have learnt of the eviction, but it refuses calls anyway,
+        // so there is no need to wait for it.
         still_serving(
             views.iter().filter(|it| is_there(&it.seen_by) && it.mode != Mode::Unavailable),
         )
@@ -144,7 +151,7 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
         "Site {site} is evicted. New transfers are acknowledged by one site only, until \
          `meridian evict {site} --undo`."
     );
-    give(
+    amend_and_wait(
         &cluster,
         Amendment { evict: Some(eviction), ..Amendment::default() },
         &common,
@@ -153,23 +160,26 @@ pub fn evict(EvictArgs { site, common }: EvictArgs) -> Result<Report> {
     )
 }
 
-/// Only a node itself knows whether it turns callers away.
+/// Names a node that still accepts calls, if there is one. Only a node's own status says whether it
+/// does.
 fn still_serving<'a>(mut views: impl Iterator<Item = &'a Status>) -> Option<String> {
     views
         .find(|view| !view.draining)
         .map(|view| format!("{} to send its callers elsewhere", view.seen_by))
 }
 
-/// `awaited` gets the nodes' views, the best-informed first, and says what has yet to happen, if
-/// anything.
-fn give(
+/// Sends the amendment to every node, and waits for it to take effect.
+///
+/// `awaited` receives each node's status, the best-informed first, and returns what has yet to
+/// happen, if anything.
+fn amend_and_wait(
     cluster: &Cluster,
     amendment: Amendment,
     common: &Common,
     awaited: impl Fn(&[Status]) -> Option<String>,
     done: String,
 ) -> Result<Report> {
-    if let Some(why) = amendment.objection(&living_status(cluster)?) {
+    if let Some(why) = amendment.objection(&require_status(cluster)?) {
         let json = json!({ "reason": "order_refused", "message": why });
         return Ok(Report::new(&json, format!("Refused: {why}.")).answer(false));
     }
@@ -184,11 +194,11 @@ fn give(
             Some(what) if Instant::now() < end => progress.show(&format!("waiting for {what}")),
             last => break last,
         }
-        sleep(GLANCE);
+        sleep(POLL_INTERVAL);
     };
     let json = json!({ "amendment": amendment, "saved_at": saved_at, "waiting_for": waiting_for });
     let pending = |what| {
-        format!("The order is given and stands, but the cluster is still waiting for {what}.")
+        format!("The change is saved and stays in force, but the cluster is still waiting for {what}.")
     };
     Ok(Report::new(&json, waiting_for.as_ref().map_or(done, pending)).answer(waiting_for.is_none()))
 }

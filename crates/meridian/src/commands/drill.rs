@@ -10,19 +10,20 @@ use super::bench::Run;
 use crate::report::Report;
 
 const AFTER_HELP: &str = "\
-The fault comes early in the run, stays until --seconds are over, and is then mended under load. The exit
-status is 1 if a promise was broken, a target was missed, or the cluster did not return to normal.
+The fault is injected early in the run, lasts until --seconds have passed, and is then repaired under
+load. The exit status is 1 if a promise was broken, a target was missed, or the cluster did not
+return to normal.
 
 Example:
   meridian drill site-loss --rate 2000 --seconds 10 --accounts 10000";
 
-/// Break a lab under load, time the outage, and check every answer against the promises
+/// Inject a fault under load, measure the outage, and check every answer against the promises
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
     #[arg(required_unless_present = "list")]
     name: Option<Drill>,
-    /// Name the drills, and run none
+    /// List the drills without running any
     #[arg(long, conflicts_with = "name")]
     list: bool,
     /// The site that is lost, or that rejoins
@@ -32,11 +33,11 @@ pub struct Args {
     /// How many transfers that site misses before it rejoins
     #[arg(long, value_name = "N", default_value_t = 24_000_000)]
     behind: u64,
-    /// The highest rate that the cluster carries, of which the overload offers twice
+    /// The highest rate that the cluster can sustain. The `overload` drill sends twice this rate
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
     highest: u64,
-    /// The one disaster that the drill `recover` strikes [default: power-loss, and then
+    /// Make the `recover` drill inject only this disaster [default: power-loss, and then
     /// lost-holder]
     #[arg(long)]
     disaster: Option<Disaster>,

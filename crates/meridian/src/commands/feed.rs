@@ -10,7 +10,7 @@ use service::{Cursor, FeedPage, FeedQuery, PAGE_MAX};
 use wire::text;
 
 use super::block_on;
-use super::lookup::unread;
+use super::lookup::report_read_error;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
 
@@ -19,22 +19,22 @@ Examples:
   meridian feed --cluster lab/lab.json --member 7 --limit 20
   meridian feed --cluster lab/lab.json --member 7 --after CURSOR --follow
 
-Each page ends with a cursor. Give it to --after to go on from there, at any time and at either site.";
+Each page ends with a cursor. Pass it to --after to continue, at any time and at either site.";
 
 /// Show a member's debits and credits, each exactly once
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
-    /// Whose feed it is [default: that of --member]
+    /// The member whose feed to read [default: the one given by --member]
     #[arg(value_name = "MEMBER", value_parser = text::member)]
     of: Option<ledger::MemberId>,
-    /// Go on from this cursor, and not from the beginning
+    /// Continue from this cursor instead of from the beginning
     #[arg(long, value_name = "CURSOR", allow_hyphen_values = true)]
     after: Option<String>,
-    /// The most postings in a page
+    /// The maximum number of postings in a page
     #[arg(long, default_value_t = PAGE_MAX, value_parser = clap::value_parser!(u16).range(1..=PAGE_MAX.into()))]
     limit: u16,
-    /// Print page after page as postings come, each as a line of JSON, until interrupted
+    /// Keep printing pages as postings arrive, each as one line of JSON, until interrupted
     #[arg(long)]
     pub follow: bool,
     #[command(flatten)]
@@ -42,18 +42,19 @@ pub struct Args {
 }
 
 pub fn run(Args { of, after, limit, follow, client }: Args) -> anyhow::Result<Report> {
-    let member = of.or(client.member()).context("say whose feed it is, as in `meridian feed 7`")?;
+    let member = of.or(client.member()).context("name the member whose feed to read, as in `meridian feed 7`")?;
     let query = FeedQuery { member, after: Cursor(after.unwrap_or_default()), limit };
     let client = client.client()?;
     Ok(if follow {
         block_on(print_live(client.follow(query)))?
     } else {
         block_on(client.feed(query))?
-            .map_or_else(unread, |page| Report::new(&FeedJson::from(&page), describe(&page)))
+            .map_or_else(report_read_error, |page| Report::new(&FeedJson::from(&page), describe(&page)))
     })
 }
 
-/// It outlasts an outage, and ends only if it is refused or nobody reads what it prints.
+/// Prints pages as they arrive. It keeps retrying through an outage, and ends only if the request
+/// is refused or stdout is closed.
 async fn print_live(mut follower: Follower) -> Report {
     let mut complete_through = None;
     loop {
@@ -69,18 +70,18 @@ async fn print_live(mut follower: Follower) -> Report {
                 }
             }
             Err(error @ ReadError::NoAnswer(_)) => eprintln!("{error}; still trying"),
-            Err(refusal) => return unread(refusal).could_not_run(),
+            Err(refusal) => return report_read_error(refusal).could_not_run(),
         }
     }
 }
 
 fn describe(FeedPage { postings, next, more, complete_through }: &FeedPage) -> String {
     let state = match (more, complete_through.0) {
-        (true, _) => "There is more".into(),
+        (true, _) => "There are more postings".into(),
         (false, 0) => "That is all so far".into(),
-        (false, cutoff) => format!("That is all so far, and all of cut-off {cutoff}"),
+        (false, cutoff) => format!("That is all so far, and cut-off {cutoff} is complete"),
     };
-    format!("{}{state}. Go on with --after {}", table(postings), next.0)
+    format!("{}{state}. Continue with --after {}", table(postings), next.0)
 }
 
 pub(super) fn table(postings: &[Movement]) -> String {

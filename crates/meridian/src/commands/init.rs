@@ -13,18 +13,18 @@ const API_PORT: u16 = 7400;
 
 const AFTER_HELP: &str = "\
 A MACHINE is one of:
-  HOST                 members call port 7400, and the other nodes 7401
-  HOST:PORT            members call PORT, and the other nodes the next port
-  HOST:PORT/HOST:PORT  members call the first address, and the other nodes the second
+  HOST                 clients connect to port 7400, and other nodes to port 7401
+  HOST:PORT            clients connect to PORT, and other nodes to PORT + 1
+  HOST:PORT/HOST:PORT  clients connect to the first address, and other nodes to the second
 
 Example:
   meridian init --dir prod --site-a 10.1.0.1,10.1.0.2,10.1.0.3 --site-b 10.2.0.1,10.2.0.2,10.2.0.3 \\
       --witness witness.example.com --member 7";
 
-/// Create a cluster: its file, its certificates, and each node's first data folder
+/// Create a cluster's configuration file, certificates and initial data directories
 ///
-/// This is done once, and overwrites nothing. The machines are named a1, a2, ... b1, b2, ... and
-/// witness.
+/// Run this once for each cluster. It never overwrites a file. The machines are named a1, a2, ...
+/// b1, b2, ... and witness.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
@@ -33,11 +33,11 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     machines: Machines,
-    /// How many partitions hold the accounts; it can never be changed [default: one for each
-    /// machine of the sites]
+    /// The number of partitions, which can never be changed [default: one for each machine in the
+    /// two sites]
     #[arg(long, value_name = "N")]
     partitions: Option<NonZeroU16>,
-    /// Issue this member's certificate too; repeat it for several
+    /// Also issue a certificate for this member. The option may be repeated
     #[arg(long = "member", value_name = "N", value_parser = wire::text::member)]
     members: Vec<MemberId>,
 }
@@ -47,7 +47,7 @@ pub struct Machines {
     /// Three or more machines in one data center
     #[arg(long, value_name = "MACHINE,...", required = true, value_delimiter = ',', value_parser = machine)]
     site_a: Vec<Machine>,
-    /// Three or more machines in the other
+    /// Three or more machines in the other data center
     #[arg(long, value_name = "MACHINE,...", required = true, value_delimiter = ',', value_parser = machine)]
     site_b: Vec<Machine>,
     /// A small machine at a third location
@@ -61,7 +61,7 @@ pub struct Machine {
     pub peer: String,
 }
 
-/// The cluster file checks the addresses that come of it.
+/// Parses a MACHINE argument. The addresses are validated later, with the rest of the cluster file.
 pub fn machine(text: &str) -> Result<Machine, &'static str> {
     if let Some((api, peer)) = text.split_once('/') {
         return Ok(Machine { api: api.to_owned(), peer: peer.to_owned() });
@@ -101,14 +101,14 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     Ok(Report::new(&json, next_steps(&cluster, &args.dir)))
 }
 
-pub fn parcel_steps(cluster: &Cluster, dir: &Path) -> String {
+pub fn bundle_steps(cluster: &Cluster, dir: &Path) -> String {
     let machines: String =
         cluster.nodes.iter().map(|node| format!("  {:<8} {}\n", node.name, node.api)).collect();
     format!(
         "\
 {machines}
-1. Make a parcel for each machine:  meridian pack --cluster {}/cluster.json
-2. Move each to its machine, and run there:  meridian install NAME.tar && systemctl enable --now meridian
+1. Make an install bundle for each machine:  meridian pack --cluster {}/cluster.json
+2. Move each bundle to its machine, and run there:  meridian install NAME.tar && systemctl enable --now meridian
 ",
         dir.display()
     )
@@ -116,13 +116,13 @@ pub fn parcel_steps(cluster: &Cluster, dir: &Path) -> String {
 
 fn next_steps(cluster: &Cluster, dir: &Path) -> String {
     let (id, partitions, steps, dir) =
-        (cluster.id, cluster.partitions, parcel_steps(cluster, dir), dir.display());
+        (cluster.id, cluster.partitions, bundle_steps(cluster, dir), dir.display());
     format!(
         "\
 Created cluster {id}, with {partitions} partitions, in {dir}.
 
 {steps}3. Issue the certificates that you need with `meridian certs issue`. Then keep {dir}/authority
-   offline, as it can make any certificate.
+   offline, because its key can sign any certificate.
 
 docs/deployment.md has every step.
 "

@@ -1,7 +1,7 @@
 //! `meridian install`
 //!
-//! Invariant: every check comes before the first change to the machine's files, and data is never
-//! replaced.
+//! Invariant: every check is made before any of the machine's files is changed, and existing data
+//! is never replaced.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -15,111 +15,114 @@ use config::{Cluster, Node, Site};
 use serde_json::json;
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::parcel::{self, CLUSTER_FILE, Opened};
+use crate::bundle::{self, CLUSTER_FILE, Opened};
 use crate::report::Report;
 
 const UNIT: &str = include_str!("../../../../deploy/meridian.service");
 const USER: &str = "meridian";
-/// In the data folder, so that what is unpacked is on the right disk already.
+/// Where the bundle is unpacked. It is inside the data directory, so that the data can be moved
+/// into place by a rename.
 const UNPACKING: &str = "unpacking";
 const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
 const AFTER_HELP: &str = "\
-It creates the user `meridian`, and writes:
+The command creates the user `meridian`, and writes:
   /etc/meridian                         the cluster file, this node's keys, and node.env
-  /var/lib/meridian                     its first data, if the parcel has any; mount its disk first
+  /var/lib/meridian                     the initial data, if any; mount the data disk first
   /etc/systemd/system/meridian.service
 
 Example:
   sudo meridian install a1.tar && sudo systemctl enable --now meridian";
 
-/// Set this machine up from its parcel, and delete the parcel
+/// Set up this machine from its install bundle, and delete the bundle
 ///
-/// It refuses another machine's parcel, never replaces data, and starts nothing. A running node
-/// takes a new certificate from a later parcel with no restart.
+/// The command refuses a bundle that was made for another machine, never replaces data, and does
+/// not start the node. If a later bundle holds a new certificate, the running node picks it up
+/// without a restart.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
-    /// What `meridian pack` made for this machine
+    /// The bundle that `meridian pack` made for this machine
     #[arg(value_name = "NAME.tar")]
-    parcel: PathBuf,
-    /// Have the node listen on this address, such as 0.0.0.0, where the cluster file's is
-    /// translated on the way here
+    bundle: PathBuf,
+    /// Make the node listen on this address, such as 0.0.0.0. Use it when the address in the
+    /// cluster file reaches this machine through NAT
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
-    /// Put all of it under this folder, as for an image, and leave users and owners alone
+    /// Install under this directory, for example to build an image, without creating the user or
+    /// changing file owners
     #[arg(long, value_name = "DIR")]
     root: Option<PathBuf>,
 }
 
-pub fn run(Args { parcel, listen, root }: Args) -> Result<Report> {
+pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
     ensure!(
         root.is_some() || rustix::process::geteuid().is_root(),
         "this needs root; run it with sudo"
     );
     let top = std::path::absolute(root.as_deref().unwrap_or("/".as_ref()))?;
     let (files, data) = (top.join("etc/meridian"), top.join("var/lib/meridian"));
-    let opened = open(&parcel, &data)?;
+    let opened = open(&bundle, &data)?;
     let Opened { cluster, node, .. } = &opened;
     cluster.api_server_tls(node)?;
-    check_vacancy(&opened, &files, &data)?;
+    check_unused_or_same_node(&opened, &files, &data)?;
     if listen.is_none() {
         [&node.api, &node.peer].into_iter().try_for_each(|address| check_address(node, address))?;
     }
 
     let owner = root.is_none().then(service_user).transpose()?;
-    for file in parcel::files(cluster, node)? {
+    for file in bundle::files(cluster, node)? {
         let source = cluster.folder().join(file);
         let is_secret = source == node.key || source == cluster.placement_key;
         let (mode, owner) = if is_secret { (SECRET, owner) } else { (PUBLIC, None) };
-        put(&files.join(file), &fs::read(source)?, mode, owner)?;
+        write_atomically(&files.join(file), &fs::read(source)?, mode, owner)?;
     }
-    put(&files.join(CLUSTER_FILE), &fs::read(&cluster.file)?, PUBLIC, None)?;
-    put(&files.join("node.env"), settings(node, listen).as_bytes(), PUBLIC, None)?;
-    put(&top.join("etc/systemd/system/meridian.service"), UNIT.as_bytes(), PUBLIC, None)?;
-    if let Some(first) = opened.data() {
-        move_in(&first, &data, owner).with_context(|| format!("cannot fill {}", data.display()))?;
+    write_atomically(&files.join(CLUSTER_FILE), &fs::read(&cluster.file)?, PUBLIC, None)?;
+    write_atomically(&files.join("node.env"), settings(node, listen).as_bytes(), PUBLIC, None)?;
+    write_atomically(&top.join("etc/systemd/system/meridian.service"), UNIT.as_bytes(), PUBLIC, None)?;
+    if let Some(initial_data) = opened.data() {
+        move_in(&initial_data, &data, owner).with_context(|| format!("cannot fill {}", data.display()))?;
     }
-    fs::remove_file(&parcel)
-        .with_context(|| format!("installed, but cannot delete {}", parcel.display()))?;
+    fs::remove_file(&bundle)
+        .with_context(|| format!("installed, but cannot delete {}", bundle.display()))?;
 
     let json = json!({ "node": node.name, "cluster": cluster.id, "files": files, "data": data });
     let text = format!(
-        "This machine is {} of cluster {}, and its parcel is deleted.\nStart it with: systemctl enable --now meridian",
+        "This machine is {} of cluster {}, and its bundle is deleted.\nStart it with: systemctl enable --now meridian",
         node.name, cluster.id
     );
     Ok(Report::new(&json, text))
 }
 
-fn open(parcel: &Path, data: &Path) -> Result<Opened> {
-    let file = File::open(parcel).with_context(|| format!("cannot read {}", parcel.display()))?;
+fn open(bundle: &Path, data: &Path) -> Result<Opened> {
+    let file = File::open(bundle).with_context(|| format!("cannot read {}", bundle.display()))?;
     let private = || -> io::Result<TempDir> {
         create_folders(data)?;
-        // An install that was interrupted leaves it behind.
+        // An interrupted install may have left this directory behind.
         let _ = fs::remove_dir_all(data.join(UNPACKING));
         let mode = Permissions::from_mode(0o700);
         tempfile::Builder::new().prefix(UNPACKING).rand_bytes(0).permissions(mode).tempdir_in(data)
     };
     let folder = private().with_context(|| format!("cannot write to {}", data.display()))?;
     Opened::new(file, folder)
-        .with_context(|| format!("{} is not a whole parcel from `meridian pack`", parcel.display()))
+        .with_context(|| format!("{} is not a complete bundle from `meridian pack`", bundle.display()))
 }
 
-/// The machine must be new, or be this same node already.
-fn check_vacancy(
+/// Checks that the machine is either unused or already set up as this same node.
+fn check_unused_or_same_node(
     opened @ Opened { cluster, node, .. }: &Opened,
     files: &Path,
     data: &Path,
 ) -> Result<()> {
     if files.join(CLUSTER_FILE).exists() {
         let present = Cluster::load(&files.join(CLUSTER_FILE))?;
-        let resident =
+        let installed =
             present.nodes.iter().find(|node| node.key.exists()).map_or("part", |node| &node.name);
         ensure!(
-            present.id == cluster.id && resident == node.name,
-            "this machine is {resident} of cluster {}, and the parcel is for {} of cluster {}. \
-             If that is meant, stop the node, and move {} and the contents of {} away",
+            present.id == cluster.id && installed == node.name,
+            "this machine is {installed} of cluster {}, and the bundle is for {} of cluster {}. \
+             If that is intended, stop the node, and move {} and the contents of {} away",
             present.id,
             node.name,
             cluster.id,
@@ -132,7 +135,8 @@ fn check_vacancy(
     let is_empty = names.iter().all(|name| name == "lost+found" || name == UNPACKING);
     ensure!(
         is_empty || opened.data().is_none(),
-        "{} is not empty, and a parcel never replaces data. If this parcel was installed before, delete the parcel",
+        "{} is not empty, and installing never replaces data. If this bundle is already \
+         installed, delete the bundle",
         data.display()
     );
     Ok(())
@@ -142,31 +146,32 @@ fn check_address(Node { name, .. }: &Node, address: &str) -> Result<()> {
     const OR_LISTEN: &str = "if the address is right, add --listen 0.0.0.0";
     let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
     let ip = found
-        .with_context(|| format!("{name}'s address {address} is unknown here; {OR_LISTEN}"))?
+        .with_context(|| format!("{name}'s address {address} does not resolve on this machine; {OR_LISTEN}"))?
         .ip();
     ensure!(
         TcpListener::bind((ip, 0)).is_ok(),
-        "this parcel is for {name} at {address}, which is not this machine; {OR_LISTEN}"
+        "this bundle is for {name} at {address}, which is not this machine; {OR_LISTEN}"
     );
     // Many systems give their own name a loopback address in /etc/hosts.
     ensure!(
         !ip.is_loopback() || address.contains(&ip.to_string()),
-        "{name}'s address {address} means {ip} here, which no other machine can reach; {OR_LISTEN}"
+        "{name}'s address {address} resolves to {ip} here, which no other machine can reach; {OR_LISTEN}"
     );
     Ok(())
 }
 
-/// The one thing that differs from machine to machine in the unit.
+/// Returns the contents of `node.env`, which holds the only part of the systemd unit that differs
+/// between machines.
 fn settings(node: &Node, listen: Option<IpAddr>) -> String {
     let command = if node.site == Site::Witness { "witness" } else { "node" };
     let listen = listen.map(|ip| format!(" --listen {ip}")).unwrap_or_default();
     format!("# Written by `meridian install`.\nROLE=\"{command} --name {}{listen}\"\n", node.name)
 }
 
-/// Creates the user if need be.
+/// Returns the name of the service's user, and creates that user if it does not exist.
 fn service_user() -> Result<&'static str> {
-    if obey(Command::new("id").arg(USER)).is_err() {
-        let terms = [
+    if run_command(Command::new("id").arg(USER)).is_err() {
+        let options = [
             "--system",
             "--user-group",
             "--home-dir",
@@ -174,30 +179,33 @@ fn service_user() -> Result<&'static str> {
             "--shell",
             "/usr/sbin/nologin",
         ];
-        obey(Command::new("useradd").args(terms).arg(USER))?;
+        run_command(Command::new("useradd").args(options).arg(USER))?;
     }
     Ok(USER)
 }
 
-/// A running node finds either the old file or the new.
-fn put(path: &Path, bytes: &[u8], mode: u32, owner: Option<&str>) -> Result<()> {
-    let put = || -> Result<()> {
-        let folder = path.parent().context("it names no file")?;
+/// Writes a file atomically, so that a running node reads either the old contents or the new.
+fn write_atomically(path: &Path, bytes: &[u8], mode: u32, owner: Option<&str>) -> Result<()> {
+    let write_atomically = || -> Result<()> {
+        let folder = path.parent().context("the path has no file name")?;
         create_folders(folder)?;
         let mut draft = NamedTempFile::new_in(folder)?;
         draft.write_all(bytes)?;
         draft.as_file().set_permissions(Permissions::from_mode(mode))?;
-        hand_to(owner, draft.path())?;
+        set_owner(owner, draft.path())?;
         draft.as_file().sync_all()?;
         Ok(rustix::fs::syncfs(draft.persist(path)?)?)
     };
-    put().with_context(|| format!("cannot write {}", path.display()))
+    write_atomically().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Its identity goes last, and no node starts on a folder that has files and none.
-fn move_in(first: &Path, data: &Path, owner: Option<&str>) -> Result<()> {
-    hand_to(owner, data)?;
-    let mut entries = fs::read_dir(first)?.collect::<io::Result<Vec<_>>>()?;
+/// Moves the initial data into the data directory.
+///
+/// The `identity` file is moved last. A node refuses to start on a directory that has files but no
+/// identity, so an interrupted move is never mistaken for complete data.
+fn move_in(initial_data: &Path, data: &Path, owner: Option<&str>) -> Result<()> {
+    set_owner(owner, data)?;
+    let mut entries = fs::read_dir(initial_data)?.collect::<io::Result<Vec<_>>>()?;
     entries.sort_by_key(|entry| entry.file_name() == "identity");
     let disk = File::open(data)?;
     for entry in entries {
@@ -207,7 +215,8 @@ fn move_in(first: &Path, data: &Path, owner: Option<&str>) -> Result<()> {
     Ok(rustix::fs::syncfs(&disk)?)
 }
 
-/// The node must get through them, however strict root's umask is.
+/// Creates any missing directories with mode 0755, so that the node can enter them whatever root's
+/// umask is.
 fn create_folders(path: &Path) -> io::Result<()> {
     let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
     missing.into_iter().rev().try_for_each(|folder| {
@@ -216,13 +225,13 @@ fn create_folders(path: &Path) -> io::Result<()> {
     })
 }
 
-fn hand_to(owner: Option<&str>, path: &Path) -> Result<()> {
+fn set_owner(owner: Option<&str>, path: &Path) -> Result<()> {
     owner.map_or(Ok(()), |user| {
-        obey(Command::new("chown").arg("-R").arg(format!("{user}:")).arg(path))
+        run_command(Command::new("chown").arg("-R").arg(format!("{user}:")).arg(path))
     })
 }
 
-pub(super) fn obey(command: &mut Command) -> Result<()> {
+pub(super) fn run_command(command: &mut Command) -> Result<()> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     ensure!(
         output.status.success(),

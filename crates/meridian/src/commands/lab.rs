@@ -10,7 +10,7 @@ use load::Population;
 use serde_json::json;
 use service::Status;
 
-use super::backup::Which;
+use super::backup::BackupChoice;
 use crate::labs::{Shape, bring_up};
 use crate::progress::Progress;
 use crate::report::Report;
@@ -23,11 +23,11 @@ Example:
   meridian lab kill b --dir lab          lose a site ...
   meridian lab start b --dir lab         ... and bring it back
   meridian lab cut a:b --dir lab         cut the link ...
-  meridian lab heal --dir lab            ... and mend it
+  meridian lab heal --dir lab            ... and restore it
   meridian lab add a4 --dir lab          spread site a over four machines
   meridian lab down --dir lab";
 
-/// Run a whole cluster on this machine, and break it
+/// Run a whole cluster on this machine, and inject faults into it
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
@@ -37,27 +37,27 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Start a lab, new or old, and return once both sites serve
+    /// Create a lab or restart an existing one, and return once both sites serve
     #[command(after_help = AFTER_HELP)]
     Up(Up),
-    /// Have processes hand their work over and exit (SIGTERM)
+    /// Shut processes down gracefully (SIGTERM)
     #[command(after_help = AFTER_HELP)]
-    Stop(Aim),
-    /// Kill processes outright (SIGKILL)
+    Stop(TargetArgs),
+    /// Kill processes immediately (SIGKILL)
     #[command(after_help = AFTER_HELP)]
-    Kill(Aim),
+    Kill(TargetArgs),
     /// Start processes, without waiting for them to catch up
     #[command(after_help = AFTER_HELP)]
-    Start(Aim),
+    Start(TargetArgs),
     /// Freeze processes (SIGSTOP)
     #[command(after_help = AFTER_HELP)]
-    Pause(Aim),
-    /// Wake frozen processes
+    Pause(TargetArgs),
+    /// Resume frozen processes (SIGCONT)
     #[command(after_help = AFTER_HELP)]
-    Resume(Aim),
+    Resume(TargetArgs),
     /// Empty data folders, first killing their processes if they run
     #[command(after_help = AFTER_HELP)]
-    Wipe(Aim),
+    Wipe(TargetArgs),
     /// Kill a machine, and start its replacement at a new address with an empty disk
     #[command(after_help = AFTER_HELP)]
     Replace(OneMachine),
@@ -67,83 +67,84 @@ enum Action {
     /// Move a machine's partitions away, and return once it has left
     #[command(after_help = AFTER_HELP)]
     Remove(OneMachine),
-    /// Silence the network between two targets; clients still reach both
+    /// Drop all traffic between two targets. Clients can still reach both
     #[command(after_help = AFTER_HELP)]
     Cut {
         #[arg(value_name = "TARGET:TARGET")]
         link: Link,
-        /// Lose only what the first sends to the second
+        /// Drop only the traffic from the first target to the second
         #[arg(long)]
         one_way: bool,
         #[command(flatten)]
-        folder: Folder,
+        folder: LabDirectory,
     },
-    /// Mend the network between two targets, or everywhere
+    /// Restore the network between two targets, or everywhere
     #[command(after_help = AFTER_HELP)]
     Heal {
         #[arg(value_name = "TARGET:TARGET", default_value = "all:all")]
         link: Link,
         #[command(flatten)]
-        folder: Folder,
+        folder: LabDirectory,
     },
-    /// Make the lab a new cluster, restored from a backup of its own; or make a new lab from any
+    /// Replace a lab's cluster with one restored from its own backup, or create a new lab from any
     /// backup
     #[command(after_help = "Example:\n  meridian lab restore --from backups --dir lab")]
     Restore {
-        /// The folder of backups
+        /// The directory that holds the backups
         #[arg(long, value_name = "DIR")]
         from: PathBuf,
         #[command(flatten)]
-        which: Which,
+        which: BackupChoice,
         #[command(flatten)]
-        folder: Folder,
+        folder: LabDirectory,
     },
-    /// End every process; the folder stays, and `up` starts it again
+    /// Stop every process. The directory is kept, and `up` starts the lab again
     #[command(after_help = AFTER_HELP)]
-    Down(Folder),
-    /// The lab's network, which a lab starts by itself
+    Down(LabDirectory),
+    /// Run the relay that carries the lab's traffic. A lab starts this itself
     #[command(hide = true, after_help = AFTER_HELP)]
-    Relay(Folder),
-    /// Takes the lab down when standard input closes
+    Relay(LabDirectory),
+    /// Wait until standard input closes, and then stop the lab
     #[command(hide = true, after_help = AFTER_HELP)]
     Keeper {
         /// Remove the folder too
         #[arg(long)]
         remove: bool,
         #[command(flatten)]
-        folder: Folder,
+        folder: LabDirectory,
     },
 }
 
 #[derive(clap::Args)]
-struct Folder {
+struct LabDirectory {
     /// The lab's folder
     #[arg(long)]
     dir: PathBuf,
 }
 
 #[derive(clap::Args)]
-struct Aim {
+struct TargetArgs {
     target: Target,
     #[command(flatten)]
-    folder: Folder,
+    folder: LabDirectory,
 }
 
 #[derive(clap::Args)]
 struct OneMachine {
     machine: Machine,
     #[command(flatten)]
-    folder: Folder,
+    folder: LabDirectory,
 }
 
 #[derive(clap::Args)]
 struct Up {
     #[command(flatten)]
-    folder: Folder,
-    /// Open these accounts; the header is account,member,opening_balance,overdraft_limit
+    folder: LabDirectory,
+    /// Open the accounts in this CSV file, whose header is
+    /// account,member,opening_balance,overdraft_limit
     #[arg(long, value_name = "FILE.csv", conflicts_with = "sample")]
     accounts: Option<PathBuf>,
-    /// Open made-up accounts, numbered from 1 to N
+    /// Open sample accounts, numbered from 1 to N
     #[arg(long, value_name = "N")]
     sample: Option<u32>,
     #[command(flatten)]
@@ -151,17 +152,17 @@ struct Up {
 }
 
 pub fn run(Args { action }: Args) -> Result<Report> {
-    let strike = |Aim { target, folder }, act: fn(&Lab, Target) -> Result<()>, done: &str| {
+    let apply = |TargetArgs { target, folder }, act: fn(&Lab, Target) -> Result<()>, done: &str| {
         folder.apply(&[target], |lab| act(lab, target), format!("{done} {target}"))
     };
     match action {
         Action::Up(args) => up(args),
-        Action::Stop(aim) => strike(aim, Lab::stop, "stopped"),
-        Action::Kill(aim) => strike(aim, Lab::kill, "killed"),
-        Action::Start(aim) => strike(aim, Lab::start, "started"),
-        Action::Pause(aim) => strike(aim, Lab::pause, "paused"),
-        Action::Resume(aim) => strike(aim, Lab::resume, "resumed"),
-        Action::Wipe(aim) => strike(aim, Lab::wipe, "wiped"),
+        Action::Stop(args) => apply(args, Lab::stop, "stopped"),
+        Action::Kill(args) => apply(args, Lab::kill, "killed"),
+        Action::Start(args) => apply(args, Lab::start, "started"),
+        Action::Pause(args) => apply(args, Lab::pause, "paused"),
+        Action::Resume(args) => apply(args, Lab::resume, "resumed"),
+        Action::Wipe(args) => apply(args, Lab::wipe, "wiped"),
         Action::Replace(OneMachine { machine, folder }) => folder.apply(
             &[Target::One(machine)],
             |lab| lab.replace(machine),
@@ -201,7 +202,7 @@ pub fn run(Args { action }: Args) -> Result<Report> {
     }
 }
 
-impl Folder {
+impl LabDirectory {
     fn apply(
         &self,
         targets: &[Target],
@@ -216,7 +217,7 @@ impl Folder {
     }
 }
 
-fn restore(from: &Path, which: &Which, folder: Folder) -> Result<Report> {
+fn restore(from: &Path, which: &BackupChoice, folder: LabDirectory) -> Result<Report> {
     which.if_sound(&backup::Folder::new(from), |checked, progress| {
         Lab::at(&folder.dir, &current_exe()?)?.restore_backup(checked, progress)?;
         up(Up { folder, accounts: None, sample: None, shape: Shape::default() })
@@ -232,16 +233,16 @@ fn up(Up { folder, accounts, sample, shape }: Up) -> Result<Report> {
     let mut plan = shape.plan();
     plan.members.extend(file.iter().flat_map(AccountsFile::members));
 
-    let keeper = bring_up(Some(&folder.dir), &plan, &progress, lab::interrupted)?;
-    let cluster = keeper.lab().cluster()?;
+    let watchdog = bring_up(Some(&folder.dir), &plan, &progress, lab::interrupted)?;
+    let cluster = watchdog.lab().cluster()?;
     let show = |line: &str| progress.show(line);
     if let Some(file) = &file {
         drill::open_accounts(&cluster, file.openings()?.map_while(Result::ok), file.rows(), &show)?;
     } else if let Some(len) = sample {
         drill::open_accounts(&cluster, Population::sample().take(len as usize), len.into(), &show)?;
     }
-    keeper.lab().up(|trouble| progress.show(&format!("waiting for {trouble}")))?;
-    keeper.dismiss()?;
+    watchdog.lab().up(|what| progress.show(&format!("waiting for {what}")))?;
+    watchdog.dismiss()?;
 
     let dir = folder.dir.display();
     let mut text = format!("The lab in {dir} is up, and both sites serve.\n");

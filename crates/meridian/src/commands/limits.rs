@@ -15,11 +15,11 @@ Example:
   meridian limits clear 7 --cluster prod/cluster.json
   meridian limits show --cluster prod/cluster.json";
 
-/// Limit how many calls a second a member may make
+/// Set and show members' rate limits
 ///
-/// Without a limit, a member may use whatever the others leave, and is refused only when a node is
-/// short of room. With one, it gets 429 past that rate even on an idle node. Each node counts by
-/// itself.
+/// A member without a limit may use any capacity that the others leave, and is refused only when a
+/// node is overloaded. A member with a limit gets HTTP 429 above that rate, even from an idle node.
+/// Each node enforces the limit separately.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -29,11 +29,11 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Replace a member's limits, at once and on open connections too
+    /// Replace a member's limits. The change applies at once, including on open connections
     #[command(after_help = EXAMPLE)]
     Set {
         #[command(flatten)]
-        whose: Whose,
+        target: Target,
         /// Transfers a second, at each node
         #[arg(long, value_name = "N", required_unless_present = "reads")]
         transfers: Option<NonZeroU32>,
@@ -41,36 +41,36 @@ enum Action {
         #[arg(long, value_name = "N")]
         reads: Option<NonZeroU32>,
     },
-    /// Remove a member's own limits, which leaves it the default ones
+    /// Remove a member's own limits, so that the default limits apply to it
     #[command(after_help = EXAMPLE)]
-    Clear(Whose),
+    Clear(Target),
     /// Show the limits, and who set them
     #[command(after_help = EXAMPLE)]
     Show(ClusterArgs),
 }
 
 #[derive(clap::Args)]
-struct Whose {
+struct Target {
     /// A member's number, or `default` for every member that has no limit of its own
     #[arg(value_name = "MEMBER", value_parser = |text: &str| Limited::try_from(text.to_owned()))]
-    whom: Limited,
+    member: Limited,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
 pub fn run(Args { action }: Args) -> Result<Report> {
     match action {
-        Action::Set { whose, transfers, reads } => {
-            set(whose, Limit { transfers_per_s: transfers, reads_per_s: reads })
+        Action::Set { target, transfers, reads } => {
+            set(target, Limit { transfers_per_s: transfers, reads_per_s: reads })
         }
-        Action::Clear(whose) => set(whose, Limit::default()),
+        Action::Clear(target) => set(target, Limit::default()),
         Action::Show(cluster) => show(&cluster),
     }
 }
 
-fn set(Whose { whom, cluster }: Whose, limit: Limit) -> Result<Report> {
-    let amendment = Amendment { limits: [(whom, limit)].into(), ..Amendment::default() };
-    amend(&cluster.load()?, &amendment, &format!("{HEADING}\n{}", row(whom, limit)))
+fn set(Target { member, cluster }: Target, limit: Limit) -> Result<Report> {
+    let amendment = Amendment { limits: [(member, limit)].into(), ..Amendment::default() };
+    amend(&cluster.load()?, &amendment, &format!("{HEADING}\n{}", row(member, limit)))
 }
 
 fn show(cluster: &ClusterArgs) -> Result<Report> {
@@ -81,16 +81,16 @@ fn show(cluster: &ClusterArgs) -> Result<Report> {
     } else {
         format!("{HEADING}  set by\n")
     };
-    for (&whom, LimitSet { set, limit }) in &limits {
-        text += &format!("{}  {}\n", row(whom, *limit), set.by);
+    for (&member, LimitSet { set, limit }) in &limits {
+        text += &format!("{}  {}\n", row(member, *limit), set.by);
     }
     Ok(Report::new(&serde_json::json!({ "limits": limits }), text))
 }
 
 const HEADING: &str = " member  transfers/s     reads/s";
 
-fn row(whom: Limited, Limit { transfers_per_s, reads_per_s }: Limit) -> String {
+fn row(member: Limited, Limit { transfers_per_s, reads_per_s }: Limit) -> String {
     let [transfers, reads] =
         [transfers_per_s, reads_per_s].map(|rate| rate.map_or("-".into(), |rate| rate.to_string()));
-    format!("{whom:>7} {transfers:>12} {reads:>11}")
+    format!("{member:>7} {transfers:>12} {reads:>11}")
 }

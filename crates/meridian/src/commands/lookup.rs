@@ -13,9 +13,9 @@ const AFTER_HELP: &str = "\
 Example:
   meridian lookup 975835de-1c97-46ce-8000-0a0000000001 --cluster lab/lab.json --member 7
 
-Exit status: 0 found, whether settled or declined; 1 unknown or forbidden; 2 no node could say.";
+Exit status: 0 found, whether settled or declined; 1 unknown or forbidden; 2 no node could answer.";
 
-/// Show what became of a transfer's ID, without any risk of executing it
+/// Show a transfer's outcome by its ID, without executing the transfer
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
@@ -31,10 +31,10 @@ pub fn run(Args { id, client }: Args) -> anyhow::Result<Report> {
     let found = found.and_then(|decision| Ok(decision.ok_or_else(Problem::unknown_transfer)?));
     Ok(found
         .map(DecisionJson::from)
-        .map_or_else(unread, |decision| Report::new(&decision, describe(&decision))))
+        .map_or_else(report_read_error, |decision| Report::new(&decision, describe(&decision))))
 }
 
-pub(super) fn unread(error: ReadError) -> Report {
+pub(super) fn report_read_error(error: ReadError) -> Report {
     match error {
         ReadError::Refused(problem) => Report::new(&problem, problem.to_string()).answer(false),
         ReadError::LedgerChanged(change) => Report::ledger_changed(change),

@@ -22,9 +22,9 @@ Example:
   meridian machines remove a1
   meridian machines list";
 
-/// Replace, add and remove machines while the cluster serves
+/// Replace, add and remove machines while the cluster is running
 ///
-/// The exit status is 1 if the cluster refuses, and nothing has changed then.
+/// If the cluster refuses a change, nothing is changed and the exit status is 1.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -34,46 +34,47 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Show the machines, the partitions that each holds, and what is moving
+    /// Show the machines, the partitions that each holds, and any moves in progress
     #[command(after_help = EXAMPLE)]
-    List(Asker),
-    /// Give a dead node's or witness's name and partitions to a new machine
+    List(QueryArgs),
+    /// Replace a failed node or witness with a new machine, which takes its name and partitions
     ///
-    /// This needs the authority's key. The old machine is refused from now on, whatever is on its
-    /// disk. The new one starts with an empty folder, and catches up before it votes.
+    /// This needs the certificate authority's private key. From now on the cluster rejects the old
+    /// machine, whatever is on its disk. The new machine starts with an empty data directory, and
+    /// catches up before it votes.
     #[command(after_help = EXAMPLE)]
-    Replace(Newcomer),
-    /// Add a machine to a site; once it runs, partitions move to it one at a time
+    Replace(NewMachine),
+    /// Add a machine to a site. Once it is running, partitions move to it one at a time
     ///
-    /// This needs the authority's key.
+    /// This needs the certificate authority's private key.
     #[command(after_help = EXAMPLE)]
     Add {
         #[command(flatten)]
-        newcomer: Newcomer,
-        /// a or b
+        new_machine: NewMachine,
+        /// The site to add the machine to: a or b
         #[arg(long)]
         site: Site,
     },
-    /// Move a machine's partitions to the others of its site, and then shut it out
+    /// Move a machine's partitions to the other machines in its site, and then remove it
     ///
-    /// It may be running or dead, and its site must keep three machines. The moves go on if this
-    /// command is interrupted: run it again to see them through.
+    /// The machine may be running or down, and its site must keep at least three machines. The
+    /// moves continue if this command is interrupted. Run it again to finish the removal.
     #[command(after_help = EXAMPLE)]
     Remove {
+        /// The node's name, such as a1
         name: String,
         #[command(flatten)]
         cluster: ClusterArgs,
     },
-    /// Rewrite the cluster file with the machines that the cluster has now; a member may do this
-    /// too
+    /// Update the cluster file with the cluster's current machines. Members may run this too
     ///
-    /// If the ledger has been recovered or restored, the file gets the new ledger's ID as well.
+    /// If the ledger has been recovered or restored, the file also gets the new ledger ID.
     #[command(after_help = EXAMPLE)]
-    Refresh(Asker),
+    Refresh(QueryArgs),
 }
 
 #[derive(clap::Args)]
-struct Asker {
+struct QueryArgs {
     #[command(flatten)]
     caller: CallerArgs,
     #[command(flatten)]
@@ -81,7 +82,8 @@ struct Asker {
 }
 
 #[derive(clap::Args)]
-struct Newcomer {
+struct NewMachine {
+    /// The node's name, such as a2
     name: String,
     /// The new machine's address
     #[arg(long, value_name = "MACHINE", value_parser = machine)]
@@ -102,17 +104,17 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 
 async fn act(action: Action) -> Result<Report, MachinesError> {
     match action {
-        Action::List(Asker { caller, cluster }) => list(cluster.load()?, &caller).await,
-        Action::Replace(Newcomer { name, at, cluster }) => {
+        Action::List(QueryArgs { caller, cluster }) => list(cluster.load()?, &caller).await,
+        Action::Replace(NewMachine { name, at, cluster }) => {
             let mut cluster = cluster.load()?;
             machines::replace(&mut cluster, &name, at.api, at.peer).await?;
             Ok(next_steps(
                 &cluster,
                 cluster.node(&name)?,
-                "is replaced, and the old machine is shut out",
+                "is replaced, and the cluster now rejects the old machine",
             ))
         }
-        Action::Add { newcomer: Newcomer { name, at, cluster }, site } => {
+        Action::Add { new_machine: NewMachine { name, at, cluster }, site } => {
             let mut cluster = cluster.load()?;
             machines::add(
                 &mut cluster,
@@ -130,13 +132,13 @@ async fn act(action: Action) -> Result<Report, MachinesError> {
             let show = |status: &Status| {
                 let left = held_by(status, &name).len();
                 progress.show(&format!(
-                    "{name} holds {left}; waiting for {}",
+                    "{name} still holds {left} partitions; waiting for {}",
                     status.waiting_for.join("; ")
                 ));
             };
             machines::remove(&mut cluster, &name, show).await?;
             let text = format!(
-                "{name} is removed, and its process ends by itself. {}",
+                "{name} is removed, and its process will exit by itself. {}",
                 rewritten(&cluster)
             );
             Ok(Report::new(
@@ -144,7 +146,7 @@ async fn act(action: Action) -> Result<Report, MachinesError> {
                 text,
             ))
         }
-        Action::Refresh(Asker { caller, cluster }) => {
+        Action::Refresh(QueryArgs { caller, cluster }) => {
             let mut cluster = cluster.load()?;
             let change = machines::refresh(&mut cluster, caller.caller()).await?;
             cluster.save()?;
@@ -152,7 +154,7 @@ async fn act(action: Action) -> Result<Report, MachinesError> {
                 "ledger": cluster.id, "topology_version": cluster.topology_version, "nodes": cluster.nodes,
             });
             let mut text =
-                format!("{} lists the cluster's present machines.", cluster.file.display());
+                format!("{} lists the cluster's current machines.", cluster.file.display());
             if let Some(change) = change {
                 json["loss"] = change.loss.name().into();
                 json["resend_since"] = change.loss.resend_since().into();
@@ -173,9 +175,9 @@ fn next_steps(cluster: &Cluster, node: &Node, done: &str) -> Report {
         "\
 {name} {done}. {}
 Next, start it at {}, with an empty data folder:
-  meridian pack {name}                 here; then move the parcel to the machine, and there:
+  meridian pack {name}                 here; then move the bundle to the machine, and there:
   meridian install {name}.tar && systemctl enable --now meridian
-`meridian status` shows it catch up.",
+`meridian status` shows its progress as it catches up.",
         rewritten(cluster),
         node.api,
         name = node.name,
@@ -185,7 +187,7 @@ Next, start it at {}, with an empty data folder:
 
 fn rewritten(cluster: &Cluster) -> String {
     format!(
-        "{} is rewritten; other copies can follow with `meridian machines refresh`.",
+        "{} is updated; update other copies with `meridian machines refresh`.",
         cluster.file.display()
     )
 }
@@ -208,7 +210,7 @@ async fn list(mut cluster: Cluster, caller: &CallerArgs) -> Result<Report, Machi
             "name": name, "site": site, "api": api, "peer": peer, "since": since, "state": state, "partitions": partitions,
         }));
     }
-    text.extend(status.waiting_for.iter().map(|errand| format!("waiting for {errand}\n")));
+    text.extend(status.waiting_for.iter().map(|what| format!("waiting for {what}\n")));
     if cluster.nodes != in_file {
         text += "The cluster file is out of date: `meridian machines refresh` rewrites it.\n";
     }

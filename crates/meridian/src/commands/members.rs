@@ -3,7 +3,7 @@
 use ledger::{Change, MemberId};
 use wire::text;
 
-use crate::orders::OrderArgs;
+use crate::admin_op::AdminOpArgs;
 use crate::report::Report;
 
 const EXAMPLE: &str = "\
@@ -35,12 +35,12 @@ struct Target {
     #[arg(value_name = "MEMBER", value_parser = text::member)]
     number: MemberId,
     #[command(flatten)]
-    order: OrderArgs,
+    operation: AdminOpArgs,
 }
 
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
-        Action::Suspend(Target { number, order }) => order.make(Change::Suspend(number)),
-        Action::Reinstate(Target { number, order }) => order.make(Change::Reinstate(number)),
+        Action::Suspend(Target { number, operation }) => operation.submit_change(Change::Suspend(number)),
+        Action::Reinstate(Target { number, operation }) => operation.submit_change(Change::Reinstate(number)),
     }
 }

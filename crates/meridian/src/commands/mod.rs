@@ -111,18 +111,18 @@ impl Command {
     }
 }
 
-/// Runs a command's calls to the cluster.
+/// Runs a command's asynchronous calls to the cluster, and returns their result.
 pub fn block_on<T>(calls: impl Future<Output = T>) -> std::io::Result<T> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let answer = runtime.block_on(calls);
-    // A lookup of some host's name may still be stuck, and nobody needs it now.
+    // A DNS lookup may still be blocked. Its result is no longer needed, so do not wait for it.
     runtime.shutdown_background();
     Ok(answer)
 }
 
-/// Fails if no node answers.
-fn living_status(cluster: &Cluster) -> anyhow::Result<Status> {
+/// Returns the cluster's status, or an error if no node answers.
+fn require_status(cluster: &Cluster) -> anyhow::Result<Status> {
     let status = block_on(client::status(cluster, Caller::Operator))??;
     anyhow::ensure!(
         !status.seen_by.is_empty(),

@@ -11,8 +11,9 @@ use crate::report::Report;
 
 /// Run one node of a site
 ///
-/// It logs to stderr; MERIDIAN_LOG=debug says more. SIGTERM has it hand its work over and exit,
-/// within four seconds; a second signal ends it at once. It is safe to kill at any moment.
+/// The node logs to stderr, in more detail with MERIDIAN_LOG=debug. On SIGTERM it transfers its
+/// leaderships and exits within four seconds. A second signal stops it at once. It is safe to kill
+/// a node at any moment.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian node --cluster /etc/meridian/cluster.json --name a1")]
 pub struct NodeArgs {
@@ -25,7 +26,8 @@ pub struct NodeArgs {
 
 /// Run the witness, at the third location
 ///
-/// It keeps terms, votes, log positions and one grant, and never sees an account or an amount.
+/// The witness stores Raft terms, votes, log positions and the grant. It never sees an account or
+/// an amount.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian witness --cluster /etc/meridian/cluster.json")]
 pub struct WitnessArgs {
@@ -40,27 +42,28 @@ pub struct WitnessArgs {
 struct Common {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// The folder for all its durable state [default: the cluster file's]
+    /// The data directory, which holds all durable state [default: the one in the cluster file]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// Listen on this address, such as 0.0.0.0, where the cluster file's is translated on the way
-    /// here
+    /// Listen on this address, such as 0.0.0.0. Use it when the address in the cluster file reaches
+    /// this machine through NAT
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
-    /// Reach this peer at another address than the cluster file's, such as a tunnel's
+    /// Connect to a peer at this address, such as a tunnel's, instead of the one in the cluster
+    /// file
     #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
     via: Vec<(String, String)>,
-    /// Likewise for a peer that need not be in the cluster file: one that may yet be added, or
-    /// removed
+    /// Like --via, but the peer need not be in the cluster file. Use it for a peer that may be
+    /// added or removed later
     #[arg(long, value_name = "PEER=ADDRESS", value_parser = peer_and_address)]
     via_if_present: Vec<(String, String)>,
-    /// Log one JSON object a line, for a collector
+    /// Log one JSON object per line, for a log collector
     #[arg(long, env = "MERIDIAN_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
     log_json: bool,
 }
 
 fn peer_and_address(text: &str) -> Result<(String, String)> {
-    let (peer, address) = text.split_once('=').context("write it as b1=10.0.0.4:7001")?;
+    let (peer, address) = text.split_once('=').context("expected PEER=ADDRESS, such as b1=10.0.0.4:7001")?;
     Ok((peer.to_owned(), address.to_owned()))
 }
 

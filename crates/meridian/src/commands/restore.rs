@@ -7,34 +7,37 @@ use backup::{Destination, Folder};
 use config::Cluster;
 use serde_json::json;
 
-use super::backup::{Which, describe};
-use super::init::{Machines, parcel_steps};
+use super::backup::{BackupChoice, describe};
+use super::init::{Machines, bundle_steps};
 use crate::report::Report;
 
 const AFTER_HELP: &str = "\
-A MACHINE is written as for `meridian init`. All that the old cluster did after the backup is lost, so stop
-it for good first. Its nodes cannot join the new one, but while they run they answer members.
+A MACHINE is written as for `meridian init`. Everything that the old cluster did after the backup is
+lost, so stop the old cluster permanently first. Its nodes cannot join the new cluster, but they
+would keep answering members.
 
 Example:
   meridian restore --from /backups/prod --succeeds prod/cluster.json --dir prod2 \\
-      --site-a 10.1.0.1,10.1.0.2,10.1.0.3 --site-b 10.2.0.1,10.2.0.2,10.2.0.3 --witness witness.example.com";
+    --site-a 10.1.0.1,10.1.0.2,10.1.0.3 --site-b 10.2.0.1,10.2.0.2,10.2.0.3 --witness witness.example.com";
 
-/// Create a new cluster from a backup: its file, its nodes' certificates, and their data folders
+/// Create a new cluster from a backup
 ///
-/// It checks the backup first, calls no machine, and overwrites nothing.
+/// This checks the backup, and then writes the new cluster file, the nodes' certificates and their
+/// data directories. It contacts no machine and overwrites nothing.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
-    /// The folder of backups
+    /// The directory that holds the backups
     #[arg(long, value_name = "DIR")]
     from: PathBuf,
     #[command(flatten)]
-    which: Which,
-    /// The old cluster's file, with its `ca.pem` and `authority` beside it. Members keep their
-    /// certificates
+    which: BackupChoice,
+    /// The old cluster's file, with its `ca.pem` and `authority` next to it. The new cluster keeps
+    /// that certificate authority, so members keep their certificates
     #[arg(long, value_name = "FILE", required_unless_present = "new_authority")]
     succeeds: Option<PathBuf>,
-    /// The old authority is lost or stolen. Every member and operator needs a new certificate
+    /// Create a new certificate authority, because the old one is lost or stolen. Every member and
+    /// operator then needs a new certificate
     #[arg(long, conflicts_with = "succeeds")]
     new_authority: bool,
     /// The folder to write to
@@ -42,8 +45,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     machines: Machines,
-    /// Write the data for these nodes only; the others start empty, and copy it from them [default:
-    /// all]
+    /// Write data only for these nodes. The others start empty, and copy the data from their peers
+    /// [default: all nodes]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     fill: Vec<String>,
 }
@@ -64,11 +67,11 @@ pub fn run(Args { from, which, succeeds, dir, machines, fill, .. }: Args) -> Res
         };
         let text = format!(
             "{text}\nRestored it as cluster {}, in {}.\n\n{}3. {certificates}.\n\
-             4. Tell the members to send again all that they sent since shortly before that time.\n\n\
+             4. Tell the members to resend everything that they sent since shortly before the backup began.\n\n\
              docs/operations.md has every step.",
             cluster.id,
             dir.display(),
-            parcel_steps(&cluster, &dir)
+            bundle_steps(&cluster, &dir)
         );
         Ok(Report::new(&json, text))
     })

@@ -8,7 +8,7 @@ use wire::text;
 
 use super::block_on;
 use super::feed::table;
-use super::lookup::unread;
+use super::lookup::report_read_error;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
 
@@ -24,13 +24,13 @@ pub struct Args {
     /// The account's number
     #[arg(value_parser = text::account)]
     account: AccountId,
-    /// Leave out what this cut-off and the earlier ones hold
+    /// Show only the postings after this cut-off
     #[arg(long, value_name = "N")]
     after_cutoff: Option<u64>,
-    /// Leave out what came after this cut-off
+    /// Show only the postings up to and including this cut-off
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     through_cutoff: Option<u64>,
-    /// Go on from where the same command stopped
+    /// Continue from the cursor that an earlier run with the same options printed
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
     /// Stop after this many postings
@@ -47,14 +47,14 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let cutoffs = [args.after_cutoff, args.through_cutoff].map(Option::unwrap_or_default);
     let query =
         wire::statement_query(args.account, cutoffs, args.cursor.unwrap_or_default(), args.limit)?;
-    let statement = match block_on(gather(args.client.client()?, query, args.limit))? {
+    let statement = match block_on(read_pages(args.client.client()?, query, args.limit))? {
         Ok(statement) => statement,
-        // Words on stdout would end up in somebody's file.
-        Err(error) if args.csv => return Ok(unread(error).could_not_run()),
-        Err(error) => return Ok(unread(error)),
+        // With --csv, stdout is probably redirected to a file, so the error must go to stderr.
+        Err(error) if args.csv => return Ok(report_read_error(error).could_not_run()),
+        Err(error) => return Ok(report_read_error(error)),
     };
     let ending = match &statement.rest {
-        Rest::From(cursor) => format!("There may be more. Go on with --cursor {}", cursor.0),
+        Rest::From(cursor) => format!("There may be more. Continue with --cursor {}", cursor.0),
         Rest::OpeningBalance(balance) => format!("Opening balance: {}", balance.0),
     };
     let text = if args.csv {
@@ -67,7 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
 }
 
 /// Joins pages into one of up to `limit` postings.
-async fn gather(
+async fn read_pages(
     client: Client,
     mut query: StatementQuery,
     limit: u64,
@@ -77,8 +77,8 @@ async fn gather(
         let page = client.statement(query.clone()).await?;
         postings.extend(page.postings);
         match (page.rest, limit.saturating_sub(postings.len() as u64)) {
-            (Rest::From(cursor), room @ 1..) => {
-                (query.cursor, query.limit) = (cursor, room.min(PAGE_MAX.into()) as u16);
+            (Rest::From(cursor), remaining @ 1..) => {
+                (query.cursor, query.limit) = (cursor, remaining.min(PAGE_MAX.into()) as u16);
             }
             (rest, _) => return Ok(StatementPage { postings, rest }),
         }

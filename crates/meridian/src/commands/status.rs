@@ -10,11 +10,11 @@ const AFTER_HELP: &str = "\
 Example:
   meridian status --cluster lab/lab.json
 
-Exit status: 0 if any node answered, whatever it said; 1 if none did.";
+Exit status: 0 if any node answered, whatever the mode; 1 if none did.";
 
-/// Show the cluster's mode, each node's state, and what it is waiting for
+/// Show the cluster's mode, each node's state, and what the cluster is waiting for
 ///
-/// Every node is asked, and the best-informed view is shown.
+/// The command asks every node, and shows the answer of the best-informed one.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {

@@ -20,16 +20,17 @@ Exit status: 0 settled; 1 declined, conflict or forbidden; 2 not sent, or the ou
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP, allow_negative_numbers = true)]
 pub struct Args {
-    /// The account that pays
+    /// The account to take the money from
     #[arg(long, alias = "from", value_name = "ACCOUNT", value_parser = text::account)]
     debit: AccountId,
-    /// The account that is paid
+    /// The account to pay the money to
     #[arg(long, alias = "to", value_name = "ACCOUNT", value_parser = text::account)]
     credit: AccountId,
-    /// In whole minor units
+    /// The amount, in whole minor units
     #[arg(long, value_parser = text::amount)]
     amount: Amount,
-    /// The transfer's ID; the same ID never moves money twice [default: a new one]
+    /// The transfer's ID, which is its idempotency key: the same ID never moves money twice
+    /// [default: a new random ID]
     #[arg(long, value_name = "UUID", value_parser = text::id)]
     id: Option<TransferId>,
     #[command(flatten)]

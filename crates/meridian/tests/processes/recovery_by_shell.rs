@@ -1,4 +1,4 @@
-//! `meridian recover --shell`, on machines that were installed from parcels and each have their own
+//! `meridian recover --shell`, on machines that were installed from bundles and each have their own
 //! cluster file.
 
 use std::fs::{self, Permissions};
@@ -68,7 +68,7 @@ impl Installation {
         this.0.succeed(&format!("init --dir prod --site-a {a} --site-b {b} --witness {network}.7"));
         this.succeed("pack");
         for name in SITE_A.into_iter().chain(SURVIVORS) {
-            this.0.succeed(&format!("install prod/parcels/{name}.tar --root {name}"));
+            this.0.succeed(&format!("install prod/bundles/{name}.tar --root {name}"));
             for (file, script) in [("systemctl", SYSTEMCTL), ("ssh", SSH)] {
                 let (draft, file) = (this.path(name, "draft"), this.path(name, file));
                 fs::write(&draft, script.replace("PROGRAM", env!("CARGO_BIN_EXE_meridian")))

@@ -31,16 +31,16 @@ const CUTOFF_INTERVAL: Duration = Duration::from_secs(15);
 const FRAME: Duration = Duration::from_millis(200);
 const LOG_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Watch a small cluster under gentle load, and try to break it
+/// Run a small cluster under light load, and inject failures from the keyboard
 ///
-/// It lives in a temporary folder, and leaves nothing behind.
+/// The cluster runs in a temporary directory, which is removed when the demo ends.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
     /// New transfers a second
     #[arg(long, value_name = "N", default_value_t = 500, value_parser = clap::value_parser!(u64).range(1..=100_000))]
     rate: u64,
-    /// End by itself after this long
+    /// Stop after this many seconds
     #[arg(long, value_name = "N")]
     seconds: Option<u64>,
 }
@@ -52,19 +52,19 @@ struct Demo {
     watch: Watch,
     stream: Stream,
     end: Duration,
-    /// For the transfer that the visitor is invited to send.
+    /// The ID in the example `curl` command that the demo shows.
     id: TransferId,
 }
 
 pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
     let progress = Progress::start();
     let plan = Plan { members: Population::members().collect(), ..Plan::default() };
-    // Ctrl-C is the usual way out of a demo, and no failure.
-    let keeper = bring_up(None, &plan, &progress, |_| {
+    // Ctrl-C is the usual way to leave the demo, so it exits with status 0.
+    let watchdog = bring_up(None, &plan, &progress, |_| {
         screen::restore();
         0
     })?;
-    let (lab, cluster) = (keeper.lab().clone(), keeper.lab().cluster()?);
+    let (lab, cluster) = (watchdog.lab().clone(), watchdog.lab().cluster()?);
     let population = Population::new(rand::random(), ACCOUNTS_UNDER_LOAD);
     let openings = Population::sample().take(ACCOUNTS_TO_TRY).chain(population.openings());
     drill::open_accounts(
@@ -96,11 +96,12 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
         demo.log()?;
     }
     let requests = demo.stream.timeline().ended;
-    let text = format!("The demo answered {requests} requests, and has left nothing behind.");
+    let text = format!("The demo answered {requests} requests. Its cluster and files have been removed.");
     Ok(Report::new(&serde_json::json!({ "requests": requests }), text))
 }
 
-/// So that the console has one to show. One that a fault swallows is not missed.
+/// Takes cut-offs in the background, so that the console has one to show. It does not matter if one
+/// fails during a fault.
 fn take_cutoffs(operator: Client) {
     let for_ever = async move {
         loop {
@@ -114,19 +115,19 @@ fn take_cutoffs(operator: Client) {
 impl Demo {
     fn show_live(&self) -> Result<()> {
         let mut screen = Screen::take()?;
-        let mut complaint = None;
+        let mut last_error = None;
         while self.stream.elapsed() < self.end {
-            screen.draw(self.picture()?.lines(complaint.as_deref()))?;
+            screen.draw(self.picture()?.lines(last_error.as_deref()))?;
             match screen.key(FRAME)? {
                 Some('q') => break,
-                Some(key) => complaint = self.obey(key).err().map(|error| format!("{error:#}")),
+                Some(key) => last_error = self.handle_key(key).err().map(|error| format!("{error:#}")),
                 None => {}
             }
         }
         Ok(())
     }
 
-    fn obey(&self, key: char) -> Result<()> {
+    fn handle_key(&self, key: char) -> Result<()> {
         match key {
             'a' => self.toggle(Target::SiteA),
             'b' => self.toggle(Target::SiteB),
@@ -145,7 +146,7 @@ impl Demo {
         }
     }
 
-    /// For a pipe or a log file. It ends when nobody reads it any more.
+    /// Prints plain lines, for a pipe or a log file. It stops early if the reader closes the pipe.
     fn log(&self) -> Result<()> {
         let (folder, link) = (self.lab.folder().display(), self.console.link());
         let curl = self.picture()?.curl(&folder.to_string()).join(" ");
@@ -154,7 +155,7 @@ impl Demo {
              Watch it, and break it, in a browser: {link}\n\
              Send a transfer; send it again, and the money still moves only once:\n{curl}\n\
              Lose a site:   meridian lab kill b --dir {folder}    (`start b` brings it back)\n\
-             Cut the link:  meridian lab cut a:b --dir {folder}   (`heal` mends it)\n\
+             Cut the link:  meridian lab cut a:b --dir {folder}   (`heal` restores it)\n\
              Ctrl-C ends the demo and removes everything."
         );
         while writeln!(io::stderr(), "{text}").is_ok() && self.stream.elapsed() < self.end {

@@ -1,4 +1,4 @@
-//! One moment of the demo, drawn to fit 80 columns and 24 rows.
+//! One frame of the demo's display, drawn to fit 80 columns and 24 rows.
 
 use std::path::Path;
 use std::time::Duration;
@@ -10,11 +10,11 @@ use service::{Mode, Status};
 use super::Demo;
 use crate::commands::status::{headline, led_by, state};
 
-/// Inside a site's box.
+/// The number of columns inside a site's box.
 const SITE_WIDTH: usize = 30;
 const CHART_COLUMNS: u32 = 68;
 const CHART_STEP: Duration = Duration::from_millis(500);
-/// Each row of the chart is ten times the one below.
+/// The chart's scale is logarithmic: each row covers ten times the latency of the row below.
 const CHART_ROWS: [&str; 3] = ["10 ms", "100 ms", "1 s"];
 const BARS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
 
@@ -38,13 +38,13 @@ impl Picture<'_> {
         )
     }
 
-    pub fn lines(&self, complaint: Option<&str>) -> Vec<String> {
+    pub fn lines(&self, last_error: Option<&str>) -> Vec<String> {
         let colour = match self.status.as_ref().map(|status| status.mode) {
             Some(Mode::Normal) => Color::Green,
             Some(Mode::Degraded | Mode::Recovering) => Color::Yellow,
             Some(Mode::Unavailable) | None => Color::Red,
         };
-        let note = complaint
+        let note = last_error
             .and_then(|words| words.lines().next())
             .map(str::to_owned)
             .or(self.waiting_for());
@@ -69,7 +69,8 @@ impl Picture<'_> {
         lines
     }
 
-    /// In parts that fit a line each, with the lab's folder written as `folder`.
+    /// Returns the example `curl` command in parts that each fit on a line, with the lab's
+    /// directory written as `directory`.
     pub fn curl(&self, folder: &str) -> [String; 5] {
         let cluster = &self.demo.cluster;
         let path = |path: &Path| {
@@ -108,7 +109,7 @@ impl Picture<'_> {
         };
         let (gap, rule) = (" ".repeat(12), "─".repeat(SITE_WIDTH / 2 - 1));
         let mut lines =
-            vec![format!(" {}{gap}{}", self.roof(Target::SiteA), self.roof(Target::SiteB))];
+            vec![format!(" {}{gap}{}", self.top_border(Target::SiteA), self.top_border(Target::SiteB))];
         for (row, (left, right)) in
             Roster::USUAL.of(Target::SiteA).zip(Roster::USUAL.of(Target::SiteB)).enumerate()
         {
@@ -122,7 +123,7 @@ impl Picture<'_> {
         lines
     }
 
-    fn roof(&self, site: Target) -> String {
+    fn top_border(&self, site: Target) -> String {
         let holds = self.status.as_ref().is_some_and(|status| status.grant == Some(site.name()));
         let title = if holds { format!(" {site}, holds the grant ") } else { format!(" {site} ") };
         format!("╭─{}{}╮", title.as_str().bold(), "─".repeat(SITE_WIDTH - 1 - title.len()))
@@ -134,14 +135,14 @@ impl Picture<'_> {
         });
         let (colour, words) = match seen {
             _ if !self.running.contains(&machine) => (Color::Red, "killed".to_owned()),
-            None => (Color::Yellow, "out of reach".to_owned()),
+            None => (Color::Yellow, "unreachable".to_owned()),
             Some((node, _)) if !node.ready => (Color::Yellow, state(node)),
             Some((node, status)) => match led_by(status, node) {
                 led if led.is_empty() => (Color::Green, state(node)),
                 led => (Color::Green, format!("leads partition {led}")),
             },
         };
-        let room = width - 3;
+        let text_width = width - 3;
         format!(" {} {:room$.room$}", "●".with(colour), format!("{machine}  {words}"))
     }
 

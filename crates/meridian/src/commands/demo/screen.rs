@@ -1,4 +1,4 @@
-//! The terminal, borrowed for the demo and given back as it was.
+//! Full-screen terminal output for the demo. The terminal's settings are restored afterwards.
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -59,7 +59,7 @@ impl Drop for Screen {
     }
 }
 
-/// Does nothing unless a screen has been taken.
+/// Restores the terminal's settings. It does nothing if no [`Screen`] has changed them.
 pub fn restore() {
     if terminal::is_raw_mode_enabled().unwrap_or(false) {
         let _ = execute!(io::stderr(), Show, EnableLineWrap, LeaveAlternateScreen);

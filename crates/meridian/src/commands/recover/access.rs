@@ -176,7 +176,7 @@ pub fn run_step(args: StepArgs) -> Result<Report> {
 
 impl StepArgs {
     fn systemctl(&self, action: &str) -> Result<()> {
-        super::super::install::obey(Command::new(&self.systemctl).args([action, "meridian"]))
+        super::super::install::run_command(Command::new(&self.systemctl).args([action, "meridian"]))
     }
 }
 

@@ -1,4 +1,4 @@
-//! One thing that is wrong: where, in words and in fields, and what to do about it.
+//! A problem that verification found: where it is, what it is, and what the operator should do.
 
 use ledger::{ArchiveOffset, Discrepancy, Evidence, Legs, PartitionId, Suspects};
 use serde::Serialize;
@@ -7,10 +7,10 @@ use service::{Damage, StoredPart};
 #[derive(Debug, Serialize)]
 pub struct Finding {
     pub kind: Kind,
-    /// Empty if it is about the ledger as a whole.
+    /// The nodes that have the problem. Empty if the finding is about the ledger as a whole.
     pub nodes: Vec<String>,
     pub partition: Option<PartitionId>,
-    /// Within the nodes' data folders.
+    /// The file's path, relative to the node's data directory.
     pub file: Option<String>,
     pub offset: Option<u64>,
     pub accounts: Vec<String>,
@@ -31,17 +31,19 @@ pub enum Kind {
     Unbalanced,
 }
 
-const AWAIT_REPAIR: &str = "A running node copies such records from a peer by itself. Check its disk, and verify \
+const AWAIT_REPAIR: &str = "A running node copies damaged records from a peer automatically. Check its disk, and verify \
     again. If every replica has the same damage, follow \"When verify finds something\" in the runbook.";
 const RESTART: &str = "Check the node's disk. While the mode is `normal`, restart the node: it sets the damaged \
     files aside and catches up from its peers. Do one node at a time, and verify again.";
 pub const REBUILD: &str = "Most replicas agree and are sound, so this one is wrong. Stop its node now, since it may \
-    give wrong answers. Keep its data folder for study. While the mode is `normal`, start it with an empty one. \
+    give wrong answers. Keep its data folder for investigation. While the mode is `normal`, start it with an empty one. \
     Do one node at a time, and verify again.";
-pub const ESCALATE: &str = "No majority of sound replicas is known, so empty no data folder. Block the accounts \
-    named, keep this report, and follow \"When verify finds something\" in the runbook.";
-pub const DO_NOT_START: &str = "Do not start the node on this folder, and keep it for study. Verify the running \
-    cluster. If the rest of it is sound and the mode is `normal`, start the node with an empty folder.";
+pub const ESCALATE: &str = "No majority of the replicas is known to be sound, so do not empty any \
+    data directory. Block the accounts named above, keep this report, and follow \"When verify \
+    finds something\" in the runbook.";
+pub const DO_NOT_START: &str = "Do not start the node on this directory, and keep the directory \
+    for investigation. Verify the running cluster. If the other nodes are sound and the mode is \
+    `normal`, start this node with an empty directory.";
 
 impl Finding {
     fn new(kind: Kind, message: String, advice: &'static str) -> Self {
@@ -62,13 +64,13 @@ impl Finding {
             StoredPart::Archive => (Kind::DamagedArchive, AWAIT_REPAIR),
             StoredPart::Checkpoint => (Kind::DamagedCheckpoint, RESTART),
         };
-        let message = format!("{file} is damaged or cut short from byte {offset}");
+        let message = format!("{file} is damaged or truncated from byte {offset}");
         Self { file: Some(file), offset: Some(offset), ..Self::new(kind, message, advice) }
     }
 
-    pub fn of_flaw(flaw: &Discrepancy, advice: &'static str) -> Self {
-        let finding = Self::new(Kind::Unproved, flaw.to_string(), advice);
-        match flaw {
+    pub fn of_discrepancy(discrepancy: &Discrepancy, advice: &'static str) -> Self {
+        let finding = Self::new(Kind::Unproved, discrepancy.to_string(), advice);
+        match discrepancy {
             Discrepancy::Unexplained(suspects) => finding.naming(suspects),
             Discrepancy::PastLimit(account) => {
                 Self { accounts: vec![account.to_string()], ..finding }
@@ -77,7 +79,7 @@ impl Finding {
         }
     }
 
-    /// How one replica differs from those on the nodes called `others`.
+    /// Describes how one replica differs from the replicas on the nodes named in `others`.
     pub fn of_differences(
         ours: &Evidence,
         theirs: &Evidence,
@@ -96,26 +98,26 @@ impl Finding {
             let (file, offset) = store::place_in_archive(ours.partition, ArchiveOffset(range.start));
             let len = range.end - range.start;
             let message = format!(
-                "its checksums hold, but it differs from {others} within {len} bytes of byte {offset} of {file}"
+                "its checksums are valid, but it differs from {others} within {len} bytes of byte {offset} of {file}"
             );
             Self { file: Some(file), offset: Some(offset), ..Self::new(Kind::ArchivesDiffer, message, advice) }
         });
         let mut findings: Vec<_> = accounts.into_iter().chain(archive).collect();
         if ours.state != theirs.state || findings.is_empty() {
             let message = format!(
-                "it differs from {others} in its sums, recent IDs, work in flight or register"
+                "it differs from {others} in its sums, recent IDs, work in flight or audit log"
             );
             findings.push(Self::new(Kind::StatesDiffer, message, advice));
         }
         findings
     }
 
-    /// What is wrong with the legs of all partitions together.
+    /// Checks the debits and credits of all partitions together, which must match and sum to zero.
     pub fn of_legs(legs: &Legs) -> impl Iterator<Item = Self> {
         let unbalanced = |message| Self::new(Kind::Unbalanced, message, ESCALATE);
         let total = (legs.net != 0)
             .then(|| unbalanced(format!("all balances sum to {}, not to zero", legs.net)));
-        let strays =
+        let mismatches =
             [(&legs.unmatched, "debits"), (&legs.undecided, "decisions")].map(|(sketch, what)| {
                 let payers = sketch.remainder()?;
                 Some(
@@ -125,6 +127,6 @@ impl Finding {
                     .naming(&payers),
                 )
             });
-        total.into_iter().chain(strays.into_iter().flatten())
+        total.into_iter().chain(mismatches.into_iter().flatten())
     }
 }

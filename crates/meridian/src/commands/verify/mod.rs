@@ -13,23 +13,23 @@ use clap::value_parser;
 use client::VerifyOptions;
 
 use self::verdict::{Conclusion, Verdict};
-use super::{block_on, living_status};
+use super::{block_on, require_status};
 use crate::arguments::ClusterArgs;
 use crate::progress::Progress;
 use crate::report::Report;
 
 const MB: u64 = 1_000_000;
 
-/// Prove that the replicas agree, that the disks are sound, and that the books add up
+/// Check that the replicas agree, that the disks are intact, and that the books balance
 ///
-/// Every replica is checked at one point in its log, while transfers flow. Each node reads back its
-/// checkpoints and all of its archive, and proves that every balance follows from its postings.
-/// Then the replicas are compared, every credit is matched with its debit and its decision, and all
-/// is added up. It changes nothing that a member can see. Stop it at any time, and the nodes stop
-/// within a minute.
+/// All replicas of a partition are checked at the same log index, while transfers continue. Each
+/// node reads its checkpoints and its whole archive, and checks that every balance follows from its
+/// postings. The command then compares the replicas, matches every credit with its debit and its
+/// decision, and adds up all balances. It changes nothing that a member can see. If you interrupt
+/// it, the nodes stop their work within a minute.
 ///
-/// Exit status: 0 all is sound, 1 something is wrong, 2 nothing is known to be wrong but not all
-/// was checked.
+/// Exit status: 0 everything is sound, 1 something is wrong, 2 nothing wrong was found but not
+/// everything could be checked.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  meridian verify --cluster lab/lab.json\n  meridian verify --data /var/lib/meridian",
@@ -38,13 +38,13 @@ const MB: u64 = 1_000_000;
 pub struct Args {
     #[command(flatten)]
     cluster: Option<ClusterArgs>,
-    /// Check only this data folder, whose node must be stopped, as far as its checkpoints reach
+    /// Check only this data directory, up to its checkpoints. Its node must be stopped
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// How fast each running node may read its disk
+    /// The most megabytes a second that each running node may read from its disk
     #[arg(long, value_name = "N", default_value = "64")]
     mb_per_s: NonZeroU16,
-    /// How long to wait for a replica that is behind, or a node that falls silent
+    /// How long to wait for a replica that is behind, or for a node that stops answering
     #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = value_parser!(u16).range(1..))]
     wait: u16,
 }
@@ -69,14 +69,14 @@ fn verify_cluster(cluster: &config::Cluster, options: VerifyOptions) -> Result<V
     let progress = Progress::start();
     let show = |read: u64, all: u64| match (read, all) {
         (_, 0) => progress.show("waiting for the replicas to reach the same point in their logs"),
-        (0, _) => progress.show("the nodes are visiting their accounts"),
+        (0, _) => progress.show("the nodes are scanning their accounts"),
         _ => progress.show(&format!(
             "the nodes have read {} of {} MB of archives",
             read / MB,
             all / MB
         )),
     };
-    let status = living_status(cluster)?;
+    let status = require_status(cluster)?;
     let answers = block_on(client::verify(cluster, options, show))??;
     let answers =
         answers.into_iter().map(|(name, answer)| (name, answer.map_err(|why| why.to_string())));
@@ -93,7 +93,7 @@ fn verify_folder(dir: &Path) -> Result<Verdict> {
     });
     let (node, checks) = match checked {
         Err(store::Error::InUse(_)) => {
-            bail!("its node is running; stop it, or check it with --cluster")
+            bail!("that directory's node is running; stop it, or check it with --cluster")
         }
         Err(store::Error::Foreign(_)) => bail!("{} is not a node's data folder", dir.display()),
         checked => checked?,

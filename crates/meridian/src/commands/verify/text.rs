@@ -1,5 +1,5 @@
-//! A verdict, for people: the conclusion first, then what is wrong and what to do, then the
-//! figures.
+//! Formats a verdict for people: first the conclusion, then each problem with its remedy, and then
+//! the figures.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -11,14 +11,14 @@ impl Display for Verdict {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         out.write_str(match (self.verdict, &self.total) {
             (Conclusion::Sound, Some(_)) => {
-                "Sound. The replicas agree, every checksum holds, and every balance follows from its postings.\n"
+                "Sound. The replicas agree, every checksum is valid, and every balance follows from its postings.\n"
             }
             (Conclusion::Sound, None) => {
-                "Sound, as far as its checkpoints. Every checksum holds, and every balance follows from its postings.\n"
+                "Sound, up to the directory's checkpoints. Every checksum is valid, and every balance follows from its postings.\n"
             }
             (Conclusion::Unsound, _) => "NOT SOUND.\n",
             (Conclusion::Incomplete, _) if self.partitions.is_empty() => "nothing could be checked.\n",
-            (Conclusion::Incomplete, _) => "not everything could be checked. Nothing is wrong with what was.\n",
+            (Conclusion::Incomplete, _) => "not everything could be checked. No problem was found in the rest.\n",
         })?;
         for alike in self.findings.chunk_by(|one, next| one.advice == next.advice) {
             writeln!(out)?;
@@ -39,7 +39,7 @@ impl Display for Verdict {
             writeln!(out, "  {}: {}", place(gap.node.as_slice(), gap.partition), gap.why)?;
         }
         if !self.partitions.is_empty() {
-            writeln!(out, "\npartition    accounts      postings  archive MB  alike on")?;
+            writeln!(out, "\npartition    accounts      postings  archive MB  identical on")?;
         }
         for it in &self.partitions {
             let (megabytes, nodes) = (it.archive_bytes / super::MB, it.agreeing.join(" "));

@@ -1,8 +1,8 @@
-//! Judges what the nodes found.
+//! Combines the nodes' results into one verdict.
 //!
-//! Invariant: the verdict is `sound` only if every replica was checked to the end. And an operator
-//! is told to discard a replica only if most of the others agree with each other and have proved
-//! their balances.
+//! Invariant: the verdict is `sound` only if every replica was checked completely. An operator is
+//! told to discard a replica only if a majority of the checked replicas agree with each other and
+//! have no discrepancy, because otherwise the discarded replica might be the only correct one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -19,9 +19,11 @@ pub struct Verdict {
     pub findings: Vec<Finding>,
     pub not_checked: Vec<Gap>,
     pub partitions: Vec<PartitionSummary>,
-    /// The sum of every balance, the issuer's included. It needs a replica of every partition.
+    /// The sum of every balance, including the issuer's. It is `None` unless a replica of every
+    /// partition was checked.
     pub total: Option<String>,
-    /// The instant that is being judged, if it must be one.
+    /// The verification round to which all evidence must belong. It is `None` when a single data
+    /// directory is checked.
     #[serde(skip)]
     round: Option<u64>,
 }
@@ -35,7 +37,7 @@ pub enum Conclusion {
     Incomplete,
 }
 
-/// A node, a replica, or a partition that nobody could speak for.
+/// A node, a replica or a partition that could not be checked.
 #[derive(Debug, Serialize)]
 pub struct Gap {
     pub node: Option<String>,
@@ -49,36 +51,36 @@ pub struct PartitionSummary {
     pub accounts: u64,
     pub postings: u64,
     pub archive_bytes: u64,
-    /// The most nodes whose replicas are alike, of which the figures are.
+    /// The largest set of nodes whose replicas are identical. The figures above are theirs.
     pub agreeing: Vec<String>,
 }
 
-/// Replicas that gave the same evidence.
-struct Camp {
+/// A set of replicas that gave identical evidence.
+struct AgreeingReplicas {
     evidence: Evidence,
     nodes: Vec<String>,
 }
 
 pub type Answer = (String, Result<Verification, String>);
-type Camps = BTreeMap<PartitionId, Vec<Camp>>;
+type ReplicaSets = BTreeMap<PartitionId, Vec<AgreeingReplicas>>;
 
 impl Verdict {
     pub fn of_cluster(partitions: &[PartitionStatus], answers: Vec<Answer>) -> Self {
         let checks =
             answers.iter().flat_map(|(_, answer)| answer).flat_map(|answer| &answer.replicas);
         let round = checks.filter_map(|check| Some(check.evidence.as_ref()?.round)).max();
-        let (mut verdict, mut camps) = (Self { round, ..Self::default() }, Camps::new());
+        let (mut verdict, mut sets) = (Self { round, ..Self::default() }, ReplicaSets::new());
         verdict.note_unasked_replicas(partitions, &answers);
         for (node, answer) in answers {
             match answer {
-                Ok(answer) => verdict.take_answer(&node, answer, &mut camps),
+                Ok(answer) => verdict.take_answer(&node, answer, &mut sets),
                 Err(why) => verdict.gap(Some(&node), None, why),
             }
         }
         let mut whole = Some(Legs::default());
         for id in partitions.iter().map(|it| PartitionId(it.id)) {
-            if let Some(camps) = camps.remove(&id) {
-                let legs = verdict.compare(id, camps, ESCALATE);
+            if let Some(sets) = sets.remove(&id) {
+                let legs = verdict.compare(id, sets, ESCALATE);
                 whole.iter_mut().for_each(|whole| whole.merge(&legs));
             } else {
                 verdict.gap(
@@ -93,16 +95,17 @@ impl Verdict {
         Self { total: whole.map(|it| it.net.to_string()), ..verdict }.conclude()
     }
 
-    /// Its checkpoints are of different instants, so they cannot be added up.
+    /// Judges a stopped node's data directory. Its partitions' checkpoints were taken at different
+    /// times, so their balances cannot be added up.
     pub fn of_folder(node: &str, checks: Vec<ReplicaCheck>) -> Self {
-        let (mut verdict, mut camps) = (Self::default(), Camps::new());
-        checks.into_iter().for_each(|check| verdict.take_check(node, check, &mut camps));
-        camps.into_iter().for_each(|(id, camps)| drop(verdict.compare(id, camps, DO_NOT_START)));
+        let (mut verdict, mut sets) = (Self::default(), ReplicaSets::new());
+        checks.into_iter().for_each(|check| verdict.take_check(node, check, &mut sets));
+        sets.into_iter().for_each(|(id, sets)| drop(verdict.compare(id, sets, DO_NOT_START)));
         verdict.conclude()
     }
 
-    /// The cluster knows best where its replicas are. The operator's file, or a node, may be out of
-    /// date.
+    /// Records a gap for each replica that the cluster's status lists and no answer covers. The
+    /// operator's cluster file, or a node's own topology, may be out of date.
     fn note_unasked_replicas(&mut self, partitions: &[PartitionStatus], answers: &[Answer]) {
         for (id, node) in partitions
             .iter()
@@ -120,9 +123,10 @@ impl Verdict {
         }
     }
 
-    fn take_answer(&mut self, node: &str, answer: Verification, camps: &mut Camps) {
+    fn take_answer(&mut self, node: &str, answer: Verification, sets: &mut ReplicaSets) {
         if answer.replicas.is_empty() {
-            let why = "none of its replicas came to the point of the check; `meridian status` says what it waits for";
+            let why = "none of its replicas reached the log index of the check; `meridian status` \
+                shows what it is waiting for";
             return self.gap(Some(node), None, why);
         }
         for partition in answer.awaited {
@@ -132,10 +136,10 @@ impl Verdict {
                 "it is behind, or has caught up by copying a later checkpoint",
             );
         }
-        answer.replicas.into_iter().for_each(|check| self.take_check(node, check, camps));
+        answer.replicas.into_iter().for_each(|check| self.take_check(node, check, sets));
     }
 
-    fn take_check(&mut self, node: &str, check: ReplicaCheck, camps: &mut Camps) {
+    fn take_check(&mut self, node: &str, check: ReplicaCheck, sets: &mut ReplicaSets) {
         let (ReplicaCheck { partition, damage, evidence, error }, name) =
             (check, [node.to_owned()]);
         self.findings
@@ -148,43 +152,44 @@ impl Verdict {
             return self.gap(
                 Some(node),
                 Some(partition),
-                "another verification got in the way; try again",
+                "another verification ran at the same time; try again",
             );
         }
-        let camps = camps.entry(partition).or_default();
-        match camps.iter_mut().find(|camp| camp.evidence == evidence) {
-            Some(camp) => camp.nodes.extend(name),
-            None => camps.push(Camp { evidence, nodes: name.into() }),
+        let sets = sets.entry(partition).or_default();
+        match sets.iter_mut().find(|set| set.evidence == evidence) {
+            Some(set) => set.nodes.extend(name),
+            None => sets.push(AgreeingReplicas { evidence, nodes: name.into() }),
         }
     }
 
-    /// Returns the legs of the camp that is most to be believed.
+    /// Compares one partition's replicas and records the findings. Returns the legs of the largest
+    /// set of identical replicas, or on a tie of the set with the fewest discrepancies.
     fn compare(
         &mut self,
         id: PartitionId,
-        mut camps: Vec<Camp>,
+        mut sets: Vec<AgreeingReplicas>,
         advice_in_doubt: &'static str,
     ) -> Legs {
-        let replicas: usize = camps.iter().map(|camp| camp.nodes.len()).sum();
-        camps.sort_by_key(|camp| (Reverse(camp.nodes.len()), camp.evidence.discrepancies.len()));
-        let Camp { evidence: usual, nodes: agreeing } = &camps[0];
-        let is_trusted = usual.discrepancies.is_empty() && 2 * agreeing.len() > replicas;
+        let replicas: usize = sets.iter().map(|set| set.nodes.len()).sum();
+        sets.sort_by_key(|set| (Reverse(set.nodes.len()), set.evidence.discrepancies.len()));
+        let AgreeingReplicas { evidence: reference, nodes: agreeing } = &sets[0];
+        let is_trusted = reference.discrepancies.is_empty() && 2 * agreeing.len() > replicas;
         let advice = if is_trusted { REBUILD } else { advice_in_doubt };
-        for Camp { evidence, nodes } in &camps {
+        for AgreeingReplicas { evidence, nodes } in &sets {
             let mut findings: Vec<_> =
-                evidence.discrepancies.iter().map(|it| Finding::of_flaw(it, advice)).collect();
-            if evidence != usual {
+                evidence.discrepancies.iter().map(|it| Finding::of_discrepancy(it, advice)).collect();
+            if evidence != reference {
                 findings.extend(Finding::of_differences(
                     evidence,
-                    usual,
+                    reference,
                     &agreeing.join(", "),
                     advice,
                 ));
             }
             self.findings.extend(findings.into_iter().map(|it| it.at(nodes, id)));
         }
-        let Camp { evidence: Evidence { accounts, postings, archive_end, legs, .. }, nodes } =
-            camps.swap_remove(0);
+        let AgreeingReplicas { evidence: Evidence { accounts, postings, archive_end, legs, .. }, nodes } =
+            sets.swap_remove(0);
         self.partitions.push(PartitionSummary {
             id,
             accounts,

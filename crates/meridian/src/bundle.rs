@@ -1,11 +1,11 @@
-//! A parcel: one tar file with all that one machine needs, and nothing that it does not.
+//! An install bundle: a tar file with everything that one machine needs, and nothing else.
 //!
 //! ```text
-//! data/     its first data folder, if it founds a cluster
+//! data/     its initial data directory, if it is one of the cluster's initial nodes
 //! files/    its key and certificate, ca.pem, the placement key unless it is the witness, and cluster.json
 //! ```
 //!
-//! Invariant: the cluster file comes last, so a parcel that was cut short never opens.
+//! Invariant: the cluster file comes last, so a truncated bundle cannot be opened.
 
 use std::fs::File;
 use std::io::BufWriter;
@@ -19,9 +19,10 @@ const DATA: &str = "data";
 const FILES: &str = "files";
 pub const CLUSTER_FILE: &str = "cluster.json";
 
-/// The file is for its owner's eyes only, is on disk when this returns, and replaces no other.
+/// Writes the node's bundle to `path`. The file is readable only by its owner, and is synced before
+/// this returns. An existing file is never replaced.
 pub fn write(cluster: &Cluster, node: &Node, path: &Path) -> Result<()> {
-    let folder = path.parent().context("it names no file")?;
+    let folder = path.parent().context("the path has no file name")?;
     let draft = NamedTempFile::new_in(folder)?;
     let mut tar = tar::Builder::new(BufWriter::new(draft.as_file()));
     if node.data.exists() {
@@ -37,7 +38,7 @@ pub fn write(cluster: &Cluster, node: &Node, path: &Path) -> Result<()> {
     Ok(File::open(folder)?.sync_all()?)
 }
 
-/// What the node reads besides the cluster file, relative to that.
+/// Returns the other files that the node needs, as paths relative to the cluster file's directory.
 pub fn files<'a>(cluster: &'a Cluster, node: &'a Node) -> Result<Vec<&'a Path>> {
     let placement_key = (node.site != Site::Witness).then_some(&cluster.placement_key);
     let relative = |path: &'a PathBuf| {
@@ -47,7 +48,7 @@ pub fn files<'a>(cluster: &'a Cluster, node: &'a Node) -> Result<Vec<&'a Path>> 
     [&cluster.ca, &node.key, &node.cert].into_iter().chain(placement_key).map(relative).collect()
 }
 
-/// A parcel's contents, in a private folder that goes when this does.
+/// A bundle's contents, unpacked in a private directory that is removed when this is dropped.
 pub struct Opened {
     pub cluster: Cluster,
     pub node: Node,
@@ -55,8 +56,8 @@ pub struct Opened {
 }
 
 impl Opened {
-    pub fn new(parcel: File, folder: TempDir) -> Result<Self> {
-        tar::Archive::new(parcel).unpack(&folder)?;
+    pub fn new(bundle: File, folder: TempDir) -> Result<Self> {
+        tar::Archive::new(bundle).unpack(&folder)?;
         let cluster = Cluster::load(&folder.path().join(FILES).join(CLUSTER_FILE))?;
         let is_inside = |node: &&Node| node.key.starts_with(folder.path()) && node.key.exists();
         let node = cluster.nodes.iter().find(is_inside).context("it holds no node's key")?.clone();

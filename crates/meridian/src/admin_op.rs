@@ -1,4 +1,5 @@
-//! What the commands that give an operator's order share: its ID, and how its outcome is told.
+//! Code shared by the commands that submit an admin operation: choosing the operation's ID, and
+//! reporting its outcome.
 
 use api::admin_json;
 use client::{AdminError, ChangeAnswer, Client};
@@ -10,36 +11,37 @@ use crate::commands::block_on;
 use crate::report::Report;
 
 #[derive(clap::Args)]
-pub struct OrderArgs {
-    /// The order's ID; the same ID never takes effect twice [default: a new one]
+pub struct AdminOpArgs {
+    /// The operation's ID, which is its idempotency key: the same ID never takes effect twice
+    /// [default: a new random ID]
     #[arg(long, value_name = "UUID", value_parser = text::id)]
     id: Option<AdminOpId>,
     #[command(flatten)]
     client: ClientArgs,
 }
 
-impl OrderArgs {
-    pub fn give(
+impl AdminOpArgs {
+    pub fn submit(
         self,
-        order: impl AsyncFnOnce(Client, AdminOpId) -> Result<Report, AdminError>,
+        operation: impl AsyncFnOnce(Client, AdminOpId) -> Result<Report, AdminError>,
     ) -> anyhow::Result<Report> {
         let (client, id) =
             (self.client.client()?, self.id.unwrap_or_else(|| TransferId(rand::random())));
         if self.id.is_none() {
             eprintln!("If this is interrupted, repeat it with --id {}", text::of_id(id));
         }
-        Ok(block_on(order(client, id))?.unwrap_or_else(|error| match error {
+        Ok(block_on(operation(client, id))?.unwrap_or_else(|error| match error {
             AdminError::NoAnswer(no_answer) => {
                 let message =
                     format!("{no_answer}\nRepeat the command with --id {}", text::of_id(id));
                 Report::failure("outcome_unknown", message)
             }
-            other => came_to_nothing(&other),
+            other => report_admin_error(&other),
         }))
     }
 
-    pub fn make(self, change: Change) -> anyhow::Result<Report> {
-        self.give(async |client, id| {
+    pub fn submit_change(self, change: Change) -> anyhow::Result<Report> {
+        self.submit(async |client, id| {
             let (refusal, replayed) = match client.change(id, change).await? {
                 ChangeAnswer::Done { replayed } => (None, replayed),
                 ChangeAnswer::Refused { reason, replayed } => (Some(reason), replayed),
@@ -53,7 +55,7 @@ impl OrderArgs {
     }
 }
 
-pub fn came_to_nothing(error: &AdminError) -> Report {
+pub fn report_admin_error(error: &AdminError) -> Report {
     let problem = match error {
         AdminError::Forbidden => Problem::forbidden(),
         AdminError::LedgerChanged(change) => return Report::ledger_changed(*change),
