@@ -22,28 +22,28 @@ pub const CLUSTER_FILE: &str = "cluster.json";
 /// Writes the node's bundle to `path`. The file is readable only by its owner, and is synced before
 /// this returns. An existing file is never replaced.
 pub fn write(cluster: &Cluster, node: &Node, path: &Path) -> Result<()> {
-    let folder = path.parent().context("the path has no file name")?;
-    let draft = NamedTempFile::new_in(folder)?;
+    let directory = path.parent().context("the path has no file name")?;
+    let draft = NamedTempFile::new_in(directory)?;
     let mut tar = tar::Builder::new(BufWriter::new(draft.as_file()));
     if node.data.exists() {
         tar.append_dir_all(DATA, &node.data)?;
     }
     for file in files(cluster, node)? {
-        tar.append_path_with_name(cluster.folder().join(file), Path::new(FILES).join(file))
+        tar.append_path_with_name(cluster.directory().join(file), Path::new(FILES).join(file))
             .with_context(|| format!("cannot read {}", file.display()))?;
     }
     tar.append_path_with_name(&cluster.file, Path::new(FILES).join(CLUSTER_FILE))?;
     tar.into_inner()?.into_inner().map_err(|error| error.into_error())?.sync_all()?;
     draft.persist_noclobber(path)?;
-    Ok(File::open(folder)?.sync_all()?)
+    Ok(File::open(directory)?.sync_all()?)
 }
 
 /// Returns the other files that the node needs, as paths relative to the cluster file's directory.
 pub fn files<'a>(cluster: &'a Cluster, node: &'a Node) -> Result<Vec<&'a Path>> {
     let placement_key = (node.site != Site::Witness).then_some(&cluster.placement_key);
     let relative = |path: &'a PathBuf| {
-        path.strip_prefix(cluster.folder())
-            .with_context(|| format!("{} is outside the cluster file's folder", path.display()))
+        path.strip_prefix(cluster.directory())
+            .with_context(|| format!("{} is outside the cluster file's directory", path.display()))
     };
     [&cluster.ca, &node.key, &node.cert].into_iter().chain(placement_key).map(relative).collect()
 }
@@ -52,19 +52,19 @@ pub fn files<'a>(cluster: &'a Cluster, node: &'a Node) -> Result<Vec<&'a Path>> 
 pub struct Opened {
     pub cluster: Cluster,
     pub node: Node,
-    folder: TempDir,
+    directory: TempDir,
 }
 
 impl Opened {
-    pub fn new(bundle: File, folder: TempDir) -> Result<Self> {
-        tar::Archive::new(bundle).unpack(&folder)?;
-        let cluster = Cluster::load(&folder.path().join(FILES).join(CLUSTER_FILE))?;
-        let is_inside = |node: &&Node| node.key.starts_with(folder.path()) && node.key.exists();
+    pub fn new(bundle: File, directory: TempDir) -> Result<Self> {
+        tar::Archive::new(bundle).unpack(&directory)?;
+        let cluster = Cluster::load(&directory.path().join(FILES).join(CLUSTER_FILE))?;
+        let is_inside = |node: &&Node| node.key.starts_with(directory.path()) && node.key.exists();
         let node = cluster.nodes.iter().find(is_inside).context("it holds no node's key")?.clone();
-        Ok(Self { cluster, node, folder })
+        Ok(Self { cluster, node, directory })
     }
 
     pub fn data(&self) -> Option<PathBuf> {
-        Some(self.folder.path().join(DATA)).filter(|data| data.exists())
+        Some(self.directory.path().join(DATA)).filter(|data| data.exists())
     }
 }

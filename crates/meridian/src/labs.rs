@@ -56,26 +56,24 @@ impl Shape {
 /// Starts a lab, which runs for as long as the returned watchdog exists. If `directory` is given,
 /// the lab's files are kept there. Otherwise they go in a temporary directory, which is removed.
 pub fn bring_up(
-    folder: Option<&Path>,
+    directory: Option<&Path>,
     plan: &Plan,
     progress: &Progress,
     farewell: Farewell,
 ) -> Result<Watchdog> {
-    let watchdog = match folder {
-        Some(folder) => {
+    let watchdog = match directory {
+        Some(directory) => {
             // Check the plan against an existing lab before creating the watchdog. Otherwise a
             // rejected plan would drop the watchdog, which would stop the running lab.
-            if let Ok(lab) = Lab::open(folder, &current_exe()?) {
+            if let Ok(lab) = Lab::open(directory, &current_exe()?) {
                 lab.prepare(plan)?;
             }
-            Watchdog::of_lab_in(folder, &current_exe()?)?
+            Watchdog::of_lab_in(directory, &current_exe()?)?
         }
         None => Watchdog::of_temporary_lab(&current_exe()?)?,
     };
     watchdog.clean_up_on_signal(farewell)?;
     watchdog.lab().prepare(plan)?;
-    watchdog
-        .lab()
-        .up(|what| progress.show(&format!("starting the lab: waiting for {what}")))?;
+    watchdog.lab().up(|what| progress.show(&format!("starting the lab: waiting for {what}")))?;
     Ok(watchdog)
 }

@@ -1,6 +1,8 @@
 //! The `meridian` command. Each subcommand has a file under `commands/`, and returns a [`Report`].
 
+mod admin_op;
 mod arguments;
+mod bundle;
 mod commands;
 mod cores;
 #[cfg(test)]
@@ -8,8 +10,6 @@ mod documents;
 mod help;
 mod labs;
 mod memory;
-mod admin_op;
-mod bundle;
 mod policy;
 mod progress;
 mod report;

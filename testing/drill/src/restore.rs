@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use backup::{Folder, Manifest, Options};
+use backup::{BackupDirectory, Manifest, Options};
 use lab::Target;
 use serde::Serialize;
 
@@ -62,8 +62,10 @@ pub(crate) fn run(mut stage: Stage) -> Result<Figures> {
 }
 
 fn script(trial: &mut Trial, figures: &mut RestoreFigures) -> Result<()> {
-    let (folder, pause) =
-        (Folder::new(&trial.lab()?.folder().join("backups")), trial.stage.settings.span / PAUSES);
+    let (folder, pause) = (
+        BackupDirectory::new(&trial.lab()?.folder().join("backups")),
+        trial.stage.settings.span / PAUSES,
+    );
     trial.wait(pause);
     let (full, first) = back_up(trial, &folder)?;
     trial.wait(pause);
@@ -90,7 +92,7 @@ fn script(trial: &mut Trial, figures: &mut RestoreFigures) -> Result<()> {
 }
 
 /// Also returns when it ran.
-fn back_up(trial: &mut Trial, folder: &Folder) -> Result<(Manifest, Range<Duration>)> {
+fn back_up(trial: &mut Trial, folder: &BackupDirectory) -> Result<(Manifest, Range<Duration>)> {
     let (cluster, began) = (trial.stage.cluster.clone(), trial.now());
     let taken = thread::scope(|scope| {
         let backup = scope.spawn(|| backup::take(&cluster, folder, Options::default(), &|_| ()));
@@ -104,7 +106,7 @@ fn back_up(trial: &mut Trial, folder: &Folder) -> Result<(Manifest, Range<Durati
 
 fn destroy_and_restore(
     trial: &mut Trial,
-    folder: &Folder,
+    folder: &BackupDirectory,
     number: u32,
     figures: &mut RestoreFigures,
 ) -> Result<()> {

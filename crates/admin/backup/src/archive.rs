@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 
-use crate::{Defect, Folder, Manifest};
+use crate::{BackupDirectory, Defect, Manifest};
 
 const STEP_LEN: u64 = 256 << 10;
 
@@ -20,14 +20,14 @@ pub(crate) struct Archive {
 impl Archive {
     /// Fails if a file is missing, or is not of its length.
     pub fn open(
-        folder: &Folder,
+        directory: &BackupDirectory,
         manifest: &Manifest,
         partition: PartitionId,
     ) -> Result<Self, Defect> {
         let (mut files, mut start) = (Vec::new(), 0);
         for piece in &manifest.pieces {
             let (path, end) =
-                (folder.place(piece.backup).records(partition), piece.ends[partition.index()]);
+                (directory.place(piece.backup).records(partition), piece.ends[partition.index()]);
             let len = fs::metadata(&path).map_err(|error| Defect::new(&path, error))?.len();
             if len != end - start {
                 return Err(Defect::new(

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::archive::Archive;
 use crate::crew::Crew;
-use crate::{Defect, Folder, Manifest, Progress};
+use crate::{BackupDirectory, Defect, Manifest, Progress};
 
 /// A backup that is sound, as a ledger in memory.
 pub struct Checked {
@@ -33,7 +33,7 @@ pub struct Contents {
     pub revocations: u64,
 }
 
-impl Folder {
+impl BackupDirectory {
     /// Whatever is wrong with the backup itself is a [`Defect`].
     pub fn check(&self, number: u32, progress: Progress) -> Result<Checked> {
         let manifest = self.manifest(number)?;

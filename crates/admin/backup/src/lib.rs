@@ -11,20 +11,20 @@
 //! N/PARTITION.records     the archive since the backup before
 //! partial/                the backup that is being taken, or was interrupted
 //! ```
-//! Invariant: a numbered folder is complete and durable before it has its number, and never
+//! Invariant: a numbered directory is complete and durable before it has its number, and never
 //! changes.
 
 mod archive;
 mod check;
 mod crew;
-mod folder;
+mod directory;
 mod manifest;
 mod restore;
 mod source;
 mod take;
 
 pub use check::{Checked, Contents};
-pub use folder::{Defect, Folder};
+pub use directory::{BackupDirectory, Defect};
 pub use manifest::Manifest;
 pub use restore::Destination;
 pub use take::{BYTES_PER_SECOND, Options, Taken, take};

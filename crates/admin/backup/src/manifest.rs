@@ -35,7 +35,7 @@ pub(crate) struct Part {
     pub archive_digest: ArchiveDigest,
 }
 
-/// The records in one backup's folder.
+/// The records in one backup's directory.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(crate) struct Piece {
     pub backup: u32,
@@ -58,7 +58,7 @@ impl Manifest {
         self.pieces.last().map_or(0, Piece::bytes)
     }
 
-    /// Of those in its own folder.
+    /// Of those in its own directory.
     pub fn new_bytes(&self) -> u64 {
         self.bytes().saturating_sub(self.pieces.iter().nth_back(1).map_or(0, Piece::bytes))
     }

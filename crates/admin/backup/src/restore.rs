@@ -2,7 +2,7 @@
 //!
 //! It keeps the placement key, so IDs and cursors mean what they did. With the authority it keeps
 //! members' and operators' certificates too. Old nodes are kept out twice over: the cluster has a
-//! new ID, which peers and data folders are held to, and their certificates are revoked in it.
+//! new ID, which peers and data directories are held to, and their certificates are revoked in it.
 
 use std::path::Path;
 
@@ -79,7 +79,7 @@ impl Checked {
             .iter()
             .map(|node| RestoreTarget::new(&cluster, node))
             .collect::<Result<Vec<_>>>()?;
-        // Before the data, so that no folder can serve without it.
+        // Before the data, so that no directory can serve without it.
         for node in filled {
             PolicyFile::open(&node.data)?
                 .change(|policy| policy.merge(self.manifest.policy.clone()))?;

@@ -19,10 +19,10 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::archive::Archive;
 use crate::crew::Crew;
-use crate::folder::Place;
+use crate::directory::Place;
 use crate::manifest::{Part, Piece, checksum};
 use crate::source::{OtherHistory, Source};
-use crate::{Folder, Manifest, Progress};
+use crate::{BackupDirectory, Manifest, Progress};
 
 /// Three times what the archive grows by at 40,000 transfers a second.
 pub const BYTES_PER_SECOND: NonZeroU64 = NonZeroU64::new(20_000_000).unwrap();
@@ -69,11 +69,11 @@ struct Session<'a> {
 
 pub fn take(
     cluster: &Cluster,
-    folder: &Folder,
+    directory: &BackupDirectory,
     options: Options,
     progress: Progress,
 ) -> Result<Taken> {
-    let partial = folder.begin()?;
+    let partial = directory.begin()?;
     let mut nodes = Endpoint::all(cluster, Caller::Operator)?;
     nodes.retain(|node| options.site.is_none_or(|site| site == node.site));
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
@@ -88,12 +88,12 @@ pub fn take(
     let begun_at = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
     let snapshots = session.source(0).cut(progress)?;
     let (ledger, newest) =
-        (snapshots[0].placement().fingerprint(), folder.numbers()?.last().copied());
+        (snapshots[0].placement().fingerprint(), directory.numbers()?.last().copied());
     let is_ours =
-        newest.and_then(|it| folder.manifest(it).ok()).is_none_or(|it| it.ledger == ledger);
-    ensure!(is_ours, "that folder holds the backups of another ledger; choose another");
+        newest.and_then(|it| directory.manifest(it).ok()).is_none_or(|it| it.ledger == ledger);
+    ensure!(is_ours, "that directory holds the backups of another ledger; choose another");
 
-    let base = newest.filter(|_| !options.full).map(|newest| base(folder, newest, &snapshots));
+    let base = newest.filter(|_| !options.full).map(|newest| base(directory, newest, &snapshots));
     let (mut pieces, began_afresh) = session.copy_since(base.transpose(), &snapshots, progress)?;
     let (policy, nodes) = session.policy(cluster)?;
     let number = newest.map_or(1, |newest| newest + 1);
@@ -112,16 +112,16 @@ pub fn take(
         nodes,
         policy,
     };
-    folder.finish(partial, &manifest, &snapshots)?;
+    directory.finish(partial, &manifest, &snapshots)?;
     Ok(Taken { manifest, began_afresh })
 }
 
 /// The backup to build on, if its files are all there. It does not read them: that is for `check`.
-fn base(folder: &Folder, number: u32, snapshots: &[BackupCut]) -> Result<Manifest> {
-    let manifest = folder.manifest(number)?;
+fn base(directory: &BackupDirectory, number: u32, snapshots: &[BackupCut]) -> Result<Manifest> {
+    let manifest = directory.manifest(number)?;
     snapshots
         .iter()
-        .try_for_each(|it| Archive::open(folder, &manifest, it.partition()).map(drop))?;
+        .try_for_each(|it| Archive::open(directory, &manifest, it.partition()).map(drop))?;
     Ok(manifest)
 }
 

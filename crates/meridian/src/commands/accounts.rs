@@ -11,8 +11,8 @@ use service::Call;
 use wire::text;
 
 use super::block_on;
-use crate::arguments::ClientArgs;
 use crate::admin_op::AdminOpArgs;
+use crate::arguments::ClientArgs;
 use crate::progress::Progress;
 use crate::report::Report;
 
@@ -119,7 +119,9 @@ pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
                 (Opening::new(account, owner, balance, limit)?, client.client()?);
             open(&client, client::import(&client, [opening], |_| {}))
         }
-        Action::Fund { amount, target } => target.submit_change(|account| Change::Fund(account, amount)),
+        Action::Fund { amount, target } => {
+            target.submit_change(|account| Change::Fund(account, amount))
+        }
         Action::SetLimit { limit, target } => {
             target.submit_change(|account| Change::SetLimit(account, limit))
         }

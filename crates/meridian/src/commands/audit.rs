@@ -5,8 +5,8 @@ use client::{AdminError, Client};
 use ledger::{AuditAction, AuditEntry};
 
 use super::block_on;
-use crate::arguments::ClientArgs;
 use crate::admin_op::report_admin_error;
+use crate::arguments::ClientArgs;
 use crate::report::Report;
 
 /// Read the audit log, which records who changed each account and who took each cut-off

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use backup::{Checked, Contents, Defect, Folder, Manifest, Options, Taken};
+use backup::{BackupDirectory, Checked, Contents, Defect, Manifest, Options, Taken};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use config::Site;
 use serde_json::{Value, json};
@@ -41,14 +41,14 @@ enum Action {
     #[command(after_help = AFTER_HELP)]
     List {
         #[arg(value_name = "DIR")]
-        folder: PathBuf,
+        directory: PathBuf,
     },
     /// Read a whole backup and check that a consistent ledger can be restored from it. This needs
     /// no cluster
     #[command(after_help = AFTER_HELP)]
     Check {
         #[arg(value_name = "DIR")]
-        folder: PathBuf,
+        directory: PathBuf,
         #[command(flatten)]
         which: BackupChoice,
     },
@@ -86,12 +86,12 @@ impl BackupChoice {
     /// Checks the backup, and calls `then` if it is sound. A defect is reported with exit status 1.
     pub fn if_sound(
         &self,
-        folder: &Folder,
+        directory: &BackupDirectory,
         then: impl FnOnce(Checked, backup::Progress) -> Result<Report>,
     ) -> Result<Report> {
-        let (number, progress) = (folder.choose(self.backup)?, Progress::start());
+        let (number, progress) = (directory.choose(self.backup)?, Progress::start());
         let show = |line: &str| progress.show(line);
-        match folder.check(number, &show) {
+        match directory.check(number, &show) {
             Ok(checked) => then(checked, &show),
             Err(error) => {
                 let defect @ Defect { path, what } = &error.downcast()?;
@@ -107,11 +107,13 @@ impl BackupChoice {
 pub fn run(Args { action }: Args) -> Result<Report> {
     match action {
         Action::Take(args) => take(args),
-        Action::List { folder } => list(&Folder::new(&folder)),
-        Action::Check { folder, which } => which.if_sound(&Folder::new(&folder), |checked, _| {
-            let (json, text) = describe(&checked);
-            Ok(Report::new(&json, text))
-        }),
+        Action::List { directory } => list(&BackupDirectory::new(&directory)),
+        Action::Check { directory, which } => {
+            which.if_sound(&BackupDirectory::new(&directory), |checked, _| {
+                let (json, text) = describe(&checked);
+                Ok(Report::new(&json, text))
+            })
+        }
     }
 }
 
@@ -123,7 +125,9 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
         Options { full, bytes_per_second, site, patience: Duration::from_secs(timeout.into()) };
     let (started, progress) = (Instant::now(), Progress::start());
     let Taken { manifest, began_afresh } =
-        backup::take(&cluster.load()?, &Folder::new(&to), options, &|line| progress.show(line))?;
+        backup::take(&cluster.load()?, &BackupDirectory::new(&to), options, &|line| {
+            progress.show(line)
+        })?;
     let (seconds, mut json) = (started.elapsed().as_millis() as f64 / 1e3, summary(&manifest));
     let mut text = format!(
         "Took backup {} in {seconds:.1} s: {}.\nIt contains everything that was acknowledged before {}.\n",
@@ -131,15 +135,15 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
         size(&manifest),
         manifest.begun_at
     );
-    text.extend(
-        began_afresh.iter().map(|why| format!("This is a full backup, because the previous one could not be extended: {why}\n")),
-    );
+    text.extend(began_afresh.iter().map(|why| {
+        format!("This is a full backup, because the previous one could not be extended: {why}\n")
+    }));
     (json["seconds"], json["began_afresh"]) = (seconds.into(), began_afresh.into());
     Ok(Report::new(&json, text))
 }
 
-fn list(folder: &Folder) -> Result<Report> {
-    let row = |number| match folder.manifest(number) {
+fn list(directory: &BackupDirectory) -> Result<Report> {
+    let row = |number| match directory.manifest(number) {
         Ok(manifest) => (
             summary(&manifest),
             format!("{number:>6}  {}  {}\n", manifest.begun_at, size(&manifest)),
@@ -148,7 +152,7 @@ fn list(folder: &Folder) -> Result<Report> {
             (json!({ "backup": number, "defect": defect.what }), format!("{number:>6}  {defect}\n"))
         }
     };
-    let (json, rows): (Vec<_>, String) = folder.numbers()?.into_iter().map(row).unzip();
+    let (json, rows): (Vec<_>, String) = directory.numbers()?.into_iter().map(row).unzip();
     Ok(Report::new(&json, if json.is_empty() { "There is no backup.".into() } else { rows }))
 }
 

@@ -131,9 +131,10 @@ pub fn run(Args { run, flood, generators, listen, join }: Args) -> Result<Report
     if let (Some(first), Some(file)) = (join, &run.cluster) {
         let progress = Progress::start();
         let attempts = load::join(&Cluster::load(file)?, &first, &|line| progress.show(line))?;
-        let text =
-            format!("Sent the history of {attempts} attempts to the generator at {first}, which \
-                reports the result.");
+        let text = format!(
+            "Sent the history of {attempts} attempts to the generator at {first}, which \
+                reports the result."
+        );
         return Ok(Report::new(&serde_json::json!({ "attempts": attempts }), text));
     }
     let bind = |address| {
@@ -159,7 +160,7 @@ impl Run {
         let (cluster, lab, _watchdog) = match &self.cluster {
             Some(file) => {
                 let cluster = Cluster::load(file)?;
-                let lab = Lab::open(cluster.folder(), &current_exe()?).ok();
+                let lab = Lab::open(cluster.directory(), &current_exe()?).ok();
                 ensure!(
                     lab.is_some() || !needs_lab,
                     "this drill injects faults, so --cluster must name a lab"
@@ -169,7 +170,7 @@ impl Run {
             }
             None => {
                 let is_used =
-                    self.keep.as_ref().is_some_and(|folder| folder.join("lab.json").exists());
+                    self.keep.as_ref().is_some_and(|directory| directory.join("lab.json").exists());
                 ensure!(
                     !is_used,
                     "that directory already holds a lab; use it with --cluster, or choose another \

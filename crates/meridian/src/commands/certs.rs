@@ -123,11 +123,16 @@ fn issue(
     let without_certificate: BTreeSet<_> =
         holders.iter().filter(|holder| !cluster.has_issued_to(holder)).cloned().collect();
     if let Some(holder) = without_certificate.first().filter(|_| is_rotation) {
-        bail!("{holder} has no certificate to rotate; use `meridian certs issue` to issue its first");
+        bail!(
+            "{holder} has no certificate to rotate; use `meridian certs issue` to issue its first"
+        );
     }
     if let Some(request) = request {
         let is_due = is_rotation || !without_certificate.is_empty();
-        ensure!(is_due, "that holder already has a certificate; use `meridian certs rotate` to replace it");
+        ensure!(
+            is_due,
+            "that holder already has a certificate; use `meridian certs rotate` to replace it"
+        );
         return sign_request(&mut cluster, holders, &request, days);
     }
     cluster.issue(if is_rotation { &holders } else { &without_certificate }, days)?;
@@ -179,7 +184,10 @@ fn revoke(Revoking { holders, mut serials, superseded, cluster }: Revoking) -> R
             superseded.then(|| Certificate::load(&cluster.files_of(&holder)?.cert)).transpose()?;
         let mut to_revoke = cluster.issued()?;
         to_revoke.retain(|it| it.identity == holder && Some(it) != newest.as_ref());
-        ensure!(!to_revoke.is_empty(), "{holder} has no such certificate; see `meridian certs list`");
+        ensure!(
+            !to_revoke.is_empty(),
+            "{holder} has no such certificate; see `meridian certs list`"
+        );
         serials.extend(to_revoke.iter().map(|certificate| certificate.serial));
     }
     if superseded {

@@ -62,7 +62,7 @@ pub fn run(Args { file, export }: Args) -> anyhow::Result<Report> {
     let verdict = checker.verdict();
     let violations = verdict.violations();
     if violations == 0 && verdict.checked.attempts == verdict.checked.inconclusive {
-        bail!("{} contains no final answer, so there is nothing to check", file.display());
+        bail!("{} contains no final answer, so there is nothing to judge", file.display());
     }
     Ok(Report::new(&Summary { violations, verdict: &verdict }, verdict.to_string())
         .answer(violations == 0))

@@ -37,7 +37,7 @@ pub fn run(Args { cluster, port }: Args) -> Result<Report> {
     let cluster = cluster.load()?;
     // A real cluster's file may be stored in a lab's directory, so compare the IDs before offering
     // the lab's fault buttons.
-    let lab = Lab::open(cluster.folder(), &current_exe()?).ok();
+    let lab = Lab::open(cluster.directory(), &current_exe()?).ok();
     let lab = lab.filter(|lab| lab.cluster().is_ok_and(|its| its.id == cluster.id));
     let proxy = Proxy::open(&cluster, port.unwrap_or(0), lab.map(switches))?;
     let text = format!("The console is at {}\nCtrl-C closes it.", proxy.link());

@@ -5,8 +5,8 @@ use ledger::{Cutoff, CutoffNumber};
 use wire::{Problem, text};
 
 use super::block_on;
-use crate::arguments::ClientArgs;
 use crate::admin_op::{AdminOpArgs, report_admin_error};
+use crate::arguments::ClientArgs;
 use crate::report::Report;
 
 const EXAMPLE: &str = "\

@@ -198,7 +198,9 @@ fn amend_and_wait(
     };
     let json = json!({ "amendment": amendment, "saved_at": saved_at, "waiting_for": waiting_for });
     let pending = |what| {
-        format!("The change is saved and stays in force, but the cluster is still waiting for {what}.")
+        format!(
+            "The change is saved and stays in force, but the cluster is still waiting for {what}."
+        )
     };
     Ok(Report::new(&json, waiting_for.as_ref().map_or(done, pending)).answer(waiting_for.is_none()))
 }

@@ -42,14 +42,17 @@ pub struct Args {
 }
 
 pub fn run(Args { of, after, limit, follow, client }: Args) -> anyhow::Result<Report> {
-    let member = of.or(client.member()).context("name the member whose feed to read, as in `meridian feed 7`")?;
+    let member = of
+        .or(client.member())
+        .context("name the member whose feed to read, as in `meridian feed 7`")?;
     let query = FeedQuery { member, after: Cursor(after.unwrap_or_default()), limit };
     let client = client.client()?;
     Ok(if follow {
         block_on(print_live(client.follow(query)))?
     } else {
-        block_on(client.feed(query))?
-            .map_or_else(report_read_error, |page| Report::new(&FeedJson::from(&page), describe(&page)))
+        block_on(client.feed(query))?.map_or_else(report_read_error, |page| {
+            Report::new(&FeedJson::from(&page), describe(&page))
+        })
     })
 }
 

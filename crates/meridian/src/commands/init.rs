@@ -28,7 +28,7 @@ Example:
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Args {
-    /// The folder to write to
+    /// The directory to write to
     #[arg(long)]
     dir: PathBuf,
     #[command(flatten)]

@@ -73,16 +73,22 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
 
     let owner = root.is_none().then(service_user).transpose()?;
     for file in bundle::files(cluster, node)? {
-        let source = cluster.folder().join(file);
+        let source = cluster.directory().join(file);
         let is_secret = source == node.key || source == cluster.placement_key;
         let (mode, owner) = if is_secret { (SECRET, owner) } else { (PUBLIC, None) };
         write_atomically(&files.join(file), &fs::read(source)?, mode, owner)?;
     }
     write_atomically(&files.join(CLUSTER_FILE), &fs::read(&cluster.file)?, PUBLIC, None)?;
     write_atomically(&files.join("node.env"), settings(node, listen).as_bytes(), PUBLIC, None)?;
-    write_atomically(&top.join("etc/systemd/system/meridian.service"), UNIT.as_bytes(), PUBLIC, None)?;
+    write_atomically(
+        &top.join("etc/systemd/system/meridian.service"),
+        UNIT.as_bytes(),
+        PUBLIC,
+        None,
+    )?;
     if let Some(initial_data) = opened.data() {
-        move_in(&initial_data, &data, owner).with_context(|| format!("cannot fill {}", data.display()))?;
+        move_in(&initial_data, &data, owner)
+            .with_context(|| format!("cannot fill {}", data.display()))?;
     }
     fs::remove_file(&bundle)
         .with_context(|| format!("installed, but cannot delete {}", bundle.display()))?;
@@ -98,15 +104,15 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
 fn open(bundle: &Path, data: &Path) -> Result<Opened> {
     let file = File::open(bundle).with_context(|| format!("cannot read {}", bundle.display()))?;
     let private = || -> io::Result<TempDir> {
-        create_folders(data)?;
+        create_directories(data)?;
         // An interrupted install may have left this directory behind.
         let _ = fs::remove_dir_all(data.join(UNPACKING));
         let mode = Permissions::from_mode(0o700);
         tempfile::Builder::new().prefix(UNPACKING).rand_bytes(0).permissions(mode).tempdir_in(data)
     };
-    let folder = private().with_context(|| format!("cannot write to {}", data.display()))?;
-    Opened::new(file, folder)
-        .with_context(|| format!("{} is not a complete bundle from `meridian pack`", bundle.display()))
+    let directory = private().with_context(|| format!("cannot write to {}", data.display()))?;
+    Opened::new(file, directory)
+        .with_context(|| format!("{} is not a whole bundle from `meridian pack`", bundle.display()))
 }
 
 /// Checks that the machine is either unused or already set up as this same node.
@@ -146,7 +152,9 @@ fn check_address(Node { name, .. }: &Node, address: &str) -> Result<()> {
     const OR_LISTEN: &str = "if the address is right, add --listen 0.0.0.0";
     let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
     let ip = found
-        .with_context(|| format!("{name}'s address {address} does not resolve on this machine; {OR_LISTEN}"))?
+        .with_context(|| {
+            format!("{name}'s address {address} does not resolve on this machine; {OR_LISTEN}")
+        })?
         .ip();
     ensure!(
         TcpListener::bind((ip, 0)).is_ok(),
@@ -187,9 +195,9 @@ fn service_user() -> Result<&'static str> {
 /// Writes a file atomically, so that a running node reads either the old contents or the new.
 fn write_atomically(path: &Path, bytes: &[u8], mode: u32, owner: Option<&str>) -> Result<()> {
     let write_atomically = || -> Result<()> {
-        let folder = path.parent().context("the path has no file name")?;
-        create_folders(folder)?;
-        let mut draft = NamedTempFile::new_in(folder)?;
+        let directory = path.parent().context("the path has no file name")?;
+        create_directories(directory)?;
+        let mut draft = NamedTempFile::new_in(directory)?;
         draft.write_all(bytes)?;
         draft.as_file().set_permissions(Permissions::from_mode(mode))?;
         set_owner(owner, draft.path())?;
@@ -217,11 +225,11 @@ fn move_in(initial_data: &Path, data: &Path, owner: Option<&str>) -> Result<()> 
 
 /// Creates any missing directories with mode 0755, so that the node can enter them whatever root's
 /// umask is.
-fn create_folders(path: &Path) -> io::Result<()> {
-    let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
-    missing.into_iter().rev().try_for_each(|folder| {
-        fs::create_dir(folder)
-            .and_then(|()| fs::set_permissions(folder, Permissions::from_mode(0o755)))
+fn create_directories(path: &Path) -> io::Result<()> {
+    let missing: Vec<_> = path.ancestors().take_while(|directory| !directory.exists()).collect();
+    missing.into_iter().rev().try_for_each(|directory| {
+        fs::create_dir(directory)
+            .and_then(|()| fs::set_permissions(directory, Permissions::from_mode(0o755)))
     })
 }
 

@@ -55,7 +55,7 @@ enum Action {
     /// Resume frozen processes (SIGCONT)
     #[command(after_help = AFTER_HELP)]
     Resume(TargetArgs),
-    /// Empty data folders, first killing their processes if they run
+    /// Empty data directories, first killing their processes if they run
     #[command(after_help = AFTER_HELP)]
     Wipe(TargetArgs),
     /// Kill a machine, and start its replacement at a new address with an empty disk
@@ -76,7 +76,7 @@ enum Action {
         #[arg(long)]
         one_way: bool,
         #[command(flatten)]
-        folder: LabDirectory,
+        directory: LabDirectory,
     },
     /// Restore the network between two targets, or everywhere
     #[command(after_help = AFTER_HELP)]
@@ -84,7 +84,7 @@ enum Action {
         #[arg(value_name = "TARGET:TARGET", default_value = "all:all")]
         link: Link,
         #[command(flatten)]
-        folder: LabDirectory,
+        directory: LabDirectory,
     },
     /// Replace a lab's cluster with one restored from its own backup, or create a new lab from any
     /// backup
@@ -96,7 +96,7 @@ enum Action {
         #[command(flatten)]
         which: BackupChoice,
         #[command(flatten)]
-        folder: LabDirectory,
+        directory: LabDirectory,
     },
     /// Stop every process. The directory is kept, and `up` starts the lab again
     #[command(after_help = AFTER_HELP)]
@@ -107,17 +107,17 @@ enum Action {
     /// Wait until standard input closes, and then stop the lab
     #[command(hide = true, after_help = AFTER_HELP)]
     Keeper {
-        /// Remove the folder too
+        /// Remove the directory too
         #[arg(long)]
         remove: bool,
         #[command(flatten)]
-        folder: LabDirectory,
+        directory: LabDirectory,
     },
 }
 
 #[derive(clap::Args)]
 struct LabDirectory {
-    /// The lab's folder
+    /// The lab's directory
     #[arg(long)]
     dir: PathBuf,
 }
@@ -126,20 +126,20 @@ struct LabDirectory {
 struct TargetArgs {
     target: Target,
     #[command(flatten)]
-    folder: LabDirectory,
+    directory: LabDirectory,
 }
 
 #[derive(clap::Args)]
 struct OneMachine {
     machine: Machine,
     #[command(flatten)]
-    folder: LabDirectory,
+    directory: LabDirectory,
 }
 
 #[derive(clap::Args)]
 struct Up {
     #[command(flatten)]
-    folder: LabDirectory,
+    directory: LabDirectory,
     /// Open the accounts in this CSV file, whose header is
     /// account,member,opening_balance,overdraft_limit
     #[arg(long, value_name = "FILE.csv", conflicts_with = "sample")]
@@ -152,9 +152,10 @@ struct Up {
 }
 
 pub fn run(Args { action }: Args) -> Result<Report> {
-    let apply = |TargetArgs { target, folder }, act: fn(&Lab, Target) -> Result<()>, done: &str| {
-        folder.apply(&[target], |lab| act(lab, target), format!("{done} {target}"))
-    };
+    let apply =
+        |TargetArgs { target, directory }, act: fn(&Lab, Target) -> Result<()>, done: &str| {
+            directory.apply(&[target], |lab| act(lab, target), format!("{done} {target}"))
+        };
     match action {
         Action::Up(args) => up(args),
         Action::Stop(args) => apply(args, Lab::stop, "stopped"),
@@ -163,41 +164,41 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Pause(args) => apply(args, Lab::pause, "paused"),
         Action::Resume(args) => apply(args, Lab::resume, "resumed"),
         Action::Wipe(args) => apply(args, Lab::wipe, "wiped"),
-        Action::Replace(OneMachine { machine, folder }) => folder.apply(
+        Action::Replace(OneMachine { machine, directory }) => directory.apply(
             &[Target::One(machine)],
             |lab| lab.replace(machine),
             format!("replaced {machine}"),
         ),
-        Action::Add(OneMachine { machine, folder }) => {
-            folder.apply(&[], |lab| lab.add(machine), format!("added {machine}"))
+        Action::Add(OneMachine { machine, directory }) => {
+            directory.apply(&[], |lab| lab.add(machine), format!("added {machine}"))
         }
-        Action::Remove(OneMachine { machine, folder }) => {
+        Action::Remove(OneMachine { machine, directory }) => {
             let progress = Progress::start();
             let show = move |status: &Status| {
                 progress.show(&format!("waiting for {}", status.waiting_for.join("; ")))
             };
-            folder.apply(
+            directory.apply(
                 &[Target::One(machine)],
                 |lab| lab.remove(machine, show),
                 format!("removed {machine}"),
             )
         }
-        Action::Cut { link, one_way: false, folder } => {
-            folder.apply(&[link.0, link.1], |lab| lab.cut(link), format!("cut {link}"))
+        Action::Cut { link, one_way: false, directory } => {
+            directory.apply(&[link.0, link.1], |lab| lab.cut(link), format!("cut {link}"))
         }
-        Action::Cut { link, folder, .. } => folder.apply(
+        Action::Cut { link, directory, .. } => directory.apply(
             &[link.0, link.1],
             |lab| lab.cut_one_way(link),
             format!("cut {link} one way"),
         ),
-        Action::Heal { link, folder } => {
-            folder.apply(&[link.0, link.1], |lab| lab.heal(link), format!("healed {link}"))
+        Action::Heal { link, directory } => {
+            directory.apply(&[link.0, link.1], |lab| lab.heal(link), format!("healed {link}"))
         }
-        Action::Restore { from, which, folder } => restore(&from, &which, folder),
-        Action::Down(folder) => folder.apply(&[], Lab::down, "the lab is down".to_owned()),
-        Action::Relay(folder) => lab::run_relay(&folder.dir).map(|()| Report::new(&(), "")),
-        Action::Keeper { remove, folder } => {
-            lab::run_watchdog(&folder.dir, remove).map(|()| Report::new(&(), ""))
+        Action::Restore { from, which, directory } => restore(&from, &which, directory),
+        Action::Down(directory) => directory.apply(&[], Lab::down, "the lab is down".to_owned()),
+        Action::Relay(directory) => lab::run_relay(&directory.dir).map(|()| Report::new(&(), "")),
+        Action::Keeper { remove, directory } => {
+            lab::run_watchdog(&directory.dir, remove).map(|()| Report::new(&(), ""))
         }
     }
 }
@@ -217,14 +218,14 @@ impl LabDirectory {
     }
 }
 
-fn restore(from: &Path, which: &BackupChoice, folder: LabDirectory) -> Result<Report> {
-    which.if_sound(&backup::Folder::new(from), |checked, progress| {
-        Lab::at(&folder.dir, &current_exe()?)?.restore_backup(checked, progress)?;
-        up(Up { folder, accounts: None, sample: None, shape: Shape::default() })
+fn restore(from: &Path, which: &BackupChoice, directory: LabDirectory) -> Result<Report> {
+    which.if_sound(&backup::BackupDirectory::new(from), |checked, progress| {
+        Lab::at(&directory.dir, &current_exe()?)?.restore_backup(checked, progress)?;
+        up(Up { directory, accounts: None, sample: None, shape: Shape::default() })
     })
 }
 
-fn up(Up { folder, accounts, sample, shape }: Up) -> Result<Report> {
+fn up(Up { directory, accounts, sample, shape }: Up) -> Result<Report> {
     let progress = Progress::start();
     let check = |path: PathBuf| {
         AccountsFile::check(&path, |rows| progress.show(&format!("checked {rows} rows")))
@@ -233,7 +234,7 @@ fn up(Up { folder, accounts, sample, shape }: Up) -> Result<Report> {
     let mut plan = shape.plan();
     plan.members.extend(file.iter().flat_map(AccountsFile::members));
 
-    let watchdog = bring_up(Some(&folder.dir), &plan, &progress, lab::interrupted)?;
+    let watchdog = bring_up(Some(&directory.dir), &plan, &progress, lab::interrupted)?;
     let cluster = watchdog.lab().cluster()?;
     let show = |line: &str| progress.show(line);
     if let Some(file) = &file {
@@ -244,7 +245,7 @@ fn up(Up { folder, accounts, sample, shape }: Up) -> Result<Report> {
     watchdog.lab().up(|what| progress.show(&format!("waiting for {what}")))?;
     watchdog.dismiss()?;
 
-    let dir = folder.dir.display();
+    let dir = directory.dir.display();
     let mut text = format!("The lab in {dir} is up, and both sites serve.\n");
     text.extend(
         cluster.nodes.iter().map(|node| format!("  {:<8} https://{}\n", node.name, node.api)),

@@ -174,7 +174,7 @@ fn next_steps(cluster: &Cluster, node: &Node, done: &str) -> Report {
     let text = format!(
         "\
 {name} {done}. {}
-Next, start it at {}, with an empty data folder:
+Next, start it at {}, with an empty data directory:
   meridian pack {name}                 here; then move the bundle to the machine, and there:
   meridian install {name}.tar && systemctl enable --now meridian
 `meridian status` shows its progress as it catches up.",

@@ -40,7 +40,11 @@ struct Target {
 
 pub fn run(Args { action }: Args) -> anyhow::Result<Report> {
     match action {
-        Action::Suspend(Target { number, operation }) => operation.submit_change(Change::Suspend(number)),
-        Action::Reinstate(Target { number, operation }) => operation.submit_change(Change::Reinstate(number)),
+        Action::Suspend(Target { number, operation }) => {
+            operation.submit_change(Change::Suspend(number))
+        }
+        Action::Reinstate(Target { number, operation }) => {
+            operation.submit_change(Change::Reinstate(number))
+        }
     }
 }

@@ -63,7 +63,8 @@ struct Common {
 }
 
 fn peer_and_address(text: &str) -> Result<(String, String)> {
-    let (peer, address) = text.split_once('=').context("expected PEER=ADDRESS, such as b1=10.0.0.4:7001")?;
+    let (peer, address) =
+        text.split_once('=').context("expected PEER=ADDRESS, such as b1=10.0.0.4:7001")?;
     Ok((peer.to_owned(), address.to_owned()))
 }
 

@@ -39,15 +39,16 @@ pub fn run(Args { names, cluster }: Args) -> Result<Report> {
     };
     ensure!(
         !nodes.is_empty() && nodes.iter().all(|node| node.key.exists()),
-        "a node's private key is no longer here, because it has already been packed; `meridian \
-         certs rotate --node NAME` makes a new one"
+        "a private key can be packed only once, and is then no longer here; \
+         `meridian certs rotate --node NAME` makes a new one"
     );
 
-    let (folder, progress) = (cluster.folder().join("bundles"), Progress::start());
-    fs::create_dir_all(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    let (directory, progress) = (cluster.directory().join("bundles"), Progress::start());
+    fs::create_dir_all(&directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
     let (mut bundles, mut text) = (BTreeMap::new(), String::new());
     for node in nodes {
-        let path = folder.join(format!("{}.tar", node.name));
+        let path = directory.join(format!("{}.tar", node.name));
         progress.show(&format!("packing {}", node.name));
         pack(&cluster, node, &path).with_context(|| format!("cannot pack {}", path.display()))?;
         text += &format!("{}  for {}\n", path.display(), node.api);
@@ -61,7 +62,7 @@ fn pack(cluster: &Cluster, node: &Node, path: &Path) -> Result<()> {
     ensure!(!path.exists(), "an earlier bundle is still there; install or delete it first");
     let data = File::open(&node.data).ok();
     let is_idle =
-        node.pid.is_none() && data.as_ref().is_none_or(|folder| folder.try_lock().is_ok());
+        node.pid.is_none() && data.as_ref().is_none_or(|directory| directory.try_lock().is_ok());
     ensure!(is_idle, "{} is running from this directory", node.name);
     bundle::write(cluster, node, path)?;
     fs::remove_file(&node.key)?;

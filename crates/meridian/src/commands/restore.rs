@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use backup::{Destination, Folder};
+use backup::{BackupDirectory, Destination};
 use config::Cluster;
 use serde_json::json;
 
@@ -40,7 +40,7 @@ pub struct Args {
     /// operator then needs a new certificate
     #[arg(long, conflicts_with = "succeeds")]
     new_authority: bool,
-    /// The folder to write to
+    /// The directory to write to
     #[arg(long)]
     dir: PathBuf,
     #[command(flatten)]
@@ -54,8 +54,8 @@ pub struct Args {
 pub fn run(Args { from, which, succeeds, dir, machines, fill, .. }: Args) -> Result<Report> {
     let predecessor = succeeds.as_deref().map(Cluster::load).transpose()?;
     let file = dir.join("cluster.json");
-    anyhow::ensure!(!file.exists(), "{} exists; restore into a new folder", file.display());
-    which.if_sound(&Folder::new(&from), |checked, progress| {
+    anyhow::ensure!(!file.exists(), "{} exists; restore into a new directory", file.display());
+    which.if_sound(&BackupDirectory::new(&from), |checked, progress| {
         let (mut json, text) = describe(&checked);
         let destination =
             Destination { file: &file, nodes: machines.plans(), predecessor: predecessor.as_ref(), fill };

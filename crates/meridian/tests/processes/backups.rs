@@ -181,7 +181,8 @@ fn empty_nodes_copy_the_restored_ledger_from_the_one_that_has_it_and_never_found
     let room = Room::new();
     room.succeed("lab up --dir . --sample 100");
     room.succeed(TAKE);
-    let checked = backup::Folder::new(&room.folder().join("backups")).check(1, &|_| ()).unwrap();
+    let checked =
+        backup::BackupDirectory::new(&room.folder().join("backups")).check(1, &|_| ()).unwrap();
     room.lab().restore_backup(checked, &|_| ()).unwrap();
     for node in ["a", "b1", "b3"] {
         room.succeed(&format!("lab wipe {node} --dir ."));
@@ -259,7 +260,8 @@ fn the_vault_and_a_backup_are_enough_to_restore_and_its_key_stays_there() {
 
     let new = config::Cluster::load(&old.join("new/cluster.json")).unwrap();
     assert!(
-        new.folder().join("authority").is_symlink() && new.api_client_tls(Caller::Operator).is_ok()
+        new.directory().join("authority").is_symlink()
+            && new.api_client_tls(Caller::Operator).is_ok()
     );
     let policy = config::PolicyFile::open(&new.node("witness").unwrap().data).unwrap().current();
     for node in room.cluster().nodes {

@@ -79,11 +79,11 @@ impl Second {
     }
 }
 
-/// Wakes as each second ends, and never returns. `data` is the node's data folder.
+/// Wakes as each second ends, and never returns. `data` is the node's data directory.
 pub fn keep_watch(data: &Path, certificate_expiry: impl Fn() -> Option<i64>) {
     let gauge = |name, help| register_int_gauge!(name, help).expect("the name is unique");
-    let free = gauge("meridian_disk_free_bytes", "Room left on the disk of the data folder.");
-    let size = gauge("meridian_disk_size_bytes", "The size of the disk of the data folder.");
+    let free = gauge("meridian_disk_free_bytes", "Room left on the disk of the data directory.");
+    let size = gauge("meridian_disk_size_bytes", "The size of the disk of the data directory.");
     let expiry = gauge(
         "meridian_certificate_expiry_seconds",
         "When this node's certificate ends, in Unix time.",

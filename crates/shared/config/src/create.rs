@@ -1,4 +1,4 @@
-//! Creates a cluster's files, in folders named for who gets them.
+//! Creates a cluster's files, in directories named for who gets them.
 //!
 //! ```text
 //! cluster.json  ca.pem    everyone; no secrets
@@ -21,7 +21,7 @@ use crate::{Cluster, Credentials, Error, Identity, NodePlan, new_ledger_id};
 
 impl Cluster {
     /// Writes the cluster file `file`, and beside it the certificates and keys. It overwrites
-    /// nothing. The nodes' data folders are named, and left for the caller to found.
+    /// nothing. The nodes' data directories are named, and left for the caller to found.
     pub fn create(
         file: &Path,
         partitions: NonZeroU16,

@@ -14,7 +14,7 @@ pub enum Error {
     LedgerChanged(#[from] crate::LedgerChanged),
     #[error("cannot {action} {}: {problem}", path.display())]
     File { action: &'static str, path: PathBuf, problem: String },
-    #[error("{} already exists, and a cluster is created only once; choose an empty folder", .0.display())]
+    #[error("{} already exists, and a cluster is created only once; choose an empty directory", .0.display())]
     Exists(PathBuf),
     #[error("{0}")]
     Layout(String),

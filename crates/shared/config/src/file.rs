@@ -1,6 +1,6 @@
 //! Reads and writes the cluster file.
 //!
-//! In the file a path may be relative to the file, so that its folder can be copied anywhere. In
+//! In the file a path may be relative to the file, so that its directory can be copied anywhere. In
 //! memory every path is absolute, so that nobody has to remember to resolve one.
 
 use std::collections::BTreeMap;
@@ -23,7 +23,7 @@ pub struct Cluster {
     /// Where this was loaded from, and is saved to.
     #[serde(skip)]
     pub file: PathBuf,
-    /// The ledger ID. It tells this cluster's data folders, nodes and answers from any other's.
+    /// The ledger ID. It tells this cluster's data directories, nodes and answers from any other's.
     pub id: Uuid,
     /// Present if this ledger was recovered or restored from another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -58,8 +58,11 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    pub(crate) fn named(folder: &Path, name: &str) -> Self {
-        Self { cert: folder.join(format!("{name}.pem")), key: folder.join(format!("{name}.key")) }
+    pub(crate) fn named(directory: &Path, name: &str) -> Self {
+        Self {
+            cert: directory.join(format!("{name}.pem")),
+            key: directory.join(format!("{name}.key")),
+        }
     }
 }
 
@@ -70,8 +73,8 @@ impl Cluster {
         let mut cluster: Self = serde_json::from_slice(&text).of_file(ACTION, file)?;
         check_layout(&cluster).of_file(ACTION, file)?;
         cluster.file = path::absolute(file).of_file(ACTION, file)?;
-        let folder = cluster.folder().to_owned();
-        cluster.paths().for_each(|path| *path = folder.join(&path));
+        let directory = cluster.directory().to_owned();
+        cluster.paths().for_each(|path| *path = directory.join(&path));
         Ok(cluster)
     }
 
@@ -79,7 +82,7 @@ impl Cluster {
     pub fn save(&self) -> Result<(), Error> {
         let mut portable = self.clone();
         for path in portable.paths() {
-            if let Ok(relative) = path.strip_prefix(self.folder()) {
+            if let Ok(relative) = path.strip_prefix(self.directory()) {
                 *path = relative.to_owned();
             }
         }
@@ -87,8 +90,8 @@ impl Cluster {
         replace(&self.file, &(json + "\n"), PUBLIC)
     }
 
-    /// The folder of the cluster file.
-    pub fn folder(&self) -> &Path {
+    /// The directory of the cluster file.
+    pub fn directory(&self) -> &Path {
         self.file.parent().unwrap_or(&self.file)
     }
 

@@ -20,7 +20,7 @@ pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
         let draft = draft(path, text, mode)?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
-        File::open(folder_of(path))?.sync_all()
+        File::open(directory_of(path))?.sync_all()
     };
     replace().of_file("write", path)
 }
@@ -35,13 +35,13 @@ pub(crate) fn replace_unsynced(path: &Path, text: &str, mode: u32) -> Result<(),
 }
 
 fn draft(path: &Path, text: &str, mode: u32) -> io::Result<NamedTempFile> {
-    fs::create_dir_all(folder_of(path))?;
-    let mut draft = NamedTempFile::new_in(folder_of(path))?;
+    fs::create_dir_all(directory_of(path))?;
+    let mut draft = NamedTempFile::new_in(directory_of(path))?;
     draft.write_all(text.as_bytes())?;
     draft.as_file().set_permissions(Permissions::from_mode(mode))?;
     Ok(draft)
 }
 
-fn folder_of(path: &Path) -> &Path {
+fn directory_of(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }

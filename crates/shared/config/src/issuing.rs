@@ -98,7 +98,7 @@ impl Cluster {
     pub fn files_of(&self, holder: &Identity) -> Result<Credentials, Error> {
         Ok(match holder {
             Identity::Member(member) => self.members.get(member).cloned().unwrap_or_else(|| {
-                Credentials::named(&self.folder().join("members"), &member.to_string())
+                Credentials::named(&self.directory().join("members"), &member.to_string())
             }),
             Identity::Operator(name) => self.files_of_operator(*name),
             Identity::Node(name) => self.node(name)?.credentials(),
@@ -110,7 +110,7 @@ impl Cluster {
         Self { acting_operator: Some(self.files_of_operator(name)), ..self }
     }
 
-    /// Every certificate that was issued from this folder, by holder and then by expiry.
+    /// Every certificate that was issued from this directory, by holder and then by expiry.
     pub fn issued(&self) -> Result<Vec<Certificate>, Error> {
         const ACTION: &str = "read the register of certificates";
         let register = self.register();
@@ -129,10 +129,10 @@ impl Cluster {
         if name == OperatorName::default() {
             return self.operator.clone();
         }
-        Credentials::named(&self.folder().join("operator"), &name.to_string())
+        Credentials::named(&self.directory().join("operator"), &name.to_string())
     }
 
     pub(crate) fn register(&self) -> PathBuf {
-        self.folder().join("issued")
+        self.directory().join("issued")
     }
 }

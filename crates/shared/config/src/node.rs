@@ -30,7 +30,7 @@ pub struct Node {
     pub peer: String,
     pub cert: PathBuf,
     pub key: PathBuf,
-    /// The folder that holds its whole durable state.
+    /// The directory that holds its whole durable state.
     pub data: PathBuf,
     /// Its process, in a lab.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -76,9 +76,9 @@ impl NodePlan {
     /// With its files beside the cluster file.
     pub(crate) fn lay_out(self, file: &Path) -> Node {
         let Self { name, site, api, peer } = self;
-        let folder = file.with_file_name("nodes").join(&name);
-        let Credentials { cert, key } = Credentials::named(&folder, "node");
-        Node { name, site, since: 0, api, peer, cert, key, data: folder.join("data"), pid: None }
+        let directory = file.with_file_name("nodes").join(&name);
+        let Credentials { cert, key } = Credentials::named(&directory, "node");
+        Node { name, site, since: 0, api, peer, cert, key, data: directory.join("data"), pid: None }
     }
 }
 

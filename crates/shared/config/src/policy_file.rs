@@ -21,9 +21,9 @@ pub struct PolicyFile {
 }
 
 impl PolicyFile {
-    /// Reads it from a node's data folder, which need not exist until the first change.
-    pub fn open(folder: &Path) -> Result<Self, Error> {
-        let path = folder.join("policy");
+    /// Reads it from a node's data directory, which need not exist until the first change.
+    pub fn open(directory: &Path) -> Result<Self, Error> {
+        let path = directory.join("policy");
         let policy = Arc::new(match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Policy::default(),
             bytes => decode(&bytes.of_file("read", &path)?).unwrap_or_else(|| {

@@ -22,16 +22,16 @@ fn plans() -> Vec<NodePlan> {
     ["a1", "a2", "a3", "b1", "b2", "b3", "witness"].map(plan).into()
 }
 
-fn create_in(folder: &TempDir, plans: Vec<NodePlan>) -> Result<Cluster, Error> {
-    Cluster::create(&folder.path().join("prod/cluster.json"), 6.try_into().unwrap(), plans)
+fn create_in(directory: &TempDir, plans: Vec<NodePlan>) -> Result<Cluster, Error> {
+    Cluster::create(&directory.path().join("prod/cluster.json"), 6.try_into().unwrap(), plans)
 }
 
 /// With a certificate for member 7.
 fn create() -> (TempDir, Cluster) {
-    let folder = TempDir::new().unwrap();
-    let mut cluster = create_in(&folder, plans()).unwrap();
+    let directory = TempDir::new().unwrap();
+    let mut cluster = create_in(&directory, plans()).unwrap();
     cluster.issue_members([7.try_into().unwrap()]).unwrap();
-    (folder, cluster)
+    (directory, cluster)
 }
 
 fn member() -> Caller {
@@ -40,12 +40,14 @@ fn member() -> Caller {
 
 #[test]
 fn a_restored_ledger_s_id_is_greater_than_both_the_backup_s_and_the_old_cluster_file_s() {
-    let (folder, old) = create();
+    let (directory, old) = create();
     let ahead = uuid::Uuid::from_u128(0xf << 124);
     for (name, of_backup, of_file) in [("one", ahead, old.id), ("two", old.id, ahead)] {
         let origin = Predecessor { ledger: of_backup, loss: Loss::Since(1_767_225_600) };
-        let (file, old) =
-            (folder.path().join(name).join("cluster.json"), Cluster { id: of_file, ..old.clone() });
+        let (file, old) = (
+            directory.path().join(name).join("cluster.json"),
+            Cluster { id: of_file, ..old.clone() },
+        );
         Cluster::create_successor(&file, old.placement().unwrap(), plans(), origin, Some(&old))
             .unwrap();
         let new = Cluster::load(&file).unwrap();
@@ -137,11 +139,11 @@ fn a_node_refuses_to_serve_with_a_certificate_that_is_not_its_own() {
 }
 
 #[test]
-fn the_folder_can_be_moved_and_still_issues_certificates() {
-    let (folder, before) = create();
+fn the_directory_can_be_moved_and_still_issues_certificates() {
+    let (directory, before) = create();
     let placement = before.placement().unwrap();
-    fs::rename(before.folder(), folder.path().join("moved")).unwrap();
-    let mut cluster = Cluster::load(&folder.path().join("moved/cluster.json")).unwrap();
+    fs::rename(before.directory(), directory.path().join("moved")).unwrap();
+    let mut cluster = Cluster::load(&directory.path().join("moved/cluster.json")).unwrap();
     assert_eq!((cluster.id, cluster.placement().unwrap()), (before.id, placement));
 
     let key_of_7 =
@@ -154,7 +156,7 @@ fn the_folder_can_be_moved_and_still_issues_certificates() {
 
 #[test]
 fn secrets_are_private_and_never_overwritten() {
-    let (folder, cluster) = create();
+    let (directory, cluster) = create();
     let member = &cluster.credentials(member()).unwrap().key;
     for secret in [
         &cluster.ca_key,
@@ -167,18 +169,18 @@ fn secrets_are_private_and_never_overwritten() {
     }
     let placement = cluster.placement().unwrap();
     fs::remove_file(&cluster.file).unwrap();
-    assert!(matches!(create_in(&folder, plans()), Err(Error::Exists(_))));
+    assert!(matches!(create_in(&directory, plans()), Err(Error::Exists(_))));
     assert_eq!(cluster.placement().unwrap(), placement);
 }
 
 #[test]
 fn a_bad_layout_is_explained_before_anything_is_written() {
     let refused = |complaint: &str, spoil: fn(&mut Vec<NodePlan>)| {
-        let (folder, mut plans) = (TempDir::new().unwrap(), plans());
+        let (directory, mut plans) = (TempDir::new().unwrap(), plans());
         spoil(&mut plans);
-        let error = create_in(&folder, plans).unwrap_err().to_string();
+        let error = create_in(&directory, plans).unwrap_err().to_string();
         assert!(error.contains(complaint), "{error}");
-        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
     };
     refused("site a needs at least 3", |plans| drop(plans.remove(0)));
     refused("exactly one witness", |plans| drop(plans.pop()));
@@ -191,7 +193,7 @@ fn a_bad_layout_is_explained_before_anything_is_written() {
 
 #[test]
 fn a_node_takes_up_its_new_certificate_but_not_half_of_it_nor_anothers() {
-    let (_folder, mut cluster) = create();
+    let (_directory, mut cluster) = create();
     let (a1, a2) = (cluster.nodes[0].clone(), cluster.nodes[1].clone());
     let (dialler, host) =
         (cluster.peer_client_tls(&a1).unwrap(), cluster.peer_server_tls(&a2).unwrap());

@@ -42,13 +42,13 @@ fn both_sides_of_a_cut_keep_their_revocations_and_a_slow_clock_still_replaces_a_
 
 #[test]
 fn the_file_outlasts_a_restart_and_a_damaged_one_is_not_believed() {
-    let folder = tempfile::TempDir::new().unwrap();
-    let open = || PolicyFile::open(folder.path()).unwrap();
+    let directory = tempfile::TempDir::new().unwrap();
+    let open = || PolicyFile::open(directory.path()).unwrap();
     let policy = amended(&Policy::default(), 1, json!({ "revoke": ["A".repeat(32)] }));
     open().change(|ours| ours.merge(policy.clone())).unwrap();
     assert_eq!(*open().current(), policy);
 
-    let path = folder.path().join("policy");
+    let path = directory.path().join("policy");
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("AA", "AB")).unwrap();
     assert_eq!(*open().current(), Policy::default());
 }

@@ -96,7 +96,8 @@ pub fn run(Args { rate, seconds }: Args) -> Result<Report> {
         demo.log()?;
     }
     let requests = demo.stream.timeline().ended;
-    let text = format!("The demo answered {requests} requests. Its cluster and files have been removed.");
+    let text =
+        format!("The demo answered {requests} requests. Its cluster and files have been removed.");
     Ok(Report::new(&serde_json::json!({ "requests": requests }), text))
 }
 
@@ -120,7 +121,9 @@ impl Demo {
             screen.draw(self.picture()?.lines(last_error.as_deref()))?;
             match screen.key(FRAME)? {
                 Some('q') => break,
-                Some(key) => last_error = self.handle_key(key).err().map(|error| format!("{error:#}")),
+                Some(key) => {
+                    last_error = self.handle_key(key).err().map(|error| format!("{error:#}"))
+                }
                 None => {}
             }
         }
@@ -148,14 +151,14 @@ impl Demo {
 
     /// Prints plain lines, for a pipe or a log file. It stops early if the reader closes the pipe.
     fn log(&self) -> Result<()> {
-        let (folder, link) = (self.lab.folder().display(), self.console.link());
-        let curl = self.picture()?.curl(&folder.to_string()).join(" ");
+        let (directory, link) = (self.lab.folder().display(), self.console.link());
+        let curl = self.picture()?.curl(&directory.to_string()).join(" ");
         let mut text = format!(
             "Meridian is running on this machine: two sites of three nodes, and a witness.\n\
              Watch it, and break it, in a browser: {link}\n\
              Send a transfer; send it again, and the money still moves only once:\n{curl}\n\
-             Lose a site:   meridian lab kill b --dir {folder}    (`start b` brings it back)\n\
-             Cut the link:  meridian lab cut a:b --dir {folder}   (`heal` restores it)\n\
+             Lose a site:   meridian lab kill b --dir {directory}    (`start b` brings it back)\n\
+             Cut the link:  meridian lab cut a:b --dir {directory}   (`heal` restores it)\n\
              Ctrl-C ends the demo and removes everything."
         );
         while writeln!(io::stderr(), "{text}").is_ok() && self.stream.elapsed() < self.end {

@@ -71,10 +71,10 @@ impl Picture<'_> {
 
     /// Returns the example `curl` command in parts that each fit on a line, with the lab's
     /// directory written as `directory`.
-    pub fn curl(&self, folder: &str) -> [String; 5] {
+    pub fn curl(&self, directory: &str) -> [String; 5] {
         let cluster = &self.demo.cluster;
         let path = |path: &Path| {
-            Path::new(folder).join(path.strip_prefix(cluster.folder()).unwrap_or(path))
+            Path::new(directory).join(path.strip_prefix(cluster.directory()).unwrap_or(path))
         };
         let [ca, cert, key] =
             [&cluster.ca, &cluster.operator.cert, &cluster.operator.key].map(|each| path(each));
@@ -108,8 +108,11 @@ impl Picture<'_> {
             "═══ 1 ms ═══".cyan()
         };
         let (gap, rule) = (" ".repeat(12), "─".repeat(SITE_WIDTH / 2 - 1));
-        let mut lines =
-            vec![format!(" {}{gap}{}", self.top_border(Target::SiteA), self.top_border(Target::SiteB))];
+        let mut lines = vec![format!(
+            " {}{gap}{}",
+            self.top_border(Target::SiteA),
+            self.top_border(Target::SiteB)
+        )];
         for (row, (left, right)) in
             Roster::USUAL.of(Target::SiteA).zip(Roster::USUAL.of(Target::SiteB)).enumerate()
         {
@@ -143,7 +146,7 @@ impl Picture<'_> {
             },
         };
         let text_width = width - 3;
-        format!(" {} {:room$.room$}", "●".with(colour), format!("{machine}  {words}"))
+        format!(" {} {:text_width$.text_width$}", "●".with(colour), format!("{machine}  {words}"))
     }
 
     fn chart(&self) -> Vec<String> {

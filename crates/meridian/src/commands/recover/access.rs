@@ -43,7 +43,7 @@ impl Access {
     pub fn new(cluster: &Cluster, shell: Option<String>) -> Result<Self> {
         let way = match shell {
             Some(shell) => Way::Shell(shell),
-            None => Way::Lab(Lab::open(cluster.folder(), &std::env::current_exe()?).ok().context(
+            None => Way::Lab(Lab::open(cluster.directory(), &std::env::current_exe()?).ok().context(
                 "a recovery works on the survivors' data folders; say how to reach them, as in --shell 'ssh {name} sudo'",
             )?),
         };

@@ -36,7 +36,7 @@ const AWAIT_REPAIR: &str = "A running node copies damaged records from a peer au
 const RESTART: &str = "Check the node's disk. While the mode is `normal`, restart the node: it sets the damaged \
     files aside and catches up from its peers. Do one node at a time, and verify again.";
 pub const REBUILD: &str = "Most replicas agree and are sound, so this one is wrong. Stop its node now, since it may \
-    give wrong answers. Keep its data folder for investigation. While the mode is `normal`, start it with an empty one. \
+    give wrong answers. Keep its data directory for investigation. While the mode is `normal`, start it with an empty one. \
     Do one node at a time, and verify again.";
 pub const ESCALATE: &str = "No majority of the replicas is known to be sound, so do not empty any \
     data directory. Block the accounts named above, keep this report, and follow \"When verify \

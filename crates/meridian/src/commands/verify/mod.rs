@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<Report> {
     let options =
         VerifyOptions { mb_per_s: args.mb_per_s, patience: Duration::from_secs(args.wait.into()) };
     let verdict = match (args.data, args.cluster) {
-        (Some(dir), _) => verify_folder(&dir)?,
+        (Some(dir), _) => verify_directory(&dir)?,
         (None, Some(cluster)) => verify_cluster(&cluster.load()?, options)?,
         (None, None) => bail!("give --cluster or --data"),
     };
@@ -83,8 +83,8 @@ fn verify_cluster(cluster: &config::Cluster, options: VerifyOptions) -> Result<V
     Ok(Verdict::of_cluster(&status.partitions, answers.collect()))
 }
 
-fn verify_folder(dir: &Path) -> Result<Verdict> {
-    ensure!(dir.is_dir(), "there is no folder {}", dir.display());
+fn verify_directory(dir: &Path) -> Result<Verdict> {
+    ensure!(dir.is_dir(), "there is no directory {}", dir.display());
     let (progress, mut read) = (Progress::start(), 0);
     let checked = store::check_folder(dir, &mut |_, len| {
         read += len as u64;
@@ -93,11 +93,11 @@ fn verify_folder(dir: &Path) -> Result<Verdict> {
     });
     let (node, checks) = match checked {
         Err(store::Error::InUse(_)) => {
-            bail!("that directory's node is running; stop it, or check it with --cluster")
+            bail!("its node is running; stop the node, or check it with --cluster")
         }
-        Err(store::Error::Foreign(_)) => bail!("{} is not a node's data folder", dir.display()),
+        Err(store::Error::Foreign(_)) => bail!("{} is not a node's data directory", dir.display()),
         checked => checked?,
     };
     ensure!(!checks.is_empty(), "{node} holds no partitions here, so there is nothing to check");
-    Ok(Verdict::of_folder(&node, checks))
+    Ok(Verdict::of_directory(&node, checks))
 }

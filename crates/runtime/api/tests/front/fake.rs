@@ -32,7 +32,7 @@ pub struct World {
     pub successor: Cluster,
     pub nodes: Vec<FakeNode>,
     pub book: Arc<Mutex<Book>>,
-    _folder: TempDir,
+    _directory: TempDir,
 }
 
 impl World {
@@ -47,7 +47,7 @@ impl World {
     }
 
     fn build(successor_site: Option<Site>) -> Self {
-        let folder = TempDir::new().unwrap();
+        let directory = TempDir::new().unwrap();
         let ports: Vec<_> = (0..7).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
         let plan = |(number, (name, port)): (usize, (&str, &TcpListener))| NodePlan {
             name: name.into(),
@@ -58,7 +58,8 @@ impl World {
         let names = ["a1", "a2", "a3", "b1", "b2", "b3", "witness"];
         let plans = names.into_iter().zip(&ports).enumerate().map(plan).collect();
         let mut cluster =
-            Cluster::create(&folder.path().join("c.json"), 6.try_into().unwrap(), plans).unwrap();
+            Cluster::create(&directory.path().join("c.json"), 6.try_into().unwrap(), plans)
+                .unwrap();
         cluster.issue_members([7, 8].map(|member| member.try_into().unwrap())).unwrap();
 
         let predecessor = Some(Predecessor { ledger: cluster.id, loss: LOSS });
@@ -80,7 +81,7 @@ impl World {
                 FakeNode::start(&cluster, node, port, &book)
             }
         });
-        Self { nodes: nodes.collect(), cluster, successor, book, _folder: folder }
+        Self { nodes: nodes.collect(), cluster, successor, book, _directory: directory }
     }
 
     pub fn balance(&self, number: u64) -> i64 {

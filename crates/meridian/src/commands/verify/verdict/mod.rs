@@ -97,7 +97,7 @@ impl Verdict {
 
     /// Judges a stopped node's data directory. Its partitions' checkpoints were taken at different
     /// times, so their balances cannot be added up.
-    pub fn of_folder(node: &str, checks: Vec<ReplicaCheck>) -> Self {
+    pub fn of_directory(node: &str, checks: Vec<ReplicaCheck>) -> Self {
         let (mut verdict, mut sets) = (Self::default(), ReplicaSets::new());
         checks.into_iter().for_each(|check| verdict.take_check(node, check, &mut sets));
         sets.into_iter().for_each(|(id, sets)| drop(verdict.compare(id, sets, DO_NOT_START)));
@@ -176,8 +176,11 @@ impl Verdict {
         let is_trusted = reference.discrepancies.is_empty() && 2 * agreeing.len() > replicas;
         let advice = if is_trusted { REBUILD } else { advice_in_doubt };
         for AgreeingReplicas { evidence, nodes } in &sets {
-            let mut findings: Vec<_> =
-                evidence.discrepancies.iter().map(|it| Finding::of_discrepancy(it, advice)).collect();
+            let mut findings: Vec<_> = evidence
+                .discrepancies
+                .iter()
+                .map(|it| Finding::of_discrepancy(it, advice))
+                .collect();
             if evidence != reference {
                 findings.extend(Finding::of_differences(
                     evidence,
@@ -188,8 +191,10 @@ impl Verdict {
             }
             self.findings.extend(findings.into_iter().map(|it| it.at(nodes, id)));
         }
-        let AgreeingReplicas { evidence: Evidence { accounts, postings, archive_end, legs, .. }, nodes } =
-            sets.swap_remove(0);
+        let AgreeingReplicas {
+            evidence: Evidence { accounts, postings, archive_end, legs, .. },
+            nodes,
+        } = sets.swap_remove(0);
         self.partitions.push(PartitionSummary {
             id,
             accounts,

@@ -1,4 +1,4 @@
-//! The folder that holds one ledger's backups, and where things are in it.
+//! The directory that holds one ledger's backups, and where things are in it.
 
 use std::fmt::Display;
 use std::fs::{DirBuilder, File};
@@ -16,7 +16,7 @@ const MANIFEST: &str = "manifest.json";
 /// A snapshot holds the placement key, and the records every payment.
 const PRIVATE: u32 = 0o700;
 
-/// What is wrong with a backup, and in which file or folder.
+/// What is wrong with a backup, and in which file or directory.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {what}", path.display())]
 pub struct Defect {
@@ -31,9 +31,9 @@ impl Defect {
 }
 
 #[derive(Clone, Debug)]
-pub struct Folder(PathBuf);
+pub struct BackupDirectory(PathBuf);
 
-/// The backup that is being taken. While it is held, no other can be begun in the folder.
+/// The backup that is being taken. While it is held, no other can be begun in the directory.
 pub(crate) struct Partial {
     pub place: Place,
     _lock: File,
@@ -42,7 +42,7 @@ pub(crate) struct Partial {
 /// One backup's own files.
 pub(crate) struct Place(pub PathBuf);
 
-impl Folder {
+impl BackupDirectory {
     pub fn new(path: &Path) -> Self {
         Self(path.to_owned())
     }
@@ -59,13 +59,13 @@ impl Folder {
 
     /// With no number, the newest.
     pub fn choose(&self, number: Option<u32>) -> Result<u32> {
-        let (numbers, folder) = (self.numbers()?, self.0.display());
+        let (numbers, directory) = (self.numbers()?, self.0.display());
         let number = number
             .or(numbers.last().copied())
-            .with_context(|| format!("{folder} holds no backup"))?;
+            .with_context(|| format!("{directory} holds no backup"))?;
         ensure!(
             numbers.contains(&number),
-            "{folder} holds no backup {number}; see `meridian backup list`"
+            "{directory} holds no backup {number}; see `meridian backup list`"
         );
         Ok(number)
     }
@@ -96,12 +96,13 @@ impl Folder {
 
     /// Keeps what an interrupted backup has left.
     pub(crate) fn begin(&self) -> Result<Partial> {
-        let (place, folder) = (Place(self.0.join("partial")), self.0.display());
+        let (place, directory) = (Place(self.0.join("partial")), self.0.display());
         fs_err::create_dir_all(&self.0)?;
         let lock = fs_err::File::open(&self.0)?.into_file();
-        lock.try_lock().with_context(|| format!("is another backup being taken into {folder}?"))?;
+        lock.try_lock()
+            .with_context(|| format!("is another backup being taken into {directory}?"))?;
         let made = DirBuilder::new().recursive(true).mode(PRIVATE).create(&place.0);
-        made.with_context(|| format!("cannot write in {folder}"))?;
+        made.with_context(|| format!("cannot write in {directory}"))?;
         Ok(Partial { place, _lock: lock })
     }
 
@@ -118,7 +119,7 @@ impl Folder {
         write(&partial.place.0.join(MANIFEST), manifest.encode().as_bytes())?;
         fs_err::File::open(&partial.place.0)?.sync_all()?;
         fs_err::rename(&partial.place.0, self.place(manifest.number).0)?;
-        // The folder may itself be new.
+        // The directory may itself be new.
         [self.0.clone(), self.0.join("..")]
             .iter()
             .try_for_each(|it| Ok(fs_err::File::open(it)?.sync_all()?))
