@@ -129,7 +129,7 @@ pub struct ReplicaProbe {
 
 impl Replicator {
     pub fn grant(&self) -> Grant {
-        self.cluster.grant
+        self.cluster.grant()
     }
 
     /// Campaigns at once, unless a safety rule forbids it.
@@ -203,7 +203,7 @@ impl Replicator {
                 let counts =
                     |node: NodeId| replica.raft.prs().conf().voters().contains(node.0.into());
                 self.cluster
-                    .topology
+                    .topology()
                     .nodes()
                     .any(|node| counts(node) != status.voters.all().has(node))
             }),

@@ -11,7 +11,7 @@ use crate::packet::{DiskHealth, Message};
 use crate::topology::{GroupId, NodeId};
 
 pub struct Writer {
-    pub durable: NodeState,
+    durable: NodeState,
     /// When the write in flight began, and the node state that it stores.
     in_flight: Option<(Time, NodeState)>,
     sync_time: Duration,
@@ -20,6 +20,10 @@ pub struct Writer {
 impl Writer {
     pub fn new(durable: NodeState) -> Self {
         Self { durable, in_flight: None, sync_time: Duration::ZERO }
+    }
+
+    pub fn durable(&self) -> &NodeState {
+        &self.durable
     }
 
     /// Whether a topology of this version, or a later one, is on the disk. Version 0 always counts

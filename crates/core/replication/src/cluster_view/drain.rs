@@ -2,15 +2,33 @@
 //! none of it affects safety.
 
 use super::ClusterView;
-use crate::topology::drain::DrainState;
+use crate::topology::drain::{DrainState, Maintenance};
 use crate::topology::{GroupId, Location, NodeId, Site};
 
 impl ClusterView {
+    pub fn set_maintenance(&mut self, maintenance: Maintenance) {
+        self.maintenance = maintenance;
+    }
+
+    pub fn announce_shutdown(&mut self, state: DrainState) {
+        self.own_drain_state = self.own_drain_state.max(state);
+    }
+
+    pub fn note_if_caught_up(&mut self) {
+        self.has_caught_up = self.has_caught_up || self.is_ready(self.me);
+    }
+
+    /// The site that an operator has asked to evict, whether or not that has taken effect.
+    pub fn site_to_evict(&self) -> Option<Site> {
+        self.maintenance.evicted
+    }
+
     /// The drain state of `node`. Only a node itself can announce that it is stopping, and that
     /// does not carry over to its next incarnation.
     pub fn drain_state(&self, node: NodeId) -> DrainState {
         let reported = || {
-            self.peer(node)
+            self.peers
+                .get(node)
                 .heartbeat
                 .as_ref()
                 .map(|heartbeat| heartbeat.drain_state)
@@ -27,7 +45,7 @@ impl ClusterView {
     /// Whether an eviction of this site has taken effect, which it does when the other site gets
     /// the grant.
     pub fn is_evicted(&self, site: Site) -> bool {
-        self.maintenance.evicted == Some(site) && self.grant.excludes(site)
+        self.site_to_evict() == Some(site) && self.grant.excludes(site)
     }
 
     /// Whether clients should be sent to another node. A node that is drained, or is catching up
@@ -48,7 +66,8 @@ impl ClusterView {
         };
         // Just after a start, this node has not yet heard from the nodes that could take its
         // clients.
-        let is_relieved = self.now < self.tuning.no_quorum_after || self.alive.iter().any(relieves);
+        let is_relieved =
+            self.now() < self.tuning.no_quorum_after || self.peers.alive().iter().any(relieves);
         self.is_evicted(site) || !is_fit && is_relieved
     }
 
@@ -58,7 +77,7 @@ impl ClusterView {
             self.topology.at(Location::Site(site)).iter().map(|node| self.drain_state(node)).min()
         };
         let mut sites = Site::BOTH;
-        sites.sort_by_key(|&site| (self.maintenance.evicted == Some(site), best(site)));
+        sites.sort_by_key(|&site| (self.site_to_evict() == Some(site), best(site)));
         sites
     }
 

@@ -24,7 +24,7 @@ impl ClusterView {
 
     /// Whether the node is up, and caught up in all its groups.
     pub fn is_ready(&self, node: NodeId) -> bool {
-        self.alive.has(node) && self.lagging(node).next().is_none()
+        self.peers.alive().has(node) && self.lagging(node).next().is_none()
     }
 
     /// The groups of this node in which it is not caught up.

@@ -5,62 +5,54 @@
 mod drain;
 mod leaders;
 
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::disk::NodeState;
 use crate::effect::Effect;
 use crate::grant::Grant;
-use crate::liveness::clock::{TICK, Time};
-use crate::liveness::peers::Peer;
+use crate::liveness::clock::{Clock, TICK, Time};
+use crate::liveness::peers::Peers;
 use crate::log::dependencies::CommitDependencies;
 use crate::log_id::LogId;
-use crate::packet::{Body, DiskHealth, Heartbeat, Message, Packet, Stamp};
+use crate::packet::{Body, DiskHealth, Heartbeat, Message, Packet};
 use crate::replica_status::ReplicaStatus;
 use crate::rules::Rule;
 use crate::topology::drain::{DrainState, Maintenance};
+use crate::topology::group_config::GroupConfig;
 use crate::topology::voters::NodeSet;
-use crate::topology::{GroupId, Location, NODES_MAX, NodeId, Site, Topology};
+use crate::topology::{GroupId, Location, NodeId, Site, Topology};
 use crate::tuning::Tuning;
 
+/// The public fields are parts that keep their own state private.
 pub struct ClusterView {
-    pub me: NodeId,
-    pub incarnation: u64,
+    pub clock: Clock,
+    pub peers: Peers,
+    pub dependencies: CommitDependencies,
+    me: NodeId,
     /// The topology version in which this machine joined the cluster.
-    pub since: u64,
-    pub topology: Arc<Topology>,
-    pub tuning: Tuning,
-    /// The time on `Clock`, which does not advance while this process is paused.
-    pub now: Time,
-    pub grant: Grant,
+    since: u64,
+    topology: Arc<Topology>,
+    tuning: Tuning,
+    grant: Grant,
     /// The grant that outgoing packets carry. The witness announces a grant only after it has
     /// finished restart recovery and fsynced that grant.
-    pub announced_grant: Grant,
-    pub dependencies: CommitDependencies,
-    pub disk: DiskHealth,
-    pub maintenance: Maintenance,
+    announced_grant: Grant,
+    disk: DiskHealth,
+    maintenance: Maintenance,
     /// Whether this process is stopping.
-    pub own_drain_state: DrainState,
+    own_drain_state: DrainState,
     /// Whether this node has caught up at any time since it started. It is never reset, because
     /// redirecting clients at every later lag would only bounce them between nodes.
-    pub has_caught_up: bool,
+    has_caught_up: bool,
     /// The status of this node's own replicas, indexed by group.
-    pub statuses: Vec<Option<ReplicaStatus>>,
-    /// The nodes that have completed a heartbeat round trip with this one within the failure
-    /// timeout. It includes this node.
-    pub alive: NodeSet,
-    /// The nodes that have completed a round trip within half of the failure timeout.
-    pub fresh: NodeSet,
-    /// The stamp of the last heartbeat that this node sent.
-    pub stamp: Stamp,
-    /// How many incarnations of its peers this process has accepted.
-    pub incarnations_accepted: u64,
+    statuses: Vec<Option<ReplicaStatus>>,
     /// The number of the last ReadIndex round begun in any group. It is kept here, and not in the
     /// replica, so that a replica that is removed and added again in one incarnation cannot reuse a
     /// number and count a delayed answer.
-    pub read_round: u64,
-    pub effects: Vec<Effect>,
-    peers: Vec<Peer>,
+    read_round: u64,
+    effects: Vec<Effect>,
 }
 
 impl ClusterView {
@@ -70,6 +62,7 @@ impl ClusterView {
         topology: Topology,
         tuning: Tuning,
         state: NodeState,
+        now: Time,
     ) -> Self {
         let NodeState { grant, topology: stored } = state;
         let since = topology.machine(me).expect("a node starts as part of a topology").since;
@@ -78,31 +71,77 @@ impl ClusterView {
             .unwrap_or_else(|| topology.into());
         let announced_grant =
             if topology.location(me) == Location::Witness { Grant::default() } else { grant };
-        let mut peers: Vec<_> = (0..NODES_MAX).map(|_| Peer::default()).collect();
-        peers[usize::from(me.0) - 1].incarnation = incarnation;
         Self {
+            clock: Clock::start(now),
+            peers: Peers::new(me, incarnation),
+            dependencies: CommitDependencies::default(),
             me,
-            incarnation,
             since,
             tuning,
-            now: Time::ZERO,
             grant,
             announced_grant,
-            dependencies: CommitDependencies::default(),
             disk: DiskHealth::default(),
             maintenance: Maintenance::default(),
             own_drain_state: DrainState::Serving,
             has_caught_up: false,
             statuses: topology.groups().map(|_| None).collect(),
-            alive: NodeSet::EMPTY.with(me),
-            fresh: NodeSet::EMPTY.with(me),
-            stamp: Stamp::ZERO,
-            incarnations_accepted: 0,
             read_round: 0,
             effects: Vec::new(),
-            peers,
             topology,
         }
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.me
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.tuning
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    pub fn group_config(&self, group: GroupId) -> &GroupConfig {
+        self.topology.group_config(group)
+    }
+
+    /// Adopts `next` if it is a valid later version, and then returns the topology that it replaces.
+    pub fn adopt_topology(&mut self, next: Arc<Topology>) -> Option<Arc<Topology>> {
+        self.topology.may_become(&next).then(|| replace(&mut self.topology, next))
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.grant
+    }
+
+    pub fn adopt_grant(&mut self, grant: Grant) {
+        self.grant = grant;
+    }
+
+    /// Puts the current grant into outgoing packets, and returns whether they carried another.
+    pub fn announce_grant(&mut self) -> bool {
+        replace(&mut self.announced_grant, self.grant) != self.grant
+    }
+
+    /// The current grant, if outgoing packets carry it.
+    pub fn announced_grant(&self) -> Option<Grant> {
+        (self.grant == self.announced_grant).then_some(self.grant)
+    }
+
+    /// The number that the next ReadIndex round will have, in whichever group it begins.
+    pub fn next_read_round(&self) -> u64 {
+        self.read_round + 1
+    }
+
+    pub fn begin_read_round(&mut self) -> u64 {
+        self.read_round += 1;
+        self.read_round
     }
 
     pub fn state(&self) -> NodeState {
@@ -112,18 +151,6 @@ impl ClusterView {
     /// Whether this machine has been replaced or removed.
     pub fn is_retired(&self) -> bool {
         !self.topology.has(self.me, self.since) && self.tuning.keeps(Rule::Retire)
-    }
-
-    pub fn forget_statuses(&mut self) {
-        self.peers.iter_mut().for_each(|peer| peer.heartbeat = None);
-    }
-
-    pub fn peer(&self, node: NodeId) -> &Peer {
-        &self.peers[usize::from(node.0) - 1]
-    }
-
-    pub fn peer_mut(&mut self, node: NodeId) -> &mut Peer {
-        &mut self.peers[usize::from(node.0) - 1]
     }
 
     pub fn site_of(&self, node: NodeId) -> Option<Site> {
@@ -143,35 +170,40 @@ impl ClusterView {
         self.site_of(node).is_some_and(|site| self.grant.holder() == Some(site))
     }
 
-    /// The failure detector. It recomputes `alive` and `fresh`, and logs what changed.
-    pub fn detect_failures(&mut self) {
+    /// Records the health of this node's disk, runs the failure detector, and logs what changed.
+    pub fn detect_failures(&mut self, disk: DiskHealth) {
+        self.disk = disk;
         let stopped: NodeSet = self
             .topology
             .nodes()
             .filter(|&it| self.drain_state(it) == DrainState::Stopped)
             .collect();
-        let within = |wait| {
-            let answers = |&node: &NodeId| self.peer(node).answered_within(wait, self.now);
-            (self.topology.nodes().filter(answers).collect::<NodeSet>() - stopped).with(self.me)
-        };
-        let (alive, fresh) =
-            (within(self.tuning.failure_timeout), within(self.tuning.failure_timeout / 2));
-        for node in ((self.alive - alive) & stopped).iter() {
+        let (before, running) =
+            (self.peers.alive(), self.topology.nodes().collect::<NodeSet>() - stopped);
+        self.peers.detect_failures(running, self.tuning.failure_timeout, self.now());
+        let alive = self.peers.alive();
+        for node in ((before - alive) & stopped).iter() {
             tracing::info!(
                 event = "peer_stopped",
                 "{} has stopped, as planned",
                 self.topology.name(node)
             );
         }
-        if !(alive | stopped).covers(self.alive) {
-            let nodes = self.topology.names(self.alive - alive - stopped);
+        if !(alive | stopped).covers(before) {
+            let nodes = self.topology.names(before - alive - stopped);
             tracing::warn!(event = "contact_lost", nodes, "lost contact");
         }
-        if !self.alive.covers(alive) {
-            let nodes = self.topology.names(alive - self.alive);
+        if !before.covers(alive) {
+            let nodes = self.topology.names(alive - before);
             tracing::info!(event = "contact_made", nodes, "in contact");
         }
-        (self.alive, self.fresh) = (alive, fresh);
+    }
+
+    /// Records the status of this node's own replica. Returns whether the change is worth an
+    /// immediate heartbeat.
+    pub fn set_own_status(&mut self, group: GroupId, status: Option<ReplicaStatus>) -> bool {
+        let before = replace(&mut self.statuses[usize::from(group.0)], status);
+        before.as_ref().map(ReplicaStatus::news) != status.as_ref().map(ReplicaStatus::news)
     }
 
     /// The last status that `node` reported for its replica of the group, however old it is.
@@ -179,7 +211,7 @@ impl ClusterView {
         let statuses = if node == self.me {
             &self.statuses[..]
         } else {
-            &self.peer(node).heartbeat.as_ref()?.statuses
+            &self.peers.get(node).heartbeat.as_ref()?.statuses
         };
         statuses.get(usize::from(group.0))?.as_ref()
     }
@@ -190,7 +222,9 @@ impl ClusterView {
         nodes: NodeSet,
         group: GroupId,
     ) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
-        (nodes & self.alive).iter().filter_map(move |node| Some((node, self.status(node, group)?)))
+        (nodes & self.peers.alive())
+            .iter()
+            .filter_map(move |node| Some((node, self.status(node, group)?)))
     }
 
     /// The statuses of the group's live replicas, without the witness.
@@ -200,7 +234,12 @@ impl ClusterView {
 
     pub fn disk_of(&self, node: NodeId) -> DiskHealth {
         let reported = || {
-            self.peer(node).heartbeat.as_ref().map(|heartbeat| heartbeat.disk).unwrap_or_default()
+            self.peers
+                .get(node)
+                .heartbeat
+                .as_ref()
+                .map(|heartbeat| heartbeat.disk)
+                .unwrap_or_default()
         };
         if node == self.me { self.disk } else { reported() }
     }
@@ -253,7 +292,7 @@ impl ClusterView {
     /// How long it takes for a request to reach `node`, be fsynced there and be answered.
     pub fn answer_time(&self, node: NodeId) -> Duration {
         2 * TICK
-            + self.peer(node).round_trip
+            + self.peers.get(node).round_trip
             + self.disk_of(node).sync_time.min(self.tuning.hung_disk)
     }
 
@@ -273,23 +312,23 @@ impl ClusterView {
         urgent: bool,
         recovery_entries: impl Fn(NodeId, u64) -> Vec<(GroupId, LogId)>,
     ) {
-        self.stamp = self.now.max(self.stamp + Duration::from_nanos(1));
+        let stamp = self.peers.next_stamp(self.now());
         let (me, statuses) = (self.me, Arc::from(&self.statuses[..]));
-        let highest = self.topology.nodes().last().map_or(0, |node| node.0.into());
+        let highest = self.topology.nodes().last().map_or(0, |node| node.0);
         let incarnations: Arc<[u64]> =
-            self.peers[..highest].iter().map(|peer| peer.incarnation).collect();
+            (1..=highest).map(|node| self.peers.get(NodeId(node)).incarnation).collect();
         for to in self.topology.nodes().filter(|&node| node != me) {
-            let knows = if self.alive.has(to) { self.peer(to).version } else { 0 };
+            let knows = if self.peers.alive().has(to) { self.peers.get(to).version } else { 0 };
             let heartbeat = Heartbeat {
                 topology: (knows < self.topology.version()).then(|| self.topology.clone()),
-                stamp: self.stamp,
-                echo: self.peer(to).echo(self.now),
+                stamp,
+                echo: self.peers.get(to).echo(self.now()),
                 incarnations: Arc::clone(&incarnations),
                 urgent,
                 disk: self.disk,
                 drain_state: self.own_drain_state,
                 statuses: Arc::clone(&statuses),
-                recovery_entries: recovery_entries(to, self.peer(to).incarnation),
+                recovery_entries: recovery_entries(to, self.peers.get(to).incarnation),
             };
             self.send_body(to, Body::Heartbeat(Box::new(heartbeat)));
         }
@@ -297,14 +336,22 @@ impl ClusterView {
 
     fn send_body(&mut self, to: NodeId, body: Body) {
         let packet = Packet {
-            from_incarnation: self.incarnation,
-            to_incarnation: self.peer(to).incarnation,
-            incarnations_accepted: self.incarnations_accepted,
+            from_incarnation: self.peers.own_incarnation(),
+            to_incarnation: self.peers.get(to).incarnation,
+            incarnations_accepted: self.peers.incarnations_accepted(),
             version: self.topology.version(),
             since: self.since,
             grant: self.announced_grant,
             body,
         };
-        self.effects.push(Effect::Send(to, packet));
+        self.emit(Effect::Send(to, packet));
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    pub fn take_effects(&mut self, into: &mut Vec<Effect>) {
+        into.append(&mut self.effects);
     }
 }

@@ -21,7 +21,7 @@ pub struct Use {
 /// Which site, if any, is using a grant according to the newest log that has been reported. At the
 /// end of restart recovery, that log has every committed entry.
 pub fn use_in(cluster: &ClusterView, group: GroupId) -> Option<Use> {
-    let group_config = cluster.topology.group_config(group);
+    let group_config = cluster.group_config(group);
     let statuses = group_config.data().iter().filter_map(|node| cluster.status(node, group));
     let newest = statuses.max_by_key(|status| (status.durable, status.committed))?;
     let votes_alone = |&site: &Site| {
@@ -54,8 +54,8 @@ pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
 /// The grant that the replicas' statuses call for. Nobody asks for a grant. The witness issues one
 /// when some group cannot commit, and every group could under the new grant.
 pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
-    let groups = || cluster.topology.groups();
-    let mut grant = Grant { witnessed: true, ..cluster.grant };
+    let groups = || cluster.topology().groups();
+    let mut grant = Grant { witnessed: true, ..cluster.grant() };
     let closed =
         |group| cluster.data_statuses(group).any(|(_, status)| status.closed == grant.epoch);
     grant.released = grant.released || groups().all(closed);
@@ -86,13 +86,13 @@ pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
 /// It never takes the grant from its holder. If the evicted site holds it, the eviction waits until
 /// it is released.
 fn evict(cluster: &ClusterView, grant: Grant) -> Option<Grant> {
-    let site = cluster.maintenance.evicted?.other();
-    let groups = || cluster.topology.groups();
+    let site = cluster.site_to_evict()?.other();
+    let groups = || cluster.topology().groups();
     let is_closing =
         |group| cluster.data_statuses(group).any(|(_, status)| status.closing == grant.epoch);
     let next = Grant { epoch: grant.epoch + 1, released: false, site, flaps: 0, witnessed: true };
     let works_alone = |group| {
-        let evicted = cluster.topology.group_config(group).site(site.other());
+        let evicted = cluster.group_config(group).site(site.other());
         cluster.data_statuses(group).any(|(node, status)| {
             let status = ReplicaStatus { up: status.without_stragglers().up - evicted, ..*status };
             cluster.could_commit_under(next, group, node, &status)
@@ -108,7 +108,7 @@ fn would_work(cluster: &ClusterView, group: GroupId, grant: Grant) -> bool {
     else {
         return false;
     };
-    let is_new = grant.epoch > cluster.grant.epoch;
+    let is_new = grant.epoch > cluster.grant().epoch;
     cluster.data_statuses(group).any(|(node, status)| {
         let status = if is_new { status.without_stragglers() } else { *status };
         cluster.could_commit_under(

@@ -52,15 +52,15 @@ impl RestartRecovery {
             }
             return None;
         }
-        let unasked = (!cluster.tuning.keeps(Rule::RestartRecovery) && durable > LogId::ORIGIN)
+        let unasked = (!cluster.tuning().keeps(Rule::RestartRecovery) && durable > LogId::ORIGIN)
             .then_some(durable);
         let vote_floor = unasked
             .or_else(|| recovery_entry(cluster, self.group))
             .or_else(|| poll_all_voters(cluster, self.group))?;
         self.vote_floor =
-            Some(if cluster.tuning.keeps(Rule::VoteFloor) { vote_floor } else { LogId::ORIGIN });
+            Some(if cluster.tuning().keeps(Rule::VoteFloor) { vote_floor } else { LogId::ORIGIN });
         tracing::debug!(group = self.group.0, ?vote_floor, "finished restart recovery");
-        let peers = cluster.topology.group_config(self.group).all().iter();
+        let peers = cluster.group_config(self.group).all().iter();
         peers.filter_map(|node| cluster.status(node, self.group)).map(|status| status.term).max()
     }
 }
@@ -68,16 +68,16 @@ impl RestartRecovery {
 /// The position of a committed recovery entry that names this incarnation, if a peer's heartbeat
 /// has reported one.
 fn recovery_entry(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
-    let group_config = cluster.topology.group_config(group);
+    let group_config = cluster.group_config(group);
     let heartbeats =
-        group_config.data().iter().filter_map(|node| cluster.peer(node).heartbeat.as_ref());
+        group_config.data().iter().filter_map(|node| cluster.peers.get(node).heartbeat.as_ref());
     let recovery_entries = heartbeats
         .flat_map(|heartbeat| &heartbeat.recovery_entries)
         .filter(|(named, _)| *named == group);
     // An older entry may date from before this incarnation left the group and deleted its log. It
     // would not cover what the replica acknowledged in between.
     let is_fresh = |&position: &LogId| {
-        position > group_config.changed_at || !cluster.tuning.keeps(Rule::FreshRecoveryEntry)
+        position > group_config.changed_at || !cluster.tuning().keeps(Rule::FreshRecoveryEntry)
     };
     recovery_entries.map(|&(_, position)| position).find(is_fresh)
 }
@@ -94,7 +94,7 @@ fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
         .filter(|status| status.has_cluster_data);
     let newest = with_data.max_by_key(|status| (status.durable, status.committed))?;
     let awaited = nodes_to_poll(cluster, group, newest);
-    if !cluster.alive.covers(awaited) {
+    if !cluster.peers.alive().covers(awaited) {
         return None;
     }
     let answers = || cluster.live_statuses(awaited, group);
@@ -104,7 +104,7 @@ fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
     // history.
     let vote_floor = vote_floor
         .max(newest.committed.min(LogId::RESTORED))
-        .max(cluster.topology.group_config(group).changed_at);
+        .max(cluster.group_config(group).changed_at);
     // If the witness is ahead of every replica that answered, a longer log exists somewhere else,
     // and this replica must wait for it.
     (answers().count() == awaited.len() as usize && vote_floor <= newest.durable)
@@ -123,13 +123,13 @@ fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
 ///   old ledger when its power returns. The witness then belongs to the new ledger and never
 ///   answers.
 pub fn nodes_to_poll(cluster: &ClusterView, group: GroupId, newest: &ReplicaStatus) -> NodeSet {
-    let witness = cluster.topology.group_config(group).witness;
+    let witness = cluster.group_config(group).witness;
     // After a recovery without the witness there may be none. The disks that say so may be earlier
     // copies, though, so a witness gets the time to make contact. One that has made contact is
     // awaited even after it has died, or its death would let those copies elect a leader.
-    let may_exist = cluster.grant.witnessed
-        || cluster.peer(witness).incarnation != 0
-        || cluster.now < cluster.tuning.failure_timeout;
-    let needs_witness = may_exist && cluster.tuning.keeps(Rule::ReachWitness);
+    let may_exist = cluster.grant().witnessed
+        || cluster.peers.get(witness).incarnation != 0
+        || cluster.now() < cluster.tuning().failure_timeout;
+    let needs_witness = may_exist && cluster.tuning().keeps(Rule::ReachWitness);
     newest.possible_voters | needs_witness.then_some(witness).into_iter().collect()
 }

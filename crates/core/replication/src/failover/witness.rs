@@ -48,8 +48,8 @@ impl Witness {
             let state = decode(stored.map(|stored| &stored.state[..]));
             WitnessReplica::new(group, state)
         };
-        let replicas = cluster.topology.groups().map(replica).collect();
-        Self { replicas, rejoined_at: None, last_held_at: None, grant_at_start: cluster.grant }
+        let replicas = cluster.topology().groups().map(replica).collect();
+        Self { replicas, rejoined_at: None, last_held_at: None, grant_at_start: cluster.grant() }
     }
 
     /// Advances restart recovery in each group. Once that has finished in all of them, it issues or
@@ -59,37 +59,40 @@ impl Witness {
             if let Some(term) = replica.restart_recovery.review(cluster, replica.durable) {
                 replica.state = WitnessState {
                     term: term.max(replica.state.term),
-                    vote: Some(cluster.me),
+                    vote: Some(cluster.me()),
                     ..replica.state
                 };
                 replica.grant_use = arbitration::use_in(cluster, replica.group);
             }
         }
-        if cluster.grant.holder().is_some() {
-            self.last_held_at = Some(cluster.now);
+        if cluster.grant().holder().is_some() {
+            self.last_held_at = Some(cluster.now());
         }
         if !self.replicas.iter().all(|replica| replica.restart_recovery.has_rejoined()) {
             return;
         }
-        if self.rejoined_at.is_none() && cluster.tuning.keeps(Rule::GrantInUse) {
-            cluster.grant = arbitration::reconcile(
-                cluster.grant,
+        if self.rejoined_at.is_none() && cluster.tuning().keeps(Rule::GrantInUse) {
+            cluster.adopt_grant(arbitration::reconcile(
+                cluster.grant(),
                 self.replicas.iter().filter_map(|replica| replica.grant_use),
-            );
+            ));
         }
-        let rejoined_for = cluster.now - *self.rejoined_at.get_or_insert(cluster.now);
-        if rejoined_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning.failure_timeout
-            && cluster.tuning.keeps(Rule::Grant)
+        let rejoined_for = cluster.now() - *self.rejoined_at.get_or_insert(cluster.now());
+        if rejoined_for >= DETECTIONS_BEFORE_FIRST_GRANT * cluster.tuning().failure_timeout
+            && cluster.tuning().keeps(Rule::Grant)
         {
             let flapping = self
                 .last_held_at
-                .is_some_and(|at| cluster.now < at + cluster.tuning.forget_flaps_after);
+                .is_some_and(|at| cluster.now() < at + cluster.tuning().forget_flaps_after);
             let next = arbitration::decide(cluster, flapping);
-            assert!(next >= cluster.grant, "nodes would ignore a grant that is less than the last");
-            if next != cluster.grant && cluster.tuning.keeps(Rule::RecordClosing) {
+            assert!(
+                next >= cluster.grant(),
+                "nodes would ignore a grant that is less than the last"
+            );
+            if next != cluster.grant() && cluster.tuning().keeps(Rule::RecordClosing) {
                 self.replicas.iter_mut().for_each(|replica| replica.record_closing(cluster));
             }
-            cluster.grant = next;
+            cluster.adopt_grant(next);
         }
     }
 
@@ -113,9 +116,9 @@ impl Witness {
         let is_rival =
             heard.epoch == self.grant_at_start.epoch && heard.excludes(self.grant_at_start.site);
         match self.rejoined_at {
-            _ if !cluster.tuning.keeps(Rule::Outbid) => heard,
-            Some(_) => Grant { epoch: heard.epoch + 1, ..cluster.grant },
-            None if is_rival => cluster.grant,
+            _ if !cluster.tuning().keeps(Rule::Outbid) => heard,
+            Some(_) => Grant { epoch: heard.epoch + 1, ..cluster.grant() },
+            None if is_rival => cluster.grant(),
             None => heard,
         }
     }
@@ -145,14 +148,14 @@ impl WitnessState {
 
 /// The witness's part in one Raft group.
 pub struct WitnessReplica {
-    pub group: GroupId,
+    group: GroupId,
     pub restart_recovery: RestartRecovery,
     /// What the group's newest log showed about the grant when this replica rejoined.
     grant_use: Option<Use>,
     pub state: WitnessState,
     written: WitnessState,
     durable: LogId,
-    pub after_sync: AfterSync,
+    after_sync: AfterSync,
 }
 
 impl WitnessReplica {
@@ -179,6 +182,10 @@ impl WitnessReplica {
         }
     }
 
+    pub fn forget(&mut self, node: NodeId) {
+        self.after_sync.forget(node);
+    }
+
     /// Raises the position past the `Close` of the grant that is ending, in the same write that
     /// ends it.
     ///
@@ -190,7 +197,7 @@ impl WitnessReplica {
     fn record_closing(&mut self, cluster: &ClusterView) {
         let statuses = cluster.data_statuses(self.group).map(|(_, status)| status);
         let closed = statuses.filter(|status| {
-            cluster.grant.holder().is_some() && status.closed == cluster.grant.epoch
+            cluster.grant().holder().is_some() && status.closed == cluster.grant().epoch
         });
         self.state.position =
             closed.map(|status| status.committed).fold(self.state.position, LogId::max);
@@ -247,14 +254,16 @@ impl WitnessReplica {
     fn listens(cluster: &ClusterView, from: NodeId, message: &Message) -> bool {
         let heard = match *message {
             Message::WitnessAppend { under: Some(epoch), .. } => {
-                let is_announced = cluster.grant == cluster.announced_grant;
+                let is_announced = cluster.announced_grant().is_some();
                 is_announced
-                    && epoch == cluster.grant.epoch
-                    && cluster.grant.holder() == cluster.site_of(from)
+                    && epoch == cluster.grant().epoch
+                    && cluster.grant().holder() == cluster.site_of(from)
             }
             _ => !cluster.is_excluded(from),
         };
-        heard || !cluster.tuning.keeps(Rule::WitnessFilter) || !cluster.tuning.keeps(Rule::Grant)
+        heard
+            || !cluster.tuning().keeps(Rule::WitnessFilter)
+            || !cluster.tuning().keeps(Rule::Grant)
     }
 
     fn vote(

@@ -26,11 +26,14 @@ impl Clock {
         Self { outside, awake: Time::ZERO }
     }
 
-    /// Returns how long this process has been running, without its pauses.
-    pub fn advance(&mut self, outside: Time) -> Time {
+    /// How long this process has been running, without its pauses.
+    pub fn now(&self) -> Time {
+        self.awake
+    }
+
+    pub fn advance(&mut self, outside: Time) {
         self.awake += outside.saturating_sub(self.outside).min(STEP_MAX);
         self.outside = outside;
-        self.awake
     }
 
     /// The caller's time at which this clock will read `awake`.

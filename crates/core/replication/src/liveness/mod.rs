@@ -1,5 +1,5 @@
-//! Heartbeats and failure detection: which peers are alive, in which incarnation, and what each
-//! reports about its replicas. `ClusterView` sends the heartbeats and keeps the verdicts.
+//! Heartbeats and failure detection: which peers are alive, and in which incarnation.
+//! `ClusterView::send_heartbeats` puts the heartbeats together.
 
 pub mod clock;
 pub mod peers;

@@ -1,5 +1,5 @@
-//! What this node knows about one peer: its incarnation, whether it is alive, and its last
-//! heartbeat.
+//! The failure detector, and what this node knows about each peer: its incarnation, whether it is
+//! alive, and its last heartbeat.
 //!
 //! A peer is alive only while heartbeats complete round trips, so a link that works in one
 //! direction looks broken from both ends.
@@ -13,8 +13,127 @@
 use std::time::Duration;
 
 use crate::liveness::clock::Time;
-use crate::packet::{Echo, Heartbeat, Stamp};
+use crate::packet::{Body, Echo, Heartbeat, Packet, Stamp};
+use crate::topology::voters::NodeSet;
 use crate::topology::{NODES_MAX, NodeId};
+
+/// Only this type changes a `Peer`. The rest of the crate reads them through `get`.
+pub struct Peers {
+    me: NodeId,
+    /// Indexed by node ID. This node's own entry holds only its incarnation.
+    peers: Vec<Peer>,
+    alive: NodeSet,
+    fresh: NodeSet,
+    /// The stamp of the last heartbeat that this node sent.
+    stamp: Stamp,
+    incarnations_accepted: u64,
+}
+
+impl Peers {
+    pub fn new(me: NodeId, incarnation: u64) -> Self {
+        let mut peers: Vec<_> = (0..NODES_MAX).map(|_| Peer::default()).collect();
+        peers[usize::from(me.0) - 1].incarnation = incarnation;
+        let alone = NodeSet::EMPTY.with(me);
+        Self { me, peers, alive: alone, fresh: alone, stamp: Stamp::ZERO, incarnations_accepted: 0 }
+    }
+
+    pub fn get(&self, node: NodeId) -> &Peer {
+        &self.peers[usize::from(node.0) - 1]
+    }
+
+    fn get_mut(&mut self, node: NodeId) -> &mut Peer {
+        &mut self.peers[usize::from(node.0) - 1]
+    }
+
+    pub fn own_incarnation(&self) -> u64 {
+        self.get(self.me).incarnation
+    }
+
+    /// How many incarnations of its peers this process has accepted.
+    pub fn incarnations_accepted(&self) -> u64 {
+        self.incarnations_accepted
+    }
+
+    /// The nodes that have completed a heartbeat round trip with this one within the failure
+    /// timeout. It includes this node.
+    pub fn alive(&self) -> NodeSet {
+        self.alive
+    }
+
+    /// The nodes that have completed a round trip within half of the failure timeout.
+    pub fn fresh(&self) -> NodeSet {
+        self.fresh
+    }
+
+    /// Recomputes `alive` and `fresh`. Any peer that is not among `running` counts as down.
+    pub fn detect_failures(&mut self, running: NodeSet, timeout: Duration, now: Time) {
+        let within = |wait| {
+            let answered = |node| self.get(node).echoed_at.is_some_and(|at| now < at + wait);
+            running.those(answered).with(self.me)
+        };
+        (self.alive, self.fresh) = (within(timeout), within(timeout / 2));
+    }
+
+    /// Returns the stamp for the heartbeats that this node is about to send.
+    pub fn next_stamp(&mut self, now: Time) -> Stamp {
+        self.stamp = now.max(self.stamp + Duration::from_nanos(1));
+        self.stamp
+    }
+
+    /// The stamp of ours that a heartbeat echoes, or zero if it echoes none of this incarnation.
+    pub fn echoed(&self, heartbeat: &Heartbeat) -> Stamp {
+        let Echo { incarnation, stamp, .. } = heartbeat.echo;
+        if incarnation == self.own_incarnation() { stamp } else { Stamp::ZERO }
+    }
+
+    /// Records a packet from any incarnation, so that we echo it if it is a heartbeat. Returns
+    /// whether it is a heartbeat from another incarnation than the previous one was.
+    pub fn hear(&mut self, from: NodeId, packet: &Packet, now: Time) -> bool {
+        let peer = self.get_mut(from);
+        peer.version = packet.version;
+        let Body::Heartbeat(heartbeat) = &packet.body else { return false };
+        let surprise = packet.from_incarnation != peer.heard.0;
+        if surprise || heartbeat.stamp > peer.heard.1 {
+            peer.heard = (packet.from_incarnation, heartbeat.stamp, now);
+        }
+        surprise
+    }
+
+    pub fn accept_incarnation(&mut self, node: NodeId, incarnation: u64) {
+        let &Peer { heard, doubted_after, version, .. } = self.get(node);
+        let kept = Peer { heard, doubted_after, version, ..Peer::default() };
+        *self.get_mut(node) = Peer { incarnation, accepted_after: self.stamp, ..kept };
+        self.incarnations_accepted += 1;
+    }
+
+    /// Stops counting a peer's answers until it has echoed a heartbeat that is sent after this.
+    pub fn doubt(&mut self, node: NodeId) {
+        self.get_mut(node).doubted_after = self.stamp;
+    }
+
+    /// Records a heartbeat from the accepted incarnation. Returns the incarnations that it lists
+    /// and that the previous heartbeat did not.
+    pub fn take_heartbeat(
+        &mut self,
+        from: NodeId,
+        heartbeat: Box<Heartbeat>,
+        incarnations_accepted: u64,
+        now: Time,
+    ) -> Vec<(NodeId, u64)> {
+        let echoed = self.echoed(&heartbeat);
+        self.get_mut(from).take(heartbeat, echoed, incarnations_accepted, now)
+    }
+
+    /// Forgets a machine that has been replaced or removed.
+    pub fn forget(&mut self, node: NodeId) {
+        *self.get_mut(node) = Peer::default();
+        self.alive = self.alive.without(node);
+    }
+
+    pub fn forget_heartbeats(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.heartbeat = None);
+    }
+}
 
 #[derive(Default)]
 pub struct Peer {
@@ -29,7 +148,7 @@ pub struct Peer {
     echoed_at: Option<Time>,
     /// The last stamp that we had sent when a third node named a different incarnation of this
     /// peer, which may be later than the accepted one.
-    pub doubted_after: Stamp,
+    doubted_after: Stamp,
     /// `Packet::incarnations_accepted` of the packet that carried `heartbeat`.
     incarnations_accepted: u64,
     pub round_trip: Duration,
@@ -40,16 +159,6 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// Records a heartbeat from any incarnation, so that we echo it. Returns whether the
-    /// incarnation differs from that of the previous heartbeat.
-    pub fn hear(&mut self, incarnation: u64, stamp: Stamp, now: Time) -> bool {
-        let surprise = incarnation != self.heard.0;
-        if surprise || stamp > self.heard.1 {
-            self.heard = (incarnation, stamp, now);
-        }
-        surprise
-    }
-
     pub fn echo(&self, now: Time) -> Echo {
         let (incarnation, stamp, heard_at) = self.heard;
         Echo { incarnation, stamp, held: now - heard_at }
@@ -60,20 +169,7 @@ impl Peer {
         echoed > self.accepted_after
     }
 
-    pub fn accept_incarnation(&mut self, incarnation: u64, last_stamp: Stamp) {
-        *self = Self {
-            incarnation,
-            accepted_after: last_stamp,
-            heard: self.heard,
-            doubted_after: self.doubted_after,
-            version: self.version,
-            ..Self::default()
-        };
-    }
-
-    /// Records a heartbeat from the accepted incarnation. Returns the incarnations that it lists
-    /// and that the previous heartbeat did not.
-    pub fn take(
+    fn take(
         &mut self,
         heartbeat: Box<Heartbeat>,
         echoed: Stamp,
@@ -108,9 +204,5 @@ impl Peer {
     /// doubted. `Replicator::compare_incarnation` describes the lost commit that this prevents.
     pub fn may_be_counted(&self, incarnations_accepted: u64) -> bool {
         incarnations_accepted <= self.incarnations_accepted && self.echoed > self.doubted_after
-    }
-
-    pub fn answered_within(&self, wait: Duration, now: Time) -> bool {
-        self.echoed_at.is_some_and(|at| now < at + wait)
     }
 }

@@ -69,7 +69,7 @@ impl Change {
 
     /// Returns the next version of the topology, with this change made.
     pub(crate) fn apply(&self, cluster: &ClusterView) -> Result<Topology, ChangeRefused> {
-        let mut next = cluster.topology.successor();
+        let mut next = cluster.topology().successor();
         let (node, machine) = match self.clone() {
             Self::Replace { name, since, address } => {
                 let (node, dead) = identify(&next, name, since)?;
@@ -130,8 +130,8 @@ fn identify(
 /// Checks that a machine can be replaced, which gives up its disk. Each of its groups must have a
 /// serving leader, which shows that the machine does not hold the last copy of a committed entry.
 fn check_dispensable(cluster: &ClusterView, node: NodeId) -> Result<(), ChangeRefused> {
-    let (topology, name) = (&cluster.topology, cluster.topology.name(node).to_owned());
-    if cluster.alive.has(node) {
+    let (topology, name) = (cluster.topology(), cluster.topology().name(node).to_owned());
+    if cluster.peers.alive().has(node) {
         return Err(ChangeRefused::StillAnswering(name));
     }
     let waits = |&group: &_| {

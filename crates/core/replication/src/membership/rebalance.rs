@@ -21,22 +21,22 @@ use crate::topology::{GroupId, Location, NodeId, Site, Topology};
 /// The next version of the topology, if there is a step to take.
 pub fn next(cluster: &ClusterView) -> Option<Topology> {
     // The initial placement is balanced enough.
-    if cluster.topology.version == 0 {
+    if cluster.topology().version == 0 {
         return None;
     }
     finish(cluster)
         .or_else(|| cancel(cluster))
-        .or_else(|| dismiss(&cluster.topology))
+        .or_else(|| dismiss(cluster.topology()))
         .or_else(|| begin(cluster))
 }
 
 fn finish(cluster: &ClusterView) -> Option<Topology> {
-    cluster.topology.groups().find_map(|group| {
+    cluster.topology().groups().find_map(|group| {
         let (group_config, moving) =
-            (cluster.topology.group_config(group), cluster.topology.moving(group)?);
+            (cluster.group_config(group), cluster.topology().moving(group)?);
         let mut statuses = cluster.data_statuses(group).map(|(_, status)| status);
         let status = statuses.find(|it| it.vacated == moving.begun)?;
-        let mut next = cluster.topology.successor();
+        let mut next = cluster.topology().successor();
         next.groups[usize::from(group.0)] = group_config.after(moving, status.committed);
         Some(next)
     })
@@ -49,19 +49,19 @@ fn finish(cluster: &ClusterView) -> Option<Topology> {
 /// Cancelling is safe at any step, because the departing replica has deleted nothing yet.
 fn cancel(cluster: &ClusterView) -> Option<Topology> {
     let is_blocked = |&group: &GroupId| {
-        cluster.topology.moving(group).is_some_and(|Move { from, .. }| {
+        cluster.topology().moving(group).is_some_and(|Move { from, .. }| {
             is_needed(cluster, group, from) || cluster.is_holder(from)
         })
     };
-    let group = cluster.topology.groups().find(is_blocked)?;
-    let mut next = cluster.topology.successor();
+    let group = cluster.topology().groups().find(is_blocked)?;
+    let mut next = cluster.topology().successor();
     next.groups[usize::from(group.0)].moving = None;
     Some(next)
 }
 
 /// Whether this replica is working, and another of the group's replicas in its site is not.
 fn is_needed(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
-    let (group_config, sound) = (cluster.topology.group_config(group), cluster.listening(group));
+    let (group_config, sound) = (cluster.group_config(group), cluster.listening(group));
     sound.has(node) && !sound.covers(group_config.beside(node))
 }
 
@@ -79,14 +79,14 @@ fn dismiss(topology: &Topology) -> Option<Topology> {
 /// other site may move. That site may be unable to return until they have, and it gives up no copy
 /// that it could use.
 fn may_begin(cluster: &ClusterView, from: NodeId) -> bool {
-    let is_gone = cluster.topology.machines[&from].leaving && !cluster.alive.has(from);
-    cluster.grant.holder().is_none() || is_gone && cluster.is_excluded(from)
+    let is_gone = cluster.topology().machines[&from].leaving && !cluster.peers.alive().has(from);
+    cluster.grant().holder().is_none() || is_gone && cluster.is_excluded(from)
 }
 
 /// Begins the best move that is possible now. A machine receives one partition at a time.
 fn begin(cluster: &ClusterView) -> Option<Topology> {
-    let topology = &cluster.topology;
-    let mut wanted = wanted(topology, cluster.alive)
+    let topology = cluster.topology();
+    let mut wanted = wanted(topology, cluster.peers.alive())
         .into_iter()
         .filter(|&(_, from, _)| may_begin(cluster, from));
     let (group, from, to) = wanted.find(|&(group, from, to)| {
@@ -106,11 +106,11 @@ fn begin(cluster: &ClusterView) -> Option<Topology> {
 /// Whether the group can do without this replica: no replica is catching up, and the site keeps two
 /// working replicas, or as many as it had.
 fn can_spare(cluster: &ClusterView, group: GroupId, node: NodeId) -> bool {
-    let group_config = cluster.topology.group_config(group);
+    let group_config = cluster.group_config(group);
     let beside = group_config.beside(node);
     cluster.serving_leader(group).is_some_and(|(_, status)| {
-        let needed = (group_config.data() & cluster.alive)
-            | if cluster.alive.has(node) { beside } else { NodeSet::EMPTY };
+        let needed = (group_config.data() & cluster.peers.alive())
+            | if cluster.peers.alive().has(node) { beside } else { NodeSet::EMPTY };
         group_config.moving.is_none() && status.caught_up.covers(needed.without(node))
     })
 }
@@ -168,7 +168,7 @@ fn wanted(topology: &Topology, receivers: NodeSet) -> Vec<(GroupId, NodeId, Node
 /// The moves that remain, for `meridian status`. Each completes the sentence "The cluster is
 /// waiting for ...".
 pub fn pending_moves(cluster: &ClusterView) -> Vec<String> {
-    let topology = &cluster.topology;
+    let topology = cluster.topology();
     let name = |node| topology.name(node);
     let moving = topology.groups().filter_map(|group| Some((group.0, topology.moving(group)?)));
     let mut lines: Vec<_> = moving

@@ -65,7 +65,7 @@ impl Replica {
     }
 
     pub(super) fn trim_log(&mut self, cluster: &ClusterView) {
-        let (log, catch_up, tuning) = (self.raft.store(), &mut self.catch_up, &cluster.tuning);
+        let (log, catch_up, tuning) = (self.raft.store(), &mut self.catch_up, &cluster.tuning());
         let measured = catch_up.milestones.back().map_or(0, |&(_, weight)| weight);
         if log.appended_bytes() > measured + tuning.retain_absent_bytes / STEPS {
             catch_up.milestones.push_back((log.last().index, log.appended_bytes()));
@@ -76,7 +76,7 @@ impl Replica {
         let needed_by = |node| {
             let status = cluster.status(node, self.group);
             let needed = status.map_or(0, |status| status.checkpoint.max(status.fetching));
-            needed.max(if cluster.alive.has(node) {
+            needed.max(if cluster.peers.alive().has(node) {
                 catch_up.index_back(log, tuning.retain_bytes_max).min(horizon)
             } else {
                 catch_up.index_back(log, tuning.retain_absent_bytes)
@@ -105,18 +105,18 @@ impl Replica {
         // If no peer has such a checkpoint, the leader that required it is gone. The next leader
         // may require less.
         self.catch_up.needs = source.and(self.catch_up.needs);
-        let Some((from, index)) = source.filter(|_| cluster.now >= self.catch_up.retry_at) else {
+        let Some((from, index)) = source.filter(|_| cluster.now() >= self.catch_up.retry_at) else {
             return false;
         };
         tracing::info!(
             group = self.group.0,
             "too far behind for the log: fetching {}'s checkpoint",
-            cluster.topology.name(from)
+            cluster.topology().name(from)
         );
         let tried = self.catch_up.tried;
         self.catch_up.tried = if tried.has(from) { NodeSet::EMPTY } else { tried }.with(from);
         self.catch_up.fetching = Some(index);
-        cluster.effects.push(Effect::FetchCheckpoint { group: self.group, from });
+        cluster.emit(Effect::FetchCheckpoint { group: self.group, from });
         true
     }
 
@@ -136,7 +136,7 @@ impl Replica {
 
     pub fn fetch_failed(&mut self, cluster: &ClusterView) {
         self.catch_up.fetching = None;
-        self.catch_up.retry_at = cluster.now + cluster.tuning.failure_timeout;
+        self.catch_up.retry_at = cluster.now() + cluster.tuning().failure_timeout;
     }
 
     /// Returns whether the checkpoint replaces the log. It does not if the log has meanwhile

@@ -37,7 +37,7 @@ impl Replica {
         if due {
             self.append(
                 cluster,
-                Control::Open { epoch: cluster.grant.epoch, site: self.site }.into_entry(),
+                Control::Open { epoch: cluster.grant().epoch, site: self.site }.into_entry(),
             );
         }
         due
@@ -47,10 +47,10 @@ impl Replica {
         let Some(leader) = &mut self.leader else { return };
         // A short lag does not restart the hold-down. Otherwise a busy cluster would never finish
         // it.
-        let lately =
-            leader.listening & leader.caught_up_within(cluster.tuning.replace_after, cluster.now);
+        let lately = leader.listening
+            & leader.caught_up_within(cluster.tuning().replace_after, cluster.now());
         let back = is_back(lately, &self.group_config, self.site.other());
-        leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now));
+        leader.back_since = back.then(|| leader.back_since.unwrap_or(cluster.now()));
 
         let busy = self.awaits_control();
         if let Some(step) =
@@ -73,11 +73,11 @@ impl Replica {
         if self.log_config.possible_voters != voters {
             return Some(Control::ConfChangeDone);
         }
-        if cluster.grant.excludes(self.site) {
+        if cluster.grant().excludes(self.site) {
             return None;
         }
-        let hold_down = cluster.grant.hold_down(cluster.tuning.hold_down);
-        let returned = leader.back_since.is_some_and(|since| cluster.now >= since + hold_down)
+        let hold_down = cluster.grant().hold_down(cluster.tuning().hold_down);
+        let returned = leader.back_since.is_some_and(|since| cluster.now() >= since + hold_down)
             && !cluster.is_evicted(self.site.other())
             && is_back(leader.caught_up(), &self.group_config, self.site.other());
         let shrunk = (voters & self.group_config.site(self.site.other())).is_empty();
@@ -87,8 +87,8 @@ impl Replica {
         if wanted != voters && Voters::simple(wanted).is_quorum(leader.caught_up()) {
             return Some(Control::Voters(wanted));
         }
-        (returned && !shrunk && self.is_covered(cluster) && cluster.tuning.keeps(Rule::Grant))
-            .then_some(Control::Close { epoch: cluster.grant.epoch })
+        (returned && !shrunk && self.is_covered(cluster) && cluster.tuning().keeps(Rule::Grant))
+            .then_some(Control::Close { epoch: cluster.grant().epoch })
             .or_else(|| self.vacate(cluster))
     }
 
@@ -98,7 +98,7 @@ impl Replica {
     /// of this grant. Three local voters commit without the witness, so under a forgotten grant
     /// they could carry on while the witness gave a new grant to the other site.
     fn may_shrink(&self, cluster: &ClusterView, leader: &Leader) -> bool {
-        let tuning = &cluster.tuning;
+        let tuning = &cluster.tuning();
         let recorded =
             |opening| opening <= leader.gate.acknowledged || !tuning.keeps(Rule::WaitForWitness);
         let away = self.group_config.site(self.site.other()) & self.log_config.voters.all();
@@ -111,7 +111,7 @@ impl Replica {
     /// just come back.
     fn wanted_voters(&self, cluster: &ClusterView, leader: &Leader, alone: bool) -> NodeSet {
         let (fit, voters) = (self.fit(cluster, leader), self.log_config.voters.all());
-        let trusted = voters | leader.caught_up_for(cluster.tuning.stable_after, cluster.now);
+        let trusted = voters | leader.caught_up_for(cluster.tuning().stable_after, cluster.now());
         // A voter that is down and is about to move must give up its vote, even to a replica that
         // is down too.
         let gone = self.leaver() - leader.listening - fit;
@@ -136,6 +136,6 @@ impl Replica {
     fn fit(&self, cluster: &ClusterView, leader: &Leader) -> NodeSet {
         leader.caught_up()
             | (self.log_config.voters.all()
-                & leader.caught_up_within(cluster.tuning.replace_after, cluster.now))
+                & leader.caught_up_within(cluster.tuning().replace_after, cluster.now()))
     }
 }

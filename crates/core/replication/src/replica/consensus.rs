@@ -166,7 +166,7 @@ impl Replica {
                 tracing::info!(
                     group = self.group.0,
                     "the voters are now {}",
-                    cluster.topology.names(self.log_config.voters.all())
+                    cluster.topology().names(self.log_config.voters.all())
                 );
             }
             _ => {}

@@ -54,7 +54,7 @@ impl Replica {
             // Each new term restarts the backoff. Otherwise the candidates would keep splitting the
             // vote in lockstep.
             self.election.newest_term = term;
-            self.election.wait(cluster.now + backoff);
+            self.election.wait(cluster.now() + backoff);
         }
         let Some(ahead) = self.place_in_line(cluster, &own) else {
             if self.election.leaderless.take().is_some()
@@ -64,9 +64,9 @@ impl Replica {
             }
             return;
         };
-        let (since, _) = *self.election.leaderless.get_or_insert((cluster.now, term));
-        if cluster.now >= since.max(self.election.quiet_until) + backoff * ahead {
-            self.election.wait(cluster.now + backoff);
+        let (since, _) = *self.election.leaderless.get_or_insert((cluster.now(), term));
+        if cluster.now() >= since.max(self.election.quiet_until) + backoff * ahead {
+            self.election.wait(cluster.now() + backoff);
             self.campaign(cluster);
         }
     }

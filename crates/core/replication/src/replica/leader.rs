@@ -57,7 +57,7 @@ impl Leader {
         let lag = |node| PeerLag {
             node,
             caught_up_since: None,
-            last_caught_up: cluster.now,
+            last_caught_up: cluster.now(),
             recovery_entry_for: None,
         };
         Self {
@@ -73,7 +73,7 @@ impl Leader {
             lags: replica.group_config.all().iter().map(lag).collect(),
             listening: cluster.listening(replica.group),
             horizons: [committed; 2],
-            horizon_at: cluster.now,
+            horizon_at: cluster.now(),
             ticked: (committed, committed, log.appended_bytes()),
             stalled_since: None,
             hurried: true,
@@ -148,8 +148,8 @@ impl Replica {
     pub fn takes_proposals(&self, cluster: &ClusterView) -> bool {
         self.leading().is_some()
             && self.raft.lead_transferee.is_none()
-            && !cluster.grant.excludes(self.site)
-            && self.log().unapplied_bytes() < cluster.tuning.unapplied_bytes_max
+            && !cluster.grant().excludes(self.site)
+            && self.log().unapplied_bytes() < cluster.tuning().unapplied_bytes_max
     }
 
     pub fn propose(&mut self, cluster: &mut ClusterView, payload: Bytes) {
@@ -179,7 +179,7 @@ impl Replica {
             let (was_committed, was_last, was_bytes) =
                 std::mem::replace(&mut leader.ticked, ticked);
             let stalled = committed == was_committed && committed < was_last;
-            leader.stalled_since = stalled.then(|| leader.stalled_since.unwrap_or(cluster.now));
+            leader.stalled_since = stalled.then(|| leader.stalled_since.unwrap_or(cluster.now()));
             leader.followers.iter_mut().for_each(|follower| {
                 follower.refill_budget(cluster, log.appended_bytes() - was_bytes)
             });
@@ -188,7 +188,7 @@ impl Replica {
         }
         let starved = leader
             .stalled_since
-            .is_some_and(|since| cluster.now >= since + cluster.tuning.failure_timeout);
+            .is_some_and(|since| cluster.now() >= since + cluster.tuning().failure_timeout);
         self.replicate_to_followers(cluster, tick, starved);
         self.replicate_to_witness(cluster, tick);
         self.serve_reads(cluster);
@@ -208,9 +208,9 @@ impl Replica {
 
     fn update_lags(&mut self, cluster: &ClusterView) {
         let Some(leader) = &mut self.leader else { return };
-        if cluster.now >= leader.horizon_at + cluster.tuning.failure_timeout {
+        if cluster.now() >= leader.horizon_at + cluster.tuning().failure_timeout {
             leader.horizons = [leader.horizons[1], self.raft.raft_log.committed];
-            leader.horizon_at = cluster.now;
+            leader.horizon_at = cluster.now();
         }
         leader.listening = cluster.listening(self.group);
         let keeps_up = |follower: &&FollowerStream| {
@@ -226,9 +226,9 @@ impl Replica {
             keeping_up.chain(witness).chain([self.me]).collect::<NodeSet>() & leader.listening;
         for lag in &mut leader.lags {
             lag.caught_up_since =
-                caught_up.has(lag.node).then(|| lag.caught_up_since.unwrap_or(cluster.now));
+                caught_up.has(lag.node).then(|| lag.caught_up_since.unwrap_or(cluster.now()));
             if caught_up.has(lag.node) {
-                lag.last_caught_up = cluster.now;
+                lag.last_caught_up = cluster.now();
             }
         }
     }
@@ -238,7 +238,7 @@ impl Replica {
         let Some(leader) = &mut self.leader else { return };
         let mut recovery_entries = Vec::new();
         for PeerLag { node, recovery_entry_for, .. } in &mut leader.lags {
-            let incarnation = cluster.peer(*node).incarnation;
+            let incarnation = cluster.peers.get(*node).incarnation;
             let restarting =
                 cluster.status(*node, self.group).is_some_and(|status| !status.rejoined);
             if restarting && recovery_entry_for.replace(incarnation) != Some(incarnation) {

@@ -19,7 +19,7 @@ impl Replica {
         let Some(transferee) = self.raft.lead_transferee else { return false };
         let began =
             self.leader.as_ref().and_then(|leader| leader.last_transfer).unwrap_or_default();
-        let in_time = cluster.now < began + 2 * cluster.answer_time(NodeId(transferee as u8));
+        let in_time = cluster.now() < began + 2 * cluster.answer_time(NodeId(transferee as u8));
         if !in_time {
             self.raft.abort_leader_transfer();
         }
@@ -36,9 +36,9 @@ impl Replica {
         tracing::info!(
             group = self.group.0,
             "transferring leadership to {}: {reason}",
-            cluster.topology.name(transferee)
+            cluster.topology().name(transferee)
         );
-        self.leader.iter_mut().for_each(|leader| leader.last_transfer = Some(cluster.now));
+        self.leader.iter_mut().for_each(|leader| leader.last_transfer = Some(cluster.now()));
         let msg_type = MessageType::MsgTransferLeader;
         self.step(
             cluster,
@@ -53,9 +53,10 @@ impl Replica {
         cluster: &ClusterView,
         leader: &Leader,
     ) -> Option<(NodeId, &'static str)> {
-        let (tuning, voters) = (&cluster.tuning, self.log_config.voters);
+        let (tuning, voters) = (&cluster.tuning(), self.log_config.voters);
         let can_wait = cluster.drain_state(self.me) < DrainState::Stopping;
-        if can_wait && leader.last_transfer.is_some_and(|at| cluster.now < at + tuning.stable_after)
+        if can_wait
+            && leader.last_transfer.is_some_and(|at| cluster.now() < at + tuning.stable_after)
         {
             return None;
         }
@@ -64,7 +65,7 @@ impl Replica {
         // A transferee would ignore `TimeoutNow` if it had yet to learn that it is a voter, or of
         // the newest topology.
         let is_able = |node| {
-            cluster.peer(node).version >= cluster.topology.version()
+            cluster.peers.get(node).version >= cluster.topology().version()
                 && cluster.status(node, self.group).is_some_and(|status| {
                     status.voters.incoming.has(node)
                         && status.backlog == Backlog::Small
@@ -72,7 +73,7 @@ impl Replica {
                 })
         };
         let transferees =
-            (proper & leader.caught_up() & cluster.fresh).without(self.me).those(is_able);
+            (proper & leader.caught_up() & cluster.peers.fresh()).without(self.me).those(is_able);
         let drain_state = |node| self.drain_state(cluster, node);
         let first = |among: NodeSet| {
             self.group_config
@@ -100,10 +101,10 @@ impl Replica {
                 "this disk is slow",
             ));
         }
-        let home = cluster.grant.holder().unwrap_or(self.group_config.leading_site);
+        let home = cluster.grant().holder().unwrap_or(self.group_config.leading_site);
         let usual = [home, home.other()].map(|site| self.group_config.ranked(site)).concat();
         let usual = usual.into_iter().min_by_key(|&node| drain_state(node))?;
-        let steady = leader.caught_up_for(tuning.stable_after, cluster.now);
+        let steady = leader.caught_up_for(tuning.stable_after, cluster.now());
         let ready = (transferees & steady).has(usual) && sync_time(usual) <= tuning.slow_disk / 2;
         let calm = self.log_config.possible_voters == voters.incoming && !self.awaits_control();
         // A node that is still catching up in other groups is too busy to lead well.

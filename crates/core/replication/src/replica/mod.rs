@@ -77,9 +77,9 @@ pub struct Replica {
     /// Whether a leader may have something to send.
     dirty: bool,
     /// Whether something has happened that should be acted on before the next tick.
-    pub has_news: bool,
+    has_news: bool,
     /// The newest topology that this log has committed, until the node adopts it.
-    pub decided: Option<Arc<Topology>>,
+    decided: Option<Arc<Topology>>,
 }
 
 impl Replica {
@@ -90,18 +90,18 @@ impl Replica {
         stored: Option<StoredGroup>,
         checkpoint: Option<Applied>,
     ) -> Self {
-        let group_config = *cluster.topology.group_config(group);
+        let group_config = *cluster.group_config(group);
         let applied = checkpoint.unwrap_or_else(|| Applied::origin(&group_config));
         let (log_config, catch_up) = (applied.log_config, CatchUp::new(applied.index));
         let (log, state, storage) = storage::recover(&mut cluster.dependencies, applied, stored);
         let mut replica = Self {
             group,
-            me: cluster.me,
-            site: group_config.site_of(cluster.me).expect("a replica is in a site"),
+            me: cluster.me(),
+            site: group_config.site_of(cluster.me()).expect("a replica is in a site"),
             group_config,
             newcomers: BTreeMap::new(),
             founding,
-            raft: consensus::start(cluster.me, &group_config, log_config.voters, log, state),
+            raft: consensus::start(cluster.me(), &group_config, log_config.voters, log, state),
             log_config,
             recovery_entries: BTreeMap::new(),
             restart_recovery: RestartRecovery::begin(group),
@@ -122,6 +122,14 @@ impl Replica {
         self.raft.store()
     }
 
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    pub fn take_decided(&mut self) -> Option<Arc<Topology>> {
+        self.decided.take()
+    }
+
     /// The index through which entries are both committed and on this disk.
     fn committed_here(&self) -> u64 {
         self.raft.raft_log.applied
@@ -139,7 +147,7 @@ impl Replica {
     pub fn next_committed(&mut self, cluster: &ClusterView) -> Option<(u64, Bytes)> {
         while self.log().applied().index < self.committed_here() {
             let served = self.leading();
-            let payload = self.raft.mut_store().apply_next(cluster.tuning.window_bytes);
+            let payload = self.raft.mut_store().apply_next(cluster.tuning().window_bytes);
             self.has_news |= served != self.leading();
             self.dirty = true;
             if !payload.is_empty() {
@@ -187,12 +195,12 @@ impl Replica {
             needs_checkpoint: self.catch_up.needs.is_some(),
             voters: self.log_config.voters,
             possible_voters: self.log().possible_voters(self.committed_here()),
-            opened: logged.opener(cluster.grant),
+            opened: logged.opener(cluster.grant()),
             closing: logged.closed,
             closed: self.log_config.closed,
             vacated: self.log_config.vacated,
             up: cluster.up(self.group),
-            fresh: cluster.fresh & self.group_config.all(),
+            fresh: cluster.peers.fresh() & self.group_config.all(),
             caught_up: self.leader.as_ref().map(Leader::caught_up).unwrap_or_default(),
         }
     }
@@ -200,8 +208,8 @@ impl Replica {
     fn backlog(&self, cluster: &ClusterView) -> Backlog {
         match self.log().unapplied_bytes() {
             _ if self.log().applied().index == self.committed_here() => Backlog::Small,
-            bytes if bytes < cluster.tuning.large_backlog_bytes => Backlog::Small,
-            bytes if bytes < cluster.tuning.full_backlog_bytes => Backlog::Large,
+            bytes if bytes < cluster.tuning().large_backlog_bytes => Backlog::Small,
+            bytes if bytes < cluster.tuning().full_backlog_bytes => Backlog::Large,
             _ => Backlog::Full,
         }
     }
@@ -216,7 +224,7 @@ impl Replica {
             // two leaders. The witness is never a candidate, so recording a vote for it uses the
             // vote up.
             self.raft.vote = self.group_config.witness.0.into();
-            self.election.wait(cluster.now + cluster.election_time(self.group));
+            self.election.wait(cluster.now() + cluster.election_time(self.group));
         }
         if !self.restart_recovery.has_rejoined() {
             return;

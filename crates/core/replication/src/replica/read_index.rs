@@ -45,9 +45,9 @@ impl Replica {
     /// Returns the number of the next round. A round that has already begun will not do, because
     /// its commit index may be older than a write that was acknowledged before this read arrived.
     pub fn confirm_read(&mut self, cluster: &ClusterView) -> Option<u64> {
-        self.leading().filter(|_| !cluster.grant.excludes(self.site))?;
+        self.leading().filter(|_| !cluster.grant().excludes(self.site))?;
         self.leader.as_mut()?.reads.wanted = true;
-        Some(cluster.read_round + 1)
+        Some(cluster.next_read_round())
     }
 
     /// When a round should begin, if a read waits for one.
@@ -72,30 +72,28 @@ impl Replica {
             let answered = reads.answered.iter().filter(|&(_, &newest)| newest >= round.number);
             let confirmers = answered.map(|(&node, _)| node).collect::<NodeSet>().with(self.me);
             let confirmed = self.log_config.voters.is_quorum(confirmers)
-                || !cluster.tuning.keeps(Rule::ReadQuorum);
+                || !cluster.tuning().keeps(Rule::ReadQuorum);
             confirmed && round.committed <= applied
         };
         if let Some(newest) = std::iter::from_fn(|| reads.rounds.pop_front_if(is_done)).last() {
-            cluster
-                .effects
-                .push(Effect::ReadsConfirmed { group: self.group, through: newest.number });
+            cluster.emit(Effect::ReadsConfirmed { group: self.group, through: newest.number });
         }
         // Lost messages are not resent. A later round confirms the earlier ones too.
-        reads.wanted |= !reads.rounds.is_empty() && cluster.now >= reads.began_at + 2 * TICK;
+        reads.wanted |= !reads.rounds.is_empty() && cluster.now() >= reads.began_at + 2 * TICK;
     }
 
     pub fn begin_round(&mut self, cluster: &mut ClusterView) {
         let Some(leader) = &mut self.leader else { return };
         let reads = &mut leader.reads;
         let overdue =
-            reads.rounds.front().is_some_and(|oldest| cluster.now >= oldest.began_at + TICK);
-        cluster.read_round += 1;
-        (reads.wanted, reads.began_at) = (false, cluster.now);
-        reads.rounds.truncate(cluster.tuning.read_rounds_max - 1);
+            reads.rounds.front().is_some_and(|oldest| cluster.now() >= oldest.began_at + TICK);
+        let round = cluster.begin_read_round();
+        (reads.wanted, reads.began_at) = (false, cluster.now());
+        reads.rounds.truncate(cluster.tuning().read_rounds_max - 1);
         reads.rounds.push_back(Round {
-            number: cluster.read_round,
+            number: round,
             committed: self.raft.raft_log.committed,
-            began_at: cluster.now,
+            began_at: cluster.now(),
         });
         // The witness may confirm a term regardless of the gate, but it is far away, so it is asked
         // only when it may be needed.
@@ -107,12 +105,7 @@ impl Replica {
         for voter in
             (asked & self.log_config.voters.all() & leader.listening).without(self.me).iter()
         {
-            cluster.send(
-                voter,
-                self.group,
-                self.raft.term,
-                Message::ReadIndex { round: cluster.read_round },
-            );
+            cluster.send(voter, self.group, self.raft.term, Message::ReadIndex { round });
         }
     }
 }

@@ -52,8 +52,8 @@ impl Replica {
         self.group == GroupId::FIRST
             && self.takes_proposals(cluster)
             && cluster.serving_leader(self.group).is_some_and(|(leader, _)| leader == self.me)
-            && (!self.awaits_control() || !cluster.tuning.keeps(Rule::OneVersion))
-            && self.log_config.topology <= cluster.topology.version()
+            && (!self.awaits_control() || !cluster.tuning().keeps(Rule::OneVersion))
+            && self.log_config.topology <= cluster.topology().version()
     }
 
     pub fn decide(&mut self, cluster: &mut ClusterView, next: Topology) {
@@ -75,10 +75,10 @@ impl Replica {
 
     /// Adopts the group's replicas from a new topology, in which this node is still one of them.
     pub fn adopt_group_config(&mut self, cluster: &mut ClusterView) {
-        let group_config = *cluster.topology.group_config(self.group);
+        let group_config = *cluster.group_config(self.group);
         (self.group_config.all() - group_config.all()).iter().for_each(|node| self.forget(node));
         let before = std::mem::replace(&mut self.group_config, group_config);
-        let version = cluster.topology.version();
+        let version = cluster.topology().version();
         self.newcomers
             .extend((group_config.all() - before.all()).iter().map(|node| (node, version)));
         if before.changed_at == group_config.changed_at && before.all() == group_config.all() {

@@ -82,7 +82,7 @@ impl FollowerStream {
     /// Adds one tick's catch-up budget. An overdraft carries over to the next tick, but unused
     /// budget does not.
     pub fn refill_budget(&mut self, cluster: &ClusterView, growth: u64) {
-        let share = cluster.tuning.catch_up_bytes_per_s * TICK.as_millis() as u64 / 1000;
+        let share = cluster.tuning().catch_up_bytes_per_s * TICK.as_millis() as u64 / 1000;
         self.last_refill = share + growth;
         self.catch_up_budget = self.catch_up_budget.min(0) + self.last_refill as i64;
     }
@@ -94,9 +94,9 @@ impl FollowerStream {
     }
 
     fn send_entries(&mut self, cluster: &mut ClusterView, source: &Source, throttled: bool) {
-        let (log, append_bytes_max) = (source.log, cluster.tuning.append_bytes_max);
+        let (log, append_bytes_max) = (source.log, cluster.tuning().append_bytes_max);
         while self.next <= log.last().index
-            && self.in_flight_bytes < cluster.tuning.in_flight_bytes_max
+            && self.in_flight_bytes < cluster.tuning().in_flight_bytes_max
         {
             let throttled = throttled && self.next <= source.committed;
             let allowance = if throttled {
@@ -130,10 +130,10 @@ impl FollowerStream {
             // One read covers a whole tick's budget, so that a slow disk does not keep a learner
             // behind the growth of the log.
             let bytes_max =
-                self.last_refill.min(cluster.tuning.in_flight_bytes_max).max(append_bytes_max)
+                self.last_refill.min(cluster.tuning().in_flight_bytes_max).max(append_bytes_max)
                     as usize;
             let read = LogRead { group: source.group, from: self.next, to, bytes_max };
-            cluster.effects.push(Effect::ReadLog(read));
+            cluster.emit(Effect::ReadLog(read));
             self.reading = true;
         }
     }
@@ -141,7 +141,7 @@ impl FollowerStream {
     /// Sends an empty append to deliver a new commit index when no entry carries it, or to find out
     /// whether earlier appends were lost.
     fn send_empty_append(&mut self, cluster: &mut ClusterView, source: &Source) {
-        let quiet_for = self.sent_at.map_or(Time::MAX, |at| cluster.now - at);
+        let quiet_for = self.sent_at.map_or(Time::MAX, |at| cluster.now() - at);
         let owed = source.committed.min(self.next - 1);
         let unanswered = self.probing || self.matched < self.next - 1 || self.commit_known < owed;
         if self.commit_sent < owed && quiet_for >= TICK / 2
@@ -154,7 +154,8 @@ impl FollowerStream {
     fn send(&mut self, cluster: &mut ClusterView, source: &Source, entries: Vec<WireEntry>) {
         let previous = source.log.position(self.next - 1).expect("a feed stays within the log");
         self.next += entries.len() as u64;
-        (self.commit_sent, self.sent_at) = (source.committed.min(self.next - 1), Some(cluster.now));
+        (self.commit_sent, self.sent_at) =
+            (source.committed.min(self.next - 1), Some(cluster.now()));
         let dependencies = if entries.is_empty() {
             CommitDependencies::default()
         } else {

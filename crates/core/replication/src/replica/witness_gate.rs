@@ -88,12 +88,12 @@ impl Replica {
         } else {
             REFRESH_EVERY
         };
-        let overdue =
-            max_index > gate.acknowledged && gate.told_at.is_none_or(|at| cluster.now >= at + wait);
+        let overdue = max_index > gate.acknowledged
+            && gate.told_at.is_none_or(|at| cluster.now() >= at + wait);
         if awaited && max_index > gate.told || overdue {
-            (gate.told, gate.told_at) = (max_index, Some(cluster.now));
+            (gate.told, gate.told_at) = (max_index, Some(cluster.now()));
             let position = self.log().position(max_index).expect("the gate is within the log");
-            let under = relied_on.map(|_| cluster.grant.epoch);
+            let under = relied_on.map(|_| cluster.grant().epoch);
             cluster.send(
                 witness,
                 self.group,
@@ -105,17 +105,17 @@ impl Replica {
 
     /// Whether this site holds the grant, and this group has not logged the `Close` of its epoch.
     pub(super) fn is_covered(&self, cluster: &ClusterView) -> bool {
-        cluster.grant.covers(self.site, self.latest_config().closed)
+        cluster.grant().covers(self.site, self.latest_config().closed)
     }
 
     /// The index of the `Open` entry from which this site may commit alone, if it may.
     pub(super) fn opening(&self, cluster: &ClusterView) -> Option<u64> {
-        self.latest_config().opening(cluster.grant).filter(|_| self.is_covered(cluster))
+        self.latest_config().opening(cluster.grant()).filter(|_| self.is_covered(cluster))
     }
 
     /// The highest log index that the leader may send to the witness.
     fn max_index_for_witness(&self, cluster: &ClusterView, opening: Option<u64>) -> u64 {
-        if !cluster.tuning.keeps(Rule::WitnessGate) {
+        if !cluster.tuning().keeps(Rule::WitnessGate) {
             return self.log().last().index;
         }
         let matched = |node: NodeId| {
@@ -125,8 +125,8 @@ impl Replica {
         // A learner may stand in only for a voter that is down. Otherwise the witness could get
         // ahead of a live voter, and would reject it as a candidate if the leader failed.
         let needed = home & voters.all() & cluster.up(self.group);
-        let counted =
-            self.group_config.data() - self.vacated().those(|_| cluster.tuning.keeps(Rule::Vacate));
+        let counted = self.group_config.data()
+            - self.vacated().those(|_| cluster.tuning().keeps(Rule::Vacate));
         let rule = GateRule { group_config: &self.group_config, voters, home, needed, opening };
         let passes =
             |&index: &u64| rule.allows(index, counted.those(|node| matched(node) >= index));

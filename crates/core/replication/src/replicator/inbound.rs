@@ -5,7 +5,6 @@
 //! complete a quorum. `lifecycle` explains the checks on the topology version.
 
 use super::{Replicator, witness_replicas};
-use crate::cluster_view::ClusterView;
 use crate::grant::Grant;
 use crate::liveness::clock::Time;
 use crate::packet::{Body, Packet, Stamp};
@@ -15,14 +14,16 @@ use crate::topology::NodeId;
 impl Replicator {
     /// Handles a packet from `from`. The resulting effects come from the next call of `poll`.
     pub fn receive(&mut self, now: Time, from: NodeId, packet: Packet) {
-        self.cluster.now = self.clock.advance(now);
-        let is_news = |it: &Self| packet.version > it.cluster.topology.version();
+        self.cluster.clock.advance(now);
+        let is_news = |it: &Self| packet.version > it.cluster.topology().version();
         let is_known = |it: &Self| {
-            let is_unchecked = !it.cluster.tuning.keeps(Rule::Retire)
-                && it.cluster.topology.machine(from).is_some();
-            it.cluster.topology.has(from, packet.since) || is_unchecked
+            let is_unchecked = !it.cluster.tuning().keeps(Rule::Retire)
+                && it.cluster.topology().machine(from).is_some();
+            it.cluster.topology().has(from, packet.since) || is_unchecked
         };
-        if from == self.cluster.me || self.cluster.is_retired() || !is_news(self) && !is_known(self)
+        if from == self.cluster.me()
+            || self.cluster.is_retired()
+            || !is_news(self) && !is_known(self)
         {
             return;
         }
@@ -38,18 +39,19 @@ impl Replicator {
         {
             return;
         }
-        self.cluster.peer_mut(from).version = packet.version;
-        let Some(echoed) = self.check_incarnation(from, &packet) else { return };
+        if !self.check_incarnation(from, &packet) {
+            return;
+        }
         self.learn_grant(packet.grant);
         let cluster = &mut self.cluster;
         match packet.body {
-            _ if packet.to_incarnation != cluster.incarnation => {}
+            _ if packet.to_incarnation != cluster.peers.own_incarnation() => {}
             Body::Heartbeat(heartbeat) => {
-                self.should_reconcile |= heartbeat.urgent || !cluster.alive.has(from);
-                let now = cluster.now;
-                let named = cluster.peer_mut(from).take(
+                self.should_reconcile |= heartbeat.urgent || !cluster.peers.alive().has(from);
+                let now = cluster.now();
+                let named = cluster.peers.take_heartbeat(
+                    from,
                     heartbeat,
-                    echoed,
                     packet.incarnations_accepted,
                     now,
                 );
@@ -59,15 +61,15 @@ impl Replicator {
             }
             // Ignore a peer that cannot hear us. Across a one-way cut, an old leader would
             // otherwise keep appending to some of its followers, and their logs would stay uneven.
-            Body::Group { .. } if !cluster.alive.has(from) => {}
+            Body::Group { .. } if !cluster.peers.alive().has(from) => {}
             Body::Group { message, .. }
                 if message.is_ack_or_vote()
-                    && !cluster.peer(from).may_be_counted(packet.incarnations_accepted)
-                    && cluster.tuning.keeps(Rule::CompareIncarnations) => {}
+                    && !cluster.peers.get(from).may_be_counted(packet.incarnations_accepted)
+                    && cluster.tuning().keeps(Rule::CompareIncarnations) => {}
             Body::Group { group, term, message } => {
                 if let Some(replica) = self.replicas.get_mut(group) {
                     if !replica.is_of_an_earlier_stay(from, packet.version)
-                        || !cluster.tuning.keeps(Rule::EarlierStay)
+                        || !cluster.tuning().keeps(Rule::EarlierStay)
                     {
                         replica.receive(cluster, from, term, message);
                     }
@@ -80,40 +82,37 @@ impl Replicator {
         }
     }
 
-    /// Returns `None` unless the packet is from the sender's newest incarnation. Otherwise returns
-    /// the stamp of ours that it echoes, or zero if it echoes none.
+    /// Whether the packet is from the sender's newest incarnation.
     ///
     /// On meeting a new incarnation, every group stops counting the old one's votes and
     /// acknowledgements, because the peer's disk may have lost them.
-    fn check_incarnation(&mut self, from: NodeId, packet: &Packet) -> Option<Stamp> {
-        let ClusterView { incarnation, now, stamp, .. } = self.cluster;
-        let (ordered, forgets) = (
-            self.cluster.tuning.keeps(Rule::IncarnationOrder),
-            self.cluster.tuning.keeps(Rule::Forget),
-        );
-        let (peer, mut echoed) = (self.cluster.peer_mut(from), Stamp::ZERO);
-        if let Body::Heartbeat(heartbeat) = &packet.body {
-            self.should_heartbeat |= peer.hear(packet.from_incarnation, heartbeat.stamp, now);
-            echoed = if heartbeat.echo.incarnation == incarnation {
-                heartbeat.echo.stamp
-            } else {
-                Stamp::ZERO
-            };
+    fn check_incarnation(&mut self, from: NodeId, packet: &Packet) -> bool {
+        let (now, cluster) = (self.cluster.now(), &mut self.cluster);
+        self.should_heartbeat |= cluster.peers.hear(from, packet, now);
+        if packet.from_incarnation == cluster.peers.get(from).incarnation {
+            return true;
         }
-        if packet.from_incarnation != peer.incarnation {
-            if ordered && !peer.is_superseded_by(echoed) {
-                return None;
-            }
-            peer.accept_incarnation(packet.from_incarnation, stamp);
-            self.cluster.incarnations_accepted += 1;
-            self.should_heartbeat = true;
-            if forgets {
-                self.replicas.iter_mut().for_each(|replica| replica.forget(from));
-                witness_replicas(&mut self.witness)
-                    .for_each(|witness_replica| witness_replica.after_sync.forget(from));
-            }
+        let echoed = match &packet.body {
+            Body::Heartbeat(heartbeat) => cluster.peers.echoed(heartbeat),
+            Body::Group { .. } => Stamp::ZERO,
+        };
+        if cluster.tuning().keeps(Rule::IncarnationOrder)
+            && !cluster.peers.get(from).is_superseded_by(echoed)
+        {
+            return false;
         }
-        Some(echoed)
+        cluster.peers.accept_incarnation(from, packet.from_incarnation);
+        self.should_heartbeat = true;
+        if cluster.tuning().keeps(Rule::Forget) {
+            self.forget_answers(from);
+        }
+        true
+    }
+
+    /// Makes every group drop the votes and acknowledgements that it has from `node`, or holds for it.
+    pub(super) fn forget_answers(&mut self, node: NodeId) {
+        self.replicas.iter_mut().for_each(|replica| replica.forget(node));
+        witness_replicas(&mut self.witness).for_each(|replica| replica.forget(node));
     }
 
     /// Called when a peer has accepted this incarnation of `node`. If we know a different one, we
@@ -128,10 +127,10 @@ impl Replicator {
     /// still running. See "A node that returns with an old disk" in docs/design/replication.md.
     fn compare_incarnation(&mut self, node: NodeId, incarnation: u64) {
         let cluster = &mut self.cluster;
-        if incarnation != cluster.peer(node).incarnation
-            && cluster.tuning.keeps(Rule::CompareIncarnations)
+        if incarnation != cluster.peers.get(node).incarnation
+            && cluster.tuning().keeps(Rule::CompareIncarnations)
         {
-            cluster.peer_mut(node).doubted_after = cluster.stamp;
+            cluster.peers.doubt(node);
             self.replicas.iter_mut().for_each(|replica| replica.forget(node));
         }
     }
@@ -140,14 +139,15 @@ impl Replicator {
     /// `Witness::on_unknown_grant`.
     fn learn_grant(&mut self, heard: Grant) {
         let cluster = &mut self.cluster;
-        if !cluster.tuning.keeps(Rule::Grant) {
+        if !cluster.tuning().keeps(Rule::Grant) {
             let own = |site| Grant { epoch: 1, released: false, site, ..Grant::default() };
-            cluster.grant = cluster.site_of(cluster.me).map(own).unwrap_or_default();
-        } else if heard > cluster.grant {
-            cluster.grant = self
-                .witness
-                .as_ref()
-                .map_or(heard, |witness| witness.on_unknown_grant(cluster, heard));
+            cluster.adopt_grant(cluster.site_of(cluster.me()).map(own).unwrap_or_default());
+        } else if heard > cluster.grant() {
+            cluster.adopt_grant(
+                self.witness
+                    .as_ref()
+                    .map_or(heard, |witness| witness.on_unknown_grant(cluster, heard)),
+            );
             self.should_reconcile = true;
         }
     }

@@ -12,10 +12,9 @@
 
 use std::sync::Arc;
 
-use super::{Replicator, witness_replicas};
+use super::Replicator;
 use crate::disk::GroupWrite;
 use crate::effect::Effect;
-use crate::liveness::peers::Peer;
 use crate::membership::machines::{Change, ChangeRefused};
 use crate::replica::{self, Replica};
 use crate::rules::Rule;
@@ -34,7 +33,7 @@ pub(super) enum Remains {
 impl Replicator {
     /// The newest topology that this node has heard of.
     pub fn topology(&self) -> &Arc<Topology> {
-        &self.cluster.topology
+        self.cluster.topology()
     }
 
     /// Whether this machine has heard that it was replaced or removed. It then takes no part.
@@ -65,8 +64,8 @@ impl Replicator {
     pub fn held(&mut self, group: GroupId) -> bool {
         let cluster = &mut self.cluster;
         self.remains.insert(group, Remains::Files);
-        let is_in_group = cluster.topology.group_config(group).data().has(cluster.me);
-        if is_in_group && self.writer.has_stored(cluster.topology.version()) {
+        let is_in_group = cluster.group_config(group).data().has(cluster.me());
+        if is_in_group && self.writer.has_stored(cluster.topology().version()) {
             self.remains.remove(&group);
             self.replicas.0[usize::from(group.0)] =
                 Some(Replica::start(cluster, group, false, None, None));
@@ -82,14 +81,11 @@ impl Replicator {
     }
 
     pub(super) fn learn_topology(&mut self, next: Arc<Topology>) {
-        if !self.cluster.topology.may_become(&next) {
-            return;
-        }
-        let before = std::mem::replace(&mut self.cluster.topology, next.clone());
+        let Some(before) = self.cluster.adopt_topology(next.clone()) else { return };
         log_changes(&before, &next);
         (self.should_reconcile, self.should_heartbeat) = (true, true);
         if self.cluster.is_retired() {
-            return self.cluster.forget_statuses();
+            return self.cluster.peers.forget_heartbeats();
         }
         for (&node, _) in
             before.machines.iter().filter(|&(&node, machine)| !next.has(node, machine.since))
@@ -97,7 +93,8 @@ impl Replicator {
             self.forget_machine(node);
         }
         for (group, place) in next.groups().zip(&mut self.replicas.0) {
-            if place.take_if(|_| !next.group_config(group).data().has(self.cluster.me)).is_some() {
+            if place.take_if(|_| !next.group_config(group).data().has(self.cluster.me())).is_some()
+            {
                 self.remains.insert(group, Remains::Log);
             }
             place.iter_mut().for_each(|replica| replica.adopt_group_config(&mut self.cluster));
@@ -106,33 +103,29 @@ impl Replicator {
 
     /// Forgets a machine that has been replaced or removed, with its votes and acknowledgements.
     fn forget_machine(&mut self, node: NodeId) {
-        if self.cluster.tuning.keeps(Rule::Retire) {
-            *self.cluster.peer_mut(node) = Peer::default();
-            self.cluster.alive = self.cluster.alive.without(node);
-            self.replicas.iter_mut().for_each(|replica| replica.forget(node));
-            witness_replicas(&mut self.witness)
-                .for_each(|witness_replica| witness_replica.after_sync.forget(node));
+        if self.cluster.tuning().keeps(Rule::Retire) {
+            self.cluster.peers.forget(node);
+            self.forget_answers(node);
         }
     }
 
     pub(super) fn follow_topology(&mut self) {
-        if let Some(decided) =
-            self.replicas.get_mut(GroupId::FIRST).and_then(|it| it.decided.take())
+        if let Some(decided) = self.replicas.get_mut(GroupId::FIRST).and_then(Replica::take_decided)
         {
             self.learn_topology(decided);
         }
         let cluster = &mut self.cluster;
-        if cluster.is_retired() || !self.writer.has_stored(cluster.topology.version()) {
+        if cluster.is_retired() || !self.writer.has_stored(cluster.topology().version()) {
             return;
         }
-        for (group, place) in cluster.topology.groups().zip(&self.replicas.0) {
+        for (group, place) in cluster.topology().groups().zip(&self.replicas.0) {
             if let Some(remains @ Remains::Files) = self.remains.get_mut(&group) {
                 *remains = Remains::FilesBeingDeleted;
-                cluster.effects.push(Effect::Release(group));
+                cluster.emit(Effect::Release(group));
             }
-            let is_in_group = cluster.topology.group_config(group).data().has(cluster.me);
+            let is_in_group = cluster.group_config(group).data().has(cluster.me());
             if is_in_group && place.is_none() && !self.remains.contains_key(&group) {
-                cluster.effects.push(Effect::Hold(group));
+                cluster.emit(Effect::Hold(group));
                 self.remains.insert(group, Remains::FilesBeingMade);
             }
         }

@@ -16,7 +16,7 @@ use crate::cluster_view::ClusterView;
 use crate::codec::decode;
 use crate::disk::{Entry, LogRead, NodeState, StoredLog};
 use crate::failover::witness::{Witness, WitnessReplica};
-use crate::liveness::clock::{Clock, Time};
+use crate::liveness::clock::Time;
 use crate::log::config::Applied;
 use crate::log::dependencies::CommitDependency;
 use crate::log_id::LogId;
@@ -37,7 +37,6 @@ pub struct Replicator {
     pub(crate) replicas: Replicas,
     pub(crate) witness: Option<Witness>,
     remains: BTreeMap<GroupId, Remains>,
-    clock: Clock,
     writer: Writer,
     routes: Routes,
     events: EventLogger,
@@ -87,15 +86,15 @@ impl Replicator {
         now: Time,
     ) -> Self {
         let state: NodeState = decode(log.node_state.as_deref());
-        let mut cluster = ClusterView::new(me, incarnation, topology, tuning, state.clone());
+        let mut cluster = ClusterView::new(me, incarnation, topology, tuning, state.clone(), now);
         let mut remains = BTreeMap::new();
-        let witness = (cluster.topology.location(me) == Location::Witness)
+        let witness = (cluster.topology().location(me) == Location::Witness)
             .then(|| Witness::start(&cluster, &log));
-        let replicas = cluster.topology.groups().map(|group| {
+        let replicas = cluster.topology().groups().map(|group| {
             let stored = log.groups.extract_if(.., |stored| stored.group == group).next();
             let checkpoint =
                 checkpoints.iter().find(|(of, _)| *of == group).map(|(_, applied)| applied.clone());
-            let held = cluster.topology.group_config(group).data().has(me);
+            let held = cluster.group_config(group).data().has(me);
             if !held && witness.is_none() {
                 remains.insert(group, if stored.is_some() { Remains::Log } else { Remains::Files });
             }
@@ -105,7 +104,6 @@ impl Replicator {
             replicas: Replicas(replicas.collect()),
             witness,
             remains,
-            clock: Clock::start(now),
             writer: Writer::new(state),
             routes: Routes::new(&cluster),
             events: EventLogger::default(),
@@ -139,14 +137,14 @@ impl Replicator {
     /// A peer's checkpoint is durable here. If this returns true, the caller must replace its state
     /// with the checkpoint's before it next calls `next_committed`.
     pub fn checkpoint_fetched(&mut self, now: Time, group: GroupId, applied: Applied) -> bool {
-        self.cluster.now = self.clock.advance(now);
+        self.cluster.clock.advance(now);
         self.replicas
             .get_mut(group)
             .is_some_and(|replica| replica.checkpoint_fetched(&mut self.cluster, applied))
     }
 
     pub fn fetch_failed(&mut self, now: Time, group: GroupId) {
-        self.cluster.now = self.clock.advance(now);
+        self.cluster.clock.advance(now);
         if let Some(replica) = self.replicas.get_mut(group) {
             replica.fetch_failed(&self.cluster);
         }
@@ -189,7 +187,7 @@ impl Replicator {
 
     /// How far `next_committed` has got, in the form that a checkpoint stores.
     pub fn applied(&self, group: GroupId) -> Applied {
-        let origin = || Applied::origin(self.cluster.topology.group_config(group));
+        let origin = || Applied::origin(self.cluster.group_config(group));
         let applied =
             self.replicas.get(group).map_or_else(origin, |replica| replica.log().applied().clone());
         Applied { dependencies: self.cluster.dependencies.clone(), ..applied }
@@ -226,15 +224,15 @@ impl Replicator {
     /// Returns `None` unless every group has a leader that can commit, and this node is caught up
     /// in its own groups.
     pub fn up_to_date(&self, at: u64) -> Option<UpToDate> {
-        let ClusterView { topology, me, .. } = &self.cluster;
+        let (topology, me) = (self.cluster.topology(), self.cluster.me());
         let is_led = |group| matches!(self.route(group), Route::Leader { .. });
-        if !topology.groups().all(is_led) || !self.cluster.is_ready(*me) {
+        if !topology.groups().all(is_led) || !self.cluster.is_ready(me) {
             return None;
         }
         let own = self
             .replicas
             .iter()
-            .filter(|replica| topology.group_config(replica.group).data().has(*me));
+            .filter(|replica| topology.group_config(replica.group).data().has(me));
         let stored = own.map(|replica| (replica.group, replica.committed_and_durable())).collect();
         Some(UpToDate { at, stored })
     }
@@ -242,13 +240,14 @@ impl Replicator {
     /// Sets which nodes are drained and which site is evicted. This is not stored, so the caller
     /// must set it again after each start.
     pub fn set_maintenance(&mut self, maintenance: Maintenance) {
-        (self.cluster.maintenance, self.should_reconcile) = (maintenance, true);
+        self.cluster.set_maintenance(maintenance);
+        self.should_reconcile = true;
     }
 
     /// Tells the other nodes that this process is stopping, or has stopped. It cannot be undone.
     pub fn announce_shutdown(&mut self, drain_state: DrainState) {
-        (self.cluster.own_drain_state, self.should_heartbeat) =
-            (drain_state.max(self.cluster.own_drain_state), true);
+        self.cluster.announce_shutdown(drain_state);
+        self.should_heartbeat = true;
     }
 
     pub fn drain_state(&self, node: NodeId) -> DrainState {
@@ -262,7 +261,7 @@ impl Replicator {
 
     /// Whether this node leads or votes in any group in which another node could take over.
     pub fn has_role_to_hand_over(&self) -> bool {
-        self.cluster.topology.groups().any(|group| self.cluster.has_role_to_hand_over(group))
+        self.cluster.topology().groups().any(|group| self.cluster.has_role_to_hand_over(group))
     }
 
     pub fn overview(&self) -> Overview {

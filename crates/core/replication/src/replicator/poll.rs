@@ -13,22 +13,18 @@ use crate::effect::Effect;
 use crate::failover::witness::WitnessReplica;
 use crate::liveness::clock::{TICK, Time};
 use crate::replica::Replica;
-use crate::replica_status::ReplicaStatus;
 
 impl Replicator {
     /// Runs the timers that are due, and appends to `effects` everything that the calls so far have
     /// caused.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
-        let now = self.clock.advance(now);
-        self.cluster.now = now;
+        self.cluster.clock.advance(now);
+        let now = self.cluster.now();
         let tick = now >= self.next_tick;
         if tick {
             self.next_tick = now + TICK;
         }
-        let news = self
-            .replicas
-            .iter_mut()
-            .fold(false, |news, replica| news | take(&mut replica.has_news));
+        let news = self.replicas.iter_mut().fold(false, |news, replica| news | replica.take_news());
         if take(&mut self.should_reconcile) || self.should_heartbeat || news || tick {
             self.reconcile();
         }
@@ -41,19 +37,19 @@ impl Replicator {
         if !self.writer.is_busy() {
             self.begin_write();
         }
-        effects.append(&mut self.cluster.effects);
+        self.cluster.take_effects(effects);
     }
 
     /// When `poll` is next due if nothing else happens.
     pub fn wake_at(&self) -> Time {
-        self.clock.outside(
+        self.cluster.clock.outside(
             self.replicas.iter().filter_map(Replica::round_due).fold(self.next_tick, Time::min),
         )
     }
 
     /// Answers `Effect::WriteLog`, once the write has been fsynced.
     pub fn log_written(&mut self, now: Time, took: Time) {
-        self.cluster.now = self.clock.advance(now);
+        self.cluster.clock.advance(now);
         self.writer.finish(took);
         self.finish_write();
     }
@@ -63,8 +59,7 @@ impl Replicator {
     fn reconcile(&mut self) {
         self.follow_topology();
         let cluster = &mut self.cluster;
-        cluster.disk = self.writer.health(cluster.now, cluster.tuning.hung_disk);
-        cluster.detect_failures();
+        cluster.detect_failures(self.writer.health(cluster.now(), cluster.tuning().hung_disk));
         self.refresh_statuses();
         self.replicas.iter_mut().for_each(|replica| replica.reconcile(&mut self.cluster));
         self.witness.iter_mut().for_each(|witness| witness.reconcile(&mut self.cluster));
@@ -73,15 +68,14 @@ impl Replicator {
         }
         self.refresh_statuses();
         self.announce_grant();
-        self.cluster.has_caught_up =
-            self.cluster.has_caught_up || self.cluster.is_ready(self.cluster.me);
+        self.cluster.note_if_caught_up();
         self.routes.review(&self.cluster);
         self.events.follow(&self.cluster, &self.routes);
         self.send_heartbeats_if_due();
     }
 
     fn refresh_statuses(&mut self) {
-        for group in self.cluster.topology.groups() {
+        for group in self.cluster.topology().groups() {
             let witness_replica =
                 || Some(self.witness.as_ref()?.replicas[usize::from(group.0)].status());
             let status = self
@@ -89,10 +83,7 @@ impl Replicator {
                 .get(group)
                 .map(|replica| replica.status(&self.cluster))
                 .or_else(witness_replica);
-            let before =
-                std::mem::replace(&mut self.cluster.statuses[usize::from(group.0)], status);
-            self.should_heartbeat |= before.as_ref().map(ReplicaStatus::news)
-                != status.as_ref().map(ReplicaStatus::news);
+            self.should_heartbeat |= self.cluster.set_own_status(group, status);
         }
     }
 
@@ -100,17 +91,17 @@ impl Replicator {
     /// fsynced. Otherwise a crash could make it forget a grant that one site is using, and issue
     /// another to the other site.
     fn announce_grant(&mut self) {
-        let grant = self.cluster.grant;
+        let grant = self.cluster.grant();
         // The witness also waits for the end of restart recovery. Every node adopts the greatest
         // grant that it hears, so one from an old disk could stop the real holder.
         if self
             .witness
             .as_ref()
-            .is_some_and(|it| !it.has_rejoined() || grant != self.writer.durable.grant)
+            .is_some_and(|it| !it.has_rejoined() || grant != self.writer.durable().grant)
         {
             return;
         }
-        if std::mem::replace(&mut self.cluster.announced_grant, grant) != grant {
+        if self.cluster.announce_grant() {
             self.should_heartbeat = true;
             match grant.holder() {
                 Some(site) => {
@@ -134,8 +125,8 @@ impl Replicator {
         if self.cluster.is_retired() {
             return;
         }
-        if urgent || self.cluster.now >= self.next_heartbeat {
-            self.next_heartbeat = self.cluster.now + self.cluster.tuning.heartbeat_interval;
+        if urgent || self.cluster.now() >= self.next_heartbeat {
+            self.next_heartbeat = self.cluster.now() + self.cluster.tuning().heartbeat_interval;
             let recovery_entry = |replica: &Replica, node, incarnation| {
                 Some((replica.group, replica.recovery_entry(node, incarnation)?))
             };
@@ -159,7 +150,7 @@ impl Replicator {
             .iter_mut()
             .filter_map(|replica| replica.prepare_write(&self.cluster.dependencies));
         let write = LogWrite {
-            node_state: (state != self.writer.durable).then(|| encode(&state)),
+            node_state: (state != *self.writer.durable()).then(|| encode(&state)),
             groups: groups
                 .chain(
                     witness_replicas(&mut self.witness).filter_map(WitnessReplica::prepare_write),
@@ -171,8 +162,8 @@ impl Replicator {
             // There is nothing to write, so any waiting votes and acknowledgements can be sent now.
             return self.finish_write();
         }
-        self.writer.begin(self.cluster.now, state);
-        self.cluster.effects.push(Effect::WriteLog(write));
+        self.writer.begin(self.cluster.now(), state);
+        self.cluster.emit(Effect::WriteLog(write));
     }
 
     fn finish_write(&mut self) {

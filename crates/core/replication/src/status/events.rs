@@ -28,12 +28,12 @@ pub struct EventLogger {
 
 impl EventLogger {
     pub fn follow(&mut self, cluster: &ClusterView, routes: &Routes) {
-        let routes = || cluster.topology.groups().map(|group| routes.get(group));
-        let alive_before = std::mem::replace(&mut self.alive, cluster.alive.len());
+        let routes = || cluster.topology().groups().map(|group| routes.get(group));
+        let alive_before = std::mem::replace(&mut self.alive, cluster.peers.alive().len());
         if routes().all(|route| matches!(route, Route::Leader { .. })) {
             return self.serve(cluster);
         }
-        let pause = cluster.now - *self.paused.get_or_insert(cluster.now);
+        let pause = cluster.now() - *self.paused.get_or_insert(cluster.now());
         if self.logged_mode.is_none() && pause < START_WORTH_LOGGING {
             return;
         }
@@ -41,7 +41,7 @@ impl EventLogger {
         let refuses =
             routes().any(|route| matches!(route, Route::OtherSiteServes | Route::NoQuorum));
         // A process that has just started has had no time to reach anybody.
-        let has_looked = cluster.now >= cluster.tuning.failure_timeout;
+        let has_looked = cluster.now() >= cluster.tuning().failure_timeout;
         if refuses
             && has_looked
             && self.logged_mode.replace(Mode::Unavailable) != Some(Mode::Unavailable)
@@ -53,7 +53,7 @@ impl EventLogger {
 
     fn serve(&mut self, cluster: &ClusterView) {
         let lost_a_node = std::mem::take(&mut self.lost_a_node);
-        if let Some(pause) = self.paused.take().map(|since| cluster.now - since)
+        if let Some(pause) = self.paused.take().map(|since| cluster.now() - since)
             && (lost_a_node || pause >= PAUSE_WORTH_LOGGING)
         {
             let leaderless_ms = pause.as_millis() as u64;
@@ -63,7 +63,7 @@ impl EventLogger {
         if self.logged_mode.replace(mode) == Some(mode) {
             return;
         }
-        let (holder, other) = (cluster.grant.site, cluster.grant.site.other());
+        let (holder, other) = (cluster.grant().site, cluster.grant().site.other());
         match mode {
             Mode::Normal => {
                 tracing::info!(event = "normal", "every transfer is saved in both sites")

@@ -64,22 +64,23 @@ pub struct GroupOverview {
 }
 
 pub fn overview(cluster: &ClusterView) -> Overview {
-    let nodes: Vec<_> = cluster.topology.nodes().map(|node| node_overview(cluster, node)).collect();
+    let nodes: Vec<_> =
+        cluster.topology().nodes().map(|node| node_overview(cluster, node)).collect();
     let groups: Vec<_> =
-        cluster.topology.groups().map(|group| group_overview(cluster, group)).collect();
+        cluster.topology().groups().map(|group| group_overview(cluster, group)).collect();
     let leaderless = groups.iter().any(|group| group.leader.is_none());
     let mode = if leaderless { Mode::Unavailable } else { serving_mode(cluster) };
     let mut waiting_for = obstacles(cluster);
     waiting_for.extend(absentees(cluster, &nodes, mode));
-    waiting_for.extend(cluster.maintenance.evicted.map(|site| eviction(cluster, site)));
+    waiting_for.extend(cluster.site_to_evict().map(|site| eviction(cluster, site)));
     let moves = rebalance::pending_moves(cluster);
     let moving = !moves.is_empty();
     waiting_for.extend(moves);
     Overview {
         mode,
-        grant: cluster.grant.holder(),
-        grant_epoch: cluster.grant.epoch,
-        evicted: cluster.maintenance.evicted,
+        grant: cluster.grant().holder(),
+        grant_epoch: cluster.grant().epoch,
+        evicted: cluster.site_to_evict(),
         draining: cluster.is_draining(),
         moving,
         waiting_for,
@@ -91,13 +92,13 @@ pub fn overview(cluster: &ClusterView) -> Overview {
 /// The mode, given that every group has a leader.
 pub fn serving_mode(cluster: &ClusterView) -> Mode {
     let in_touch = |site| {
-        cluster.topology.groups().all(|group| {
+        cluster.topology().groups().all(|group| {
             cluster.serving_leader(group).is_some_and(|(_, status)| {
-                (status.up & cluster.topology.group_config(group).site(site)).len() >= 2
+                (status.up & cluster.group_config(group).site(site)).len() >= 2
             })
         })
     };
-    match cluster.grant.holder() {
+    match cluster.grant().holder() {
         None => Mode::Normal,
         Some(holder) if in_touch(holder.other()) && !cluster.is_evicted(holder.other()) => {
             Mode::Recovering
@@ -114,20 +115,20 @@ fn newest_status(cluster: &ClusterView, group: GroupId) -> Option<&ReplicaStatus
 }
 
 fn node_overview(cluster: &ClusterView, node: NodeId) -> NodeOverview {
-    let topology = &cluster.topology;
+    let topology = cluster.topology();
     let behind = |group| {
         let committed = newest_status(cluster, group).map_or(0, |status| status.committed.index);
         committed.saturating_sub(cluster.status(node, group).map_or(0, |status| status.applied))
     };
     let holds_entries = topology.location(node) != Location::Witness;
-    let up = cluster.alive.has(node);
+    let up = cluster.peers.alive().has(node);
     NodeOverview {
         node,
         up,
         drain_state: cluster.drain_state(node),
         ready: cluster.is_ready(node),
         entries_behind: if holds_entries { cluster.lagging(node).map(behind).sum() } else { 0 },
-        round_trip: (up && node != cluster.me).then(|| cluster.peer(node).round_trip),
+        round_trip: (up && node != cluster.me()).then(|| cluster.peers.get(node).round_trip),
         disk_sync: up.then(|| cluster.disk_of(node).sync_time),
     }
 }
@@ -152,12 +153,12 @@ pub fn obstacles(cluster: &ClusterView) -> Vec<String> {
     let mut groups_by_reason = BTreeMap::<_, Vec<_>>::new();
     let is_stopped =
         |&group: &GroupId| is_shut_out(cluster, group) || cluster.serving_leader(group).is_none();
-    for group in cluster.topology.groups().filter(is_stopped) {
+    for group in cluster.topology().groups().filter(is_stopped) {
         groups_by_reason.entry(obstacle(cluster, group)).or_default().push(group.0.to_string());
     }
     let line = |(reason, groups): (String, Vec<String>)| match groups.len() {
         1 => format!("{reason} (partition {})", groups[0]),
-        all if all == cluster.topology.groups().count() => format!("{reason} (every partition)"),
+        all if all == cluster.topology().groups().count() => format!("{reason} (every partition)"),
         _ => format!("{reason} (partitions {})", groups.join(", ")),
     };
     groups_by_reason.into_iter().map(line).collect()
@@ -165,11 +166,12 @@ pub fn obstacles(cluster: &ClusterView) -> Vec<String> {
 
 fn obstacle(cluster: &ClusterView, group: GroupId) -> String {
     let (group_config, names) =
-        (cluster.topology.group_config(group), |nodes| cluster.topology.names(nodes));
+        (cluster.group_config(group), |nodes| cluster.topology().names(nodes));
     let is_away = |&holder: &Site| {
-        is_shut_out(cluster, group) || (group_config.site(holder) & cluster.alive).is_empty()
+        is_shut_out(cluster, group)
+            || (group_config.site(holder) & cluster.peers.alive()).is_empty()
     };
-    if let Some(holder) = cluster.grant.holder().filter(is_away) {
+    if let Some(holder) = cluster.grant().holder().filter(is_away) {
         return format!(
             "site {holder}, which holds the grant: {} cannot be reached",
             names(group_config.site(holder))
@@ -192,7 +194,7 @@ fn obstacle(cluster: &ClusterView, group: GroupId) -> String {
     };
     let (restarting, replaying) =
         (those(|status| !status.rejoined), those(|status| status.backlog != Backlog::Small));
-    let silent = restart_recovery::nodes_to_poll(cluster, group, newest) - cluster.alive;
+    let silent = restart_recovery::nodes_to_poll(cluster, group, newest) - cluster.peers.alive();
     let electable = cluster
         .data_statuses(group)
         .any(|(node, status)| cluster.could_commit(group, node, status));
@@ -218,13 +220,13 @@ fn obstacle(cluster: &ClusterView, group: GroupId) -> String {
 }
 
 fn lost_logs(cluster: &ClusterView, group: GroupId) -> String {
-    let group_config = cluster.topology.group_config(group);
+    let group_config = cluster.group_config(group);
     let log_holders =
-        cluster.grant.holder().map_or(group_config.data(), |holder| group_config.site(holder));
+        cluster.grant().holder().map_or(group_config.data(), |holder| group_config.site(holder));
     format!(
         "a lost log: the witness knows of entries that no node in contact has. Give {} their newest disks \
          back, or give those entries up with `meridian recover`",
-        cluster.topology.names(log_holders)
+        cluster.topology().names(log_holders)
     )
 }
 
@@ -255,11 +257,11 @@ fn absentees(cluster: &ClusterView, nodes: &[NodeOverview], mode: Mode) -> Vec<S
     ];
     let waits = waits.into_iter().filter(|(nodes, _)| !nodes.is_empty());
     let mut lines: Vec<_> = waits
-        .map(|(nodes, action)| format!("{} {action}", cluster.topology.names(nodes)))
+        .map(|(nodes, action)| format!("{} {action}", cluster.topology().names(nodes)))
         .collect();
     if mode == Mode::Recovering {
         let (site, hold_down) =
-            (cluster.grant.site.other(), cluster.grant.hold_down(cluster.tuning.hold_down));
+            (cluster.grant().site.other(), cluster.grant().hold_down(cluster.tuning().hold_down));
         lines
             .push(format!("site {site} to stay caught up for {hold_down:?} before it votes again"));
     }

@@ -25,7 +25,7 @@ pub struct Routes(Vec<(Route, Time)>);
 
 impl Routes {
     pub fn new(cluster: &ClusterView) -> Self {
-        Self(cluster.topology.groups().map(|_| (Route::Pending, cluster.now)).collect())
+        Self(cluster.topology().groups().map(|_| (Route::Pending, cluster.now())).collect())
     }
 
     pub fn get(&self, group: GroupId) -> Route {
@@ -33,13 +33,14 @@ impl Routes {
     }
 
     pub fn review(&mut self, cluster: &ClusterView) {
-        for (group, (route, led_at)) in cluster.topology.groups().zip(&mut self.0) {
+        for (group, (route, led_at)) in cluster.topology().groups().zip(&mut self.0) {
             *route = if is_shut_out(cluster, group) {
                 Route::OtherSiteServes
             } else if let Some((node, status)) = cluster.serving_leader(group) {
-                *led_at = cluster.now;
+                *led_at = cluster.now();
                 Route::Leader { node, term: status.term }
-            } else if cluster.now < *led_at + cluster.tuning.no_quorum_after && !is_cut_off(cluster)
+            } else if cluster.now() < *led_at + cluster.tuning().no_quorum_after
+                && !is_cut_off(cluster)
             {
                 Route::Pending
             } else {
@@ -52,16 +53,19 @@ impl Routes {
 /// Whether the other site holds the grant and is unreachable. The last heartbeats from its leaders
 /// may still say that they serve.
 pub fn is_shut_out(cluster: &ClusterView, group: GroupId) -> bool {
-    let holder = cluster.grant.holder().filter(|_| cluster.is_excluded(cluster.me));
+    let holder = cluster.grant().holder().filter(|_| cluster.is_excluded(cluster.me()));
     holder.is_some_and(|holder| {
-        (cluster.topology.group_config(group).site(holder) & cluster.fresh).is_empty()
+        (cluster.group_config(group).site(holder) & cluster.peers.fresh()).is_empty()
     })
 }
 
 /// Whether this site lacks the grant, and reaches neither the other site nor the witness. It cannot
 /// get the grant, so its clients should go elsewhere at once.
 fn is_cut_off(cluster: &ClusterView) -> bool {
-    let here = cluster.topology.at(cluster.topology.location(cluster.me));
-    here.covers(cluster.alive)
-        && cluster.grant.holder().is_none_or(|holder| cluster.site_of(cluster.me) != Some(holder))
+    let here = cluster.topology().at(cluster.topology().location(cluster.me()));
+    here.covers(cluster.peers.alive())
+        && cluster
+            .grant()
+            .holder()
+            .is_none_or(|holder| cluster.site_of(cluster.me()) != Some(holder))
 }
