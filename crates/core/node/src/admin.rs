@@ -1,9 +1,10 @@
-//! The gateway's part in admin operations, and in reading the audit log.
+//! The gateway's part in admin operations, and in reading cut-offs and the audit log.
 //!
-//! An order must come after every transfer that was acknowledged before it was given. But a credit
-//! may be acknowledged a moment before its partition applies it. So an order starts with a
-//! confirmed read at every partition's leader, which waits for those, and only then goes to the
-//! register's keeper.
+//! An admin operation must be ordered after every transfer that was acknowledged before it was
+//! requested. Otherwise a cut-off could leave out a transfer that a member already knows to be
+//! settled. A credit may be acknowledged a moment before its partition applies it, so the operation
+//! begins with a linearizable read at every partition's leader, which waits for such credits. Only
+//! then is it sent to the admin partition.
 
 use ledger::{
     AdminOp, AdminOpId, AuditAction, AuditEntry, AuditLog, CallRef, Cutoff, CutoffNumber, MemberId,
@@ -15,11 +16,14 @@ use service::{AUDIT_PAGE_MAX, Caller, Reply};
 use crate::message::LeaderRequest;
 use crate::outbox::Outbox;
 
-/// For a leader, once it is confirmed. All but the first are for the register's keeper.
+/// A query that a leader answers once a quorum has confirmed that it still leads. `CaughtUp` goes
+/// to every partition, and the others go to the admin partition.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub enum AdminQuery {
-    Level,
-    /// As it is shown to this member, if one asks.
+    /// Asks to be told once the partition has applied every credit that it has acknowledged.
+    CaughtUp,
+    /// Asks for the cut-off with this number, or else the latest. If a member is given, the result
+    /// holds only what that member may see.
     Cutoff(Option<CutoffNumber>, Option<MemberId>),
     Audit {
         after: u64,
@@ -28,104 +32,127 @@ pub enum AdminQuery {
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub enum Report {
-    /// This partition has applied all that was acknowledged before the inquiry was sent.
-    Level(PartitionId),
+pub enum AdminResult {
+    /// This partition has applied everything that it had acknowledged before the query was sent.
+    CaughtUp(PartitionId),
     Cutoff(Option<Box<Cutoff>>),
     Audit(Vec<AuditEntry>),
-    /// What was done under the order's ID, by which call, and the cut-off if it was one.
+    /// What was done under the operation's ID, the call that caused it, and the cut-off if it took
+    /// one.
     Done(Box<AuditAction>, CallRef, Option<Box<Cutoff>>),
 }
 
 impl AdminQuery {
-    pub(crate) fn answer(self, ledger: &Partition) -> Report {
-        let register = ledger.audit_log();
+    pub(crate) fn answer(self, ledger: &Partition) -> AdminResult {
+        let audit_log = ledger.audit_log();
         match self {
-            Self::Level => Report::Level(ledger.id()),
-            Self::Cutoff(number, member) => Report::Cutoff(register.cutoff(number).map(|cutoff| {
-                Box::new(member.map_or_else(|| cutoff.clone(), |member| cutoff.as_shown_to(member)))
-            })),
+            Self::CaughtUp => AdminResult::CaughtUp(ledger.id()),
+            Self::Cutoff(number, member) => {
+                AdminResult::Cutoff(audit_log.cutoff(number).map(|cutoff| {
+                    Box::new(
+                        member.map_or_else(|| cutoff.clone(), |member| cutoff.as_shown_to(member)),
+                    )
+                }))
+            }
             Self::Audit { after, limit } => {
-                Report::Audit(register.entries_after(after).take(limit as usize).collect())
+                AdminResult::Audit(audit_log.entries_after(after).take(limit as usize).collect())
             }
         }
     }
 }
 
-impl Report {
+impl AdminResult {
+    /// Returns the result of an admin operation, which must have finished.
     pub(crate) fn on(id: AdminOpId, ledger: &Partition) -> Self {
-        let (deed, cause) =
-            ledger.audit_log().outcome(id).expect("the register said that it has it");
-        let cutoff = match deed {
+        let (action, first_call) =
+            ledger.audit_log().outcome(id).expect("a finished operation is in the audit log");
+        let cutoff = match action {
             AuditAction::CutOff { cutoff, .. } => ledger.audit_log().cutoff(Some(cutoff)).cloned(),
             _ => None,
         };
-        Self::Done(deed.into(), cause, cutoff.map(Box::new))
+        Self::Done(action.into(), first_call, cutoff.map(Box::new))
     }
 }
 
+/// The gateway's state for one admin call.
 pub(crate) enum AdminTask {
-    /// With the partitions that have yet to report that they are level.
-    Order(Box<AdminOp>, Vec<PartitionId>),
-    Inquiry(AdminQuery),
+    /// An admin operation, with the partitions that have yet to report that they are caught up.
+    Op(Box<AdminOp>, Vec<PartitionId>),
+    Query(AdminQuery),
 }
 
 impl AdminTask {
-    pub fn order(order: Box<AdminOp>, placement: &Placement) -> Self {
-        Self::Order(order, placement.all().collect())
+    pub fn op(op: Box<AdminOp>, placement: &Placement) -> Self {
+        Self::Op(op, placement.all().collect())
     }
 
     pub fn cutoff(number: Option<CutoffNumber>, caller: Caller) -> Self {
         let member = if let Caller::Member(member) = caller { Some(member) } else { None };
-        Self::Inquiry(AdminQuery::Cutoff(number, member))
+        Self::Query(AdminQuery::Cutoff(number, member))
     }
 
     pub fn audit(after: u64, limit: u32) -> Self {
         let limit = if (1..AUDIT_PAGE_MAX).contains(&limit) { limit } else { AUDIT_PAGE_MAX };
-        Self::Inquiry(AdminQuery::Audit { after, limit })
+        Self::Query(AdminQuery::Audit { after, limit })
     }
 
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
         test(AuditLog::ADMIN_PARTITION)
-            || matches!(self, Self::Order(_, awaited) if awaited.iter().copied().any(test))
+            || matches!(self, Self::Op(_, awaited) if awaited.iter().copied().any(test))
     }
 
-    pub fn start(&self, origin: CallRef, mail: &mut Outbox) {
+    /// Sends the requests of the current step. It is safe to repeat.
+    pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
         match self {
-            Self::Order(order, awaited) if awaited.is_empty() => {
-                mail.work(AuditLog::ADMIN_PARTITION, LeaderRequest::AdminOp(origin, order.clone()));
+            Self::Op(op, awaited) if awaited.is_empty() => {
+                outbox.send_to_leader(
+                    AuditLog::ADMIN_PARTITION,
+                    LeaderRequest::AdminOp(origin, op.clone()),
+                );
             }
-            Self::Order(_, awaited) => {
+            Self::Op(_, awaited) => {
                 awaited.iter().for_each(|&partition| {
-                    mail.work(partition, LeaderRequest::AdminQuery(origin, AdminQuery::Level))
+                    outbox.send_to_leader(
+                        partition,
+                        LeaderRequest::AdminQuery(origin, AdminQuery::CaughtUp),
+                    )
                 });
             }
-            Self::Inquiry(inquiry) => {
-                mail.work(AuditLog::ADMIN_PARTITION, LeaderRequest::AdminQuery(origin, *inquiry))
-            }
+            Self::Query(query) => outbox.send_to_leader(
+                AuditLog::ADMIN_PARTITION,
+                LeaderRequest::AdminQuery(origin, *query),
+            ),
         }
     }
 
-    pub fn hear(&mut self, report: Report, origin: CallRef, mail: &mut Outbox) -> Option<Reply> {
-        match (&mut *self, report) {
-            (Self::Order(_, awaited), Report::Level(partition)) if awaited.contains(&partition) => {
+    /// Returns the reply to the caller, if this result completes the call.
+    pub fn on_response(
+        &mut self,
+        result: AdminResult,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        match (&mut *self, result) {
+            (Self::Op(_, awaited), AdminResult::CaughtUp(partition))
+                if awaited.contains(&partition) =>
+            {
                 awaited.retain(|&other| other != partition);
                 if awaited.is_empty() {
-                    self.start(origin, mail);
+                    self.start(origin, outbox);
                 }
                 None
             }
-            (Self::Order(order, _), Report::Done(deed, cause, cutoff)) => match *deed {
-                _ if deed.admin_op() != Some((order.id, order.action)) => Some(Reply::Conflict),
+            (Self::Op(op, _), AdminResult::Done(action, first_call, cutoff)) => match *action {
+                _ if action.admin_op() != Some((op.id, op.action)) => Some(Reply::Conflict),
                 AuditAction::Changed { refusal, .. } => {
-                    Some(Reply::Changed { refusal, replayed: cause != origin })
+                    Some(Reply::Changed { refusal, replayed: first_call != origin })
                 }
                 _ => cutoff.map(Reply::Cutoff),
             },
-            (Self::Inquiry(_), Report::Cutoff(cutoff)) => {
+            (Self::Query(_), AdminResult::Cutoff(cutoff)) => {
                 Some(cutoff.map_or(Reply::UnknownCutoff, Reply::Cutoff))
             }
-            (Self::Inquiry(_), Report::Audit(entries)) => Some(Reply::Audit(entries)),
+            (Self::Query(_), AdminResult::Audit(entries)) => Some(Reply::Audit(entries)),
             _ => None,
         }
     }

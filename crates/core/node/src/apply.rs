@@ -1,16 +1,17 @@
 //! A batch of committed entries, together with the ledger state to which they are to be applied.
 //!
-//! A leader applies at once, since clients wait for it. But most of a node's partitions are led
-//! elsewhere, and applying those on the same thread would take half its time. So such a ledger is
-//! lent out with a few milliseconds' entries, and comes back with them applied. Nothing is shared,
-//! so nothing is locked.
+//! A leader applies entries on the event loop, because clients are waiting for them. Most of a
+//! node's replicas are followers, however, and applying their logs there too would take much of the
+//! loop's time. A follower therefore moves its ledger into an [`ApplyTask`], and gets it back with
+//! the entries applied. No state is shared between the threads, so none is locked.
 
 use bytes::Bytes;
 use ledger::{Event, Partition, PartitionId};
 
 use crate::entry;
 
-/// Call [`Self::run`] on any thread, and hand it back to the node.
+/// Call [`Self::run`] on any thread, and then return the task to the node with
+/// [`Input::Applied`](crate::Input::Applied).
 #[derive(Debug)]
 pub struct ApplyTask {
     pub(crate) ledger: Box<Partition>,
@@ -25,7 +26,8 @@ impl ApplyTask {
 
     pub fn run(&mut self) {
         apply(&mut self.ledger, &std::mem::take(&mut self.entries), &mut self.events);
-        // A gateway that the leader did not tell learns of a ruling from the ID's home.
+        // A follower acts only on the decisions that an ID's partition records. A gateway learns
+        // the outcome from them if the credit partition's answer did not reach it.
         self.events.retain(|event| matches!(event, Event::Decided { tell: None, .. }));
     }
 }

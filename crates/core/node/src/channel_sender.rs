@@ -56,15 +56,20 @@ impl ChannelSender {
     }
 
     /// Sends the messages that have been posted since the last call.
-    pub fn send(&mut self, ledger: &Partition, mail: &mut Outbox) {
+    pub fn send(&mut self, ledger: &Partition, outbox: &mut Outbox) {
         for lane in &mut self.lanes {
             let channel = ledger.channel(lane.other);
             let end = channel
                 .posted()
                 .min(channel.acknowledged() + DELIVERIES_IN_FLIGHT_MAX * self.delivery_messages);
             lane.sent = lane.sent.max(channel.acknowledged());
-            while lane.sent < end && mail.leader(lane.other).is_some() {
-                lane.deliver(end.min(lane.sent + self.delivery_messages), self.cause, ledger, mail);
+            while lane.sent < end && outbox.leader(lane.other).is_some() {
+                lane.deliver(
+                    end.min(lane.sent + self.delivery_messages),
+                    self.cause,
+                    ledger,
+                    outbox,
+                );
             }
         }
     }
@@ -86,21 +91,21 @@ impl ChannelSender {
     }
 
     /// Sends again what has long gone unacknowledged, and the acknowledgements that found no ride.
-    pub fn sweep(&mut self, ledger: &Partition, tuning: &Tuning, mail: &mut Outbox) {
+    pub fn tick(&mut self, ledger: &Partition, tuning: &Tuning, outbox: &mut Outbox) {
         for lane in &mut self.lanes {
             let acknowledged = ledger.channel(lane.other).acknowledged();
             if acknowledged != lane.acknowledged || lane.sent <= acknowledged {
-                (lane.acknowledged, lane.waiting_since) = (acknowledged, mail.now);
-            } else if mail.now >= lane.waiting_since + tuning.resend_after {
-                (lane.sent, lane.waiting_since) = (acknowledged, mail.now);
+                (lane.acknowledged, lane.waiting_since) = (acknowledged, outbox.now);
+            } else if outbox.now >= lane.waiting_since + tuning.resend_after {
+                (lane.sent, lane.waiting_since) = (acknowledged, outbox.now);
             }
         }
-        self.send(ledger, mail);
+        self.send(ledger, outbox);
         for lane in self.lanes.iter_mut().filter(|lane| lane.other != ledger.id()) {
             if lane.told != Some(ledger.channel(lane.other).received())
-                && mail.leader(lane.other).is_some()
+                && outbox.leader(lane.other).is_some()
             {
-                lane.deliver(lane.sent, self.cause, ledger, mail);
+                lane.deliver(lane.sent, self.cause, ledger, outbox);
             }
         }
     }
@@ -112,10 +117,10 @@ impl Lane {
         end: u64,
         cause: CommitDependency,
         ledger: &Partition,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
         let channel = ledger.channel(self.other);
-        mail.work(
+        outbox.send_to_leader(
             self.other,
             LeaderRequest::Deliver(ledger.delivery(self.other, self.sent..end), cause),
         );

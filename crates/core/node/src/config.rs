@@ -1,4 +1,4 @@
-//! What a node is told when it starts, and what follows from that alone.
+//! The settings that a node is given when it starts.
 
 use ledger::{PartitionId, Placement};
 use replication::{NodeId, Topology};
@@ -8,15 +8,15 @@ use crate::{Tuning, group};
 #[derive(Clone, Debug)]
 pub struct Config {
     pub me: NodeId,
-    /// It changes with each recovery or restore.
+    /// The ledger ID, which changes with each disaster recovery or restore.
     pub ledger_id: u128,
-    /// The witness makes no use of the key.
+    /// Maps accounts and transfer IDs to partitions. The witness does not use its hash key.
     pub placement: Placement,
     pub tuning: Tuning,
 }
 
 impl Config {
-    /// The partitions of which this node has a replica.
+    /// Returns the partitions of which this node has a replica.
     pub fn partitions_held(&self, topology: &Topology) -> impl Iterator<Item = PartitionId> {
         self.placement
             .all()

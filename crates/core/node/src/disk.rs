@@ -1,7 +1,8 @@
-//! What a node asks of its disk. `store` does these jobs on files, and the simulator in memory.
+//! The jobs that a node asks of its disk, and their results. The `store` crate does them on files,
+//! and the simulator does them in memory.
 //!
-//! A job that cannot be done because the disk is full or failing stops the process: there is no
-//! `Done` for it.
+//! A job that cannot be done because the disk is full or failing stops the process, so [`Done`] has
+//! no variant for that.
 
 use ledger::{
     ArchiveBatch, ArchiveOffset, CallRef, CheckpointImage, Decision, MemberId, Partition,
@@ -16,50 +17,55 @@ use crate::Time;
 pub enum Job {
     WriteLog(LogWrite),
     ReadLog(LogRead),
-    /// Appends to a partition's archive. Batches come in order and leave no gap. Bytes that the
-    /// archive holds already are the same bytes, and are skipped. Nothing need be durable before
-    /// the next checkpoint.
+    /// Appends to a partition's archive. Batches come in order and leave no gap. If the archive
+    /// already holds some of the bytes, they are identical and are skipped. Nothing needs to be
+    /// durable before the next checkpoint.
     Archive(PartitionId, ArchiveBatch),
+    /// Searches the archives for the decisions of transfer IDs.
     LookUp(Vec<Lookup>),
-    /// Runs readings, which see every batch that came before them.
+    /// Runs scans of the archives. A scan sees every batch that was submitted before it.
     ReadArchive(Vec<(ArchiveRead, Scan)>),
-    /// Makes the archive durable up to the image's end of it, and then the checkpoint, unless a
-    /// later one is stored. A node has one of these in flight at a time.
+    /// Makes the archive durable as far as the image reaches, and then stores the checkpoint,
+    /// unless a later one is stored already. A node has at most one of these in flight.
     Checkpoint {
         partition: PartitionId,
         applied: Applied,
         image: CheckpointImage,
     },
-    /// Copies a peer's newest checkpoint and the part of its archive that is missing here, and
-    /// makes both durable. A checkpoint older than the one stored here is a failure.
+    /// A state transfer: copies a peer's newest checkpoint and the part of its archive that is
+    /// missing here, and makes both durable. It fails if that checkpoint is older than the one
+    /// stored here.
     Fetch {
         partition: PartitionId,
         from: NodeId,
     },
-    /// Makes an empty place for a partition that has come to this node.
+    /// Creates empty storage for a partition that has been assigned to this node.
     Hold(PartitionId),
-    /// Deletes a partition's checkpoint and archive, if there are any, after the batches that came
-    /// before. Its log has been cleared, and no other job for it is in flight.
+    /// Deletes a partition's checkpoint and archive, if there are any, after the archive batches
+    /// that were submitted before. The node has cleared the partition's log, and has no other job
+    /// for it in flight.
     Release(PartitionId),
 }
 
+/// The result of a [`Job`].
 #[derive(Debug)]
 pub enum Done {
-    /// With how long the disk took. The node may hear of it much later, if its own turns are long.
+    /// The log write is durable, and the disk took this long. The node cannot time the write
+    /// itself, because a busy event loop may see the result much later.
     LogWritten(Time),
     LogRead(LogRead, Vec<Entry>),
-    /// Lookups now see the archive up to this position. One of these may stand for many batches,
-    /// and they need come no more often than once for each MiB.
+    /// Lookups now see the archive up to this offset. One of these may cover many batches, and the
+    /// disk need not send more than one for each MiB.
     Archived(PartitionId, ArchiveOffset),
-    /// Every lookup is answered once, in any order and grouping.
+    /// Every lookup is answered exactly once, in any order and in any grouping.
     LookedUp(Vec<(Lookup, LookupResult)>),
-    /// Likewise for readings. One that met with damage has no excerpt.
+    /// Every scan is also answered exactly once. The result is `None` if the scan met corruption.
     ArchiveRead(Vec<(ArchiveRead, Option<ScanResult>)>),
     Checkpointed {
         partition: PartitionId,
         index: u64,
     },
-    /// Sent now and then during a fetch.
+    /// Reports the progress of a [`Job::Fetch`] from time to time.
     Fetching {
         partition: PartitionId,
         bytes_done: u64,
@@ -71,31 +77,32 @@ pub enum Done {
     Released(PartitionId),
 }
 
-/// Asks the archive of an ID's home for its decision.
+/// Asks the archive of an ID's partition for that ID's decision.
 #[derive(Clone, Copy, Debug)]
 pub struct Lookup {
     pub partition: PartitionId,
     pub id: TransferId,
-    /// The asker's own, returned untouched.
+    /// Chosen by the node to match the result, and returned unchanged.
     pub token: u64,
 }
 
-/// Names a reading, and is returned untouched.
+/// Identifies a scan, and is returned unchanged with its result.
 #[derive(Clone, Copy, Debug)]
 pub struct ArchiveRead {
     pub partition: PartitionId,
     pub origin: CallRef,
     pub member: MemberId,
-    /// It must not wait behind readings that are not. See [`Scan::is_live`].
+    /// A live scan must not be queued behind scans that are not live. See [`Scan::is_live`].
     pub live: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum LookupResult {
     Decided(Decision),
-    /// No record before this position decides the ID. Settling at most once rests on this.
+    /// No record below this offset decides the ID. If this were ever wrong, a transfer could settle
+    /// twice.
     AbsentBelow(ArchiveOffset),
-    /// The archive is damaged or being repaired, and cannot say.
+    /// The archive is corrupt or is being repaired, so the answer is unknown.
     Unreadable,
 }
 
@@ -105,7 +112,8 @@ pub struct Checkpoint {
     pub ledger: Partition,
 }
 
-/// What a start finds. Each archive reaches at least as far as its checkpoint.
+/// What a node finds on its disk when it starts. Each archive reaches at least as far as its
+/// checkpoint.
 #[derive(Debug, Default)]
 pub struct Stored {
     pub log: StoredLog,

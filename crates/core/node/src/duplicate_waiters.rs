@@ -27,9 +27,9 @@ impl DuplicateWaiters {
         }
     }
 
-    pub fn tell(&mut self, ruling: DecisionNotice, mail: &mut Outbox) {
-        for origin in self.0.swap_remove(&ruling.decision.transfer.id).unwrap_or_default() {
-            mail.answer(origin, Response::Decided(ruling));
+    pub fn tell(&mut self, notice: DecisionNotice, outbox: &mut Outbox) {
+        for origin in self.0.swap_remove(&notice.decision.transfer.id).unwrap_or_default() {
+            outbox.respond(origin, Response::Decided(notice));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The payload of a log entry: a version, and then commands back to back.
+//! The payload of a log entry: a version byte, followed by commands back to back.
 
 use std::collections::VecDeque;
 
@@ -7,12 +7,15 @@ use ledger::Command;
 
 const VERSION: u8 = 3;
 
-/// Commands that wait to be proposed, packed into entries.
+/// The commands that a leader has yet to propose, batched into entries.
 #[derive(Debug)]
 pub(crate) struct Backlog {
+    /// An entry takes no more commands once it has this many bytes.
     full_len: usize,
     full: VecDeque<Bytes>,
+    /// The entry that is being filled.
     open: Vec<u8>,
+    /// The total length of the entries in `full`.
     bytes: usize,
 }
 
@@ -29,7 +32,7 @@ impl Backlog {
         if self.open.is_empty() {
             self.open.push(VERSION);
         }
-        postcard::to_io(command, &mut self.open).expect("a vector takes any command");
+        postcard::to_io(command, &mut self.open).expect("encoding into a vector cannot fail");
         if self.open.len() >= self.full_len {
             self.close();
         }
@@ -49,8 +52,12 @@ impl Backlog {
     }
 }
 
-/// An entry that cannot be read stops the node: skipping it would part this replica from the
-/// others.
+/// Decodes the commands in an entry's payload.
+///
+/// # Panics
+///
+/// Panics if the payload cannot be decoded. Skipping the entry would make this replica's state
+/// diverge from the others'.
 pub fn commands(payload: &[u8]) -> impl Iterator<Item = Command> {
     let Some((&VERSION, mut rest)) = payload.split_first() else {
         panic!(

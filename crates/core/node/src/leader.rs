@@ -12,7 +12,7 @@ use ledger::{
 };
 use replication::{CommitDependency, Replicator};
 
-use crate::admin::Report;
+use crate::admin::AdminResult;
 use crate::channel_sender::ChannelSender;
 use crate::entry::Backlog;
 use crate::message::{LeaderRequest, Response};
@@ -128,7 +128,7 @@ impl Leader {
         mut delivery: Delivery,
         ledger: &Partition,
         config: &Config,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
         if delivery.is_ahead_of(ledger.channel(delivery.from())) {
             return;
@@ -138,7 +138,7 @@ impl Leader {
             let mut events = Vec::new();
             self.foresight.take(&delivery, ledger, &mut events);
             self.backlog.push(&Command::Deliver(delivery));
-            events.into_iter().for_each(|event| self.act_on(event, ledger, config, mail));
+            events.into_iter().for_each(|event| self.act_on(event, ledger, config, outbox));
         }
     }
 
@@ -197,32 +197,37 @@ impl Leader {
             .then(|| replicator.confirm_read(group(partition)))?
     }
 
-    pub fn begin_reads(&mut self, ledger: &Partition, replicator: &Replicator, mail: &mut Outbox) {
+    pub fn begin_reads(
+        &mut self,
+        ledger: &Partition,
+        replicator: &Replicator,
+        outbox: &mut Outbox,
+    ) {
         if replicator.has_applied_all(group(ledger.id())) {
-            self.queries.begin_reads(u64::MAX, ledger, &self.foresight, mail);
+            self.queries.begin_reads(u64::MAX, ledger, &self.foresight, outbox);
         }
     }
 
-    pub fn reads_confirmed(&mut self, through: u64, ledger: &Partition, mail: &mut Outbox) {
-        self.queries.confirm(through, ledger, &self.foresight, mail);
+    pub fn reads_confirmed(&mut self, through: u64, ledger: &Partition, outbox: &mut Outbox) {
+        self.queries.confirm(through, ledger, &self.foresight, outbox);
     }
 
     /// Every replica sees the events; only the leader acts on them.
-    fn act_on(&mut self, event: Event, ledger: &Partition, config: &Config, mail: &mut Outbox) {
+    fn act_on(&mut self, event: Event, ledger: &Partition, config: &Config, outbox: &mut Outbox) {
         match event {
-            Event::Decided { notice: ruling, tell: Some(origin) } => {
-                mail.answer(origin, Response::Decided(ruling))
+            Event::Decided { notice, tell: Some(origin) } => {
+                outbox.respond(origin, Response::Decided(notice))
             }
             Event::Decided { tell: None, .. } | Event::Late(_) => {}
             Event::Lone(transfer) => {
-                self.chaser.watch(transfer, mail.now + config.tuning.chase_after)
+                self.chaser.watch(transfer, outbox.now + config.tuning.chase_after)
             }
-            Event::DebitEnded(ended) => self.queries.debit_ended(&ended, mail),
+            Event::DebitEnded(ended) => self.queries.debit_ended(&ended, outbox),
             Event::Opened(origin, results) => {
-                mail.answer(origin, Response::Opened(ledger.id(), results))
+                outbox.respond(origin, Response::Opened(ledger.id(), results))
             }
             Event::AdminOpFinished { id, tell } => {
-                mail.answer(tell, Response::Office(Report::on(id, ledger)))
+                outbox.respond(tell, Response::Admin(AdminResult::on(id, ledger)))
             }
         }
     }
@@ -233,30 +238,30 @@ impl Leader {
         cause: CommitDependency,
         ledger: &Partition,
         config: &Config,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
         self.foresight.follow(ledger, &mut events);
-        events.into_iter().for_each(|event| self.act_on(event, ledger, config, mail));
-        self.queries.applied(ledger, &self.foresight, mail);
+        events.into_iter().for_each(|event| self.act_on(event, ledger, config, outbox));
+        self.queries.applied(ledger, &self.foresight, outbox);
         self.courier.cause = cause;
-        self.courier.send(ledger, mail);
+        self.courier.send(ledger, outbox);
     }
 
     pub fn routes_changed(
         &mut self,
         changed: &[PartitionId],
         ledger: &Partition,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
-        changed.iter().for_each(|&other| self.courier.start_again(other, mail.now));
-        self.courier.send(ledger, mail);
-        self.chaser = Resolver::at_once(ledger, mail.now);
+        changed.iter().for_each(|&other| self.courier.start_again(other, outbox.now));
+        self.courier.send(ledger, outbox);
+        self.chaser = Resolver::at_once(ledger, outbox.now);
     }
 
-    pub fn sweep(&mut self, ledger: &Partition, config: &Config, mail: &mut Outbox) {
-        self.courier.sweep(ledger, &config.tuning, mail);
-        self.chaser.sweep(ledger, config, mail);
-        self.age_expected(ledger, config, mail.now);
+    pub fn tick(&mut self, ledger: &Partition, config: &Config, outbox: &mut Outbox) {
+        self.courier.tick(ledger, &config.tuning, outbox);
+        self.chaser.tick(ledger, config, outbox);
+        self.age_expected(ledger, config, outbox.now);
     }
 
     fn age_expected(&mut self, ledger: &Partition, config: &Config, now: Time) {

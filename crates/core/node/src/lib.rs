@@ -1,12 +1,18 @@
-//! One node's decisions: its replicas, the partitions it leads, and its gateway.
+//! Everything that one node decides: it joins the ledger's state machines to the Raft groups, and
+//! serves clients' calls through its gateway.
 //!
-//! There is no I/O here, no clock and no randomness. [`Input`]s go into [`Node::step`], and
-//! [`Node::poll`] yields [`Effect`]s. `server` runs this under threads and sockets, and `sim` under
-//! a fake network, clock and disk.
+//! This crate does no I/O, reads no clock and draws no random numbers. [`Input`]s go into
+//! [`Node::step`], and [`Node::poll`] returns [`Effect`]s. The `server` crate runs it with real
+//! threads and sockets, and the simulator runs it with a fake network, clock and disk.
 //!
-//! A transfer's way: `gateway` screens it and sends its two halves; each `leader` puts its half in
-//! the log; every `replica` applies it; the leader's `channel_sender` carries the vote to the
-//! credit partition, whose ruling goes back to the gateway. `resolver` sends a lost half again.
+//! A transfer passes through these modules:
+//!
+//! - `gateway` checks the caller and the ID, and sends the claim and the reservation to their
+//!   partitions' leaders.
+//! - `leader` proposes each of them to its log, and every `replica` applies what commits.
+//! - `channel_sender` carries the resulting votes to the credit partition, which sends the decision
+//!   to the gateway.
+//! - `resolver` sends the claim or the reservation again if its vote does not arrive.
 
 mod admin;
 mod apply;
@@ -35,11 +41,11 @@ pub use node::{CallId, Effect, Input, Node};
 pub use replication::Time;
 pub use tuning::{Bounds, Tuning};
 
-/// Its order of iteration does not depend on the hash's random seed, so a simulation replays
-/// exactly.
+/// A hash map whose order of iteration does not depend on the hash's random seed, so that a
+/// simulation replays exactly.
 type Map<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 
-/// Each partition is one replicated log.
+/// Returns the Raft group that replicates a partition.
 fn group(partition: ledger::PartitionId) -> replication::GroupId {
     replication::GroupId(partition.0)
 }

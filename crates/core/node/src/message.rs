@@ -1,4 +1,7 @@
-//! What nodes tell each other. Any message may be lost, delayed, repeated or reordered.
+//! The messages between nodes. Any message may be lost, delayed, repeated or reordered.
+//!
+//! A request carries a [`CallRef`], usually named `origin`, which identifies the gateway and the
+//! client's call that it belongs to. The response is sent there.
 
 use ledger::{
     Account, AccountId, AdminOp, ArchiveLookup, ArchiveOffset, Attribution, CallRef, CutTag,
@@ -9,69 +12,85 @@ use replication::{CommitDependency, NodeId, Packet};
 use serde::{Deserialize, Serialize};
 use service::CatchUp;
 
-use crate::admin::{AdminQuery, Report};
+use crate::admin::{AdminQuery, AdminResult};
 use crate::query_handler::{LeaderQuery, QueryResult};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Message {
     Replication(Packet),
-    /// For any replica of the partition.
+    /// A request that any replica of the partition may answer.
     ReplicaRequest(PartitionId, CallRef, ReplicaRequest),
-    /// For the partition's leader.
+    /// A request that only the partition's leader may act on.
     LeaderRequest(PartitionId, LeaderRequest),
-    /// For the gateway that the origin names.
+    /// A response, for the gateway and the call that the [`CallRef`] names.
     Response(CallRef, Response),
-    /// How far the sender has come in copying checkpoints, for `status`.
+    /// The progress of the sender's state transfers. Only `status` uses it.
     Copying(CatchUp),
 }
 
-/// A question whose positive answer never changes, so that a stale replica may give it.
+/// A request that a stale replica may answer, because a positive answer to it never changes.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub enum ReplicaRequest {
+    /// Asks which member owns the account.
     Owner(AccountId),
+    /// Asks whether the transfer ID has been claimed or decided.
     Decision(TransferId),
+    /// Asks for the next postings of a member's feed in this partition.
     Feed(FeedRequest),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum LeaderRequest {
+    /// Claims the transfer's ID. The lookup says what a replica found in the archive for that ID.
     Claim(Request, ArchiveLookup),
+    /// Reserves the amount on the debit account.
     Reserve(Request),
-    /// If it is lost, the transfer takes two rounds.
+    /// Announces a credit to this account, so that it can be acknowledged early. If this message is
+    /// lost, the transfer may take two Raft rounds instead of one.
     Expect(AccountId),
-    /// The leader looks the ID up itself. Unlike new work, this is taken however busy the partition
-    /// is.
+    /// A claim for which the leader searches the archive itself. The limits on new work do not
+    /// apply to it, since it may be needed to finish a transfer that has begun.
     ClaimAgain(Request),
-    /// Likewise, and it is never dropped as a repeat.
+    /// A reservation to which the limits on new work do not apply, and which the leader does not
+    /// drop as a duplicate.
     ReserveAgain(Request),
+    /// Carries messages on the channel from another partition.
     Deliver(Delivery, CommitDependency),
+    /// Opens accounts.
     Open(CallRef, Vec<Opening>, Attribution),
     AdminOp(CallRef, Box<AdminOp>),
     AdminQuery(CallRef, AdminQuery),
+    /// A linearizable read of an account.
     Read(CallRef, AccountId),
     Query(CallRef, LeaderQuery),
+    /// Starts a backup cut.
     Cut(CutTag),
+    /// Starts a verification.
     Verify(VerifyId),
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Response {
-    /// `None` proves nothing: the replica may be behind.
+    /// The account's owner. `None` does not prove that there is no such account, because the
+    /// replica may be behind.
     Owner(Option<MemberId>),
-    /// The replica found no decision. Its archive says so up to this position, if it could be read.
+    /// The replica found no decision for the ID in its archive below this offset. The offset is
+    /// `None` if the archive could not be read.
     Undecided(Option<ArchiveOffset>),
-    /// This transfer holds the ID, and is sure to be decided.
+    /// This transfer has claimed the ID, and is certain to be decided.
     Claimed(Transfer),
     Decided(DecisionNotice),
-    /// As of some instant since the read was sent.
+    /// The account as it was at some instant after the read was sent, or `None` if it did not
+    /// exist.
     Account(Option<Account>),
     Opened(PartitionId, Vec<OpeningResult>),
-    Office(Report),
-    Fact(Box<QueryResult>),
+    Admin(AdminResult),
+    Query(Box<QueryResult>),
 }
 
-/// An origin is the gateway's node in the top byte, and the call's number below that.
+/// Builds a [`CallRef`] from the gateway's node, in the top byte, and the call's number.
 pub(crate) fn origin(gateway: NodeId, number: u64) -> CallRef {
+    assert!(number < 1 << 56, "the call's number would overwrite the gateway's node");
     CallRef(u64::from(gateway.0) << 56 | number)
 }
 

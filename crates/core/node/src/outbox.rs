@@ -1,8 +1,8 @@
 //! Collects the messages and effects that a node's parts produce, and finds the node to which each
-//! is addressed.
+//! message must go.
 //!
-//! A message to this node takes the same way as any other, so no part asks whether a replica is
-//! local.
+//! A message to this same node is queued and then handled like any other, so no part needs to know
+//! whether a replica is local.
 
 use std::collections::VecDeque;
 
@@ -16,14 +16,16 @@ use crate::{Effect, Message, Time};
 pub(crate) struct Outbox {
     pub me: NodeId,
     pub now: Time,
-    /// For each partition.
+    /// For each partition, its leader or the reason why there is none.
     pub routes: Vec<Route>,
-    /// For each partition, the closest replica that is level with its log.
+    /// For each partition, the closest replica that is caught up. Drained replicas are chosen last.
     pub nearest: Vec<Option<NodeId>>,
+    /// The messages that this node has sent to itself.
     pub local: VecDeque<Message>,
-    /// They go to the disk together, at the end of the turn.
+    /// The ID lookups and the archive scans that go to the disk as two batches, at the end of the
+    /// poll.
     pub lookups: Vec<Lookup>,
-    pub readings: Vec<(ArchiveRead, Scan)>,
+    pub scans: Vec<(ArchiveRead, Scan)>,
     pub effects: Vec<Effect>,
 }
 
@@ -36,7 +38,7 @@ impl Outbox {
             nearest: vec![None; partitions],
             local: VecDeque::new(),
             lookups: Vec::new(),
-            readings: Vec::new(),
+            scans: Vec::new(),
             effects: Vec::new(),
         }
     }
@@ -48,21 +50,28 @@ impl Outbox {
         }
     }
 
-    /// Dropped if there is no leader. Every sender starts again when a route changes.
-    pub fn work(&mut self, partition: PartitionId, work: LeaderRequest) {
+    /// Drops the request if the partition has no leader. Senders retry when a route changes.
+    pub fn send_to_leader(&mut self, partition: PartitionId, request: LeaderRequest) {
         if let Some(leader) = self.leader(partition) {
-            self.send(leader, Message::LeaderRequest(partition, work));
+            self.send(leader, Message::LeaderRequest(partition, request));
         }
     }
 
-    pub fn ask(&mut self, partition: PartitionId, origin: CallRef, question: ReplicaRequest) {
+    /// Sends the request to the nearest replica that is caught up, or else to the leader.
+    pub fn send_to_replica(
+        &mut self,
+        partition: PartitionId,
+        origin: CallRef,
+        request: ReplicaRequest,
+    ) {
         if let Some(replica) = self.nearest[partition.index()].or(self.leader(partition)) {
-            self.send(replica, Message::ReplicaRequest(partition, origin, question));
+            self.send(replica, Message::ReplicaRequest(partition, origin, request));
         }
     }
 
-    pub fn answer(&mut self, origin: CallRef, answer: Response) {
-        self.send(gateway_of(origin), Message::Response(origin, answer));
+    /// Sends the response to the gateway that `origin` names.
+    pub fn respond(&mut self, origin: CallRef, response: Response) {
+        self.send(gateway_of(origin), Message::Response(origin, response));
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

@@ -1,10 +1,13 @@
 //! Answers queries about the past on a replica: an ID's decision, an account's owner, a feed or a
 //! statement.
 //!
-//! Any replica that has reached the reader's place serves a feed. A [`LeaderQuery`] can have "no"
-//! for its answer, so it comes here only once this replica has proved that it leads, as for a
-//! balance read. Nothing here writes to the log. What does not fit is dropped, and the gateway asks
-//! again.
+//! Any replica that has reached the reader's cursor may serve a feed. The answer to a
+//! [`LeaderQuery`] can be negative, and a stale replica could then deny a transfer that has been
+//! acknowledged. Such a query therefore comes here only once a quorum has confirmed that this
+//! replica leads, as for a balance read.
+//!
+//! Nothing here writes to the log. A query that exceeds a limit is dropped, and the gateway retries
+//! it.
 
 use std::mem;
 
@@ -19,38 +22,43 @@ use crate::message::{LeaderRequest, Response};
 use crate::outbox::Outbox;
 use crate::{Map, Time};
 
+/// The most lookups that may wait for a claimed ID to be decided.
 const CLAIMED_MAX: usize = 1 << 13;
-/// For each member, so that neither its flood nor anyone's backlog holds up the followers that keep
-/// up.
-const LIVE_READINGS_MAX: u8 = 2;
-const OTHER_READINGS_MAX: u8 = 16;
+/// The most live scans, and the most other scans, that one member may have in flight on a replica.
+/// They are counted apart, so that neither a flood nor a long scan delays a client that keeps up
+/// with its feed.
+const LIVE_SCANS_MAX: u8 = 2;
+const OTHER_SCANS_MAX: u8 = 16;
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum LeaderQuery {
     Decision(TransferId),
     Owner(AccountId),
     Statement(Box<StatementRequest>),
-    /// From a place that some replica has not been at.
+    /// A feed from a cursor that some replica had not reached. Only the leader can tell whether
+    /// that replica was behind or the cursor's history has been lost.
     Feed(FeedRequest),
 }
 
 impl LeaderQuery {
-    /// Whether it must wait for the credits that have been acknowledged and are not applied yet.
+    /// Whether the query must wait for the credits that were acknowledged early and are not applied
+    /// yet.
     pub(crate) fn needs_every_credit(&self) -> bool {
         matches!(self, Self::Statement(_))
     }
 }
 
-/// Each "no" was true at some instant since the matter was sent.
+/// The answer to a query. A negative answer was true at some instant after the query was sent.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum QueryResult {
     Decision(Option<Decision>),
     Owner(AccountId, Option<MemberId>),
-    Excerpt(ScanResult),
+    Scan(ScanResult),
     UnknownCutoff,
 }
 
-/// A lookup that the archive must answer. The ledger has no decision for it from `since` on.
+/// A lookup that the archive must answer. The dedup window has shown that the ID has no decision
+/// from the offset `since` onwards.
 #[derive(Debug)]
 pub(crate) struct Search {
     pub id: TransferId,
@@ -60,144 +68,156 @@ pub(crate) struct Search {
 
 #[derive(Debug, Default)]
 pub(crate) struct QueryHandler {
-    /// Lookups that found an open claim, each with when it did.
+    /// The lookups that found an open claim, each with the time at which it first did.
     claimed: Vec<(Time, CallRef, TransferId)>,
-    /// For the replica to pass to its disk.
+    /// The searches that the replica has yet to pass to its disk.
     pub searches: Vec<Search>,
-    readings: Map<MemberId, Readings>,
+    scans: Map<MemberId, ScansInFlight>,
 }
 
-/// How many the disk has.
+/// The number of one member's scans that the disk has yet to finish.
 #[derive(Debug, Default)]
-struct Readings {
+struct ScansInFlight {
     live: u8,
     others: u8,
 }
 
 impl QueryHandler {
-    /// The ledger must be proved current.
-    pub fn consult(
+    /// Answers the query, or starts the search or scan that will. A quorum must have confirmed this
+    /// leader since the query arrived.
+    pub fn answer_confirmed(
         &mut self,
         origin: CallRef,
-        matter: LeaderQuery,
+        query: LeaderQuery,
         ledger: &Partition,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
-        match matter {
-            LeaderQuery::Decision(id) => self.look_up((mail.now, origin, id), ledger, mail),
+        match query {
+            LeaderQuery::Decision(id) => self.look_up((outbox.now, origin, id), ledger, outbox),
             LeaderQuery::Owner(account) => {
-                tell(
+                respond(
                     origin,
                     QueryResult::Owner(account, ledger.account(account).map(|it| it.member)),
-                    mail,
+                    outbox,
                 );
             }
             LeaderQuery::Statement(request) => match ledger.plan_statement(*request) {
-                Some(reading) => self.read(origin, Scan::Statement(reading), ledger, mail),
-                None => tell(origin, QueryResult::UnknownCutoff, mail),
+                Some(scan) => self.read(origin, Scan::Statement(scan), ledger, outbox),
+                None => respond(origin, QueryResult::UnknownCutoff, outbox),
             },
             LeaderQuery::Feed(request) => match ledger.plan_feed(request) {
-                Some(reading) => self.read_feed(origin, reading, ledger, mail),
-                None => tell(origin, QueryResult::Excerpt(ScanResult::CursorLost), mail),
+                Some(scan) => self.read_feed(origin, scan, ledger, outbox),
+                None => respond(origin, QueryResult::Scan(ScanResult::CursorLost), outbox),
             },
         }
     }
 
-    /// Looks again at the claims that were open, but for those found before `stale`, which will be
-    /// repeated.
-    pub fn sweep(&mut self, stale: Time, ledger: &Partition, mail: &mut Outbox) {
+    /// Retries the lookups that found an open claim. It drops those that have waited since before
+    /// `stale`, because their gateways will send them again.
+    pub fn tick(&mut self, stale: Time, ledger: &Partition, outbox: &mut Outbox) {
         let waiting =
             mem::take(&mut self.claimed).into_iter().filter(|&(found, ..)| found >= stale);
-        waiting.for_each(|lookup| self.look_up(lookup, ledger, mail));
+        waiting.for_each(|lookup| self.look_up(lookup, ledger, outbox));
     }
 
-    /// A transfer can be acknowledged while its claim is open, so an open claim is waited for.
+    /// Looks an ID up. If the ID is claimed, the lookup waits for the decision: the credit
+    /// partition may have acknowledged the transfer already, so "unknown" could be a false answer.
     fn look_up(
         &mut self,
         lookup: (Time, CallRef, TransferId),
         ledger: &Partition,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
         let (_, origin, id) = lookup;
         match ledger.id_state(id) {
-            IdState::Decided(ruling) => {
-                tell(origin, QueryResult::Decision(Some(ruling.decision)), mail)
+            IdState::Decided(notice) => {
+                respond(origin, QueryResult::Decision(Some(notice.decision)), outbox)
             }
-            IdState::Claimed(_) => {
-                self.claimed.extend((self.claimed.len() < CLAIMED_MAX).then_some(lookup))
-            }
+            IdState::Claimed(_) if self.claimed.len() < CLAIMED_MAX => self.claimed.push(lookup),
+            IdState::Claimed(_) => {}
             IdState::NotRecent => {
                 self.searches.push(Search { id, origin, since: ledger.dedup_window_start() })
             }
         }
     }
 
+    /// Serves a feed on any replica, or forwards the request to the leader if this replica has not
+    /// reached the cursor.
     pub fn feed(
         &mut self,
         origin: CallRef,
         request: FeedRequest,
         ledger: &Partition,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
         match ledger.plan_feed(request) {
-            Some(reading) => self.read_feed(origin, reading, ledger, mail),
-            None => {
-                mail.work(ledger.id(), LeaderRequest::Query(origin, LeaderQuery::Feed(request)))
-            }
+            Some(scan) => self.read_feed(origin, scan, ledger, outbox),
+            None => outbox.send_to_leader(
+                ledger.id(),
+                LeaderRequest::Query(origin, LeaderQuery::Feed(request)),
+            ),
         }
     }
 
     fn read_feed(
         &mut self,
         origin: CallRef,
-        reading: FeedScan,
+        scan: FeedScan,
         ledger: &Partition,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
-        if !reading.is_empty() {
-            self.read(origin, Scan::Feed(reading), ledger, mail);
-        } else if let Some(excerpt) = Scan::Feed(reading).run(&mut |_| None) {
-            tell(origin, QueryResult::Excerpt(excerpt), mail);
+        if !scan.is_empty() {
+            self.read(origin, Scan::Feed(scan), ledger, outbox);
+        } else if let Some(scanned) = Scan::Feed(scan).run(&mut |_| None) {
+            respond(origin, QueryResult::Scan(scanned), outbox);
         }
     }
 
-    fn read(&mut self, origin: CallRef, reading: Scan, ledger: &Partition, mail: &mut Outbox) {
-        let member = reading.member();
-        let Readings { live, others } = self.readings.entry(member).or_default();
-        let is_live = reading.is_live() && *live < LIVE_READINGS_MAX;
-        if is_live || *others < OTHER_READINGS_MAX {
+    fn read(&mut self, origin: CallRef, scan: Scan, ledger: &Partition, outbox: &mut Outbox) {
+        let member = scan.member();
+        let ScansInFlight { live, others } = self.scans.entry(member).or_default();
+        let is_live = scan.is_live() && *live < LIVE_SCANS_MAX;
+        if is_live || *others < OTHER_SCANS_MAX {
             *(if is_live { live } else { others }) += 1;
             let read = ArchiveRead { partition: ledger.id(), origin, member, live: is_live };
-            mail.readings.push((read, reading));
+            outbox.scans.push((read, scan));
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.readings.values().all(|readings| readings.live == 0 && readings.others == 0)
+        self.scans.values().all(|scans| scans.live == 0 && scans.others == 0)
     }
 
-    pub fn was_read(&mut self, read: ArchiveRead, excerpt: Option<ScanResult>, mail: &mut Outbox) {
-        let Readings { live, others } = &mut self.readings[&read.member];
+    pub fn scan_finished(
+        &mut self,
+        read: ArchiveRead,
+        scanned: Option<ScanResult>,
+        outbox: &mut Outbox,
+    ) {
+        let ScansInFlight { live, others } = &mut self.scans[&read.member];
         *(if read.live { live } else { others }) -= 1;
-        excerpt
-            .into_iter()
-            .for_each(|excerpt| tell(read.origin, QueryResult::Excerpt(excerpt), mail));
+        if let Some(scanned) = scanned {
+            respond(read.origin, QueryResult::Scan(scanned), outbox);
+        }
     }
 }
 
 impl Search {
-    pub fn end(self, finding: LookupResult, mail: &mut Outbox) {
-        let decision = match finding {
+    /// Answers the lookup with what the archive found, if that is conclusive.
+    pub fn end(self, result: LookupResult, outbox: &mut Outbox) {
+        let decision = match result {
             LookupResult::Decided(decision) => Some(decision),
             LookupResult::AbsentBelow(searched) if searched >= self.since => None,
+            // A decision could lie between the end of the search and the start of the dedup window,
+            // or in the part that is unreadable. The gateway will retry.
             LookupResult::AbsentBelow(_) | LookupResult::Unreadable => return,
         };
-        tell(self.origin, QueryResult::Decision(decision), mail);
+        respond(self.origin, QueryResult::Decision(decision), outbox);
     }
 }
 
-fn tell(origin: CallRef, fact: QueryResult, mail: &mut Outbox) {
-    mail.answer(origin, Response::Fact(Box::new(fact)));
+fn respond(origin: CallRef, result: QueryResult, outbox: &mut Outbox) {
+    outbox.respond(origin, Response::Query(Box::new(result)));
 }
 
 #[cfg(test)]
@@ -208,7 +228,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_members_flood_of_readings_leaves_room_for_anothers() {
+    fn one_members_flood_of_scans_leaves_room_for_anothers() {
         let placement = Placement { key: [1; 16], partitions: 1.try_into().unwrap() };
         let mut ledger = Partition::new(PartitionId(0), placement);
         let openings = [1, 2].map(|number: u64| {
@@ -217,15 +237,21 @@ mod tests {
         });
         ledger
             .apply(Command::Open(CallRef(0), openings.into(), Default::default()), &mut Vec::new());
-        let (mut desk, mut mail) = (QueryHandler::default(), Outbox::new(NodeId(1), 1, Time::ZERO));
+        let (mut query_handler, mut outbox) =
+            (QueryHandler::default(), Outbox::new(NodeId(1), 1, Time::ZERO));
         for Opening { account, .. } in std::iter::repeat_n(openings[0], 1_000).chain([openings[1]])
         {
             let request =
                 StatementRequest { account, period: Period::default(), from: None, limit: 1 };
-            desk.consult(CallRef(0), LeaderQuery::Statement(request.into()), &ledger, &mut mail);
+            query_handler.answer_confirmed(
+                CallRef(0),
+                LeaderQuery::Statement(request.into()),
+                &ledger,
+                &mut outbox,
+            );
         }
         let count =
-            |member| mail.readings.iter().filter(|(read, _)| read.member.get() == member).count();
-        assert_eq!([1, 2].map(count), [OTHER_READINGS_MAX.into(), 1]);
+            |member| outbox.scans.iter().filter(|(read, _)| read.member.get() == member).count();
+        assert_eq!([1, 2].map(count), [OTHER_SCANS_MAX.into(), 1]);
     }
 }

@@ -17,8 +17,8 @@ use crate::query_handler::LeaderQuery;
 /// Any but a balance, which counts what is foreseen and so need not wait for it.
 #[derive(Debug)]
 pub(crate) enum Query {
-    Office(AdminQuery),
-    Desk(LeaderQuery),
+    Admin(AdminQuery),
+    Handler(LeaderQuery),
 }
 
 /// A call, with the number of the round that will confirm it.
@@ -40,7 +40,7 @@ pub(crate) struct Queries {
     unconfirmed: VecDeque<(Asker, Query)>,
     behind: VecDeque<(u64, CallRef, Query)>,
     /// Matters that are proved current, for the replica to take to its desk.
-    pub matters: Vec<(CallRef, LeaderQuery)>,
+    pub ready_queries: Vec<(CallRef, LeaderQuery)>,
 }
 
 impl Queries {
@@ -64,7 +64,7 @@ impl Queries {
         through: u64,
         ledger: &Partition,
         foresight: &Foresight,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
         while let Some((asker, account)) =
             self.arrived.pop_front_if(|(asker, _)| asker.round <= through)
@@ -74,13 +74,13 @@ impl Queries {
                 foresight,
                 account,
                 asker,
-                release(self.confirmed, &mut self.withheld, mail),
+                release(self.confirmed, &mut self.withheld, outbox),
             );
         }
     }
 
-    pub fn debit_ended(&mut self, ended: &EndedDebit, mail: &mut Outbox) {
-        self.reads.follow(ended, release(self.confirmed, &mut self.withheld, mail));
+    pub fn debit_ended(&mut self, ended: &EndedDebit, outbox: &mut Outbox) {
+        self.reads.follow(ended, release(self.confirmed, &mut self.withheld, outbox));
     }
 
     pub fn confirm(
@@ -88,35 +88,35 @@ impl Queries {
         through: u64,
         ledger: &Partition,
         foresight: &Foresight,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
         self.confirmed = through;
         for (asker, account) in self.withheld.extract_if(.., |(asker, _)| asker.round <= through) {
-            mail.answer(asker.origin, Response::Account(account));
+            outbox.respond(asker.origin, Response::Account(account));
         }
-        self.begin_reads(through, ledger, foresight, mail);
+        self.begin_reads(through, ledger, foresight, outbox);
         while let Some((asker, query)) =
             self.unconfirmed.pop_front_if(|(asker, _)| asker.round <= through)
         {
             match query {
-                Query::Desk(matter) if !matter.needs_every_credit() => {
-                    self.matters.push((asker.origin, matter))
+                Query::Handler(matter) if !matter.needs_every_credit() => {
+                    self.ready_queries.push((asker.origin, matter))
                 }
                 query => self.behind.push_back((foresight.taken(), asker.origin, query)),
             }
         }
-        self.applied(ledger, foresight, mail);
+        self.applied(ledger, foresight, outbox);
     }
 
-    pub fn applied(&mut self, ledger: &Partition, foresight: &Foresight, mail: &mut Outbox) {
+    pub fn applied(&mut self, ledger: &Partition, foresight: &Foresight, outbox: &mut Outbox) {
         while let Some((_, origin, query)) =
             self.behind.pop_front_if(|(taken, ..)| *taken <= foresight.applied())
         {
             match query {
-                Query::Office(inquiry) => {
-                    mail.answer(origin, Response::Office(inquiry.answer(ledger)))
+                Query::Admin(query) => {
+                    outbox.respond(origin, Response::Admin(query.answer(ledger)))
                 }
-                Query::Desk(matter) => self.matters.push((origin, matter)),
+                Query::Handler(matter) => self.ready_queries.push((origin, matter)),
             }
         }
     }
@@ -125,11 +125,11 @@ impl Queries {
 fn release(
     confirmed: u64,
     withheld: &mut Vec<(Asker, Option<Account>)>,
-    mail: &mut Outbox,
+    outbox: &mut Outbox,
 ) -> impl FnMut(Asker, Option<Account>) {
     move |asker, account| {
         if asker.round <= confirmed {
-            mail.answer(asker.origin, Response::Account(account));
+            outbox.respond(asker.origin, Response::Account(account));
         } else {
             withheld.push((asker, account));
         }

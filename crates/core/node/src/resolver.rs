@@ -37,13 +37,13 @@ impl Resolver {
         self.watched.push_back((due, transfer, 0));
     }
 
-    pub fn sweep(
+    pub fn tick(
         &mut self,
         ledger: &Partition,
         Config { placement, tuning, .. }: &Config,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) {
-        let (now, mut chases) = (mail.now, 0);
+        let (now, mut chases) = (outbox.now, 0);
         while chases < tuning.bounds.chases_a_sweep
             && let Some((_, transfer, looks)) = self.watched.pop_front_if(|(due, ..)| *due <= now)
         {
@@ -59,7 +59,7 @@ impl Resolver {
             let looks = looks + 1;
             self.watched.push_back((now + tuning.chase_after, transfer, looks));
             if looks.is_power_of_two() || looks.is_multiple_of(LOOKS_BETWEEN_CHASES_MAX) {
-                mail.work(partition, work);
+                outbox.send_to_leader(partition, work);
                 chases += 1;
             }
         }

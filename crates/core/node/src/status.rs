@@ -1,4 +1,5 @@
-//! Puts replication's overview, and the progress of copies, into the words of `status`.
+//! Builds the [`Status`] that operators see, from replication's overview and the progress of state
+//! transfers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,16 +12,17 @@ use crate::outbox::Outbox;
 use crate::{Message, Time};
 
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
-const NEWS_LASTS: Duration = Duration::from_secs(2);
+const PROGRESS_EXPIRES_AFTER: Duration = Duration::from_secs(2);
 
-/// The progress of the checkpoints that this node is copying, and what others have said of theirs.
+/// The progress of this node's state transfers, and what its peers have reported of theirs.
 #[derive(Default)]
-pub(crate) struct Copies {
-    /// Finished copies stay until all have finished, so that the share done does not fall back.
+pub(crate) struct StateTransfers {
+    /// Finished copies are kept until all have finished, so that the percentage does not fall when
+    /// one of them ends.
     own: BTreeMap<PartitionId, Copy>,
     began: Time,
     announced: Time,
-    news: BTreeMap<NodeId, (Time, CatchUp)>,
+    reported: BTreeMap<NodeId, (Time, CatchUp)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -30,7 +32,7 @@ struct Copy {
     ended: bool,
 }
 
-impl Copies {
+impl StateTransfers {
     pub fn begin(&mut self, partition: PartitionId, now: Time) {
         if self.own.is_empty() {
             self.began = now;
@@ -56,16 +58,18 @@ impl Copies {
     }
 
     pub fn heard(&mut self, from: NodeId, progress: CatchUp, now: Time) {
-        self.news.insert(from, (now, progress));
+        self.reported.insert(from, (now, progress));
     }
 
-    pub fn announce(&mut self, topology: &Topology, mail: &mut Outbox) {
-        if self.own.is_empty() || mail.now < self.announced + ANNOUNCE_EVERY {
+    /// Sends this node's progress to every node, itself included, if that is due.
+    pub fn announce(&mut self, topology: &Topology, outbox: &mut Outbox) {
+        if self.own.is_empty() || outbox.now < self.announced + ANNOUNCE_EVERY {
             return;
         }
-        self.announced = mail.now;
+        self.announced = outbox.now;
         let done: u64 = self.own.values().map(|copy| copy.bytes_done).sum();
-        // Partitions are of a size, so a copy that has not begun is taken to be like the largest.
+        // Partitions are about equal in size, so a copy whose size is not known yet is assumed to
+        // be as large as the largest.
         let largest = self.own.values().filter_map(|copy| copy.bytes_total).max().unwrap_or(0);
         let total = self
             .own
@@ -73,24 +77,24 @@ impl Copies {
             .map(|copy| copy.bytes_total.unwrap_or(largest))
             .sum::<u64>()
             .max(done);
-        let elapsed = (mail.now - self.began).as_secs_f64();
+        let elapsed = (outbox.now - self.began).as_secs_f64();
         let seconds_left =
             (done > 0).then(|| (elapsed * (total - done) as f64 / done as f64).ceil() as u64);
         let progress = CatchUp { percent: (100 * done / total.max(1)) as u8, seconds_left };
-        topology.nodes().for_each(|node| mail.send(node, Message::Copying(progress)));
+        topology.nodes().for_each(|node| outbox.send(node, Message::Copying(progress)));
     }
 
     fn of(&self, node: NodeId, now: Time) -> Option<CatchUp> {
-        self.news
+        self.reported
             .get(&node)
-            .filter(|(heard, _)| now < *heard + NEWS_LASTS)
+            .filter(|(heard, _)| now < *heard + PROGRESS_EXPIRES_AFTER)
             .map(|&(_, progress)| progress)
     }
 }
 
 pub(crate) fn status(
     overview: Overview,
-    copies: &Copies,
+    state_transfers: &StateTransfers,
     topology: &Topology,
     me: NodeId,
     now: Time,
@@ -114,7 +118,7 @@ pub(crate) fn status(
         release: None,
         protocol: None,
         entries_behind: node.entries_behind,
-        catch_up: copies.of(node.node, now).filter(|_| !node.ready),
+        catch_up: state_transfers.of(node.node, now).filter(|_| !node.ready),
         round_trip_us: node.round_trip.map(|time| time.as_micros() as u64),
         disk_sync_us: node.disk_sync.map(|time| time.as_micros() as u64),
     });

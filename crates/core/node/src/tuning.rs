@@ -1,82 +1,94 @@
-//! Intervals and bounds. They decide speed and memory, and never an answer.
+//! A node's intervals and limits. They affect speed and memory, but never the correctness of an
+//! answer.
 
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
     pub replication: replication::Tuning,
-    /// The least time between two entries of a partition. Work that arrives sooner shares the next
-    /// one.
+    /// The least time between two log entries of a partition. Commands that arrive sooner are
+    /// batched into the next entry.
     pub entry_gap: Duration,
-    /// The least time between two replays of a partition that is led elsewhere.
+    /// The least time between two [`ApplyTask`](crate::ApplyTask)s of a follower that has no
+    /// backlog.
     pub apply_gap: Duration,
-    /// How often whatever was put off is done: acknowledgements, the archive, resends.
+    /// The interval of periodic work, such as writing to the archive, acknowledging channel
+    /// messages and resending requests.
     pub tick: Duration,
-    /// How long a credit may take from its announcement to its votes, and still be answered in one
-    /// round.
+    /// How long the votes may take to follow a credit's announcement, if the credit is to be
+    /// acknowledged early.
     pub expect_for: Duration,
-    /// How long a vote may be lone before its other half is sent again.
+    /// How long one of a transfer's two votes waits for the other, before the missing claim or
+    /// reservation is sent again.
     pub chase_after: Duration,
-    /// How long anything else may go unanswered before it is sent again.
+    /// How long any other request may go unanswered before it is sent again.
     pub resend_after: Duration,
-    /// When a call that has no answer gets `retry`. Clients give up at two seconds.
+    /// How long a call may go unanswered before it gets `retry`. It must be shorter than a client's
+    /// timeout of two seconds.
     pub call_deadline: Duration,
-    /// How long a node that is told to stop waits for others to take its place.
+    /// How long a node that is shutting down waits for others to take over its roles.
     pub hand_over_within: Duration,
-    /// How long it gives the others to hear that it is stopping, and then to hear that it has
-    /// stopped.
+    /// How long a node that is shutting down allows for its peers to hear that it is stopping, and
+    /// again for them to hear that it has stopped.
     pub shutdown_notice: Duration,
-    /// The most calls that a gateway holds.
+    /// The most calls that a gateway holds, whether they are running or queued. A call that opens
+    /// many accounts counts as several.
     pub calls_max: usize,
-    /// How many of them it lets into the cluster at a time, however slow that is.
+    /// The lower bound of the gateway's concurrency limit. This many calls may run at a time,
+    /// however slow the cluster is.
     pub concurrency_min: usize,
-    /// A partition with this much in flight takes no new transfers. It always finishes old ones.
+    /// A partition with this much work in flight takes no new transfers. It still finishes those
+    /// that have begun.
     pub work_in_flight_max: usize,
-    /// The most log that a small partition applies between two checkpoints.
+    /// A checkpoint is due after about this many bytes of log. A partition with many accounts waits
+    /// for more.
     pub checkpoint_after_bytes: u64,
     /// See [`ledger::Partition::DEDUP_WINDOW`]. It must be the same on all nodes.
     pub dedup_window: usize,
     pub bounds: Bounds,
 }
 
-/// The sizes of one replica's queues and batches. Whoever sent work that does not fit sends it
-/// again.
+/// The sizes of one replica's queues and batches. A request that does not fit is dropped, and its
+/// sender retries it.
 ///
-/// None of them changes what an entry does, so nodes need not agree on them.
+/// None of these changes what a log entry does, so nodes need not agree on them.
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
-    /// An entry this long takes no more commands, so that applying one never holds the node up for
-    /// long.
+    /// An entry of this length takes no more commands, so that applying one never stalls the event
+    /// loop for long.
     pub full_entry_bytes: usize,
-    /// How much is applied at a time, so that a backlog or an import holds up nothing else for
-    /// long.
+    /// How many bytes of entries a leader applies in one poll, so that a backlog or a bulk import
+    /// does not stall other work.
     pub apply_bytes: usize,
-    /// A leader drops new work while this much waits to be proposed.
+    /// A leader drops new transfers and openings while this many bytes wait to be proposed.
     pub backlog_bytes_for_new_work: usize,
-    /// Beyond this, it drops all work but a channel's new messages, which their sender limits.
+    /// Beyond this many bytes, a leader drops all requests except a channel's new messages, which
+    /// their sender limits.
     pub backlog_bytes: usize,
-    /// How many of the latest debits a leader is sure to remember, so as not to log them again.
+    /// How many of its latest reservations a leader is sure to remember, so that it does not log a
+    /// duplicate.
     pub reserves_remembered: usize,
-    /// Votes also stay lone when the other partition is merely behind, and chasing them all would
-    /// bury it.
+    /// The most missing claims and reservations that a leader resends in one tick. A vote is also
+    /// missing when the other partition is merely behind, and resending them all would overload it.
     pub chases_a_sweep: usize,
     /// The most messages in one delivery to another partition.
     pub delivery_messages: u64,
-    /// Reads that wait for the leader to be confirmed.
+    /// The most reads that may wait for a quorum to confirm the leader.
     pub queries: usize,
-    /// Work that waits for a new leader to be ready.
+    /// The most requests that may wait for a new leader to be ready.
     pub early_requests: usize,
-    /// Questions that wait while another thread applies the log to the ledger.
+    /// The most requests that may wait while another thread applies the log to the ledger.
     pub deferred_requests: usize,
-    /// Lookups that wait for the archive.
+    /// The most ID lookups that may wait for the archive.
     pub lookups: usize,
-    /// Claimed IDs for which further calls wait.
+    /// The most claimed IDs for whose decisions duplicate calls may wait.
     pub duplicate_waiter_ids: usize,
 }
 
 impl Tuning {
-    /// How long a call may wait for its turn, so that most of its time is left for the work.
-    pub(crate) fn turn_deadline(&self) -> Duration {
+    /// How long a call may wait in the fair queue. It leaves most of the call's deadline for the
+    /// work itself.
+    pub(crate) fn queue_deadline(&self) -> Duration {
         self.call_deadline / 3
     }
 }

@@ -1,7 +1,8 @@
-//! What a caller may ask of a node, and what comes back.
+//! The calls that a node accepts, and its replies.
 //!
-//! The front, the client, the gateway and the history all speak these types. Their wire forms live
-//! in `wire` and `api`, so that either can change without the other.
+//! The API, the Rust client, the gateway and the history checker all use these types. Their wire
+//! formats are in the `wire` and `api` crates, so that the types and the formats can change
+//! independently.
 
 mod machines;
 mod pages;
@@ -30,7 +31,8 @@ pub const OPENINGS_MAX: usize = 10_000;
 /// The most entries in one page of the audit log.
 pub const AUDIT_PAGE_MAX: u32 = 1_000;
 
-/// How long to wait after [`RetryReason::RateLimited`]. HTTP rounds it up to a second.
+/// How long a client should wait after [`RetryReason::RateLimited`]. The HTTP API rounds it up to a
+/// second.
 pub const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Who is calling, as proved by a certificate.
@@ -47,24 +49,29 @@ impl Caller {
     }
 }
 
+/// A request from a member or an operator.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Call {
+    /// Moves money between two accounts. It is idempotent: a transfer ID takes effect at most once.
     Transfer(Transfer),
+    /// A linearizable read of an account.
     Balance(AccountId),
-    /// For the members of the transfer's two accounts. It never executes anything.
+    /// Asks for the decision on a transfer ID, and never executes the transfer. Operators may ask,
+    /// and so may the owners of the transfer's two accounts.
     Lookup(TransferId),
     Feed(FeedQuery),
     Statement(Box<StatementQuery>),
-    /// For operators. Safe to repeat.
+    /// Opens accounts. It is for operators only, and is idempotent.
     OpenAccounts(Vec<Opening>, Attribution),
     Status,
-    /// For operators. Safe to repeat.
+    /// Adds, replaces or removes a machine. It is for operators only, and is idempotent.
     ChangeMachines(Box<MachineChange>),
-    /// For operators: a cut-off or a change. Safe to repeat.
+    /// Takes a cut-off, or changes an account or a member. It is for operators only, and is
+    /// idempotent.
     AdminOp(Box<AdminOp>),
-    /// A cut-off that was taken earlier; with no number, the latest.
+    /// Reads the cut-off with this number, or the latest if no number is given.
     Cutoff(Option<CutoffNumber>),
-    /// For operators: the audit log's entries after this number.
+    /// Reads the audit log's entries after the number `after`. It is for operators only.
     Audit {
         after: u64,
         limit: u32,
@@ -76,12 +83,12 @@ impl Call {
         Self::OpenAccounts(openings, Attribution::default())
     }
 
-    /// Where the front writes who made the call, if it goes in the audit log. Clients send no
-    /// attribution.
+    /// Returns the field in which the API records who made the call and when, if the call goes in
+    /// the audit log. The API takes the name from the certificate, so a client cannot choose it.
     pub fn attribution_mut(&mut self) -> Option<&mut Attribution> {
         match self {
             Self::OpenAccounts(_, attribution) => Some(attribution),
-            Self::AdminOp(order) => Some(&mut order.attribution),
+            Self::AdminOp(op) => Some(&mut op.attribution),
             _ => None,
         }
     }
@@ -90,21 +97,21 @@ impl Call {
 /// Every call gets exactly one reply, within a bounded time.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub enum Reply {
-    /// The transfer's final outcome. `replayed` says that an earlier call had brought it about.
+    /// The transfer's final outcome. `replayed` is true if an earlier call had caused it.
     Decided {
         outcome: Outcome,
         replayed: bool,
     },
-    /// The ID of the transfer or the order was used with other content. Nothing moved for this
-    /// call.
+    /// The ID of the transfer or admin operation was already used with different content. This call
+    /// had no effect.
     Conflict,
-    /// The account, as of some instant during the call.
+    /// The account as it was at some instant during the call.
     Account(Account),
     /// The account that was read does not exist.
     UnknownAccount,
-    /// What the ID that was looked up was used for.
+    /// The transfer that used the ID, and its outcome.
     Decision(Box<Decision>),
-    /// No transfer held the ID, at some instant during the call.
+    /// At some instant during the call, no transfer had claimed the ID.
     UnknownTransfer,
     Feed(Box<FeedPage>),
     Statement(Box<StatementPage>),
@@ -112,31 +119,33 @@ pub enum Reply {
     /// One result for each opening, in order.
     Opened(Vec<OpeningResult>),
     Status(Box<Status>),
-    /// The change is made, and this status shows it.
+    /// The change to the machines has been made, and this status shows it.
     MachinesChanged(Box<Status>),
-    /// Why not, and what to do.
+    /// The change to the machines was refused. The text says why, and what to do.
     MachinesRefused(Box<str>),
-    /// A change's final outcome: it was made, unless there is a refusal.
+    /// The final outcome of a change to an account or a member. It was made unless there is a
+    /// refusal.
     Changed {
         refusal: Option<Refusal>,
         replayed: bool,
     },
-    /// As much of it as the caller may see.
+    /// The part of the cut-off that the caller may see.
     Cutoff(Box<Cutoff>),
     UnknownCutoff,
-    /// Oldest first.
+    /// Entries of the audit log, oldest first.
     Audit(Vec<AuditEntry>),
-    /// Not the caller's account, or not a call for members. A transfer's ID is not used up.
+    /// The caller does not own the account, or the call is for operators only. A forbidden transfer
+    /// does not use up its ID.
     Forbidden,
-    /// Not final: the call was refused, or its outcome is not known here. Send it again, at either
-    /// site.
+    /// This is not a final outcome: the call was refused, or its outcome is not known here. Send
+    /// the same call again, to either site.
     Retry(RetryReason),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RetryReason {
-    /// A bounded queue is full, or too slow.
+    /// The node is shedding load: a queue is full, or the call waited in one for too long.
     Overloaded,
     /// The sites have lost contact, and the witness has granted service to the other one.
     OtherSiteServes,
@@ -146,18 +155,18 @@ pub enum RetryReason {
     OutcomeUnknown,
     /// The witness holds no accounts.
     Witness,
-    /// The caller is over its limit, or over its share of a busy node. The call was not started.
+    /// The caller is over its rate limit, or over its share of a busy node. The call was not
+    /// started.
     RateLimited,
     /// The node is starting, stopping or drained, or its site is evicted. The call was not started.
     Draining,
 }
 
 impl RetryReason {
+    /// The explanation that is sent to the client.
     pub fn message(self) -> &'static str {
         match self {
-            Self::Overloaded => {
-                "this node has too much work in hand; send the same request again shortly"
-            }
+            Self::Overloaded => "this node is overloaded; send the same request again shortly",
             Self::OtherSiteServes => {
                 "the sites have lost contact and the witness has chosen the other one; send the same request there"
             }
@@ -171,7 +180,7 @@ impl RetryReason {
                 "you are over your rate limit, or your share of a busy node; wait, and send the same request again"
             }
             Self::Draining => {
-                "this node is starting, stopping or out of service; send the same request to another"
+                "this node is starting, stopping or out of service; send the same request to another node"
             }
             Self::Witness => {
                 "the witness holds no accounts; send the request to a node of either site"

@@ -2,14 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
-/// It is safe to repeat. `since` is from the status, and says which machine of that name is meant.
+/// An idempotent change to the list of machines.
+///
+/// `since` is copied from [`MachineStatus::since`](crate::MachineStatus::since), and says which
+/// machine of that name is meant. Without it, a repeated request could replace the replacement.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 pub enum MachineChange {
-    /// A new machine takes the name and the replicas of one that is dead. It may be the witness.
+    /// Gives the name and the replicas of a dead machine to a new one. The witness can be replaced
+    /// too.
     Replace { name: String, since: u64, api: String, peer: String },
-    /// Replicas then move to it by themselves.
+    /// Adds a machine to a site. Replicas then move to it automatically.
     Add { name: String, site: String, api: String, peer: String },
-    /// Its replicas move away, and then it leaves the list.
+    /// Moves a machine's replicas away, and then removes it from the topology.
     Remove { name: String, since: u64 },
 }

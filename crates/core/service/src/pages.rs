@@ -1,12 +1,12 @@
-//! Asking for postings, a page at a time: a member's feed, and an account's statement.
+//! Paginated reads of postings: a member's feed, and an account's statement.
 
 use ledger::{AccountId, CutoffNumber, MemberId, Movement, Period, Rest};
 
 /// The most postings in a page.
 pub const PAGE_MAX: u16 = 1_000;
 
-/// Says where the next page goes on, to any node. Only nodes can make or read one. Empty at the
-/// beginning.
+/// An opaque token that says where the next page starts. Any node accepts it, and only nodes can
+/// create one. An empty cursor means the beginning.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Cursor(pub String);
 
@@ -14,7 +14,7 @@ pub struct Cursor(pub String);
 pub struct FeedQuery {
     pub member: MemberId,
     pub after: Cursor,
-    /// From 1 to [`PAGE_MAX`].
+    /// The most postings to return, from 1 to [`PAGE_MAX`].
     pub limit: u16,
 }
 
@@ -23,10 +23,10 @@ pub struct FeedQuery {
 pub struct FeedPage {
     pub postings: Vec<Movement>,
     pub next: Cursor,
-    /// There may be more to be had at once.
+    /// Whether more postings may be available at once.
     pub more: bool,
-    /// This page and those before it hold every posting of this cut-off. It is 0 while there is
-    /// `more`.
+    /// This page and the earlier pages hold every posting up to this cut-off. It is 0 while `more`
+    /// is true.
     pub complete_through: CutoffNumber,
 }
 
@@ -35,11 +35,12 @@ pub struct StatementQuery {
     pub account: AccountId,
     pub period: Period,
     pub cursor: Cursor,
-    /// From 1 to [`PAGE_MAX`].
+    /// The most postings to return, from 1 to [`PAGE_MAX`].
     pub limit: u16,
 }
 
-/// Newest first. A page may be empty before the end, while later postings are passed over.
+/// A page of postings, newest first. A page can be empty before the end of the statement, while the
+/// scan skips postings that are later than the period.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct StatementPage {
     pub postings: Vec<Movement>,
@@ -48,8 +49,8 @@ pub struct StatementPage {
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum BadCursor {
-    /// This ledger did not give it out for this query.
+    /// This ledger did not issue the cursor for this query.
     Invalid,
-    /// It follows a posting that a recovery or a restore has since given up.
+    /// The cursor points into a history that a disaster recovery or a restore has since replaced.
     Lost,
 }

@@ -6,31 +6,31 @@ use crate::Versions;
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Status {
-    /// The node whose view this is.
+    /// The node that reports this status.
     pub seen_by: String,
     pub mode: Mode,
     /// The site that holds the witness's grant: "a" or "b".
     pub grant: Option<String>,
-    /// Grows with each grant.
+    /// The number of the latest grant. It increases with each one.
     pub grant_epoch: u64,
-    /// The site that an operator has ordered out. The order has taken effect once the other holds
-    /// the grant.
+    /// The site that an operator has evicted. The eviction has taken effect once the other site
+    /// holds the grant.
     pub evicted: Option<String>,
-    /// Whether the node whose view this is sends callers elsewhere: it is starting, stopping,
+    /// Whether the reporting node sends callers elsewhere, because it is starting, stopping,
     /// drained or evicted.
     pub draining: bool,
-    /// Grows with each change of the machines, and with each step of a move.
+    /// Increases with each change to the machines, and with each step of moving a replica.
     pub topology_version: u64,
     /// Whether replicas have yet to move to a new machine, or off one that is leaving.
     pub moving: bool,
-    /// What stands between the cluster and normal service, in plain words.
+    /// What must happen before service is normal again, as text for an operator.
     pub waiting_for: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub partitions: Vec<PartitionStatus>,
 }
 
 impl Status {
-    /// Whether a load balancer should send calls to the node whose view this is.
+    /// Whether a load balancer should send calls to the reporting node.
     pub fn is_ready(&self) -> bool {
         self.mode != Mode::Unavailable
             && !self.draining
@@ -47,7 +47,7 @@ pub enum Mode {
     Degraded,
     /// One site serves under the grant, and the other is catching up.
     Recovering,
-    /// Some partition cannot be served from here.
+    /// Some partition has no leader that the reporting node can use.
     Unavailable,
 }
 
@@ -59,18 +59,21 @@ pub struct NodeStatus {
     #[serde(flatten)]
     pub machine: MachineStatus,
     pub up: bool,
-    /// Whether it is up, may vote again since its last start, and is level in all its partitions.
+    /// Whether the node is up, has finished restart recovery, and is caught up in all its
+    /// partitions.
     pub ready: bool,
     pub drain_state: DrainState,
-    /// What it ran when it last spoke to the node whose view this is, if it ever has.
+    /// The release that the node ran when it last connected to the reporting node, if it ever has.
     pub release: Option<String>,
+    /// The versions of the peer protocol that the node writes and reads.
     pub protocol: Option<Versions>,
-    /// Summed over its partitions.
+    /// How many log entries the node is behind, summed over its partitions.
     pub entries_behind: u64,
+    /// The progress of the node's state transfers, while it has any and is not ready.
     pub catch_up: Option<CatchUp>,
-    /// From the node whose view this is, while the two are in contact.
+    /// The round-trip time from the reporting node, while the two are in contact.
     pub round_trip_us: Option<u64>,
-    /// How long its log has lately taken to sync, while it is up.
+    /// How long the node's recent log syncs took, while it is up.
     pub disk_sync_us: Option<u64>,
 }
 
@@ -79,23 +82,26 @@ pub struct NodeStatus {
 pub enum DrainState {
     #[default]
     Serving,
-    /// By an operator's order, it works only where no other node can.
+    /// An operator has drained the node, so it works only where no other node can.
     Drained,
-    /// It has been told to stop, and is handing over.
+    /// The node is shutting down, and is handing its roles over.
     Stopping,
-    /// It is down, and said so first.
+    /// The node announced its shutdown, and is down.
     Stopped,
 }
 
-/// Which machine has a node's name.
+/// Identifies the machine that has a node's name at present. A replacement keeps the name.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct MachineStatus {
-    /// The version of the topology that brought it in: 0 for a founder.
+    /// The version of the topology in which the machine joined. It is 0 for the cluster's initial
+    /// nodes.
     pub since: u64,
-    /// Where members call it, and where its peers do. A founder's are only in the cluster file.
+    /// The address that members call. An initial node's addresses are only in the cluster file, and
+    /// are `None` here.
     pub api: Option<String>,
+    /// The address that other nodes connect to.
     pub peer: Option<String>,
-    /// Whether its replicas are moving away, after which it is removed.
+    /// Whether the machine's replicas are moving away, after which it is removed.
     pub leaving: bool,
 }
 
@@ -109,9 +115,9 @@ pub struct CatchUp {
 pub struct PartitionStatus {
     pub id: u16,
     pub leader: Option<String>,
-    /// Grows with each election.
+    /// The Raft term.
     pub term: u64,
     pub voters: Vec<String>,
-    /// The six nodes that hold it.
+    /// The six nodes that have a replica of the partition.
     pub replicas: Vec<String>,
 }

@@ -1,5 +1,7 @@
-//! An operator has each node check its replicas. It can take hours, so the same order is sent again
-//! and again: each time it tells the node that someone still cares, and gets the progress so far.
+//! The messages of `meridian verify`, in which each node checks its replicas.
+//!
+//! A verification can take hours, so the command polls by repeating the same request. Each request
+//! returns the progress so far, and tells the node that the result is still wanted.
 
 use std::num::NonZeroU16;
 
@@ -10,25 +12,27 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct VerifyRequest {
     pub id: VerifyId,
-    /// Whether to put the inspection in the log. Every node must have had the order before that.
+    /// Whether to write the verification's marker to the log. Every node must have had the request
+    /// before that, because a node drops the images of a verification that it was not asked for.
     pub begin: bool,
-    /// How fast the node may read its disk.
+    /// How fast the node may read its disk, in megabytes a second.
     pub mb_per_s: NonZeroU16,
 }
 
-/// The node is at work on another order.
+/// The error that a node returns while it is busy with a different verification.
 #[derive(Clone, Copy, Debug)]
 pub struct OtherVerification;
 
+/// One node's progress and results.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Verification {
-    /// The node's replicas that have not come to the inspection in their logs.
+    /// The node's replicas that have not reached the verification's marker in their logs.
     pub awaited: Vec<PartitionId>,
-    /// How many have, and are still being checked.
+    /// How many replicas have reached the marker and are still being checked.
     pub under_way: usize,
     pub archive_bytes_read: u64,
     pub archive_bytes: u64,
-    /// Given only while none is under way, since they are large.
+    /// The results so far. They are large, so they are sent only while no check is under way.
     pub replicas: Vec<ReplicaCheck>,
 }
 
@@ -36,20 +40,19 @@ pub struct Verification {
 pub struct ReplicaCheck {
     pub partition: PartitionId,
     pub damage: Vec<Damage>,
-    /// `None` if damage or trouble kept the archive from being read to its end.
+    /// This is `None` if corruption or an error kept the archive from being read to its end.
     pub evidence: Option<Evidence>,
     /// Why the check could not be finished.
     pub error: Option<String>,
 }
 
-/// The first place in a checkpoint's file, or in an archive, that cannot be read back as it was
-/// written.
+/// The first place in a checkpoint file or an archive that cannot be read back as it was written.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Damage {
     pub part: StoredPart,
-    /// Within the data folder.
+    /// The file's path within the data directory.
     pub file: String,
-    /// Of the record or frame whose checksum fails, or that is missing.
+    /// The offset of the record or frame that is missing or fails its checksum.
     pub offset: u64,
 }
 

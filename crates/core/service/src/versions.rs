@@ -1,15 +1,15 @@
-//! Which versions of a format one release writes and reads. The peers' protocol and the disk each
-//! have these.
+//! The versions of a format that one release writes and reads. The peer protocol and the disk
+//! format each have such a set.
 //!
-//! Nodes do not bargain for a version pair by pair, since an entry is passed on and applied just as
-//! its leader wrote it. So a format changes in two steps: one release learns to read it, and a
-//! later one writes it.
+//! Pairs of nodes do not negotiate a version, because a log entry is replicated and applied exactly
+//! as its leader wrote it. A rolling upgrade therefore changes a format in two steps: one release
+//! learns to read the new version, and a later release starts to write it.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// This program's own.
+/// The release number of this program.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -28,6 +28,7 @@ impl Versions {
         (self.reads_from..=self.reads_to).contains(&version)
     }
 
+    /// Whether each of the two releases can read what the other writes.
     pub fn works_with(self, other: Self) -> bool {
         self.reads(other.writes) && other.reads(self.writes)
     }

@@ -1,4 +1,5 @@
-//! The ledger's rules, one scenario each. The simulator tries them in random orders and under faults.
+//! The ledger's rules, one scenario each. The simulator tries them in random orders and under
+//! faults.
 
 mod admin;
 mod bank;

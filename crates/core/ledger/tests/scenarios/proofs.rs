@@ -21,7 +21,8 @@ fn encode(records: &[Record]) -> Vec<u8> {
     batch.bytes
 }
 
-/// The discrepancies of all partitions and their legs added up, after `forge` has been at every record.
+/// The discrepancies of all partitions and their legs added up, after `forge` has been at every
+/// record.
 fn judge(bank: &mut Bank, forge: impl Fn(&mut Record)) -> (Vec<Discrepancy>, Legs) {
     let (samples, mut discrepancies, mut legs) = (bank.take_samples(), Vec::new(), Legs::default());
     assert_eq!(samples.len(), 4);

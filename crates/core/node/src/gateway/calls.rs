@@ -1,4 +1,4 @@
-//! A gateway's calls in the order of their arrival, each found by its origin.
+//! A gateway's calls in their order of arrival, indexed by [`CallRef`].
 
 use std::collections::VecDeque;
 
@@ -7,16 +7,18 @@ use replication::NodeId;
 
 use crate::message;
 
-/// A finished call leaves a gap until all older ones have finished, which their deadline ensures.
+/// A finished call leaves an empty slot until all older calls have finished. Every call has a
+/// deadline, so the number of slots is bounded.
 pub(super) struct Calls<T> {
     oldest: CallRef,
     slots: VecDeque<Option<T>>,
 }
 
 impl<T> Calls<T> {
-    /// The numbers start at random, so that an answer meant for an earlier boot matches no call.
-    pub fn new(me: NodeId, boot: u64) -> Self {
-        Self { oldest: message::origin(me, boot % (1 << 55)), slots: VecDeque::new() }
+    /// The calls' numbers start at a random value. Otherwise a late response to a call from before
+    /// a restart could be taken for the response to a new call.
+    pub fn new(me: NodeId, incarnation: u64) -> Self {
+        Self { oldest: message::origin(me, incarnation % (1 << 55)), slots: VecDeque::new() }
     }
 
     pub fn oldest(&self) -> CallRef {
@@ -32,7 +34,7 @@ impl<T> Calls<T> {
         self.slots.get_mut(origin.0.checked_sub(self.oldest.0)? as usize)?.as_mut()
     }
 
-    /// The first call at or after the cursor, which is moved past it.
+    /// Returns the first call at or after the cursor, and moves the cursor past it.
     pub fn next_from(&mut self, cursor: &mut CallRef) -> Option<(CallRef, &mut T)> {
         let from = cursor.0.saturating_sub(self.oldest.0) as usize;
         self.slots.range_mut(from..).zip(self.oldest.0 + from as u64..).find_map(
@@ -44,8 +46,9 @@ impl<T> Calls<T> {
     }
 
     pub fn remove(&mut self, origin: CallRef) -> T {
-        let call =
-            self.slots[(origin.0 - self.oldest.0) as usize].take().expect("a call ends once");
+        let call = self.slots[(origin.0 - self.oldest.0) as usize]
+            .take()
+            .expect("a call finishes only once");
         while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
             self.oldest.0 += 1;
         }

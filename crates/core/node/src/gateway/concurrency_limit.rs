@@ -1,19 +1,22 @@
-//! Backpressure: limits how many calls a gateway has in the cluster at a time.
+//! Backpressure: an adaptive limit on how many calls a gateway runs at a time.
 //!
-//! No one number will do. A fast cluster needs thousands to be kept busy, and on a slow one that
-//! many would each take so long as to look lost. So the window is as many as the gateway has lately
-//! finished, and a call then spends about that long inside, however many are offered.
+//! A fixed limit would not work. A fast cluster needs thousands of calls to keep it busy, and on a
+//! slow cluster that many would each take so long that they looked lost. The limit is therefore
+//! about the number of calls that finished in the last few ticks. By Little's law a call then runs
+//! for about that long, however many are offered, unless the limit is at its lower bound.
 
-/// "Lately", in sweeps.
-const SWEEPS: usize = 5;
+/// The number of ticks over which finished calls are averaged.
+const TICKS: usize = 5;
 
 #[derive(Default)]
 pub(super) struct ConcurrencyLimit {
-    /// Calls that ran to their answer at the first try. Each sweep forgets a share of them.
+    /// A decaying count of the calls that finished without being overdue. Each tick forgets a fixed
+    /// share of it.
     finished: usize,
 }
 
 impl ConcurrencyLimit {
+    /// Returns the limit, which is never below `least`.
     pub fn len(&self, least: usize) -> usize {
         self.finished.max(least)
     }
@@ -22,8 +25,8 @@ impl ConcurrencyLimit {
         self.finished += 1;
     }
 
-    pub fn sweep(&mut self) {
-        self.finished -= self.finished.div_ceil(SWEEPS);
+    pub fn tick(&mut self) {
+        self.finished -= self.finished.div_ceil(TICKS);
     }
 }
 
@@ -31,18 +34,18 @@ impl ConcurrencyLimit {
 mod tests {
     use super::*;
 
-    fn len_after_sweeps_of(window: &mut ConcurrencyLimit, finished: usize) -> usize {
-        for _ in 0..10 * SWEEPS {
-            window.sweep();
-            (0..finished).for_each(|_| window.note_finished());
+    fn limit_after_ticks_of(limit: &mut ConcurrencyLimit, finished: usize) -> usize {
+        for _ in 0..10 * TICKS {
+            limit.tick();
+            (0..finished).for_each(|_| limit.note_finished());
         }
-        window.len(100)
+        limit.len(100)
     }
 
     #[test]
-    fn the_window_follows_the_pace_of_the_cluster_up_and_down() {
-        let mut window = ConcurrencyLimit::default();
-        assert!((4_900..=5_000).contains(&len_after_sweeps_of(&mut window, 1_000)));
-        assert_eq!(len_after_sweeps_of(&mut window, 10), 100);
+    fn the_limit_follows_the_pace_of_the_cluster_up_and_down() {
+        let mut limit = ConcurrencyLimit::default();
+        assert!((4_900..=5_000).contains(&limit_after_ticks_of(&mut limit, 1_000)));
+        assert_eq!(limit_after_ticks_of(&mut limit, 10), 100);
     }
 }

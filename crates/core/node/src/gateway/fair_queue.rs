@@ -1,14 +1,15 @@
 //! A fair queue that decides which member's call starts next, so that no member can starve the
 //! others.
 //!
-//! Each caller has a line for its transfers and one for all else, and the lines take turns. So a
-//! caller alone may use the whole window, and one that floods waits behind nobody's calls but its
-//! own.
+//! Each caller has one queue for its transfers and one for all its other calls, which are called
+//! reads here. The queues are served round robin. A caller that is alone may use the whole
+//! concurrency limit for transfers, and a caller that floods the gateway lengthens only its own
+//! queue.
 //!
-//! Turns cannot protect a call from those that are already running, with which it shares the
-//! cluster. Reads are quick, and need little of the window however many there are. So a caller's
-//! reads get only a part of it, and while others are paying, no more than a small part or as much
-//! as its own transfers.
+//! Round robin cannot protect a call from the calls that are already running, with which it shares
+//! the cluster. Reads are quick, so even a small share of the limit serves many of them. One
+//! caller's reads are therefore capped, and the cap is lower while other callers have transfers
+//! running. The cap is never below the number of the caller's own running transfers.
 
 use std::collections::VecDeque;
 
@@ -17,8 +18,9 @@ use service::Caller;
 
 use crate::Map;
 
-/// One caller's reads may fill one part in this many of the least window. The window itself grows
-/// with the calls that finish, so a flood would earn itself more.
+/// One caller's running reads are capped at the concurrency limit's lower bound divided by one of
+/// these. The cap does not follow the current limit, because that grows with the calls that finish,
+/// and a flood of reads would raise its own cap.
 const READ_PARTS: usize = 4;
 const READ_PARTS_WHILE_OTHERS_PAY: usize = 16;
 
@@ -28,61 +30,63 @@ pub(super) enum Kind {
     Reads,
 }
 
-/// The caller's place, and which of its lines.
+/// Identifies a queue by its caller's index and its kind.
 #[derive(Clone, Copy)]
-pub(super) struct LineId(usize, Kind);
+pub(super) struct QueueId(usize, Kind);
 
 #[derive(Default)]
 pub(super) struct FairQueue {
-    /// By kind. A caller is never removed, so it keeps its place.
-    lines: Map<Caller, [Line; 2]>,
-    /// The lines in which a call waits, each once.
-    rota: VecDeque<LineId>,
-    /// The weight of all the running calls, by kind.
+    /// Each caller's two queues, by kind. A caller is never removed, so its index stays valid.
+    queues: Map<Caller, [CallerQueue; 2]>,
+    /// The queues that are not empty, each listed once, in the order in which they will be served.
+    round_robin: VecDeque<QueueId>,
+    /// The sum of the weights of all running calls, by kind.
     running: [usize; 2],
 }
 
 #[derive(Default)]
-struct Line {
-    /// Oldest first. Some may have ended while they waited.
+struct CallerQueue {
+    /// The queued calls, oldest first. Some may have been refused while they waited.
     waiting: VecDeque<CallRef>,
     running: usize,
 }
 
 impl FairQueue {
-    pub fn line(&mut self, caller: Caller, kind: Kind) -> LineId {
-        let entry = self.lines.entry(caller);
-        let id = LineId(entry.index(), kind);
+    pub fn queue_of(&mut self, caller: Caller, kind: Kind) -> QueueId {
+        let entry = self.queues.entry(caller);
+        let id = QueueId(entry.index(), kind);
         entry.or_default();
         id
     }
 
-    pub fn join(&mut self, line: LineId, call: CallRef) {
-        if self.get(line).waiting.is_empty() {
-            self.rota.push_back(line);
+    pub fn push(&mut self, queue: QueueId, call: CallRef) {
+        if self.get(queue).waiting.is_empty() {
+            self.round_robin.push_back(queue);
         }
-        self.get(line).waiting.push_back(call);
+        self.get(queue).waiting.push_back(call);
     }
 
-    /// Takes the call whose turn it is out of its line, if the window has room for it. A call that
-    /// has ended costs its line no turn, or a caller whose calls are being refused would never be
-    /// served.
+    /// Removes and returns the next call to start, if the limit has room for one.
+    ///
+    /// Calls that were refused while they waited are skipped, and do not use up their queue's place
+    /// in the round. Otherwise a caller whose calls are timing out would never be served.
     pub fn next(
         &mut self,
-        window: usize,
+        limit: usize,
         concurrency_min: usize,
-        mut is_held: impl FnMut(CallRef) -> bool,
+        mut is_pending: impl FnMut(CallRef) -> bool,
     ) -> Option<CallRef> {
-        while self.running.iter().sum::<usize>() < window {
-            // Only a line that floods is at its bound, so this search is short.
-            let place = self.rota.iter().position(|&line| self.has_room(line, concurrency_min))?;
-            let line = self.rota.remove(place)?;
-            let waiting = &mut self.get(line).waiting;
+        while self.running.iter().sum::<usize>() < limit {
+            // Only a caller that floods is at its cap, so this search is short.
+            let place =
+                self.round_robin.iter().position(|&queue| self.has_room(queue, concurrency_min))?;
+            let queue = self.round_robin.remove(place)?;
+            let waiting = &mut self.get(queue).waiting;
             if let Some(call) =
-                std::iter::from_fn(|| waiting.pop_front()).find(|&call| is_held(call))
+                std::iter::from_fn(|| waiting.pop_front()).find(|&call| is_pending(call))
             {
                 if !waiting.is_empty() {
-                    self.rota.push_back(line);
+                    self.round_robin.push_back(queue);
                 }
                 return Some(call);
             }
@@ -90,29 +94,29 @@ impl FairQueue {
         None
     }
 
-    /// A call that counted as `before` among the running now counts as `after`.
-    pub fn recount(&mut self, line: LineId, before: usize, after: usize) {
-        let own = &mut self.lines[line.0][line.1 as usize].running;
-        for running in [own, &mut self.running[line.1 as usize]] {
+    /// Records that a call's weight among the running calls has changed from `before` to `after`.
+    pub fn recount(&mut self, queue: QueueId, before: usize, after: usize) {
+        let own = &mut self.queues[queue.0][queue.1 as usize].running;
+        for running in [own, &mut self.running[queue.1 as usize]] {
             *running = *running + after - before;
         }
     }
 
-    pub fn empty_the_lines(&mut self) {
-        while let Some(line) = self.rota.pop_front() {
-            self.get(line).waiting.clear();
+    pub fn clear_queues(&mut self) {
+        while let Some(queue) = self.round_robin.pop_front() {
+            self.get(queue).waiting.clear();
         }
     }
 
-    fn has_room(&self, LineId(caller, kind): LineId, concurrency_min: usize) -> bool {
-        let [transfers, reads] = self.lines[caller].each_ref().map(|line| line.running);
+    fn has_room(&self, QueueId(caller, kind): QueueId, concurrency_min: usize) -> bool {
+        let [transfers, reads] = self.queues[caller].each_ref().map(|queue| queue.running);
         let others_pay = self.running[Kind::Transfers as usize] > transfers;
         let parts = if others_pay { READ_PARTS_WHILE_OTHERS_PAY } else { READ_PARTS };
         kind == Kind::Transfers || reads < concurrency_min.div_ceil(parts).max(transfers)
     }
 
-    fn get(&mut self, LineId(caller, kind): LineId) -> &mut Line {
-        &mut self.lines[caller][kind as usize]
+    fn get(&mut self, QueueId(caller, kind): QueueId) -> &mut CallerQueue {
+        &mut self.queues[caller][kind as usize]
     }
 }
 
@@ -120,34 +124,34 @@ impl FairQueue {
 mod tests {
     use super::*;
 
-    const WINDOW: usize = 64;
+    const LIMIT: usize = 64;
 
-    /// Puts calls with these numbers in a line.
-    fn queue(
-        turns: &mut FairQueue,
+    /// Queues calls with these numbers.
+    fn enqueue(
+        fair_queue: &mut FairQueue,
         member: u64,
         kind: Kind,
         calls: std::ops::Range<u64>,
-    ) -> LineId {
-        let line = turns.line(Caller::Member(member.try_into().unwrap()), kind);
-        calls.for_each(|number| turns.join(line, CallRef(number)));
-        line
+    ) -> QueueId {
+        let queue = fair_queue.queue_of(Caller::Member(member.try_into().unwrap()), kind);
+        calls.for_each(|number| fair_queue.push(queue, CallRef(number)));
+        queue
     }
 
-    /// Starts what may start, all of which must be from `line`.
-    fn fill(turns: &mut FairQueue, line: LineId) -> usize {
+    /// Starts as many calls as possible, and returns how many. They must all be from `queue`.
+    fn fill(fair_queue: &mut FairQueue, queue: QueueId) -> usize {
         std::iter::from_fn(|| {
-            turns.next(WINDOW, WINDOW, |_| true).map(|_| turns.recount(line, 0, 1))
+            fair_queue.next(LIMIT, LIMIT, |_| true).map(|_| fair_queue.recount(queue, 0, 1))
         })
         .count()
     }
 
     #[test]
     fn a_newcomer_waits_for_one_call_of_a_flood_and_not_for_all() {
-        let mut turns = FairQueue::default();
-        queue(&mut turns, 1, Kind::Transfers, 0..4);
-        queue(&mut turns, 2, Kind::Transfers, 10..12);
-        let order: Vec<_> = std::iter::from_fn(|| turns.next(WINDOW, WINDOW, |_| true))
+        let mut fair_queue = FairQueue::default();
+        enqueue(&mut fair_queue, 1, Kind::Transfers, 0..4);
+        enqueue(&mut fair_queue, 2, Kind::Transfers, 10..12);
+        let order: Vec<_> = std::iter::from_fn(|| fair_queue.next(LIMIT, LIMIT, |_| true))
             .map(|call| call.0)
             .collect();
         assert_eq!(order, [0, 10, 1, 11, 2, 3]);
@@ -155,33 +159,33 @@ mod tests {
 
     #[test]
     fn calls_that_ended_while_they_waited_cost_their_caller_no_turn() {
-        let mut turns = FairQueue::default();
-        queue(&mut turns, 1, Kind::Transfers, 0..6);
-        queue(&mut turns, 2, Kind::Transfers, 2..4);
-        queue(&mut turns, 3, Kind::Transfers, 10..12);
-        let next = || turns.next(WINDOW, WINDOW, |call| call.0 >= 4);
+        let mut fair_queue = FairQueue::default();
+        enqueue(&mut fair_queue, 1, Kind::Transfers, 0..6);
+        enqueue(&mut fair_queue, 2, Kind::Transfers, 2..4);
+        enqueue(&mut fair_queue, 3, Kind::Transfers, 10..12);
+        let next = || fair_queue.next(LIMIT, LIMIT, |call| call.0 >= 4);
         assert_eq!(std::iter::from_fn(next).map(|call| call.0).collect::<Vec<_>>(), [4, 10, 5, 11]);
     }
 
     #[test]
-    fn transfers_may_fill_the_window_and_one_members_reads_may_not() {
-        let mut turns = FairQueue::default();
-        let reads = queue(&mut turns, 1, Kind::Reads, 0..100);
-        assert_eq!(fill(&mut turns, reads), WINDOW / READ_PARTS);
-        let transfers = queue(&mut turns, 1, Kind::Transfers, 100..200);
-        assert_eq!(fill(&mut turns, transfers), WINDOW - WINDOW / READ_PARTS);
+    fn transfers_may_use_the_whole_limit_and_one_members_reads_may_not() {
+        let mut fair_queue = FairQueue::default();
+        let reads = enqueue(&mut fair_queue, 1, Kind::Reads, 0..100);
+        assert_eq!(fill(&mut fair_queue, reads), LIMIT / READ_PARTS);
+        let transfers = enqueue(&mut fair_queue, 1, Kind::Transfers, 100..200);
+        assert_eq!(fill(&mut fair_queue, transfers), LIMIT - LIMIT / READ_PARTS);
     }
 
     #[test]
     fn reads_give_way_while_others_pay_unless_they_go_with_payments_of_their_own() {
-        let mut turns = FairQueue::default();
-        let others = queue(&mut turns, 2, Kind::Transfers, 0..1);
-        assert_eq!(fill(&mut turns, others), 1);
-        let reads = queue(&mut turns, 1, Kind::Reads, 1..100);
-        let few = fill(&mut turns, reads);
-        assert_eq!(few, WINDOW / READ_PARTS_WHILE_OTHERS_PAY);
-        let own = turns.line(Caller::Member(1.try_into().unwrap()), Kind::Transfers);
-        turns.recount(own, 0, 20);
-        assert_eq!(few + fill(&mut turns, reads), 20);
+        let mut fair_queue = FairQueue::default();
+        let others = enqueue(&mut fair_queue, 2, Kind::Transfers, 0..1);
+        assert_eq!(fill(&mut fair_queue, others), 1);
+        let reads = enqueue(&mut fair_queue, 1, Kind::Reads, 1..100);
+        let few = fill(&mut fair_queue, reads);
+        assert_eq!(few, LIMIT / READ_PARTS_WHILE_OTHERS_PAY);
+        let own = fair_queue.queue_of(Caller::Member(1.try_into().unwrap()), Kind::Transfers);
+        fair_queue.recount(own, 0, 20);
+        assert_eq!(few + fill(&mut fair_queue, reads), 20);
     }
 }

@@ -1,10 +1,16 @@
 //! The steps of each kind of call.
 //!
-//! A transfer is screened before anything is logged. First, does the caller own the debit account?
-//! An owner never changes, so the ledger need not know callers, and a transfer answered `forbidden`
-//! has left nothing behind that could settle later. Second, has the ID been decided? If so, a retry
-//! writes nothing. Both are asked at once, since either replica may be on another machine; the
-//! answers are heard in order.
+//! Two checks come before anything is logged for a transfer:
+//!
+//! - The caller must own the debit account. An owner never changes, so the gateway can check this
+//!   and the ledger need not know about callers. A transfer that is answered `forbidden` has left
+//!   nothing behind that could settle later.
+//! - If the ID has been decided already, the stored decision is the answer, so a retry writes
+//!   nothing.
+//!
+//! Both requests are sent at once, since either replica may be on another machine. The response
+//! about the ID is held back until the caller is permitted. Otherwise a member could learn the
+//! outcome of another member's transfer.
 
 use ledger::{
     AccountId, ArchiveLookup, Attribution, CallRef, MemberId, Opening, OpeningResult, PartitionId,
@@ -18,15 +24,16 @@ use crate::admin::AdminTask;
 use crate::message::{LeaderRequest, ReplicaRequest, Response};
 use crate::outbox::Outbox;
 
-/// So many openings take about the memory and the work of one transfer.
-const OPENINGS_A_WEIGHT: usize = 8;
+/// This many account openings take about as much memory and work as one transfer.
+const OPENINGS_PER_WEIGHT: usize = 8;
 
 pub(super) enum Task {
     Transfer {
         transfer: Transfer,
-        home: PartitionId,
+        id_partition: PartitionId,
         debit: PartitionId,
         credit: PartitionId,
+        /// Whether the caller is known to be allowed to debit the account.
         permitted: bool,
     },
     Balance {
@@ -34,37 +41,39 @@ pub(super) enum Task {
         partition: PartitionId,
     },
     Query(Box<dyn Query>),
-    /// The openings whose results are still to come, and all the results so far.
+    /// Opens accounts. `shares` holds the openings whose results have yet to come, and `results`
+    /// has a slot for every opening of the call.
     Open {
         shares: Vec<Share>,
         results: Vec<OpeningResult>,
         attribution: Box<Attribution>,
     },
-    Office(AdminTask),
+    Admin(AdminTask),
 }
 
-/// One partition's openings, and their places in the call.
+/// One partition's openings, and their indexes in the call.
 pub(super) struct Share {
     partition: PartitionId,
     openings: Vec<Opening>,
     places: Vec<usize>,
 }
 
+/// What the gateway must do after a task has taken a response.
 pub(super) enum Step {
     Wait,
-    /// The caller may hear this ID's ruling.
+    /// The caller may debit the account, so the call may now be told the decision for this ID.
     Permitted(TransferId),
     Reply(Reply),
 }
 
 impl Task {
-    /// Fails with the reply, if the call needs no work.
+    /// Returns the reply as the error, if the call can be answered without any work.
     pub fn new(call: Call, caller: Caller, config: &Config) -> Result<Self, Reply> {
         let placement = &config.placement;
         match call {
             Call::Transfer(transfer) => Ok(Self::Transfer {
                 transfer,
-                home: placement.of_id(transfer.id),
+                id_partition: placement.of_id(transfer.id),
                 debit: placement.of_account(transfer.debit),
                 credit: placement.of_account(transfer.credit),
                 permitted: false,
@@ -101,25 +110,25 @@ impl Task {
                     attribution: attribution.into(),
                 })
             }
-            Call::AdminOp(order) => Ok(Self::Office(AdminTask::order(order, placement))),
-            Call::Cutoff(number) => Ok(Self::Office(AdminTask::cutoff(number, caller))),
-            Call::Audit { after, limit } => Ok(Self::Office(AdminTask::audit(after, limit))),
+            Call::AdminOp(op) => Ok(Self::Admin(AdminTask::op(op, placement))),
+            Call::Cutoff(number) => Ok(Self::Admin(AdminTask::cutoff(number, caller))),
+            Call::Audit { after, limit } => Ok(Self::Admin(AdminTask::audit(after, limit))),
             Call::Status | Call::ChangeMachines(_) => {
                 unreachable!("the node answers these itself")
             }
         }
     }
 
-    /// What the task counts for against the gateway's bound.
+    /// Returns how many calls the task counts as, against the gateway's limits.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Open { results, .. } => 1 + results.len() / OPENINGS_A_WEIGHT,
+            Self::Open { results, .. } => 1 + results.len() / OPENINGS_PER_WEIGHT,
             _ => 1,
         }
     }
 
-    /// Openings come by the thousand, and are slow because the log is busy, not because they were
-    /// lost.
+    /// Whether the task is retried when it has had no response. A large batch of openings is not,
+    /// since it is usually slow because the log is busy, and a retry would add to that.
     pub fn is_cheap_to_repeat(&self) -> bool {
         self.weight() == 1
     }
@@ -131,65 +140,67 @@ impl Task {
         }
     }
 
+    /// Whether `test` holds for any partition that the task still needs.
     pub fn involves(&self, test: impl Fn(PartitionId) -> bool) -> bool {
         match self {
-            Self::Transfer { home, debit, credit, .. } => {
-                test(*home) || test(*debit) || test(*credit)
+            Self::Transfer { id_partition, debit, credit, .. } => {
+                test(*id_partition) || test(*debit) || test(*credit)
             }
             Self::Balance { partition, .. } => test(*partition),
             Self::Query(query) => query.involves(&test),
             Self::Open { shares, .. } => shares.iter().any(|share| test(share.partition)),
-            Self::Office(errand) => errand.involves(test),
+            Self::Admin(task) => task.involves(test),
         }
     }
 
-    pub fn start(&self, origin: CallRef, mail: &mut Outbox) {
+    /// Sends the task's requests. It is safe to repeat at any step.
+    pub fn start(&self, origin: CallRef, outbox: &mut Outbox) {
         match *self {
-            Self::Transfer { transfer, home, debit, permitted, .. } => {
+            Self::Transfer { transfer, id_partition, debit, permitted, .. } => {
                 if !permitted {
-                    mail.ask(debit, origin, ReplicaRequest::Owner(transfer.debit));
+                    outbox.send_to_replica(debit, origin, ReplicaRequest::Owner(transfer.debit));
                 }
-                mail.ask(home, origin, ReplicaRequest::Decision(transfer.id));
+                outbox.send_to_replica(id_partition, origin, ReplicaRequest::Decision(transfer.id));
             }
             Self::Balance { account, partition } => {
-                mail.work(partition, LeaderRequest::Read(origin, account))
+                outbox.send_to_leader(partition, LeaderRequest::Read(origin, account))
             }
-            Self::Query(ref query) => query.start(origin, mail),
+            Self::Query(ref query) => query.start(origin, outbox),
             Self::Open { ref shares, ref attribution, .. } => {
                 for share in shares {
-                    mail.work(
+                    outbox.send_to_leader(
                         share.partition,
                         LeaderRequest::Open(origin, share.openings.clone(), **attribution),
                     );
                 }
             }
-            Self::Office(ref errand) => errand.start(origin, mail),
+            Self::Admin(ref task) => task.start(origin, outbox),
         }
     }
 
-    /// Whether this is the home's answer, and the caller is not yet known to have a right to it.
-    pub fn is_early(&self, answer: &Response) -> bool {
+    /// Whether this is a response about the ID, and the caller is not yet known to be permitted.
+    pub fn is_early(&self, response: &Response) -> bool {
         matches!(self, Self::Transfer { permitted: false, .. })
             && matches!(
-                answer,
+                response,
                 Response::Undecided(_) | Response::Claimed(_) | Response::Decided(_)
             )
     }
 
-    pub fn hear(
+    pub fn on_response(
         &mut self,
-        answer: Response,
+        response: Response,
         origin: CallRef,
         caller: Caller,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) -> Step {
-        match (self, answer) {
-            (Self::Transfer { transfer, debit, permitted: permitted @ false, .. }, answer) => {
-                let owner = match answer {
-                    // Only a read can tell an unknown account from one that this replica has yet to
-                    // hear of.
+        match (self, response) {
+            (Self::Transfer { transfer, debit, permitted: permitted @ false, .. }, response) => {
+                let owner = match response {
+                    // The replica may be behind. Only a linearizable read can show that the account
+                    // does not exist.
                     Response::Owner(None) if caller != Caller::Operator => {
-                        mail.work(*debit, LeaderRequest::Read(origin, transfer.debit));
+                        outbox.send_to_leader(*debit, LeaderRequest::Read(origin, transfer.debit));
                         return Step::Wait;
                     }
                     Response::Owner(owner) => owner,
@@ -204,21 +215,24 @@ impl Task {
                 }
             }
             (
-                &mut Self::Transfer { transfer, home, debit, credit, .. },
+                &mut Self::Transfer { transfer, id_partition, debit, credit, .. },
                 Response::Undecided(searched),
             ) => {
                 let request = Request { transfer, origin };
                 let claim =
                     |position| LeaderRequest::Claim(request, ArchiveLookup::AbsentBelow(position));
-                mail.work(home, searched.map_or(LeaderRequest::ClaimAgain(request), claim));
-                mail.work(debit, LeaderRequest::Reserve(request));
-                mail.work(credit, LeaderRequest::Expect(transfer.credit));
+                outbox.send_to_leader(
+                    id_partition,
+                    searched.map_or(LeaderRequest::ClaimAgain(request), claim),
+                );
+                outbox.send_to_leader(debit, LeaderRequest::Reserve(request));
+                outbox.send_to_leader(credit, LeaderRequest::Expect(transfer.credit));
                 Step::Wait
             }
             (&mut Self::Transfer { transfer, debit, .. }, Response::Claimed(holder))
                 if holder == transfer =>
             {
-                mail.work(debit, LeaderRequest::Reserve(Request { transfer, origin }));
+                outbox.send_to_leader(debit, LeaderRequest::Reserve(Request { transfer, origin }));
                 Step::Wait
             }
             (Self::Balance { .. }, Response::Account(account)) => Step::Reply(match account {
@@ -226,8 +240,8 @@ impl Task {
                 Some(_) => Reply::Forbidden,
                 None => Reply::UnknownAccount,
             }),
-            (Self::Query(query), answer) => {
-                query.hear(answer, origin, mail).map_or(Step::Wait, Step::Reply)
+            (Self::Query(query), response) => {
+                query.on_response(response, origin, outbox).map_or(Step::Wait, Step::Reply)
             }
             (Self::Open { shares, results, .. }, Response::Opened(partition, opened)) => {
                 for share in shares.extract_if(.., |share| share.partition == partition) {
@@ -243,16 +257,18 @@ impl Task {
                     Step::Wait
                 }
             }
-            (Self::Office(errand), Response::Office(report)) => {
-                errand.hear(report, origin, mail).map_or(Step::Wait, Step::Reply)
+            (Self::Admin(task), Response::Admin(result)) => {
+                task.on_response(result, origin, outbox).map_or(Step::Wait, Step::Reply)
             }
-            // A late answer to an earlier step, or a rival's claim, whose ruling will come.
+            // This is a late response to an earlier step, or else a different transfer has claimed
+            // the ID and its decision will follow.
             _ => Step::Wait,
         }
     }
 }
 
-/// An operator may debit even an account that does not exist, and is then declined.
+/// Whether the caller may debit an account with this owner. An operator may even name an account
+/// that does not exist, and the transfer is then declined.
 fn may_debit(caller: Caller, owner: Option<MemberId>) -> bool {
     owner.map_or(caller == Caller::Operator, |owner| caller.acts_for(owner))
 }

@@ -1,8 +1,7 @@
-//! Follows the topology: takes on the partitions that come to this node, and lets go of those that
-//! leave.
+//! Starts and drops replicas as the topology moves partitions to and from this node.
 //!
-//! Invariant: a replica is dropped only once the disk and the replayers have nothing more to tell
-//! it.
+//! Invariant: a replica is dropped only once no lookup, scan, checkpoint, state transfer or apply
+//! task is in flight for it. Otherwise the result would arrive for a replica that no longer exists.
 
 use std::mem;
 
@@ -23,16 +22,20 @@ impl Node {
         }
         let is_done = |partition: &mut PartitionId| {
             let is_idle = self.replicas.get(partition).is_none_or(Replica::is_idle);
-            is_idle && !self.copies.is_copying(*partition) && self.checkpointing != Some(*partition)
+            is_idle
+                && !self.state_transfers.is_copying(*partition)
+                && self.checkpointing != Some(*partition)
         };
         for partition in self.leaving.extract_if(.., is_done).collect::<Vec<_>>() {
             let ledger = self.replicas.remove(&partition).and_then(Replica::into_ledger);
-            self.mail.effects.extend(ledger.map(Effect::Discard));
-            self.mail.disk(Job::Release(partition));
+            self.outbox.effects.extend(ledger.map(Effect::Discard));
+            self.outbox.disk(Job::Release(partition));
         }
     }
 
-    pub(super) fn take_on(&mut self, partition: PartitionId) {
+    /// Starts an empty replica, now that the disk has storage for it, if the topology still assigns
+    /// it to this node.
+    pub(super) fn start_replica(&mut self, partition: PartitionId) {
         if self.replicator.held(group(partition)) {
             let ledger = Partition::with_dedup_window(
                 partition,
@@ -43,8 +46,11 @@ impl Node {
         }
     }
 
-    /// The caller goes from node to node, until one has logged the change and one knows that it is
-    /// made.
+    /// Handles a request to add, replace or remove a machine.
+    ///
+    /// Only the leader of partition 0 can propose the change, and the request is not forwarded. The
+    /// reply is `retry` until this node sees that the change is made, so the caller tries one node
+    /// after another.
     pub(super) fn change_machines(&mut self, change: MachineChange) -> Reply {
         let change = match change {
             MachineChange::Replace { name, since, api, peer } => {
@@ -52,7 +58,7 @@ impl Node {
             }
             MachineChange::Add { name, site, api, peer } => {
                 let Some(site) = Site::BOTH.into_iter().find(|it| it.to_string() == site) else {
-                    return Reply::MachinesRefused("a machine is added to site a or site b".into());
+                    return Reply::MachinesRefused("the new machine's site must be a or b".into());
                 };
                 Change::Add { name, site, address: Address { api, peer } }
             }

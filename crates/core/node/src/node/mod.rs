@@ -1,6 +1,7 @@
-//! The wiring: a node's parts, what goes in, and what comes out. The work is done in a `poll`.
+//! [`Node`], with its inputs and effects. `step` hands each input to the part that it is for, and
+//! `poll` runs the parts and collects their effects.
 //!
-//! The witness is a node too, with no replicas and no use for its gateway.
+//! The witness is a node too. It has no replicas of the ledger, and does not use its gateway.
 
 mod hosted_partitions;
 mod inputs;
@@ -13,16 +14,16 @@ use ledger::{AuditLog, CutTag, Partition, PartitionId, VerifyId, VerifyImage};
 use replication::{Maintenance, NodeId, Replicator, Topology};
 use service::{Call, Caller, Reply, Status};
 
-use self::shutdown::Departure;
+use self::shutdown::Shutdown;
 use crate::disk::{Checkpoint, Done, Job, Stored};
 use crate::gateway::Gateway;
 use crate::message::LeaderRequest;
 use crate::outbox::Outbox;
 use crate::replica::Replica;
-use crate::status::{self, Copies};
+use crate::status::{self, StateTransfers};
 use crate::{ApplyTask, Config, Message, Time, Tuning, group};
 
-/// Chosen by whoever makes the call, to match its reply.
+/// Identifies a call. Whoever submits the call chooses it, and uses it to match the reply.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct CallId(pub u64);
 
@@ -31,15 +32,18 @@ pub enum Input {
     Call(CallId, Caller, Call),
     Message(NodeId, Message),
     Disk(Done),
+    /// Returns a task from [`Effect::Apply`] after it has been run.
     Applied(ApplyTask),
-    /// Asks for a cut, for a backup. It may be lost: look for the keeper's snapshot with this tag.
+    /// Asks for a backup cut. The request may be lost, so check whether the admin partition has
+    /// recorded a cut with this tag.
     Cut(CutTag),
-    /// All that stand. They come after each start, and after each change.
+    /// All the drains and the eviction that are in force. The node does not store them, so send
+    /// them after each start and after each change.
     Maintenance(Maintenance),
-    /// Hand everything over. See [`Node::has_stopped`].
+    /// Begins a graceful shutdown. See [`Node::has_stopped`].
     Stop,
-    /// Has every replica in the cluster yield an [`Effect::VerifyImage`]. It may be lost, and is
-    /// safe to repeat.
+    /// Asks every replica in the cluster to produce an [`Effect::VerifyImage`]. The request may be
+    /// lost, and is idempotent.
     Verify(VerifyId),
 }
 
@@ -48,40 +52,50 @@ pub enum Effect {
     Reply(CallId, Reply),
     Send(NodeId, Message),
     Disk(Job),
-    /// Run it, off the node's thread, and answer with [`Input::Applied`].
+    /// Run the task on another thread, and return it with [`Input::Applied`].
     Apply(ApplyTask),
-    /// A ledger that has been replaced. Freeing it takes long enough to be done elsewhere.
+    /// A ledger state that is no longer needed. Drop it on another thread, because freeing it would
+    /// stall the event loop.
     Discard(Box<Partition>),
-    /// Check it or drop it, off the node's thread.
+    /// An image for a verification. Check it or drop it on another thread.
     VerifyImage(Box<VerifyImage>),
 }
 
 pub struct Node {
     config: Config,
     replicator: Replicator,
-    /// Its version, as of the last turn.
+    /// The version of the topology at the last poll.
     topology_followed: u64,
     replicas: BTreeMap<PartitionId, Replica>,
-    /// The partitions that are no longer this node's, until the disk is told.
+    /// The partitions that have moved off this node, and whose replicas have yet to be dropped.
     leaving: Vec<PartitionId>,
     gateway: Gateway,
-    copies: Copies,
-    departure: Departure,
-    mail: Outbox,
+    state_transfers: StateTransfers,
+    shutdown: Shutdown,
+    outbox: Outbox,
     replication_effects: Vec<replication::Effect>,
-    next_sweep: Time,
-    /// Whether the last turn left work that needs no further input.
+    next_tick: Time,
+    /// Whether the last poll left work that can be done without further input.
     unfinished: bool,
+    /// The partition whose checkpoint is being written. A node writes one at a time.
     checkpointing: Option<PartitionId>,
-    /// The urgency at which this node takes a checkpoint. Nodes differ, so that they do not write
-    /// in step.
+    /// The urgency, from 70 to 100, at which this node takes a checkpoint. It is random, so that
+    /// the replicas of a partition do not all write theirs at the same moment.
     checkpoint_at: u64,
 }
 
 impl Node {
-    /// `boot` is a random number that this node has never used.
-    /// The stored topology takes the place of the one given, unless that is later.
-    pub fn start(config: Config, topology: Topology, boot: u64, stored: Stored, now: Time) -> Self {
+    /// Starts a node from what its disk holds.
+    ///
+    /// `incarnation` must be a random number that this node has never used. If a topology is
+    /// stored, it is used instead of `topology`, unless `topology` is newer.
+    pub fn start(
+        config: Config,
+        topology: Topology,
+        incarnation: u64,
+        stored: Stored,
+        now: Time,
+    ) -> Self {
         let applied = stored
             .checkpoints
             .iter()
@@ -89,10 +103,16 @@ impl Node {
             .collect();
         let tuning = config.tuning.replication.clone();
         let replicator =
-            Replicator::start(config.me, topology, tuning, boot, stored.log, applied, now);
-        let Tuning { dedup_window: recall, bounds, .. } = config.tuning;
+            Replicator::start(config.me, topology, tuning, incarnation, stored.log, applied, now);
+        let Tuning { dedup_window, bounds, .. } = config.tuning;
         let empty = |id| {
-            (id, Replica::new(Partition::with_dedup_window(id, config.placement, recall), bounds))
+            (
+                id,
+                Replica::new(
+                    Partition::with_dedup_window(id, config.placement, dedup_window),
+                    bounds,
+                ),
+            )
         };
         let mut replicas: BTreeMap<_, _> =
             config.partitions_held(replicator.topology()).map(empty).collect();
@@ -106,36 +126,38 @@ impl Node {
             replicator,
             replicas,
             leaving: Vec::new(),
-            gateway: Gateway::new(config.me, boot),
-            copies: Copies::default(),
-            departure: Departure::NotPlanned,
-            mail: Outbox::new(config.me, config.placement.all().count(), now),
+            gateway: Gateway::new(config.me, incarnation),
+            state_transfers: StateTransfers::default(),
+            shutdown: Shutdown::NotPlanned,
+            outbox: Outbox::new(config.me, config.placement.all().count(), now),
             replication_effects: Vec::new(),
-            next_sweep: now,
+            next_tick: now,
             unfinished: true,
             checkpointing: None,
-            checkpoint_at: 70 + boot % 31,
+            checkpoint_at: 70 + incarnation % 31,
             config,
         }
     }
 
-    /// Call [`Self::poll`] after any number of these.
+    /// Takes one input. Call [`Self::poll`] after any number of steps, to get their effects.
     pub fn step(&mut self, now: Time, input: Input) {
-        self.mail.now = now;
+        self.outbox.now = now;
         match input {
             Input::Call(id, caller, call) => self.call(id, caller, call),
             Input::Message(from, message) => self.receive(from, message),
-            Input::Cut(tag) => self.mail.work(AuditLog::ADMIN_PARTITION, LeaderRequest::Cut(tag)),
+            Input::Cut(tag) => {
+                self.outbox.send_to_leader(AuditLog::ADMIN_PARTITION, LeaderRequest::Cut(tag))
+            }
             Input::Verify(id) => {
-                self.mail.work(AuditLog::ADMIN_PARTITION, LeaderRequest::Verify(id))
+                self.outbox.send_to_leader(AuditLog::ADMIN_PARTITION, LeaderRequest::Verify(id))
             }
             Input::Disk(done) => self.disk_done(done),
-            Input::Maintenance(orders) => self.replicator.set_maintenance(orders),
-            Input::Stop => self.begin_departure(),
-            Input::Applied(replay) => {
-                let rulings =
-                    held(&mut self.replicas, replay.partition()).take_back(replay, &mut self.mail);
-                rulings.for_each(|ruling| self.gateway.ruled(ruling, &mut self.mail));
+            Input::Maintenance(maintenance) => self.replicator.set_maintenance(maintenance),
+            Input::Stop => self.begin_shutdown(),
+            Input::Applied(task) => {
+                let notices = hosted(&mut self.replicas, task.partition())
+                    .finish_async_apply(task, &mut self.outbox);
+                notices.for_each(|notice| self.gateway.decided(notice, &mut self.outbox));
             }
         }
     }
@@ -143,14 +165,15 @@ impl Node {
     pub fn status(&self) -> Status {
         status::status(
             self.replicator.overview(),
-            &self.copies,
+            &self.state_transfers,
             self.replicator.topology(),
             self.config.me,
-            self.mail.now,
+            self.outbox.now,
         )
     }
 
-    /// `None` also while it is lent out.
+    /// Returns the partition's state. It is `None` if this node has no replica of it, or if an
+    /// [`ApplyTask`] has the state at present.
     pub fn ledger(&self, partition: PartitionId) -> Option<&Partition> {
         self.replicas.get(&partition)?.ledger()
     }
@@ -165,8 +188,8 @@ impl Node {
     }
 }
 
-fn held(replicas: &mut BTreeMap<PartitionId, Replica>, partition: PartitionId) -> &mut Replica {
-    replicas
-        .get_mut(&partition)
-        .expect("the disk and the replicator speak only of partitions held here")
+/// Returns a replica that must exist, because a replica is dropped only once nothing is in flight
+/// for it.
+fn hosted(replicas: &mut BTreeMap<PartitionId, Replica>, partition: PartitionId) -> &mut Replica {
+    replicas.get_mut(&partition).expect("a result arrived for a partition that has no replica here")
 }

@@ -1,105 +1,112 @@
-//! One iteration of a node: the order in which its parts run, once the inputs are in.
+//! One iteration of a node: the order in which its parts run, after the inputs have been taken.
 
 use std::mem;
 
 use ledger::PartitionId;
 
-use super::{Effect, Node, held};
+use super::{Effect, Node, hosted};
 use crate::disk::Job;
 use crate::replica::Replica;
 use crate::{Message, Time, group};
 
 impl Node {
-    /// Runs one turn, and yields all that it and the steps before it have caused.
+    /// Runs one iteration, and appends the effects of that iteration and of the steps before it.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
-        self.mail.now = now;
+        self.outbox.now = now;
         self.unfinished = false;
         self.replicate();
         self.follow_topology();
         self.apply();
         self.follow_routes();
-        if now >= self.next_sweep {
-            self.sweep();
+        if now >= self.next_tick {
+            self.tick();
         }
-        // Local mail goes first, so that work for a partition led here catches this turn's entry.
+        // Local messages are delivered before the leaders propose, so that a request for a
+        // partition that this node leads gets into this iteration's entry.
         self.deliver_local();
         for replica in self.replicas.values_mut() {
-            replica.follow_role(&mut self.replicator, &self.config, &mut self.mail);
+            replica.reconcile_role(&mut self.replicator, &self.config, &mut self.outbox);
             if let Some((leader, ledger)) = replica.leading() {
-                leader.begin_reads(ledger, &self.replicator, &mut self.mail);
+                leader.begin_reads(ledger, &self.replicator, &mut self.outbox);
                 leader.propose(ledger.id(), &mut self.replicator, &self.config, now);
             }
         }
         self.checkpoint();
-        // Only now, so that this turn's questions have found the ledgers at home.
-        self.lend();
+        // Followers give up their ledgers only now, so that the requests above did not have to wait
+        // for an apply task.
+        self.start_async_apply();
         self.replicate();
         self.deliver_local();
-        if !self.mail.lookups.is_empty() {
-            let lookups = mem::take(&mut self.mail.lookups);
-            self.mail.disk(Job::LookUp(lookups));
+        if !self.outbox.lookups.is_empty() {
+            let lookups = mem::take(&mut self.outbox.lookups);
+            self.outbox.disk(Job::LookUp(lookups));
         }
-        self.begin_readings();
-        effects.append(&mut self.mail.effects);
+        self.submit_scans();
+        effects.append(&mut self.outbox.effects);
     }
 
-    /// When [`Self::poll`] is next due if no input comes.
+    /// Returns the time at which [`Self::poll`] is next due if no input comes.
     pub fn wake_at(&self) -> Time {
         if self.unfinished {
-            return self.mail.now;
+            return self.outbox.now;
         }
         let replicas =
-            self.replicas.values().filter_map(|it| it.wake_at(&self.replicator, self.mail.now));
-        replicas.fold(self.next_sweep.min(self.replicator.wake_at()), Time::min)
+            self.replicas.values().filter_map(|it| it.wake_at(&self.replicator, self.outbox.now));
+        replicas.fold(self.next_tick.min(self.replicator.wake_at()), Time::min)
     }
 
+    /// Runs replication, and turns its effects into the node's.
     fn replicate(&mut self) {
-        let Self { replicator, replicas, config, mail, .. } = self;
-        replicator.poll(mail.now, &mut self.replication_effects);
+        let Self { replicator, replicas, config, outbox, .. } = self;
+        replicator.poll(outbox.now, &mut self.replication_effects);
         for effect in self.replication_effects.drain(..) {
             match effect {
                 replication::Effect::Send(to, packet) => {
-                    mail.send(to, Message::Replication(packet))
+                    outbox.send(to, Message::Replication(packet))
                 }
-                replication::Effect::WriteLog(write) => mail.disk(Job::WriteLog(write)),
-                replication::Effect::ReadLog(read) => mail.disk(Job::ReadLog(read)),
+                replication::Effect::WriteLog(write) => outbox.disk(Job::WriteLog(write)),
+                replication::Effect::ReadLog(read) => outbox.disk(Job::ReadLog(read)),
                 replication::Effect::FetchCheckpoint { group, from } => {
-                    self.copies.begin(PartitionId(group.0), mail.now);
-                    mail.disk(Job::Fetch { partition: PartitionId(group.0), from });
+                    self.state_transfers.begin(PartitionId(group.0), outbox.now);
+                    outbox.disk(Job::Fetch { partition: PartitionId(group.0), from });
                 }
-                replication::Effect::Hold(group) => mail.disk(Job::Hold(PartitionId(group.0))),
+                replication::Effect::Hold(group) => outbox.disk(Job::Hold(PartitionId(group.0))),
                 replication::Effect::Release(group) => self.leaving.push(PartitionId(group.0)),
                 replication::Effect::ReadsConfirmed { group, through } => {
-                    let replica = held(replicas, PartitionId(group.0));
-                    replica.follow_role(replicator, config, mail);
-                    replica.reads_confirmed(through, mail);
+                    let replica = hosted(replicas, PartitionId(group.0));
+                    replica.reconcile_role(replicator, config, outbox);
+                    replica.reads_confirmed(through, outbox);
                 }
             }
         }
     }
 
+    /// Applies committed entries in the partitions that this node leads.
     fn apply(&mut self) {
-        let Self { replicator, gateway, config, mail, .. } = self;
+        let Self { replicator, gateway, config, outbox, .. } = self;
         for replica in self.replicas.values_mut() {
-            replica.follow_role(replicator, config, mail);
-            self.unfinished |=
-                replica.apply(replicator, config, mail, |ruling, mail| gateway.ruled(ruling, mail));
+            replica.reconcile_role(replicator, config, outbox);
+            self.unfinished |= replica.apply(replicator, config, outbox, |notice, outbox| {
+                gateway.decided(notice, outbox)
+            });
         }
     }
 
-    fn lend(&mut self) {
+    /// Starts an apply task for each follower that has committed entries to apply.
+    fn start_async_apply(&mut self) {
         for replica in self.replicas.values_mut() {
-            replica.lend(&mut self.replicator, &self.config, &mut self.mail);
+            replica.start_async_apply(&mut self.replicator, &self.config, &mut self.outbox);
             // A new leader is ready once it has applied the entry that opened its term.
             self.unfinished |= replica.is_due_to_lead(&self.replicator);
         }
     }
 
+    /// Notices changes of leader, and has the requests that may have been lost sent again.
     fn follow_routes(&mut self) {
         let mut changed = Vec::new();
         for partition in self.config.placement.all() {
             let route = self.replicator.route(group(partition));
-            if mem::replace(&mut self.mail.routes[partition.index()], route) != route {
+            if mem::replace(&mut self.outbox.routes[partition.index()], route) != route {
                 changed.push(partition);
             }
         }
@@ -108,11 +115,12 @@ impl Node {
         }
         self.find_nearest();
         for (leader, ledger) in self.replicas.values_mut().filter_map(Replica::leading) {
-            leader.routes_changed(&changed, ledger, &mut self.mail);
+            leader.routes_changed(&changed, ledger, &mut self.outbox);
         }
-        self.gateway.routes_changed(&changed, self.mail.now);
+        self.gateway.routes_changed(&changed, self.outbox.now);
     }
 
+    /// Chooses for each partition the replica that is asked when any replica will do.
     pub(super) fn find_nearest(&mut self) {
         for partition in self.config.placement.all() {
             let replicas = self
@@ -120,22 +128,23 @@ impl Node {
                 .topology()
                 .replicas_by_distance(self.config.me, group(partition))
                 .into_iter();
-            let level =
+            let caught_up =
                 replicas.filter(|&node| self.replicator.is_caught_up(node, group(partition)));
-            self.mail.nearest[partition.index()] =
-                level.min_by_key(|&node| self.replicator.drain_state(node));
+            self.outbox.nearest[partition.index()] =
+                caught_up.min_by_key(|&node| self.replicator.drain_state(node));
         }
     }
 
-    fn sweep(&mut self) {
-        self.next_sweep = self.mail.now + self.config.tuning.tick;
-        self.follow_departure();
+    fn tick(&mut self) {
+        self.next_tick = self.outbox.now + self.config.tuning.tick;
+        self.advance_shutdown();
         self.find_nearest();
-        self.gateway.sweep(&self.config, &mut self.mail);
-        self.copies.announce(self.replicator.topology(), &mut self.mail);
-        self.replicas.values_mut().for_each(|replica| replica.sweep(&self.config, &mut self.mail));
+        self.gateway.tick(&self.config, &mut self.outbox);
+        self.state_transfers.announce(self.replicator.topology(), &mut self.outbox);
+        self.replicas.values_mut().for_each(|replica| replica.tick(&self.config, &mut self.outbox));
     }
 
+    /// Starts the most urgent checkpoint, if it is due and no other is being written.
     fn checkpoint(&mut self) {
         let urgency =
             |replica: &Replica| replica.checkpoint_urgency(&self.replicator, &self.config);
@@ -145,26 +154,29 @@ impl Node {
             && self.checkpointing.is_none()
         {
             self.checkpointing = Some(replica.id);
-            replica.checkpoint(&self.replicator, &mut self.mail);
+            replica.checkpoint(&self.replicator, &mut self.outbox);
         }
     }
 
-    fn begin_readings(&mut self) {
-        if !self.mail.readings.is_empty() {
-            let readings = mem::take(&mut self.mail.readings);
-            self.mail.disk(Job::ReadArchive(readings));
+    fn submit_scans(&mut self) {
+        if !self.outbox.scans.is_empty() {
+            let scans = mem::take(&mut self.outbox.scans);
+            self.outbox.disk(Job::ReadArchive(scans));
         }
     }
 
+    /// Starts queued calls and delivers this node's messages to itself, until neither is left to
+    /// do.
     fn deliver_local(&mut self) {
         loop {
-            self.gateway.start_waiting_calls(&self.config, &mut self.mail);
-            if self.mail.local.is_empty() {
+            self.gateway.start_waiting_calls(&self.config, &mut self.outbox);
+            if self.outbox.local.is_empty() {
                 return;
             }
-            self.replicas.values().for_each(|replica| replica.prefetch(&self.mail.local));
-            for _ in 0..self.mail.local.len() {
-                let message = self.mail.local.pop_front().expect("only this loop takes any");
+            self.replicas.values().for_each(|replica| replica.prefetch(&self.outbox.local));
+            for _ in 0..self.outbox.local.len() {
+                let message =
+                    self.outbox.local.pop_front().expect("only this loop removes local messages");
                 self.receive(self.config.me, message);
             }
         }

@@ -1,9 +1,10 @@
-//! Graceful shutdown: how a node hands over its work, so that it can stop without a pause in
+//! Graceful shutdown: how a node hands over its roles, so that it can stop without a pause in
 //! service.
 //!
-//! It turns callers away, finishes the calls that it holds, and waits for others to lead and vote
-//! in its place. Then it says goodbye, so that nobody waits for its silence. None of this is needed
-//! for a right answer: at whatever step the process ends, that is one more crash.
+//! The node refuses new calls, finishes those that it holds, and waits for other nodes to lead and
+//! vote in its place. It then announces that it has stopped, so that its peers need not wait for a
+//! heartbeat timeout. Correctness depends on none of this: if the process ends at any step, that is
+//! an ordinary crash.
 
 use replication::DrainState;
 
@@ -11,49 +12,54 @@ use super::Node;
 use crate::Time;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Departure {
+pub(super) enum Shutdown {
     NotPlanned,
     HandingOver {
         since: Time,
     },
-    /// It still answers, for the sake of replies and questions that are on their way.
+    /// The node has announced that it has stopped, but still handles the requests and responses
+    /// that were in flight.
     Lingering {
         until: Time,
     },
 }
 
 impl Node {
-    /// Whether the process may exit. After [`Input::Stop`](crate::Input::Stop) that comes in a
-    /// bounded time.
+    /// Whether the process may exit. This becomes true within a bounded time of
+    /// [`Input::Stop`](crate::Input::Stop).
     pub fn has_stopped(&self) -> bool {
-        matches!(self.departure, Departure::Lingering { until } if self.mail.now >= until)
+        matches!(self.shutdown, Shutdown::Lingering { until } if self.outbox.now >= until)
     }
 
-    pub(super) fn begin_departure(&mut self) {
-        if matches!(self.departure, Departure::NotPlanned) {
-            tracing::info!(event = "stopping", "handing over, and turning callers away");
-            self.departure = Departure::HandingOver { since: self.mail.now };
+    pub(super) fn begin_shutdown(&mut self) {
+        if matches!(self.shutdown, Shutdown::NotPlanned) {
+            tracing::info!(
+                event = "stopping",
+                "shutting down: refusing new calls, and handing this node's roles to others"
+            );
+            self.shutdown = Shutdown::HandingOver { since: self.outbox.now };
             self.replicator.announce_shutdown(DrainState::Stopping);
         }
     }
 
-    pub(super) fn follow_departure(&mut self) {
-        let Departure::HandingOver { since } = self.departure else { return };
-        let (now, tuning) = (self.mail.now, &self.config.tuning);
-        // A leader that has not heard yet may still choose this node as its heir.
+    pub(super) fn advance_shutdown(&mut self) {
+        let Shutdown::HandingOver { since } = self.shutdown else { return };
+        let (now, tuning) = (self.outbox.now, &self.config.tuning);
+        // A leader that has not heard of the shutdown yet may still transfer its leadership to this
+        // node, so the node waits even if it has no role now.
         if now < since + tuning.shutdown_notice {
             return;
         } else if self.gateway.is_idle() && !self.replicator.has_role_to_hand_over() {
-            tracing::info!("nothing is left to hand over");
+            tracing::info!("all calls have finished and no role is left to hand over; stopping");
         } else if now >= since + tuning.hand_over_within {
             tracing::warn!(
-                "nobody has taken over in {:?}; stopping even so",
+                "this node still has calls or roles after {:?}; stopping anyway",
                 tuning.hand_over_within
             );
         } else {
             return;
         }
-        self.departure = Departure::Lingering { until: now + tuning.shutdown_notice };
+        self.shutdown = Shutdown::Lingering { until: now + tuning.shutdown_notice };
         self.replicator.announce_shutdown(DrainState::Stopped);
     }
 }

@@ -1,6 +1,7 @@
-//! A follower lends its ledger to another thread, which applies the log to it.
+//! A follower applies its log on another thread, by moving its ledger into an [`ApplyTask`].
 //!
-//! Invariant: while the ledger is lent out there is no leader, and no more is applied.
+//! Invariant: while a task has the ledger, the replica does not act as leader and takes no more
+//! entries from the log. Otherwise entries could be applied out of order.
 
 use std::mem;
 
@@ -12,63 +13,80 @@ use crate::message::ReplicaRequest;
 use crate::outbox::Outbox;
 use crate::{ApplyTask, Config, Effect, Time};
 
-/// A loan lasts a turn or two however short it is, and a follower must be able to outrun its
-/// leader. So one replay takes this many times what a leader applies at a time.
-const REPLAY_FACTOR: usize = 4;
+/// Even a small task keeps the ledger for one or two iterations of the event loop, and a follower
+/// must be able to apply faster than its leader in order to catch up. A task therefore takes this
+/// many times the bytes that a leader applies at once.
+const BATCH_FACTOR: usize = 4;
 
-/// What waits for the ledger to come back, and when it may go again.
+/// What is waiting for an apply task to return the ledger.
 #[derive(Debug, Default)]
-pub(super) struct Loan {
-    questions: Vec<(CallRef, ReplicaRequest)>,
-    /// A peer's checkpoint that is to take its place.
+pub(super) struct AsyncApply {
+    deferred: Vec<(CallRef, ReplicaRequest)>,
+    /// A peer's checkpoint that arrived during the task, and replaces the task's ledger.
     pub successor: Option<Box<Partition>>,
-    pub missed_sweep: bool,
+    /// Whether a tick found the ledger away, so that its records have yet to be archived.
+    pub missed_tick: bool,
+    /// The earliest time for the next task.
     pub next_at: Time,
 }
 
-impl Loan {
-    pub fn keep(&mut self, origin: CallRef, question: ReplicaRequest, questions_max: usize) {
-        if self.questions.len() < questions_max {
-            self.questions.push((origin, question));
+impl AsyncApply {
+    /// Keeps a request until the ledger is back. If too many are waiting, it is dropped and the
+    /// gateway retries.
+    pub fn defer(&mut self, origin: CallRef, request: ReplicaRequest, deferred_max: usize) {
+        if self.deferred.len() < deferred_max {
+            self.deferred.push((origin, request));
         }
     }
 }
 
 impl Replica {
-    /// As follower, lends the ledger out with what has committed.
-    pub fn lend(&mut self, replicator: &mut Replicator, config: &Config, mail: &mut Outbox) {
-        let is_led_elsewhere = mail.leader(self.id).is_some_and(|leader| leader != mail.me);
-        if self.leader.is_some() || is_led_elsewhere && mail.now < self.loan.next_at {
+    /// If this replica is a follower, starts a task that applies its committed entries. While no
+    /// other node leads, it does not wait for `apply_gap`, since it may be about to lead.
+    pub fn start_async_apply(
+        &mut self,
+        replicator: &mut Replicator,
+        config: &Config,
+        outbox: &mut Outbox,
+    ) {
+        let is_led_elsewhere = outbox.leader(self.id).is_some_and(|leader| leader != outbox.me);
+        if self.leader.is_some() || is_led_elsewhere && outbox.now < self.async_apply.next_at {
             return;
         }
         let (entries, more) =
-            self.take_committed(replicator, REPLAY_FACTOR * self.bounds.apply_bytes);
+            self.take_committed(replicator, BATCH_FACTOR * self.bounds.apply_bytes);
         if let Some(ledger) = self.ledger.take_if(|_| !entries.is_empty()) {
-            self.loan.next_at = if more { mail.now } else { mail.now + config.tuning.apply_gap };
-            mail.effects.push(Effect::Apply(ApplyTask { ledger, entries, events: Vec::new() }));
+            self.async_apply.next_at =
+                if more { outbox.now } else { outbox.now + config.tuning.apply_gap };
+            outbox.effects.push(Effect::Apply(ApplyTask { ledger, entries, events: Vec::new() }));
         }
     }
 
-    /// Returns the rulings that the replay came upon.
-    pub fn take_back(
+    /// Takes the ledger back from a finished task, and returns the decisions that the task applied.
+    pub fn finish_async_apply(
         &mut self,
         ApplyTask { mut ledger, events, .. }: ApplyTask,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
     ) -> impl Iterator<Item = DecisionNotice> + use<> {
-        if let Some(successor) = self.loan.successor.take() {
-            mail.effects.push(Effect::Discard(mem::replace(&mut ledger, successor)));
+        assert!(self.ledger.is_none(), "an apply task returned a second copy of the ledger");
+        assert!(self.leader.is_none(), "a replica began to lead without its ledger");
+        if let Some(successor) = self.async_apply.successor.take() {
+            outbox.effects.push(Effect::Discard(mem::replace(&mut ledger, successor)));
         }
         self.ledger = Some(ledger);
-        if mem::take(&mut self.loan.missed_sweep) {
-            self.archive(mail);
+        if mem::take(&mut self.async_apply.missed_tick) {
+            self.archive(outbox);
         }
-        for (origin, question) in mem::take(&mut self.loan.questions) {
-            self.ask(origin, question, mail);
+        for (origin, request) in mem::take(&mut self.async_apply.deferred) {
+            self.on_replica_request(origin, request, outbox);
         }
-        let ruling = |event: &Event| {
-            if let Event::Decided { notice: ruling, .. } = *event { Some(ruling) } else { None }
+        let notice = |event: &Event| {
+            if let Event::Decided { notice, .. } = *event { Some(notice) } else { None }
         };
-        events.iter().filter_map(ruling).for_each(|ruling| self.latecomers.tell(ruling, mail));
-        events.into_iter().filter_map(move |event| ruling(&event))
+        events
+            .iter()
+            .filter_map(notice)
+            .for_each(|notice| self.duplicate_waiters.tell(notice, outbox));
+        events.into_iter().filter_map(move |event| notice(&event))
     }
 }

@@ -13,16 +13,17 @@ use crate::message::{ReplicaRequest, Response};
 use crate::outbox::Outbox;
 use crate::query_handler::{QueryHandler, Search};
 
+/// Who is waiting for an archive lookup.
 #[derive(Debug)]
 pub(super) enum Asker {
     Gateway(CallRef),
-    /// This replica, as leader, before it logs the claim.
+    /// This replica, which as leader needs the result before it logs the claim.
     Claim(Request),
-    Desk(Search),
+    Query(Search),
 }
 
 impl Replica {
-    /// Fetches together the accounts whose owners these messages will ask for.
+    /// Prefetches into the CPU's cache the accounts whose owners these messages ask for.
     pub fn prefetch(&self, messages: &VecDeque<Message>) {
         let accounts = messages.iter().filter_map(|message| match *message {
             Message::ReplicaRequest(partition, _, ReplicaRequest::Owner(account))
@@ -32,71 +33,84 @@ impl Replica {
             }
             _ => None,
         });
-        self.ledger.iter().for_each(|ledger| ledger.prefetch_accounts(accounts.clone()));
+        if let Some(ledger) = &self.ledger {
+            ledger.prefetch_accounts(accounts);
+        }
     }
 
-    pub fn ask(&mut self, origin: CallRef, question: ReplicaRequest, mail: &mut Outbox) {
+    pub fn on_replica_request(
+        &mut self,
+        origin: CallRef,
+        request: ReplicaRequest,
+        outbox: &mut Outbox,
+    ) {
         let Some(ledger) = &self.ledger else {
-            return self.loan.keep(origin, question, self.bounds.deferred_requests);
+            return self.async_apply.defer(origin, request, self.bounds.deferred_requests);
         };
-        match question {
+        match request {
             ReplicaRequest::Owner(account) => {
-                mail.answer(
+                outbox.respond(
                     origin,
                     Response::Owner(ledger.account(account).map(|account| account.member)),
                 );
             }
             ReplicaRequest::Decision(id) => match ledger.id_state(id) {
                 IdState::Claimed(holder) => {
-                    self.latecomers.add(id, origin, self.bounds.duplicate_waiter_ids);
-                    mail.answer(origin, Response::Claimed(holder));
+                    self.duplicate_waiters.add(id, origin, self.bounds.duplicate_waiter_ids);
+                    outbox.respond(origin, Response::Claimed(holder));
                 }
-                IdState::Decided(ruling) => mail.answer(origin, Response::Decided(ruling)),
-                IdState::NotRecent => self.look_up(id, Asker::Gateway(origin), mail),
+                IdState::Decided(notice) => outbox.respond(origin, Response::Decided(notice)),
+                IdState::NotRecent => self.look_up(id, Asker::Gateway(origin), outbox),
             },
             ReplicaRequest::Feed(request) => {
-                self.at_desk(mail, |desk, ledger, mail| desk.feed(origin, request, ledger, mail));
+                self.with_query_handler(outbox, |query_handler, ledger, outbox| {
+                    query_handler.feed(origin, request, ledger, outbox)
+                });
             }
         }
     }
 
-    pub(super) fn look_up(&mut self, id: TransferId, asker: Asker, mail: &mut Outbox) {
-        // Claims have extra room. If callers' retries could fill it all, a transfer that is half
-        // done would never finish.
+    /// Starts a search of the archive for an ID. If too many are in flight, it is dropped and the
+    /// asker retries.
+    pub(super) fn look_up(&mut self, id: TransferId, asker: Asker, outbox: &mut Outbox) {
+        // Claims get extra room. If clients' retries could use it all, a transfer whose funds are
+        // reserved but whose ID is not claimed might never finish.
         let extra = if matches!(asker, Asker::Claim(_)) { self.bounds.chases_a_sweep } else { 0 };
         if self.lookups.len() < self.bounds.lookups + extra {
             self.next_lookup += 1;
             self.lookups.insert(self.next_lookup, asker);
-            mail.lookups.push(Lookup { partition: self.id, id, token: self.next_lookup });
+            outbox.lookups.push(Lookup { partition: self.id, id, token: self.next_lookup });
         }
     }
 
-    pub fn looked_up(&mut self, token: u64, finding: LookupResult, mail: &mut Outbox) {
-        let asker = self.lookups.swap_remove(&token).expect("a lookup is answered once");
-        let (request, prior) = match (asker, finding) {
+    pub fn looked_up(&mut self, token: u64, result: LookupResult, outbox: &mut Outbox) {
+        let asker =
+            self.lookups.swap_remove(&token).expect("the disk answers each lookup exactly once");
+        let (request, lookup) = match (asker, result) {
             (Asker::Gateway(origin), LookupResult::Decided(decision)) => {
-                return mail
-                    .answer(origin, Response::Decided(DecisionNotice { decision, origin: None }));
+                return outbox
+                    .respond(origin, Response::Decided(DecisionNotice { decision, origin: None }));
             }
             (Asker::Gateway(origin), LookupResult::AbsentBelow(position)) => {
-                return mail.answer(origin, Response::Undecided(Some(position)));
+                return outbox.respond(origin, Response::Undecided(Some(position)));
             }
             (Asker::Gateway(origin), LookupResult::Unreadable) => {
-                return mail.answer(origin, Response::Undecided(None));
+                return outbox.respond(origin, Response::Undecided(None));
             }
-            (Asker::Desk(search), finding) => return search.end(finding, mail),
+            (Asker::Query(search), result) => return search.end(result, outbox),
             (Asker::Claim(_), LookupResult::Unreadable) => return,
             (Asker::Claim(request), LookupResult::AbsentBelow(position)) => {
                 (request, ArchiveLookup::AbsentBelow(position))
             }
             (Asker::Claim(request), LookupResult::Decided(decision)) => {
-                // A recent ruling is told when the claim is applied, and says which call brought it
-                // about.
+                // A decision that is still in the dedup window is sent when the claim is applied.
+                // That notice names the call that caused it, which the archive does not keep, and
+                // the gateway needs it to set `replayed`.
                 if self
                     .ledger()
                     .is_some_and(|it| it.id_state(decision.transfer.id) == IdState::NotRecent)
                 {
-                    mail.answer(
+                    outbox.respond(
                         request.origin,
                         Response::Decided(DecisionNotice { decision, origin: None }),
                     );
@@ -105,24 +119,25 @@ impl Replica {
             }
         };
         if let Some(leader) = &mut self.leader {
-            leader.log(Command::Claim(request, prior));
+            leader.log(Command::Claim(request, lookup));
         }
     }
 
-    /// Lets the desk work, and gives the disk what that calls for. A reading needs the newest
-    /// records there.
-    pub(super) fn at_desk(
+    /// Runs `work` on the query handler, and submits the lookups that it asks for. If it starts a
+    /// scan, the ledger's newest records are first sent to the archive, or the scan would miss
+    /// them.
+    pub(super) fn with_query_handler(
         &mut self,
-        mail: &mut Outbox,
+        outbox: &mut Outbox,
         work: impl FnOnce(&mut QueryHandler, &Partition, &mut Outbox),
     ) {
-        let (Some(ledger), readings) = (&self.ledger, mail.readings.len()) else { return };
-        work(&mut self.desk, ledger, mail);
-        if mail.readings.len() > readings {
-            self.archive(mail);
+        let (Some(ledger), scans) = (&self.ledger, outbox.scans.len()) else { return };
+        work(&mut self.query_handler, ledger, outbox);
+        if outbox.scans.len() > scans {
+            self.archive(outbox);
         }
-        while let Some(search) = self.desk.searches.pop() {
-            self.look_up(search.id, Asker::Desk(search), mail);
+        while let Some(search) = self.query_handler.searches.pop() {
+            self.look_up(search.id, Asker::Query(search), outbox);
         }
     }
 }

@@ -161,7 +161,8 @@ impl Machine {
         let lookup = |(id, token)| Lookup { partition: PARTITION, id, token };
         let lookups: Vec<_> = ids.into_iter().zip(0..).map(lookup).collect();
         let (count, mut findings) = (lookups.len(), Vec::new());
-        // Whatever is known at once is taken, so every scenario holds that path to the same promises.
+        // Whatever is known at once is taken, so every scenario holds that path to the same
+        // promises.
         let store = self.store.as_ref().unwrap();
         let mut lookups = lookups;
         lookups.retain(|lookup| {

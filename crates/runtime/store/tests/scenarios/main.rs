@@ -1,5 +1,5 @@
-//! Scenarios of a store on real files. A crash is a dropped store, and a power loss is that and then
-//! what the scenario does to the bytes that were never synced.
+//! Scenarios of a store on real files. A crash is a dropped store, and a power loss is that and
+//! then what the scenario does to the bytes that were never synced.
 
 mod archive;
 mod books;

@@ -1,8 +1,9 @@
-//! A reader's place as text, which any node can check and no caller can forge.
+//! Cursors: a reader's place in a feed or a statement, as text that any node can check and no
+//! caller can forge.
 //!
-//! The text ends in a keyed hash of the place and of the query that it was given out for. So a
-//! cursor that was mistyped, made up or meant for another query is refused, and never skips a
-//! posting.
+//! The text ends in a keyed hash of the place and of the query for which it was issued. A cursor
+//! that was mistyped, made up or issued for another query is therefore refused, instead of silently
+//! skipping postings.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -12,33 +13,34 @@ use serde::de::DeserializeOwned;
 use service::{BadCursor, Cursor, Reply};
 
 /// Makes and checks the cursors of one query.
-pub(super) struct Seal {
+pub(super) struct CursorCodec {
     placement: Placement,
     query: Vec<u8>,
 }
 
-impl Seal {
-    /// `kind` changes whenever the form of that kind's place does.
+impl CursorCodec {
+    /// `kind` names the type of query and the version of its cursor. Change it whenever the format
+    /// of the place changes, so that old cursors are refused.
     pub fn new(placement: Placement, kind: &str, query: impl Serialize) -> Self {
-        Self { placement, query: encode(&(kind, query)) }
+        Self { placement, query: to_bytes(&(kind, query)) }
     }
 
-    pub fn close(&self, place: &impl Serialize) -> Cursor {
-        let mut bytes = encode(place);
+    pub fn encode(&self, place: &impl Serialize) -> Cursor {
+        let mut bytes = to_bytes(place);
         bytes.extend(self.tag(&bytes));
         Cursor(URL_SAFE_NO_PAD.encode(bytes))
     }
 
-    /// `None` at the beginning.
-    pub fn open<Place: DeserializeOwned>(&self, cursor: &Cursor) -> Result<Option<Place>, Reply> {
-        let open = || {
+    /// Returns `None` for the empty cursor, which means the beginning.
+    pub fn decode<Place: DeserializeOwned>(&self, cursor: &Cursor) -> Result<Option<Place>, Reply> {
+        let decode = || {
             let bytes = URL_SAFE_NO_PAD.decode(&cursor.0).ok()?;
             let (place, _) =
                 bytes.split_last_chunk().filter(|&(place, tag)| *tag == self.tag(place))?;
             postcard::from_bytes(place).ok()
         };
         let place =
-            (!cursor.0.is_empty()).then(|| open().ok_or(Reply::BadCursor(BadCursor::Invalid)));
+            (!cursor.0.is_empty()).then(|| decode().ok_or(Reply::BadCursor(BadCursor::Invalid)));
         place.transpose()
     }
 
@@ -47,6 +49,6 @@ impl Seal {
     }
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("a vector takes any value")
+fn to_bytes(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("encoding into a vector cannot fail")
 }

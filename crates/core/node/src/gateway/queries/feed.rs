@@ -1,7 +1,8 @@
 //! A page of a member's feed, gathered from the nearest replica of every partition.
 //!
-//! Invariant: a partition's place moves by exactly the postings that go into the page. So there is
-//! no gap and no repeat, whichever replicas answer, and however much of an answer finds no room.
+//! Invariant: each partition's cursor advances by exactly the postings that go into the page. No
+//! posting is therefore skipped or repeated, whichever replicas respond, and even if only part of a
+//! response fits in the page.
 
 use std::mem;
 
@@ -12,18 +13,19 @@ use ledger::{
 use service::{BadCursor, Caller, FeedPage, FeedQuery, Reply};
 
 use super::Query;
-use super::cursor::Seal;
+use super::cursor::CursorCodec;
 use crate::message::{ReplicaRequest, Response};
 use crate::outbox::Outbox;
 use crate::query_handler::QueryResult;
 
 pub(in crate::gateway) struct Feed {
     member: MemberId,
-    seal: Seal,
-    /// For each partition.
+    codec: CursorCodec,
+    /// The reader's cursor in each partition.
     places: Vec<FeedCursor>,
     stages: Vec<Stage>,
     postings: Vec<Movement>,
+    /// How many more postings fit in the page.
     room: u16,
 }
 
@@ -40,13 +42,13 @@ impl Feed {
         if !caller.acts_for(member) {
             return Err(Reply::Forbidden);
         }
-        let seal = Seal::new(placement, "feed 1", member);
+        let codec = CursorCodec::new(placement, "feed 1", member);
         let partitions = placement.all().count();
-        let mut places: Vec<_> = seal.open(&after)?.unwrap_or_default();
+        let mut places: Vec<_> = codec.decode(&after)?.unwrap_or_default();
         places.resize(partitions, FeedCursor::default());
         Ok(Self {
             member,
-            seal,
+            codec,
             places,
             stages: vec![Stage::Asked; partitions],
             postings: Vec::new(),
@@ -60,6 +62,7 @@ impl Feed {
     ) {
         let (place, stage) =
             (&mut self.places[partition.index()], &mut self.stages[partition.index()]);
+        // A late or duplicate response would put the same postings in the page again.
         if (*place, *stage) != (after, Stage::Asked) {
             return;
         }
@@ -71,7 +74,8 @@ impl Feed {
         *stage = complete_through.map_or(Stage::HasMore, Stage::CompleteThrough);
     }
 
-    /// `None` unless every partition has been read to its end.
+    /// Returns the latest cut-off whose postings have all been read, or `None` unless every
+    /// partition has been read to its end.
     fn complete_through(&self) -> Option<CutoffNumber> {
         self.stages.iter().try_fold(CutoffNumber(u64::MAX), |least, stage| match *stage {
             Stage::CompleteThrough(cutoff) => Some(least.min(cutoff)),
@@ -85,7 +89,7 @@ impl Query for Feed {
         (0..self.stages.len() as u16).map(PartitionId).any(test)
     }
 
-    fn start(&self, origin: CallRef, mail: &mut Outbox) {
+    fn start(&self, origin: CallRef, outbox: &mut Outbox) {
         let asked = || {
             (0..).map(PartitionId).zip(&self.stages).filter(|&(_, &stage)| stage == Stage::Asked)
         };
@@ -94,15 +98,20 @@ impl Query for Feed {
         for (partition, _) in asked() {
             let request =
                 FeedRequest { member, after: self.places[partition.index()], room, share };
-            mail.ask(partition, origin, ReplicaRequest::Feed(request));
+            outbox.send_to_replica(partition, origin, ReplicaRequest::Feed(request));
         }
     }
 
-    fn hear(&mut self, answer: Response, origin: CallRef, mail: &mut Outbox) -> Option<Reply> {
-        let Response::Fact(fact) = answer else { return None };
-        match *fact {
-            QueryResult::Excerpt(ScanResult::Feed(excerpt)) => self.take(excerpt),
-            QueryResult::Excerpt(ScanResult::CursorLost) => {
+    fn on_response(
+        &mut self,
+        response: Response,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        let Response::Query(result) = response else { return None };
+        match *result {
+            QueryResult::Scan(ScanResult::Feed(scanned)) => self.take(scanned),
+            QueryResult::Scan(ScanResult::CursorLost) => {
                 return Some(Reply::BadCursor(BadCursor::Lost));
             }
             _ => {}
@@ -116,12 +125,12 @@ impl Query for Feed {
                 .iter_mut()
                 .filter(|it| **it == Stage::HasMore)
                 .for_each(|it| *it = Stage::Asked);
-            self.start(origin, mail);
+            self.start(origin, outbox);
             return None;
         }
         Some(Reply::Feed(Box::new(FeedPage {
             postings: mem::take(&mut self.postings),
-            next: self.seal.close(&self.places),
+            next: self.codec.encode(&self.places),
             more: complete_through.is_none(),
             complete_through: complete_through.unwrap_or_default(),
         })))

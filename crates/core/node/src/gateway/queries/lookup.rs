@@ -1,5 +1,5 @@
-//! A lookup: the ID's home says what became of it, and then the two accounts' owners say who may
-//! know.
+//! Looks up a transfer by its ID. The ID's partition gives the decision. A member may see it only
+//! if it owns one of the two accounts, so their owners are read next.
 
 use ledger::{AccountId, CallRef, Decision, PartitionId, Placement, TransferId};
 use service::{Caller, Reply};
@@ -14,7 +14,7 @@ pub(in crate::gateway) struct Lookup {
     caller: Caller,
     placement: Placement,
     decision: Option<Decision>,
-    /// The decision's accounts that may yet turn out to be the caller's.
+    /// The transfer's accounts whose owners have not been read yet.
     parties: Vec<AccountId>,
 }
 
@@ -23,31 +23,36 @@ impl Lookup {
         Self { id, caller, placement, decision: None, parties: Vec::new() }
     }
 
-    fn matters(&self) -> impl Iterator<Item = (PartitionId, LeaderQuery)> {
-        let home = self
+    fn open_queries(&self) -> impl Iterator<Item = (PartitionId, LeaderQuery)> {
+        let id_partition = self
             .decision
             .is_none()
             .then(|| (self.placement.of_id(self.id), LeaderQuery::Decision(self.id)));
         let owner = |&account| (self.placement.of_account(account), LeaderQuery::Owner(account));
-        home.into_iter().chain(self.parties.iter().map(owner))
+        id_partition.into_iter().chain(self.parties.iter().map(owner))
     }
 }
 
 impl Query for Lookup {
     fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool {
-        self.matters().any(|(partition, _)| test(partition))
+        self.open_queries().any(|(partition, _)| test(partition))
     }
 
-    fn start(&self, origin: CallRef, mail: &mut Outbox) {
-        self.matters().for_each(|(partition, matter)| {
-            mail.work(partition, LeaderRequest::Query(origin, matter))
+    fn start(&self, origin: CallRef, outbox: &mut Outbox) {
+        self.open_queries().for_each(|(partition, query)| {
+            outbox.send_to_leader(partition, LeaderRequest::Query(origin, query))
         });
     }
 
-    fn hear(&mut self, answer: Response, origin: CallRef, mail: &mut Outbox) -> Option<Reply> {
-        let Response::Fact(fact) = answer else { return None };
+    fn on_response(
+        &mut self,
+        response: Response,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        let Response::Query(result) = response else { return None };
         let tell = |decision| Some(Reply::Decision(Box::new(decision)));
-        match (*fact, self.decision) {
+        match (*result, self.decision) {
             (QueryResult::Decision(None), None) => Some(Reply::UnknownTransfer),
             (QueryResult::Decision(Some(decision)), None) if self.caller == Caller::Operator => {
                 tell(decision)
@@ -55,7 +60,7 @@ impl Query for Lookup {
             (QueryResult::Decision(Some(decision)), None) => {
                 self.decision = Some(decision);
                 self.parties = vec![decision.transfer.debit, decision.transfer.credit];
-                self.start(origin, mail);
+                self.start(origin, outbox);
                 None
             }
             (QueryResult::Owner(_, Some(owner)), Some(decision)) if self.caller.acts_for(owner) => {

@@ -1,7 +1,7 @@
-//! The calls that ask about the past: a lookup, a page of a feed, a page of a statement.
+//! The calls that read the past: a lookup, a page of a feed, and a page of a statement.
 //!
-//! None of them sends anything that could be logged. Like every task, each may be started again at
-//! any step, and may hear an answer late or twice.
+//! None of them writes to a log. Like every task, each may be restarted at any step, and may get a
+//! response late or twice.
 
 mod cursor;
 mod feed;
@@ -18,8 +18,15 @@ use crate::message::Response;
 use crate::outbox::Outbox;
 
 pub(super) trait Query: Send {
+    /// Whether `test` holds for any partition that the query needs.
     fn involves(&self, test: &dyn Fn(PartitionId) -> bool) -> bool;
-    /// Sends whatever is unanswered.
-    fn start(&self, origin: CallRef, mail: &mut Outbox);
-    fn hear(&mut self, answer: Response, origin: CallRef, mail: &mut Outbox) -> Option<Reply>;
+    /// Sends every request that has not been answered yet.
+    fn start(&self, origin: CallRef, outbox: &mut Outbox);
+    /// Returns the reply to the caller, if this response completes the query.
+    fn on_response(
+        &mut self,
+        response: Response,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply>;
 }

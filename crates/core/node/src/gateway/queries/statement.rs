@@ -1,17 +1,17 @@
-//! A page of a statement.
+//! A page of an account's statement.
 //!
-//! It begins with a balance read. That shows whose the account is, and it ends only once the
-//! account's acknowledged debits are posted. The leader then waits for the credits, so the
-//! statement holds them all.
+//! The query begins with a balance read. That shows who owns the account, and it finishes only once
+//! the account's acknowledged debits are posted. The leader then waits for the credits that were
+//! acknowledged early, so the statement includes every acknowledged transfer.
 //!
-//! A cursor holds a position in the archive. After a recovery or a restore that position may hold
-//! another record, so a cursor is valid only under the ledger ID for which it was made.
+//! A cursor holds an offset in the archive. After a disaster recovery or a restore, that offset may
+//! hold a different record, so a cursor is valid only under the ledger ID for which it was issued.
 
 use ledger::{CallRef, PartitionId, Rest, ScanResult, StatementRequest, StatementScanResult};
 use service::{BadCursor, Caller, Reply, StatementPage, StatementQuery};
 
 use super::Query;
-use super::cursor::Seal;
+use super::cursor::CursorCodec;
 use crate::Config;
 use crate::message::{LeaderRequest, Response};
 use crate::outbox::Outbox;
@@ -23,7 +23,7 @@ pub(in crate::gateway) struct Statement {
     ledger: u64,
     partition: PartitionId,
     caller: Caller,
-    seal: Seal,
+    codec: CursorCodec,
     permitted: bool,
 }
 
@@ -31,8 +31,8 @@ impl Statement {
     pub fn new(query: StatementQuery, caller: Caller, config: &Config) -> Result<Self, Reply> {
         let (placement, ledger) = (config.placement, config.ledger_id as u64);
         let StatementQuery { account, period, cursor, limit } = query;
-        let seal = Seal::new(placement, "statement 4", (account, period));
-        let (made_for, from): (Option<u64>, _) = seal.open(&cursor)?.unzip();
+        let codec = CursorCodec::new(placement, "statement 4", (account, period));
+        let (made_for, from): (Option<u64>, _) = codec.decode(&cursor)?.unzip();
         if made_for.is_some_and(|it| it != ledger) {
             return Err(Reply::BadCursor(BadCursor::Lost));
         }
@@ -42,14 +42,14 @@ impl Statement {
             ledger,
             partition: placement.of_account(account),
             caller,
-            seal,
+            codec,
             permitted: false,
         })
     }
 
     fn page(&self, StatementScanResult { movements, rest }: StatementScanResult) -> Reply {
         let rest = match rest {
-            Rest::From(place) => Rest::From(self.seal.close(&(self.ledger, place))),
+            Rest::From(place) => Rest::From(self.codec.encode(&(self.ledger, place))),
             Rest::OpeningBalance(balance) => Rest::OpeningBalance(balance),
         };
         Reply::Statement(Box::new(StatementPage { postings: movements, rest }))
@@ -61,17 +61,22 @@ impl Query for Statement {
         test(self.partition)
     }
 
-    fn start(&self, origin: CallRef, mail: &mut Outbox) {
-        let work = if self.permitted {
+    fn start(&self, origin: CallRef, outbox: &mut Outbox) {
+        let request = if self.permitted {
             LeaderRequest::Query(origin, LeaderQuery::Statement(Box::new(self.request)))
         } else {
             LeaderRequest::Read(origin, self.request.account)
         };
-        mail.work(self.partition, work);
+        outbox.send_to_leader(self.partition, request);
     }
 
-    fn hear(&mut self, answer: Response, origin: CallRef, mail: &mut Outbox) -> Option<Reply> {
-        match answer {
+    fn on_response(
+        &mut self,
+        response: Response,
+        origin: CallRef,
+        outbox: &mut Outbox,
+    ) -> Option<Reply> {
+        match response {
             Response::Account(_) if self.permitted => None,
             Response::Account(None) => Some(Reply::UnknownAccount),
             Response::Account(Some(account)) if !self.caller.acts_for(account.member) => {
@@ -79,11 +84,11 @@ impl Query for Statement {
             }
             Response::Account(Some(_)) => {
                 self.permitted = true;
-                self.start(origin, mail);
+                self.start(origin, outbox);
                 None
             }
-            Response::Fact(fact) => match *fact {
-                QueryResult::Excerpt(ScanResult::Statement(excerpt)) => Some(self.page(excerpt)),
+            Response::Query(result) => match *result {
+                QueryResult::Scan(ScanResult::Statement(scanned)) => Some(self.page(scanned)),
                 QueryResult::UnknownCutoff => Some(Reply::UnknownCutoff),
                 _ => None,
             },
@@ -115,8 +120,8 @@ mod tests {
         };
         let listing_from_zero = postcard::to_stdvec(&(ArchiveOffset(0), 1_u8, 0_i64)).unwrap();
         let place: StatementCursor = postcard::from_bytes(&listing_from_zero).unwrap();
-        let excerpt = StatementScanResult { movements: Vec::new(), rest: Rest::From(place) };
-        let Reply::Statement(page) = begin(1, Cursor::default()).unwrap().page(excerpt) else {
+        let scanned = StatementScanResult { movements: Vec::new(), rest: Rest::From(place) };
+        let Reply::Statement(page) = begin(1, Cursor::default()).unwrap().page(scanned) else {
             panic!()
         };
         let Rest::From(cursor) = page.rest else { panic!() };
