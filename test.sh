@@ -112,7 +112,7 @@ test_audit() {
 
 missing=()
 
-# need WHAT COMMAND...: WHAT is missing unless COMMAND succeeds.
+# need WHAT COMMAND...: adds WHAT to the list of missing programs unless COMMAND succeeds.
 need() {
   "${@:2}" >/dev/null 2>&1 || missing+=("$1")
 }
@@ -137,7 +137,7 @@ needs_lab() {
     python3 -c 'import ensurepip, sys; assert sys.version_info >= (3, 11)'
 }
 
-# For the tests in testing/e2e/, which drive a lab from outside: the program, and a `python` that has pytest.
+# Prepares what the tests in testing/e2e/ need to drive a lab: the program, and a `python` that has pytest.
 prepare_lab() {
   build_meridian
   [ -e "$TOOLS/python/bin/pip" ] || python3 -m venv "$TOOLS/python"

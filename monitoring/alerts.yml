@@ -1,5 +1,5 @@
-# A `page` means that members are hurt now, or that the next fault would stop the ledger. A `ticket` can wait
-# for the morning. A failover that worked is over before any of these fires.
+# The severity `page` means that members are affected now, or that the next fault would stop service. A `ticket`
+# can wait until morning. The pause of a successful failover is too short to fire any of these alerts.
 groups:
   - name: meridian
     rules:

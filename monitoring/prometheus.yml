@@ -1,5 +1,6 @@
-# docs/deployment.md says which files go beside this one, and makes targets.json from the cluster file.
-# The alerts need the job's name and each target's `node` and `site`, since a node that is down cannot say which it is.
+# docs/deployment.md lists the files that belong beside this one, and shows how to generate targets.json.
+# The alerts rely on the job's name, and on each target's labels `node` and `site`. Those labels are set in
+# targets.json, because a node that is down cannot report them itself.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -12,7 +13,7 @@ scrape_configs:
     scheme: https
     tls_config:
       ca_file: ca.pem
-      # A member that owns no account, so that this key can move and read no money.
+      # This member owns no account, so its key can neither move money nor read a balance.
       cert_file: 65535.pem
       key_file: 65535.key
     file_sd_configs:
