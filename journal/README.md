@@ -139,6 +139,7 @@ These ten decisions explain the system, and are best read in this order.
 - [86 The failure drills on the commit of the fourth audit](reports/86-drills-on-the-audited-commit.md)
 - [94 The disaster recovery drill](reports/94-recovery-drill.md)
 - [100 Speed before and after the safety work](reports/100-speed-after-the-safety-work.md)
+- [104 The benchmarks run by run, from the baseline to `c75a2ae`](reports/104-performance-run-by-run.md)
 
 ### Independent audits
 
@@ -147,6 +148,7 @@ These ten decisions explain the system, and are best read in this order.
 - [80 The third audit: maintenance, machine changes and backups](reports/80-third-audit.md)
 - [82 The fourth audit: a full pass, and the gaps in coverage](reports/82-fourth-audit.md)
 - [95 The fifth audit: disaster recovery under load](reports/95-fifth-audit.md)
+- [103 The audits run by run, and every bug that they found](reports/103-audit-run-by-run.md)
 
 ### Simulator runs
 

@@ -40,7 +40,7 @@ then a fault in both. Three things kept us touching fresh pages:
 | Before, while traced, 45 s | 16.5 | 26.5 | 1,778 |
 | Only the allocator's setting, 45 s | 13.8 | 17.6 | 1,914 |
 
-[Performance](../../docs/performance.md) has both changes together, on a quiet machine.
+[104](../reports/104-performance-run-by-run.md) has both changes together, on a quiet machine.
 
 To set the allocator we could call its C function, which takes `unsafe` and an option's number that the bindings do not name; or ask every user to
 set a variable; or have the program set it and start itself again. We took the last. It costs one `exec`, and the workspace still forbids `unsafe`.

@@ -8,7 +8,7 @@
 
 The [third](80-third-audit.md) left three debts. A fix came after its full pass, and only some runs were repeated. `plant` had failed
 once. And several promises were listed as not tested. A reviewer who wrote none of the Rust paid those, and then ran everything once on
-`85905f3`. [docs/audit.md](../../docs/audit.md) has the counts.
+`85905f3`. [103](103-audit-run-by-run.md#the-last-audit-at-full-size) has the counts.
 
 ## The passes before
 | Commit | What ran | Result |

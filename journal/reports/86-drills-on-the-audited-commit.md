@@ -1,13 +1,13 @@
 # 86 The failure drills on the commit of the fourth audit
 
-**Status:** A report on commit `85905f3`. [Performance](../../docs/performance.md) has the benchmarks.
+**Status:** A report on commit `85905f3`. [104](104-performance-run-by-run.md) has the benchmarks.
 
 - We ran every drill once at 40,000 transfers a second over 30 million accounts, and no run broke a promise.
 - A lost leader cost about 195 ms without service, and a lost site or a cut link 239 to 248 ms.
 - Both overload drills missed their targets. In the worst later run the disk was slow, and one transfer took 3 s.
 
 All of `85905f3`, at 40,000 transfers a second over 30 million accounts, on the Xeon, once each, with fresh seeds. **No run had a violation.**
-The benchmarks are in [Performance](../../docs/performance.md). These came before we found [the disk's core](../decisions/65-avoid-the-disk-interrupt-core.md).
+The benchmarks are in [104](104-performance-run-by-run.md). These came before we found [the disk's core](../decisions/65-avoid-the-disk-interrupt-core.md).
 
 | `meridian drill` | `outage_ms` | Limit | |
 |---|---|---|---|

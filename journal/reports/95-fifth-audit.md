@@ -6,7 +6,7 @@
 - One promise was not kept: the ID of a lost request is not always free, because the recovery may finish an earlier attempt at it.
 - A true power loss erased the time that a recovery names, which no test that only kills processes could show.
 
-[docs/audit.md](../../docs/audit.md#the-latest-audit) has the runs and the counts.
+[103](103-audit-run-by-run.md#the-latest-audit) has the runs and the counts.
 
 ## The problem
 The audit still called `declare-lost`, and knew nothing of ledger IDs. Its rules all assume one history, and a recovery that loses
@@ -56,7 +56,7 @@ survivors cannot tell an acknowledged entry from a superseded one, so that would
 first. Cutting back only when the witness shows that the lost site held the grant would not save the promise, because the witness may be lost too.
 The price remains real: a member can find a declined transfer settled, and a cancellation then reveals that and cannot undo it.
 
-[The new rules](../../docs/audit.md#a-rule-that-was-replaced) held on the three records that had broken the old one. Their first run under
+[The new rules](103-audit-run-by-run.md#a-rule-that-was-replaced) held on the three records that had broken the old one. Their first run under
 load broke six rules, for four reasons:
 
 | What broke | Why | What we did |
@@ -64,7 +64,7 @@ load broke six rules, for four reasons:
 | P6: a cancellation was declined for funds, though a credit of 677 had been acknowledged | The lost site had settled that credit alone. The new ledger finished an earlier attempt with the same outcome, but only just after the cancellation | The checker had trusted an old answer whenever the new one agreed. It now takes every such answer as never given, as the promise says |
 | Three cancellations were `forbidden` | The recovery had given up the opening of their debit accounts | The guide now describes this answer. The checker allows it only if that opening is missing |
 | The background load failed its check | The next disaster came before that run had had one answer, so its checker had nothing to judge | A run without any answer is excused, but only in a ledger that has been replaced |
-| The command warned of a loss where the table says that there is none | A node had just rejoined with an empty disk, and had not yet noted that it had caught up | This is the system's fault, and [is open](../../docs/audit.md#open). The rule is unchanged |
+| The command warned of a loss where the table says that there is none | A node had just rejoined with an empty disk, and had not yet noted that it had caught up | This is the system's fault, and [is open](#afterwards). The rule is unchanged |
 
 ## Afterwards
 
