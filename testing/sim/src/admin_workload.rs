@@ -1,5 +1,6 @@
-//! What an operator does amid the load: cut-offs, and changes to the very accounts that contend,
-//! with late repeats of old orders, reused IDs, and members who try to give orders.
+//! The admin operations that an operator sends during the load: cut-offs, and changes to the
+//! accounts that the transfers contend for. It also repeats old operations, reuses their IDs with
+//! different content, and has members try operations that only an operator may send.
 
 use checker::AdminRequest;
 use ledger::{
@@ -11,7 +12,7 @@ use crate::rng::SimRng;
 
 #[derive(Default)]
 pub struct AdminWorkload {
-    /// How many of a hundred requests are the operator's.
+    /// The percentage of all requests that come from this workload.
     pub percent: u32,
     operations: Vec<(AdminOpId, AdminAction)>,
     cutoffs: u64,
@@ -32,7 +33,8 @@ impl AdminWorkload {
         self.operations.iter().map(|&(id, action)| AdminRequest::Order(id, action).into())
     }
 
-    /// Its IDs are those of the transfers too, which must do no harm.
+    /// Returns a call for a new operation. The IDs deliberately overlap with the transfers' IDs,
+    /// which must do no harm.
     pub fn new_operation(&mut self, action: AdminAction) -> Call {
         self.cutoffs += u64::from(action == AdminAction::CutOff);
         self.operation_with_id(TransferId(self.operations.len() as u128 + 1), action)
@@ -85,7 +87,8 @@ impl AdminWorkload {
     }
 }
 
-/// Bars are lifted more often than they are set, so that most transfers still contend for funds.
+/// Draws a change. Blocks and suspensions are lifted more often than they are imposed, so that most
+/// transfers still contend for funds.
 fn change(account: AccountId, member: MemberId, rng: &mut SimRng) -> Change {
     let limit = rng.pick(&[0, 0, 20, 50, 200, 400]).try_into().expect("a valid limit");
     let amount = if rng.percent(5) {

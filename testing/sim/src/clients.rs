@@ -1,5 +1,6 @@
-//! The banks. They call any node, send the same request again when they hear `retry` or lose
-//! patience, and sometimes give up. Every call and reply is kept for the history's checker.
+//! The simulated member banks. A client calls any node, sends the same request again when it gets
+//! `retry` or times out, and sometimes gives up. Every call and reply is recorded for the `checker`
+//! crate.
 
 use std::time::Duration;
 
@@ -21,23 +22,25 @@ use crate::trace::say;
 use crate::workload::Workload;
 use crate::world::World;
 
-/// New requests wait while this many are unanswered, so that an outage does not make a run dear.
+/// No new request is made while this many are unanswered, so that an outage does not make a run
+/// slow to simulate.
 const PENDING_MAX: usize = 24;
 
 pub struct Clients {
     pub workload: Workload,
-    /// The newest ledger that has answered them.
+    /// The newest ledger from which the clients have had an answer.
     pub ledger: Uuid,
-    /// The active ledger's history. A call's ID is its place here.
+    /// Every call to the active ledger. A call's ID is its index here.
     pub calls: Vec<Sent>,
     /// When the link between the sites was cut and healed.
     pub cuts: Vec<(Time, checker::Fault)>,
-    /// When the next new request is made. `Time::MAX` while the load is off.
+    /// When the next new request is made, or `Time::MAX` while the load is stopped.
     pub next_request: Time,
     pending: Vec<PendingRequest>,
     due: Time,
 }
 
+/// One call, and its reply if there has been one.
 #[derive(Clone)]
 pub struct Sent {
     pub node: NodeId,
@@ -93,7 +96,7 @@ impl Clients {
         self.calls[call.0 as usize].reply.as_ref().map(|(_, reply)| reply)
     }
 
-    /// Each transfer that was sent, with its reply if that was final.
+    /// Returns each transfer that was sent, with its reply if the reply was final.
     pub fn transfers(&self) -> impl Iterator<Item = (Transfer, Option<&Reply>)> {
         self.calls.iter().filter_map(|sent| {
             let Call::Transfer(transfer) = sent.call else { return None };
@@ -102,6 +105,7 @@ impl Clients {
         })
     }
 
+    /// Has the checker judge the calls, together with the lookups and feed pages in `read`.
     pub fn verdict(&self, read: &[Event]) -> Verdict {
         let openings = self.workload.openings().into_iter().map(Event::Opening);
         let cuts = self.cuts.iter().map(|(at, fault)| Event::Fault((*at).into(), fault.clone()));
@@ -147,12 +151,13 @@ impl World<'_> {
         self.clients.next_request = self.now;
     }
 
-    /// Makes no new requests. Those in hand are still sent again.
+    /// Stops making new requests. Unanswered ones are still retried.
     pub fn stop_load(&mut self) {
         self.clients.next_request = Time::MAX;
     }
 
-    /// Sends one call once. It goes into the history of the node's own ledger.
+    /// Sends one call, without retries. It is recorded in the history of the ledger that the node
+    /// belongs to.
     pub fn call(&mut self, node: NodeId, caller: Caller, call: Call) -> CallId {
         if !self.is_of_active(node) {
             return self.within(self.ledger_of(node), |world| world.call(node, caller, call));
@@ -170,7 +175,8 @@ impl World<'_> {
         id
     }
 
-    /// A node that is down refuses the connection at once, so clients call only those that run.
+    /// Picks a data node that is running. A real node that is down refuses the connection at once,
+    /// so calls to such nodes are not simulated.
     pub fn any_gateway(&mut self) -> Option<NodeId> {
         let running = self.running() & DATA;
         running.iter().nth(self.rng.within(0..running.count().max(1)))
@@ -206,6 +212,7 @@ impl World<'_> {
         }
     }
 
+    /// Makes the new requests and the retries that are due.
     pub fn clients_act(&mut self) {
         if self.clients.next_request <= self.now {
             let count = self.rng.weighted(&[(6, 1), (2, 3), (1, 12)]);
@@ -230,6 +237,7 @@ impl World<'_> {
         self.clients.find_due();
     }
 
+    /// Checks and records a node's reply, and schedules a retry unless the reply is final.
     pub fn replied(&mut self, node: NodeId, id: CallId, reply: Reply) {
         say!(self, Calls, "reply {} from {}: {reply:?}", id.0, name(node));
         let process =
@@ -273,6 +281,7 @@ impl World<'_> {
     }
 }
 
+/// Returns the coverage counter for this kind of reply, if it has one.
 fn seen(reply: &Reply) -> impl Iterator<Item = Seen> {
     let seen = match *reply {
         Reply::Decided { replayed: true, .. } => Some(Seen::Replayed),

@@ -1,4 +1,5 @@
-//! A machine's monotonic clock. It never runs backwards, and that is all a node may count on.
+//! A machine's monotonic clock. It may jump ahead or run at the wrong rate. A node may rely only on
+//! its never running backwards.
 
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ pub const fn us(micros: u64) -> Duration {
 }
 
 pub struct Clock {
-    /// The world's time and this clock's reading, when it was last set.
+    /// The simulation's time and this clock's reading, at the moment when the clock was last
+    /// changed.
     set: (Time, Time),
     rate_percent: u32,
 }
@@ -27,7 +29,7 @@ impl Clock {
         self.set.1 + scale(now - self.set.0, self.rate_percent, 100)
     }
 
-    /// The world's time at which the clock will have reached `reading`.
+    /// Returns the simulation's time at which this clock will show `reading`.
     pub fn when(&self, reading: Time) -> Time {
         self.set.0 + scale(reading.saturating_sub(self.set.1), 100, self.rate_percent)
     }

@@ -1,4 +1,5 @@
-//! Counts of the rare paths that runs took. A soak that never took one has not tested it.
+//! Coverage counters, which record how often the runs reached each event of interest. A soak in
+//! which a counter stays at zero has not tested that path.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -6,6 +7,7 @@ use std::fmt;
 use serde::Serialize;
 use strum::{Display, EnumIter, IntoEnumIterator};
 
+/// An event that is counted.
 #[derive(Clone, Copy, Debug, Display, EnumIter, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]

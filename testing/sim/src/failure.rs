@@ -1,4 +1,4 @@
-//! How a run ends when a check fails: it unwinds to whoever started it.
+//! How a run fails. A failed check unwinds the stack to [`crate::Plan::run`], which reports it.
 
 use std::any::Any;
 use std::{fmt, panic};
@@ -14,13 +14,13 @@ pub struct Failure {
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
-    /// Something happened that never may.
+    /// A safety property was violated.
     Unsafe,
-    /// An invariant of the design was broken, though nothing worse came of it in this run.
+    /// One of the protocol's invariants was broken, but no promise was broken in this run.
     Breach,
-    /// Something that must happen did not.
+    /// A liveness property was violated: something that must happen did not.
     Stuck,
-    /// A script did not reach the state that it is about, so it proves nothing.
+    /// A script did not reach the state that it is meant to test, so the run proves nothing.
     SetupFailed,
     /// An assertion failed, in a node or in the simulator.
     Panic,
@@ -46,7 +46,7 @@ impl fmt::Display for Failure {
             Kind::Unsafe => "unsafe",
             Kind::Breach => "broken invariant",
             Kind::Stuck => "stuck",
-            Kind::SetupFailed => "missed its aim",
+            Kind::SetupFailed => "the script's setup failed",
             Kind::Panic => "panic",
         };
         write!(formatter, "{kind}: {}", self.message)

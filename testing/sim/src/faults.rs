@@ -1,4 +1,4 @@
-//! Everything that can go wrong, as verbs for scripts and for the random schedule.
+//! The faults that scripts and the random schedule can inject into machines, disks and the network.
 
 use std::time::Duration;
 
@@ -17,20 +17,20 @@ use crate::trace::say;
 pub use crate::volumes::BadDisk;
 use crate::world::World;
 
-/// Longer than any run: it lasts until `heal`.
+/// A duration longer than any run, for a fault that lasts until `heal`.
 pub const FOR_EVER: Duration = Duration::from_secs(3600);
 
-/// A node's ticks count from its first turn after a start or a pause. That turn is put off by up to
-/// one tick, so that nodes which start or wake together still tick out of step.
+/// A node's ticks are counted from its first iteration after a start or a pause. That iteration is
+/// delayed by up to this long, so that nodes which start or wake together do not tick in step.
 const TICK: Duration = ms(10);
 
-/// Machines.
+/// Faults of machines.
 impl World<'_> {
     pub fn running(&self) -> Nodes {
         self.setup.nodes.those(|node| self.node(node).is_some())
     }
 
-    /// Cuts the power, so that what was not synced may be lost.
+    /// Cuts the power to these machines, so that writes which were not synced may be lost.
     pub fn kill(&mut self, nodes: Nodes) {
         let nodes = nodes & self.running();
         if !nodes.is_empty() {
@@ -63,8 +63,8 @@ impl World<'_> {
         }
     }
 
-    /// Starts those of the nodes that are down, from their disks, unless the store refuses the
-    /// folder.
+    /// Starts those of the nodes that are down, unless the store would refuse their data
+    /// directories.
     pub fn start(&mut self, nodes: Nodes) {
         let nodes = ((nodes & self.setup.nodes) - self.running())
             .those(|node| self.machine(node).can_start());
@@ -120,9 +120,9 @@ impl World<'_> {
         }
     }
 
-    /// Has a replica take its leader for dead, as a false alarm would.
+    /// Makes a replica start an election, as it would if it wrongly suspected its leader.
     pub fn campaign(&mut self, node: Nodes, partition: PartitionId) {
-        say!(self, Events, "p{}: {node} CAMPAIGNS out of turn", partition.0);
+        say!(self, Events, "p{}: {node} CAMPAIGNS on a false suspicion", partition.0);
         let now = self.now;
         if let Some(process) = &mut self.machine_mut(node.id()).process {
             process.node.replicator_mut().campaign(group(partition));
@@ -147,7 +147,7 @@ impl World<'_> {
         machine.process.iter_mut().for_each(|process| process.next_iteration_at = now);
     }
 
-    /// Ends every fault. Bad disks stay as they are.
+    /// Ends every fault. A disk that has been swapped for a bad one is not swapped back.
     pub fn heal(&mut self) {
         say!(self, Events, "HEAL everything");
         self.heal_but_for(Nodes::default());
@@ -171,7 +171,7 @@ impl World<'_> {
     }
 }
 
-/// Disks.
+/// Faults of disks.
 impl World<'_> {
     pub fn slow_disk(&mut self, node: NodeId, sync: Duration) {
         say!(self, Events, "DISK of {} syncs in {sync:?}", name(node));
@@ -189,7 +189,7 @@ impl World<'_> {
     }
 }
 
-/// The network.
+/// Faults of the network.
 impl World<'_> {
     pub fn cut(&mut self, one: Nodes, other: Nodes) {
         say!(self, Events, "CUT {} from {}", one & self.setup.nodes, other & self.setup.nodes);
@@ -208,11 +208,11 @@ impl World<'_> {
     }
 
     pub fn reconnect(&mut self, one: Nodes, other: Nodes) {
-        say!(self, Events, "JOIN {} and {}", one & self.setup.nodes, other & self.setup.nodes);
+        say!(self, Events, "RECONNECT {} and {}", one & self.setup.nodes, other & self.setup.nodes);
         self.change_both_ways(one, other, |link| link.cut = false);
     }
 
-    /// Gives links the loss, lag and echoes of `like`.
+    /// Gives these links the loss, delay and duplication of `like`.
     pub fn disturb(&mut self, from: Nodes, to: Nodes, like: Link) {
         say!(
             self,
@@ -224,15 +224,16 @@ impl World<'_> {
         self.change_links(from, to, |link| *link = Link { cut: link.cut, ..like });
     }
 
-    /// Repairs every link, and lets the held packets go.
+    /// Repairs every link, and delivers the packets that are held.
     pub fn repair_links(&mut self) {
-        say!(self, Events, "MEND every link");
+        say!(self, Events, "REPAIR every link");
         self.network.hold = None;
         self.network.release(self.now, |_| true);
         self.change_links(ALL, ALL, |link| *link = Link::default());
     }
 
-    /// From now on, sets aside these packets and no others.
+    /// From now on, holds back the packets that match, and no others. Packets that are already held
+    /// stay held until they are released.
     pub fn hold(&mut self, which: impl Fn(&Envelope) -> bool + 'static) {
         self.network.hold = Some(Box::new(which));
     }

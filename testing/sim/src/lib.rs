@@ -1,18 +1,23 @@
-//! A whole cluster in one thread: the real [`node::Node`]s over a fake network, clock and disk.
+//! A deterministic simulator. It runs a whole cluster in one thread, with the real [`node::Node`]
+//! on a simulated network, clock and disk.
 //!
-//! A seed decides everything in a run, so any failure can be replayed exactly. A run founds a
-//! cluster, puts it under load, strikes it with random faults or a [`Script`], heals it, and
-//! requires it to recover by itself. The promises are checked all along.
+//! The seed determines everything in a run, so any failure can be reproduced exactly. A run
+//! bootstraps a cluster, puts it under load, injects random faults or follows a [`Script`], heals
+//! the faults, and requires the cluster to return to normal without help. The promises are checked
+//! throughout. P1 to P7 in these comments are the promises in `docs/promises.md`.
 //!
-//! | Module | Idea |
+//! | Modules | Subject |
 //! |---|---|
-//! | `world` | the event loop |
-//! | `machine`, `clock`, `network`, `disk` | the fakes, each as hostile as its contract allows |
-//! | `setup`, `workload`, `clients` | which cluster, and what the banks do |
-//! | `faults`, `volumes`, `schedule`, `triggers`, `scripts` | what can go wrong: at random, just after an event, or aimed at one race |
+//! | `world`, `rng` | The event loop, and the source of randomness |
+//! | `machine`, `clock`, `network`, `disk` | The simulated hardware |
+//! | `setup`, `nodes` | The cluster's size and tuning, and the names of its machines |
+//! | `workload`, `admin_workload`, `clients`, `readers` | What banks and operators send |
+//! | `faults`, `volumes`, `zombie` | The faults that can be injected |
+//! | `maintenance`, `machine_changes` | Stops, drains, evictions and changes of machines |
+//! | `schedule`, `triggers`, `scripts` | Faults at random, just after an event, or scripted |
 //! | `recovery` | `meridian recover`, and the several ledgers that a run then has |
-//! | `audit`, `ending` | the checks, during a run and after it |
-//! | `run`, `soak`, `tally`, `trace` | running one seed or many, and telling of it |
+//! | `invariants`, `lifecycle`, `observe` | The checks during a run and at its end |
+//! | `run`, `soak`, `failure`, `coverage`, `trace` | Running one seed or many, and reporting |
 
 mod admin_workload;
 mod clients;

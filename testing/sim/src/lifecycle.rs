@@ -1,5 +1,5 @@
-//! How every run begins and ends. At the end all faults are healed, and the cluster must then put
-//! itself right with no help, and have nothing to hide.
+//! The beginning and the end that every run shares. At the end all faults are healed, the cluster
+//! must return to normal without help, and the final checks are made.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -17,12 +17,13 @@ use crate::nodes::{A, ALL, B, Nodes, name};
 use crate::trace::say;
 use crate::world::World;
 
-/// Ample for any recovery, the longest hold-down included. Waiting costs only a run that is stuck.
+/// Longer than any return to normal takes, including the longest hold-down. Only a run that is
+/// stuck waits this long.
 const TIMEOUT: Duration = Duration::from_secs(100);
 const STORM_CALLS: usize = 30;
 
 impl World<'_> {
-    /// Founds the cluster, opens the accounts, and starts the load.
+    /// Bootstraps the cluster, opens the accounts, and starts the load.
     pub fn begin(&mut self) {
         self.start_one_by_one(ALL);
         for openings in self.clients.workload.openings().chunks(OPENINGS_MAX) {
@@ -37,13 +38,15 @@ impl World<'_> {
         self.start_load();
     }
 
+    /// Heals every fault, waits for the cluster to return to normal, and makes the final checks.
     pub fn end(&mut self) {
         self.heal();
         self.finish_recoveries();
         self.await_that("the cluster is back to normal", Self::is_normal);
         self.await_that("the leaders are spread out", Self::leaders_are_spread);
         self.stop_load();
-        // Before anything is sent again: a transfer whose client has gone must finish by itself.
+        // Wait before anything is sent again, because a transfer must finish even if its client has
+        // given up.
         self.await_quiet();
         self.resolve_transfers();
         self.repeat_admin_operations();
@@ -53,7 +56,7 @@ impl World<'_> {
         self.await_quiet();
         self.await_that("the logs are short", Self::logs_are_short);
         self.await_that("no disk keeps what has moved away", Self::disks_are_tidy);
-        self.await_that("no ledger is lent out", |world| {
+        self.await_that("every apply task has finished", |world| {
             world
                 .machines
                 .iter()
@@ -69,19 +72,20 @@ impl World<'_> {
         self.check_earlier_histories();
     }
 
+    /// Runs until `done` is true, and fails the run as stuck if that takes longer than `TIMEOUT`.
     pub fn await_that(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
         let end = self.now + TIMEOUT;
         while !done(self) {
             if self.now > end {
                 self.describe();
-                fail!(Stuck, "it never comes about that {what}");
+                fail!(Stuck, "timed out waiting until {what}");
             }
             self.run(ms(10));
         }
         say!(self, Events, "{what}");
     }
 
-    /// By the nodes' own account, and by what the audit sees in them.
+    /// Whether the cluster is healthy, both by the nodes' own status and by their internal state.
     pub fn is_normal(&self) -> bool {
         let says_so = |node: &node::Node| {
             let status = node.status();
@@ -104,7 +108,8 @@ impl World<'_> {
         leaders.is_some_and(|leaders| {
             let led_in = |site: Nodes| leaders.iter().filter(|&&leader| site.has(leader)).count();
             let are_distinct = Nodes::from_iter(leaders.iter().copied()).count() == leaders.len();
-            // Moves even out the replicas, and may leave a machine with two leaders.
+            // Moves balance the replicas and not the leaders, so after a change of topology a
+            // machine may lead two partitions.
             let is_first = |it| {
                 self.topology
                     .replicas(group(it))
@@ -120,10 +125,11 @@ impl World<'_> {
         })
     }
 
-    /// Every call has its reply, nothing is in flight, and every replica has applied and archived
-    /// it all.
+    /// Runs until every call has its reply, nothing is in flight, and every replica has applied and
+    /// archived every entry.
     pub fn await_quiet(&mut self) {
-        // A leader may hold a command for a few milliseconds where nobody sees it, so look twice.
+        // A leader may buffer a command for a few milliseconds, where the simulator cannot see it.
+        // The cluster must therefore be quiet at two checks in a row.
         let was_quiet = Cell::new(false);
         self.await_that("nothing is in flight", |world| {
             let quiet = world.clients.are_done()
@@ -153,7 +159,8 @@ impl World<'_> {
             && self.replicas_of(partition).iter().all(is_caught_up)
     }
 
-    /// A log reaches back to a checkpoint, and some way beyond for the sake of others.
+    /// Whether every log has been compacted. A log keeps the entries since its checkpoint, and a
+    /// bounded number of earlier ones for peers that are behind.
     fn logs_are_short(&self) -> bool {
         let tuning = &self.setup.tuning;
         self.partitions().all(|partition| {
@@ -176,6 +183,7 @@ impl World<'_> {
         })
     }
 
+    /// Sends again each transfer that has no final answer, until it has one.
     fn resolve_transfers(&mut self) {
         let mut open: BTreeSet<Transfer> = self.clients.workload.transfers().collect();
         for (transfer, reply) in self.clients.transfers() {
@@ -189,18 +197,20 @@ impl World<'_> {
         self.await_quiet();
     }
 
-    /// As late as can be, and before the last reads, which would show it if one took effect again.
+    /// Sends every admin operation again. This comes as late as possible, but before the final
+    /// reads, which would show it if an operation took effect twice.
     fn repeat_admin_operations(&mut self) {
         for call in self.clients.workload.admin.operations().collect::<Vec<_>>() {
             self.clients.send_until_answered(self.now, Caller::Operator, call);
-            self.await_that("an order is answered", |world| world.clients.are_done());
+            self.await_that("an admin operation is answered", |world| world.clients.are_done());
         }
     }
 
-    /// Every ID has a stored outcome by now.
+    /// Checks that retrying decided transfers adds no claim or reservation to any log. Every ID has
+    /// been decided by now.
     fn retries_write_nothing(&mut self) {
-        // A replica keeps work that came to it by mistake for this long, and logs it if it comes to
-        // lead.
+        // A follower buffers a misdirected request for this long, and logs it if it becomes the
+        // leader.
         self.run(self.setup.tuning.resend_after + self.setup.tuning.tick);
         let prepares = |world: &Self| {
             world.invariants.references().iter().map(|reference| reference.prepares).sum::<u64>()

@@ -1,4 +1,4 @@
-//! One computer: its disk, its clock, and the node's process while that runs.
+//! One simulated machine: its disk, its clock, and the node's process while that is running.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use crate::setup::Setup;
 
 pub struct Machine {
     pub id: NodeId,
-    /// As it was when this machine came in.
+    /// The topology at the time when this machine was added.
     pub topology: Topology,
     /// The ledger ID in its cluster file.
     pub ledger: Uuid,
@@ -22,28 +22,30 @@ pub struct Machine {
     pub clock: Clock,
     pub disk: Disk,
     pub backup: Contents,
-    /// Every volume that was swapped out and every snapshot, oldest first, from the newly formatted
-    /// disk on.
+    /// Every disk that was swapped out and every snapshot of a disk, oldest first. The first is the
+    /// newly formatted disk.
     pub volumes: Vec<Contents>,
-    /// The last that it heard. They outlast its process.
+    /// The last drains and eviction that the machine heard of. They survive a restart.
     pub maintenance: Maintenance,
-    /// What was on the disk before it was swapped for an old or an empty one. No system can help
-    /// that loss, so this counts toward P1 until the node has caught up.
+    /// The contents of the disks that were swapped for an old or an empty one. No system can
+    /// prevent that loss, so these still count towards P1 until the node has caught up.
     pub lost: Vec<Contents>,
 }
 
 pub struct Process {
     pub node: Node,
     pub inbox: Vec<Input>,
-    /// The ledgers that are lent out, and when each comes back.
+    /// The apply tasks that a real node would run on worker threads, each with the time at which it
+    /// finishes.
     pub apply_tasks: Vec<(Time, node::ApplyTask)>,
     pub next_iteration_at: Time,
     pub paused_until: Time,
     pub is_stopping: bool,
-    /// The calls that await a reply, each with the time on this machine's clock when the node took
-    /// it.
+    /// The calls that are waiting for a reply, each with the time on this machine's clock at which
+    /// the node received it.
     pub calls: BTreeMap<CallId, Time>,
-    /// How many turns in a row the node has asked for at once, with nothing coming in or going out.
+    /// How many iterations in a row had no input and no effect, and yet asked for another at once.
+    /// This detects a busy loop.
     pub idle_iterations: u32,
     pub up_to_date: UpToDate,
 }
@@ -72,7 +74,7 @@ impl Machine {
         self.process.as_ref().map(|process| &process.node)
     }
 
-    /// Hands the process an input, which it takes in its next turn, at `turn_by` or sooner.
+    /// Queues an input for the process. Its next iteration will be at `wake_by` or sooner.
     pub fn give(&mut self, input: Input, wake_by: Time) {
         if let Some(process) = &mut self.process {
             process.inbox.push(input);

@@ -1,5 +1,5 @@
-//! An operator who replaces, adds and removes machines, and the hardware that follows what the
-//! cluster decides.
+//! Replacing, adding and removing machines. A simulated operator asks for these changes, and the
+//! simulator installs or retires a machine once the cluster's topology says so.
 
 use std::mem;
 
@@ -26,7 +26,8 @@ impl World<'_> {
         Change::Replace { name, since, address: self.new_address() }
     }
 
-    /// Of the machine whose ID is the lowest that is free, since that is the one that it will get.
+    /// Returns a change that adds a machine. The machine is named after the lowest free node ID,
+    /// because that is the ID that the cluster will give it.
     pub fn addition(&mut self) -> Option<Change> {
         let node = (self.setup.possible_nodes - self.setup.nodes).iter().next()?;
         let Location::Site(site) = nodes::location(node) else { return None };
@@ -38,8 +39,8 @@ impl World<'_> {
         Change::Remove { name, since }
     }
 
-    /// Asks each of these nodes' replicators once, so that a script can tell one refusal from
-    /// another.
+    /// Asks the replicator of each of these nodes for the change, once and directly, so that a
+    /// script can see exactly why it is refused.
     pub fn ask(&mut self, nodes: Nodes, change: &Change) -> Result<(), ChangeRefused> {
         say!(self, Events, "an operator ASKS {} for {change:?}", nodes & self.running());
         self.changes.push(change.clone());
@@ -69,8 +70,8 @@ impl World<'_> {
         };
         let Some(change) = change else { return };
         self.changes.push(change.clone());
-        // The real command goes from node to node until it has a final answer. This one may be
-        // killed sooner.
+        // The real command tries one node after another until it has a final answer. This one may
+        // give up sooner, as if it had been killed.
         for _ in 0..self.rng.pick(&[1, 1, 3, 10]) {
             let nodes = self.some_running_nodes();
             say!(self, Events, "an operator CALLS {nodes} for {change:?}");
@@ -81,7 +82,8 @@ impl World<'_> {
         }
     }
 
-    /// The machine may be dead, or only out of the leader's sight. Returns its replacement.
+    /// Kills a machine, cuts it off from everyone, or cuts it off from partition 0's leader alone.
+    /// Returns the change that replaces it.
     fn put_out_of_contact(&mut self, node: Nodes) -> Change {
         let replacement = self.replacement_of(node);
         match self.rng.within(0..3) {
@@ -98,8 +100,8 @@ impl World<'_> {
         if !self.ledgers.machines_may_change() || self.outsiders().has(node) {
             return false;
         }
-        // The node first takes its other inputs, so that what it knows cannot change before the
-        // call.
+        // The node handles its other inputs first, so that its topology cannot change between
+        // `may_ask` and the call.
         if !self.run_iteration_if_awake(node)
             || self.node(node).is_none()
             || !self.may_ask(node, change)
@@ -134,17 +136,19 @@ impl World<'_> {
         is_awake
     }
 
+    /// Whether the simulator can ask this node for the change and still expect every promise to
+    /// hold.
     fn may_ask(&self, asked: NodeId, change: &Change) -> bool {
         let topology = self.replicator(asked).topology();
         match change {
-            // A replacement gives up a disk.
+            // A replacement loses the old machine's disk.
             Change::Replace { .. } => {
                 let victim = self.replaced_by(change);
                 let has_no_data = victim.iter().all(|it| !self.is_of_active(it));
                 has_no_data || self.may_lose_disk(victim)
             }
-            // A machine's name and site follow from its ID here, and a new machine gets the lowest
-            // free ID.
+            // In the simulator a machine's name and site follow from its node ID, and a new machine
+            // gets the lowest free ID.
             Change::Add { name: added, .. } => {
                 let free =
                     self.setup.possible_nodes.iter().find(|&node| topology.machine(node).is_none());
@@ -154,7 +158,7 @@ impl World<'_> {
         }
     }
 
-    /// The present machine that a change would replace, if any.
+    /// Returns the machine in the present topology that the change would replace, if there is one.
     fn replaced_by(&self, change: &Change) -> Nodes {
         let Change::Replace { name, since, .. } = change else { return Nodes::default() };
         self.setup.nodes.those(|node| {
@@ -162,7 +166,8 @@ impl World<'_> {
         })
     }
 
-    /// A change that is asked for again must not strike a later machine of the same name.
+    /// Checks that each replacement and removal in the next topology was asked for. In particular,
+    /// a repeated request must not affect a later machine with the same name.
     fn check_changes(&self, next: &Topology) {
         for node in self.setup.nodes.iter() {
             let Some((was, is)) = self.topology.machine(node).zip(next.machine(node)) else {
@@ -187,8 +192,8 @@ impl World<'_> {
         Address { api: format!("{host:x}:1"), peer: format!("{host:x}:2") }
     }
 
-    /// Holds a node's topology against every other's, and brings in the machines that it is the
-    /// first to name.
+    /// Checks that a node's topology equals every other node's topology of the same version. If the
+    /// version is new, installs and retires machines to match it.
     pub fn follow_topology(&mut self, node: NodeId) {
         let Some(topology) = self.node(node).map(|it| it.replicator().topology().clone()) else {
             return;
@@ -200,7 +205,7 @@ impl World<'_> {
             .or_insert_with(|| topology.clone());
         check!(
             *first == topology,
-            "{} has another version {} of the topology",
+            "{} disagrees with another node about version {} of the topology",
             name(node),
             topology.version()
         );
@@ -222,7 +227,8 @@ impl World<'_> {
         }
     }
 
-    /// The one that goes is not switched off: it haunts whom it can still reach.
+    /// Retires the machine with this node ID if `goes`, and installs a new one if `comes`. A
+    /// retired machine is not switched off, but becomes the [`Zombie`].
     fn swap_machine(&mut self, node: NodeId, goes: bool, comes: bool) {
         let (one, blank) =
             (Nodes::from(node), Machine::new(node, &self.setup, self.topology.clone(), false));
@@ -252,7 +258,7 @@ impl World<'_> {
             let reachable = self.setup.nodes.those(|other| self.network.connects(node, other));
             self.zombie = Some(Zombie::new(old, view, reachable));
         }
-        // A new machine has new cables, but does not bridge a cut between the sites.
+        // The new machine's links all work, except that they do not bridge a cut between the sites.
         let beyond = if self.network.sites_are_cut() {
             if A.has(node) {
                 B

@@ -21,35 +21,35 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const AFTER_HELP: &str = "\
 Examples:
-  meridian-sim --seeds 100000                  run many seeds, on all cores
-  meridian-sim --seed 4711                     print the trace of one run
-  meridian-sim --script link_is_cut --seed 1   do the same for a script
-  meridian-sim --without witness_gate --seeds 100      see the checks catch a missing safety rule
+  meridian-sim --seeds 100000                       run many seeds, on all cores
+  meridian-sim --seed 4711                          print the trace of one run
+  meridian-sim --script link_is_cut --seed 1        do the same for a script
+  meridian-sim --without witness_gate --seeds 100   see runs fail without a safety rule
 
 Exit status: 0 every run passed, 1 a run failed, 2 it could not run.";
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 const FAILURES_PRINTED_AT_ONCE: u64 = 5;
 
-/// Run whole clusters over a fake network, clock and disk, under faults, and check the promises
+/// Run whole clusters on a simulated network, clock and disk, inject faults, and check the promises
 ///
-/// A seed decides everything in a run, so with the same program a failure replays exactly.
+/// The seed determines everything in a run, so the same build reproduces a failure exactly.
 #[derive(Parser)]
 #[command(name = "meridian-sim", version, after_help = AFTER_HELP)]
 struct Args {
     /// How many seeds to run
     #[arg(long, value_name = "N", default_value_t = 1000)]
     seeds: u64,
-    /// The first of them
+    /// The first seed to run
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     from: u64,
     /// Run only this seed, and print its trace
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
-    /// Trace calls and the nodes' logs too; twice, every message and disk job
+    /// Also trace calls and the nodes' logs; give it twice to trace every message and disk job
     #[arg(short, long, action = clap::ArgAction::Count, requires = "seed")]
     verbose: u8,
-    /// Follow a script instead of drawing faults at random; `all` runs the seeds with each
+    /// Follow a script instead of injecting random faults; `all` runs every script with each seed
     #[arg(long, value_name = "NAME")]
     script: Option<String>,
     /// List the scripts
@@ -172,7 +172,8 @@ fn soak(plans: &[Plan], args: &Args) -> Report {
     for plan in plans {
         summary.soak(plan, seeds.clone(), args.threads.unwrap_or_else(cores), &mut progress);
     }
-    let text = format!("What the runs went through:\n{}\n{summary}", summary.seen);
+    let text =
+        format!("Coverage (how often the runs reached each event):\n{}\n{summary}", summary.seen);
     Report::new(&summary, text, summary.failed == 0)
 }
 

@@ -1,8 +1,8 @@
-//! What operators do on purpose: stop a process, drain nodes, evict a site, ask for a cut or an
-//! inspection.
+//! What operators do on purpose: stop a process, drain nodes, evict a site, and ask for a backup
+//! cut or a verification.
 //!
-//! The gossip that spreads orders is not simulated. Any machines may miss any order, which is
-//! worse.
+//! The gossip that spreads drains and evictions is not simulated. Instead any machine may miss any
+//! update, which is a harsher test.
 
 use node::Input;
 use replication::{Maintenance, NodeId, Site};
@@ -13,7 +13,7 @@ use crate::trace::say;
 use crate::world::World;
 
 impl World<'_> {
-    /// SIGTERM. Each process exits when it sees fit.
+    /// Sends SIGTERM. Each process decides for itself when to exit.
     pub fn stop(&mut self, nodes: Nodes) {
         let nodes = nodes & self.running();
         say!(self, Events, "STOP {nodes}");
@@ -40,8 +40,9 @@ impl World<'_> {
         }
     }
 
-    /// Gives one node or several a request whose tag is the time. Some requests repeat an earlier
-    /// tag, as a command that was left running would. Nobody waits for the outcome.
+    /// Gives one node or several a request that is tagged with the present time. Some requests
+    /// repeat an earlier tag instead, as a command that was left running would. Nothing waits for
+    /// the outcome.
     pub fn ask_some_nodes(&mut self, what: &str, request: impl Fn(u64) -> Input) {
         if self.tags.is_empty() || self.rng.percent(75) {
             self.tags.push(self.now.as_nanos() as u64);
@@ -53,7 +54,7 @@ impl World<'_> {
         nodes.iter().for_each(|node| self.give(node, request(tag)));
     }
 
-    /// One of those that run, a random set of them, or all.
+    /// Returns one of the running nodes, a random set of them, or all of them.
     pub fn some_running_nodes(&mut self) -> Nodes {
         let running = self.running();
         let one =
@@ -76,7 +77,8 @@ impl World<'_> {
         }
     }
 
-    /// Replaces the orders of the `hearers`. Nothing is refused here, however foolish.
+    /// Replaces the drains and the eviction that the `recipients` know of. No combination is
+    /// refused here, even one that makes no sense.
     pub fn set_maintenance(&mut self, recipients: Nodes, drained: Nodes, evicted: Option<Site>) {
         let (recipients, drained) =
             (recipients & self.setup.nodes, drained & DATA & self.setup.nodes);
@@ -84,7 +86,7 @@ impl World<'_> {
             drained: drained.iter().map(|node| name(node).to_owned()).collect(),
             evicted,
         };
-        say!(self, Events, "ORDERS at {recipients}: {maintenance}");
+        say!(self, Events, "MAINTENANCE at {recipients}: {maintenance}");
         for node in recipients.iter() {
             self.machine_mut(node).maintenance = maintenance.clone();
             self.give(node, Input::Maintenance(maintenance.clone()));

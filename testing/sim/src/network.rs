@@ -1,5 +1,6 @@
-//! The links between machines. A healthy link keeps its packets in order, as TCP would; a faulty
-//! one loses, repeats, reorders and swallows them. A script can also hold chosen packets back.
+//! The simulated links between machines. A healthy link delivers its packets in order, as TCP
+//! would. A faulty one may lose, duplicate, delay or reorder them, and a cut one delivers nothing.
+//! A script can also hold back chosen packets and release them later.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -27,7 +28,8 @@ pub struct Envelope {
     pub from: NodeId,
     pub to: NodeId,
     pub message: Message,
-    /// The sender's. A node of another ledger would have refused the connection.
+    /// The sender's ledger ID. A real node of another ledger would refuse the connection, so the
+    /// packet is not delivered to one.
     pub ledger: Uuid,
 }
 
@@ -52,12 +54,12 @@ impl Envelope {
         from.has(self.from) && to.has(self.to)
     }
 
-    /// Of the sender's topology.
+    /// Returns the version of the sender's topology.
     pub fn version(&self) -> u64 {
         self.packet().map_or(0, Packet::version)
     }
 
-    /// Of the grant that the packet carries.
+    /// Returns the epoch of the grant that the packet carries.
     pub fn epoch(&self) -> u64 {
         self.packet().map_or(0, |packet| packet.grant().epoch)
     }
@@ -67,14 +69,14 @@ impl Envelope {
     }
 }
 
-/// One direction between two machines.
+/// The state of the link from one machine to another, in that direction only.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Link {
     pub cut: bool,
     pub loss_percent: u32,
-    /// Each packet is up to this much later, which also reorders them.
+    /// Each packet is delayed by up to this much, which also reorders packets.
     pub lag: Duration,
-    /// So many packets arrive a second time, up to a second late.
+    /// The percentage of packets that arrive a second time, up to a second later.
     pub duplicate_percent: u32,
 }
 
@@ -83,9 +85,9 @@ pub type Filter = Box<dyn Fn(&Envelope) -> bool>;
 pub struct Network {
     nodes: Nodes,
     to_witness: Duration,
-    /// By sender and receiver: the link, and when its last packet arrives.
+    /// Indexed by sender and then receiver: the link, and when the last packet sent on it arrives.
     links: Vec<Vec<(Link, Time)>>,
-    /// When each packet in flight arrives, its number, and its place in `in_flight`.
+    /// For each packet in flight: when it arrives, its sequence number, and its key in `in_flight`.
     arrivals: BinaryHeap<Reverse<(Time, u64, usize)>>,
     in_flight: Slab<Envelope>,
     count: u64,
@@ -136,7 +138,7 @@ impl Network {
         self.arrivals.peek().map_or(Time::MAX, |&Reverse((arrives, ..))| arrives)
     }
 
-    /// Takes the packet that is due. A cut swallows even those that were on their way.
+    /// Takes the next packet to arrive. Returns `None` if its link was cut while it was on its way.
     pub fn arrive(&mut self) -> Option<Envelope> {
         let Reverse((.., place)) = self.arrivals.pop()?;
         Some(self.in_flight.remove(place))
@@ -162,7 +164,7 @@ impl Network {
         released.into_iter().map(|envelope| self.launch(now, envelope)).count()
     }
 
-    /// Whether any packet is still on its way that a healthy link would have delivered.
+    /// Whether a delayed or duplicated packet is still on its way.
     pub fn has_stragglers(&self, now: Time) -> bool {
         now <= self.last_straggler
     }

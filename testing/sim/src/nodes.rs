@@ -1,6 +1,7 @@
-//! Names for machines and sets of them, so that a script can say `cut(A1 | A2, B)`.
+//! Names for machines and for sets of them, so that a script can say `cut(A1 | A2, B)`.
 //!
-//! The first seven are in every cluster. A larger one adds a4, b4, a5, b5 and so on.
+//! Every cluster starts with a1 to a3, b1 to b3 and the witness, `W`. A larger one adds a4, b4, a5,
+//! b5 and so on.
 
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Sub};
@@ -19,10 +20,10 @@ static NAMES: LazyLock<Vec<String>> = LazyLock::new(|| {
         .chain(further)
         .collect()
 });
-/// Nodes 8, 10, 12 and so on.
+/// The machines a4, a5, a6 and so on, which are nodes 8, 10, 12 and so on.
 const FURTHER_IN_A: u64 = 0x5555_5555_5555_5500 & Nodes::of_cluster(MACHINES_A_SITE_MAX).0;
 
-/// Bit n stands for node n.
+/// A set of nodes. Bit n is set if node n is in it.
 #[derive(Clone, Copy, Default, Eq, PartialEq)]
 pub struct Nodes(pub u64);
 

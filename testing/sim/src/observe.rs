@@ -1,4 +1,4 @@
-//! Questions that scripts and checks ask about the state of the world.
+//! Functions with which scripts and checks observe the state of the cluster.
 
 use std::ops::RangeInclusive;
 
@@ -22,11 +22,12 @@ impl World<'_> {
         self.setup.placement.all()
     }
 
-    /// The six nodes with the partition's data.
+    /// Returns the six nodes that hold the partition's data.
     pub fn replicas_of(&self, partition: PartitionId) -> Nodes {
         self.topology.replicas(group(partition)).into_iter().collect()
     }
 
+    /// Returns the partition's voters in a healthy cluster: two in each site, and the witness.
     pub fn usual_voters(&self, partition: PartitionId) -> Nodes {
         let replicas = self.topology.replicas(group(partition));
         replicas.chunks(3).flat_map(|site| &site[..2]).copied().collect::<Nodes>() | W
@@ -36,19 +37,21 @@ impl World<'_> {
         self.node(node).expect("it is running").replicator()
     }
 
-    /// `None` if the node is down, or no member.
+    /// Returns `None` if the node is down or is not in the partition's group.
     pub fn replica(&self, node: NodeId, partition: PartitionId) -> Option<&ReplicaProbe> {
         self.view(node).replicas.get(partition.index())?.as_ref()
     }
 
-    /// Of those that believe they lead, the one in the latest term.
+    /// Of the nodes that believe that they lead the partition, returns the one with the latest
+    /// term.
     pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
         let term =
             |node| self.replica(node, partition).filter(|it| it.leads).map(|it| (it.term, node));
         self.setup.nodes.iter().filter_map(term).max().map(|(_, node)| node)
     }
 
-    /// In its leader's eyes, unless they are changing.
+    /// Returns the voters according to the leader, or `None` if there is no leader or the voters
+    /// are changing.
     pub fn voters(&self, partition: PartitionId) -> Option<Nodes> {
         self.replica(self.leader(partition)?, partition).filter(|leader| !leader.joint).map(voters)
     }
@@ -73,7 +76,7 @@ impl World<'_> {
         })
     }
 
-    /// Puts the state of every replica in the trace, for whoever must find out why a run is stuck.
+    /// Writes the state of every replica to the trace, to help in finding out why a run is stuck.
     pub fn describe(&mut self) {
         for node in self.running().iter() {
             let status = self.node(node).expect("it is running").status();
@@ -93,7 +96,7 @@ impl World<'_> {
             say!(
                 self,
                 Events,
-                "p{}: {last} entries are committed, and {in_flight} things in flight",
+                "p{}: {last} entries are committed, and {in_flight} messages and transfers are in flight",
                 partition.0
             );
             for node in self.setup.nodes.iter() {

@@ -1,4 +1,5 @@
-//! The only source of chance in a run, so that a seed decides everything.
+//! The only source of randomness in a run. Everything is drawn from it, so the seed determines the
+//! whole run.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -24,6 +25,7 @@ impl SimRng {
         self.0.random_range(range)
     }
 
+    /// Returns true with a probability of `chance` in a hundred.
     pub fn percent(&mut self, chance: u32) -> bool {
         chance > 0 && self.within(0..100) < chance
     }
@@ -32,7 +34,8 @@ impl SimRng {
         choices[self.within(0..choices.len())]
     }
 
-    /// Picks by weight. At least one weight is above zero.
+    /// Picks a choice with a probability in proportion to its weight. At least one weight must be
+    /// above zero.
     pub fn weighted<T: Copy>(&mut self, choices: &[(u32, T)]) -> T {
         let mut draw = self.within(0..choices.iter().map(|&(weight, _)| weight).sum());
         for &(weight, choice) in choices {
@@ -41,7 +44,7 @@ impl SimRng {
             }
             draw -= weight;
         }
-        unreachable!("the ticket is below the sum of the weights")
+        unreachable!("the draw is below the sum of the weights")
     }
 
     pub fn up_to(&mut self, longest: Duration) -> Duration {

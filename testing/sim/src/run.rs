@@ -14,13 +14,14 @@ use crate::setup::Setup;
 use crate::trace::{Detail, Trace, say};
 use crate::world::World;
 
-/// All that decides a run, but for its seed.
+/// Everything that determines a run, apart from its seed.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
-    /// Without one, the cluster and its faults are random, and every fifth seed has recoveries.
-    /// Half of the seeds are sure to have backups, and a third to have changes of machines.
+    /// The script to follow. Without one, the cluster and its faults are random. Every fifth seed
+    /// then has disaster recoveries, half of the seeds are certain to have backups, and a third are
+    /// certain to have changes of machines.
     pub script: Option<&'static Script>,
-    /// A safety rule to go without, in order to see the simulator catch that.
+    /// A safety rule to switch off, in order to see the checks fail without it.
     pub removed: Option<Rule>,
     /// How many machines each site has, for clusters larger than the seed would draw.
     pub machines: Option<u32>,
@@ -35,7 +36,7 @@ pub struct Outcome {
 }
 
 impl Plan {
-    /// Tracing changes nothing in the run.
+    /// Runs one seed. The level of `detail` does not affect what happens in the run.
     pub fn run(&self, seed: u64, detail: Detail) -> Outcome {
         let (mut rng, (mut trace, _logging)) = (SimRng::new(seed), Trace::begin(detail));
         let mut setup =
@@ -73,7 +74,7 @@ impl Plan {
         Outcome { failure, simulated, coverage: trace.coverage, trace: trace.lines }
     }
 
-    /// The command that shows one run again.
+    /// Returns the command that reproduces the run with this seed.
     pub fn replay_command(&self, seed: u64) -> String {
         let script = self.script.iter().map(|script| format!(" --script {}", script.name));
         let removed = self.removed.iter().map(|rule| format!(" --without {}", rule_name(*rule)));

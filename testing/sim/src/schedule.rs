@@ -1,8 +1,8 @@
-//! Random faults, some milliseconds to half a second apart.
+//! Injects random faults, from a few milliseconds to about half a second apart.
 //!
-//! Each run draws its own mix, leaving many kinds out, since a run with a little of everything
-//! never goes deep into anything. Some faults wait for a delicate moment, such as a change of
-//! voters.
+//! Each run draws its own mix of faults and leaves many kinds out (swarm testing), because a run
+//! with a little of everything explores no kind in depth. Some faults wait for a vulnerable moment,
+//! such as a change of voters.
 
 use std::time::Duration;
 
@@ -67,7 +67,8 @@ enum FaultKind {
     Heal,
 }
 
-/// Whom a move strikes.
+/// The nodes, site, partition and duration that a fault applies to. Each kind of fault uses only
+/// some of them.
 struct Target {
     node: NodeId,
     other: NodeId,
@@ -76,12 +77,12 @@ struct Target {
     span: Duration,
 }
 
-/// What an operator does between the faults, on top of the moves that the run has drawn.
+/// What an operator does between the faults, in addition to the mix that the run has drawn.
 #[derive(Clone, Copy, Default)]
 pub struct OperatorTasks {
     /// Runs `meridian recover`.
     pub recoveries: bool,
-    /// Begins backups and inspections.
+    /// Begins backup cuts and verifications.
     pub cuts: bool,
     /// Replaces, adds and removes machines.
     pub changes: bool,
@@ -98,7 +99,7 @@ pub fn random_faults(
         }
         FaultKind::BackUp | FaultKind::AwaitTransition => (world.rng.within(1..=2), kind),
         FaultKind::InjectAfterEvents => (world.rng.pick(&[0, 0, 4, 30]), kind),
-        // These take several steps to get anywhere, so a run that has them has many.
+        // These need several steps to have any effect, so a run that has them at all has many.
         FaultKind::ChangeMachines | FaultKind::BeginBackup | FaultKind::Verify => {
             (world.rng.pick(&[0, 0, 2, 10]), kind)
         }
@@ -107,11 +108,12 @@ pub fn random_faults(
     };
     let mix: Vec<_> = FaultKind::iter().map(weigh).collect();
     let gaps: &[u64] = world.rng.pick(&[&[1, 10, 60][..], &[2, 20, 100, 500], &[5, 200, 600]]);
-    // A recovery can state a time only once the nodes have been up to date for a while.
+    // A disaster recovery can say from what time transfers may be lost only if the nodes have been
+    // up to date for a while.
     if recoveries && world.rng.percent(40) {
         world.wait(2000..=3000);
     }
-    // A run with few recoveries has the time to get a site far behind.
+    // A run with few disaster recoveries lasts longer, so that a site can fall far behind.
     let recovery_percent = if recoveries { world.rng.pick(&[3, 25, 25]) } else { 0 };
     let mut end =
         world.now + world.rng.millis(1500..=4000) * if recovery_percent == 3 { 2 } else { 1 };
@@ -158,7 +160,8 @@ pub fn random_faults(
     }
 }
 
-/// Whatever it has been through, a cluster that calls itself normal must survive that.
+/// Checks that a cluster which reports itself as normal survives the loss of a site, whatever has
+/// happened to it before.
 fn lose_a_site_after_healing(world: &mut World) {
     world.heal();
     world.finish_recoveries();
@@ -265,15 +268,15 @@ fn inject(
     }
 }
 
-/// Often only some nodes hear of it.
+/// Sets the drains and the eviction. In half of the cases only a random set of nodes hears of it.
 fn set_maintenance_at_some(world: &mut World, drained: Nodes, evicted: Option<Site>) {
     let some = Nodes(world.rng.nonce());
     let recipients = world.rng.pick(&[ALL, some]);
     world.set_maintenance(recipients, drained, evicted);
 }
 
-/// Holds back some of what these nodes send to some others, until it is released or the links are
-/// mended.
+/// Holds back some kinds of packet from these nodes to some others, until the packets are released
+/// or the links are repaired.
 fn hold(world: &mut World, from: Nodes) {
     use PacketKind::*;
     let to = Nodes(world.rng.nonce() | world.rng.nonce()) & world.setup.nodes;

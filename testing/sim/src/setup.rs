@@ -1,7 +1,8 @@
-//! The cluster that a run is about.
+//! The size, timing and tuning of the simulated cluster.
 //!
-//! Production's bounds are so wide that a short run would never meet one. So each random run draws
-//! its own, mostly tiny, and the code behind every bound gets to run.
+//! Production's limits are so large that a short run would never reach one. Each random run
+//! therefore draws its own limits, which are often tiny, so that the code that handles each limit
+//! gets to run.
 
 use std::num::NonZeroU16;
 use std::time::Duration;
@@ -17,16 +18,16 @@ use crate::rng::SimRng;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
-    /// Those that are in the cluster now.
+    /// The nodes that are in the cluster now.
     pub nodes: Nodes,
-    /// Those, and the ones that may be added.
+    /// The nodes that are in the cluster, and those that may be added to it.
     pub possible_nodes: Nodes,
     pub placement: Placement,
     pub tuning: Tuning,
     pub to_witness: Duration,
     /// How long a healthy disk takes to sync.
     pub sync: Duration,
-    /// The longest that a node lets inputs gather before it takes a turn.
+    /// The longest time for which an input waits for the node's next iteration.
     pub reaction: Duration,
     /// The mean time between two new requests.
     pub request_gap: Duration,
@@ -73,7 +74,8 @@ impl Setup {
         }
     }
 
-    /// The same with this many machines in each site, and enough partitions that each holds some.
+    /// Returns this setup with `machines` machines in each site, and enough partitions for every
+    /// machine to hold some.
     pub fn enlarged(self, machines: u32, rng: &mut SimRng) -> Self {
         let partitions = rng.within(machines as u16 - 2..=2 * machines as u16);
         let [nodes, possible_nodes] =
@@ -128,7 +130,8 @@ fn tuning(rng: &mut SimRng) -> Tuning {
     }
 }
 
-/// Draws one bound: a tiny value `percent` times in a hundred, and otherwise production's.
+/// Draws one limit. It is one of the `tiny` values with a probability of `percent` in a hundred,
+/// and otherwise production's value.
 fn bound<T: Copy>(rng: &mut SimRng, percent: u32, tiny: &[T], usual: T) -> T {
     if rng.percent(percent) { rng.pick(tiny) } else { usual }
 }
@@ -153,7 +156,8 @@ fn bounds(rng: &mut SimRng, percent: u32) -> Bounds {
     }
 }
 
-/// Most of a run would otherwise be spent waiting for hold-downs to pass.
+/// Draws the tuning of replication. The hold-downs are short, because most of a run would otherwise
+/// be spent waiting for them.
 fn replication_tuning(rng: &mut SimRng, percent: u32) -> replication::Tuning {
     let usual = replication::Tuning::default();
     let retain_absent_bytes = rng.pick(&[500, 5000, usual.retain_absent_bytes]);

@@ -1,4 +1,4 @@
-//! Many runs, on all cores.
+//! Runs many seeds in parallel, and summarises the results.
 
 use std::fmt;
 use std::num::NonZeroUsize;
@@ -20,7 +20,7 @@ pub struct Summary {
     pub runs: u64,
     pub failed: u64,
     pub simulated_seconds: f64,
-    /// Those with the lowest seeds.
+    /// The failed runs with the lowest seeds.
     pub failures: Vec<FailedRun>,
     pub seen: Coverage,
 }
@@ -38,7 +38,8 @@ pub fn cores() -> NonZeroUsize {
 }
 
 impl Summary {
-    /// Adds a run for each seed, and calls `progress` after each, with its failure if it had one.
+    /// Runs each seed and adds it to this summary. Calls `progress` after each run, with the
+    /// failure if there was one.
     pub fn soak(
         &mut self,
         plan: &Plan,

@@ -1,4 +1,4 @@
-//! The account that a run gives of itself: a trace to read, and a tally to count.
+//! What a run reports about itself: a readable trace, and the coverage counters.
 
 use std::cell::RefCell;
 use std::io::{self, Write};
@@ -10,7 +10,7 @@ use tracing::dispatcher::{self, DefaultGuard, Dispatch};
 
 use crate::coverage::Coverage;
 
-/// Each level includes the ones before it.
+/// How much a trace includes. Each level includes the levels before it.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Detail {
     #[default]
@@ -31,12 +31,12 @@ pub struct Trace {
 }
 
 thread_local! {
-    /// What the nodes of this thread's run have logged, if anybody wants to know.
+    /// What the nodes in this thread's run have logged, or `None` if their logs are not traced.
     static NODE_LOG: RefCell<Option<Vec<u8>>> = const { RefCell::new(None) };
 }
 
-/// One for all runs. With one for each, `tracing` would cache for all threads what one of them
-/// ignores.
+/// The one subscriber that all runs share. `tracing` caches across threads whether a log statement
+/// is enabled, so with one subscriber for each run, one run could silence another's logs.
 static LOGGER: LazyLock<Dispatch> = LazyLock::new(|| {
     let plain = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
     plain.with_max_level(Level::DEBUG).with_writer(|| NodeLog).finish().into()
@@ -45,7 +45,7 @@ static LOGGER: LazyLock<Dispatch> = LazyLock::new(|| {
 struct NodeLog;
 
 impl Trace {
-    /// What nodes log on this thread goes to the trace for as long as the guard lives.
+    /// Starts a trace. What the nodes log on this thread goes to it for as long as the guard lives.
     pub fn begin(detail: Detail) -> (Self, DefaultGuard) {
         NODE_LOG.set((detail >= Detail::Calls).then(Vec::new));
         (Self { detail, ..Self::default() }, dispatcher::set_default(&LOGGER))

@@ -1,7 +1,7 @@
-//! Random faults that wait for an event, and then strike the nodes that took part in it.
+//! Random faults that wait for an event, and are then injected into the nodes that took part in it.
 //!
-//! Most races are open for about a millisecond, between two particular nodes. A fault at a random
-//! time and place almost never falls there. So this move causes an event such as a vote, waits
+//! Most races last about a millisecond, between two particular nodes, and a fault at a random time
+//! and place almost never hits one. This module therefore provokes an event such as a vote, waits
 //! until it happens, and only then draws its faults. It often goes on to a second event while the
 //! first faults still last.
 
@@ -40,8 +40,8 @@ pub enum Event {
     EarlyAnswer,
 }
 
-/// Who took part in an event. The peer is the other end of a message or a copy, or else the node
-/// itself.
+/// The nodes that took part in an event. The peer is the other end of a message or a state
+/// transfer. For other events it is the node itself.
 #[derive(Clone, Copy)]
 pub struct Parties {
     node: NodeId,
@@ -66,7 +66,7 @@ enum TriggeredFault {
     Pause,
     HoldOutgoing,
     HoldIncoming,
-    /// Another replica campaigns.
+    /// Another replica starts an election.
     Rival,
 }
 
@@ -81,9 +81,9 @@ struct Hold {
 #[derive(Clone, Copy, Debug)]
 enum Traffic {
     All,
-    /// No failure is detected.
+    /// Heartbeats still arrive, so no failure is detected.
     AllButHeartbeats,
-    /// For a while the receiver goes on working, with old news of everyone.
+    /// The receiver keeps working for a while, with outdated knowledge of the sender.
     Heartbeats,
 }
 
@@ -120,8 +120,8 @@ impl World<'_> {
     }
 
     pub fn inject_after_events(&mut self) {
-        // A fetch is listed twice, since its cause works only under some of the bounds that a run
-        // may draw.
+        // A fetch is listed twice, because provoking one succeeds only under some of the limits
+        // that a run may draw.
         let (events, mut holds): (Vec<_>, _) =
             (Event::iter().chain([Event::Fetch]).collect(), Vec::new());
         if self.rng.percent(50) {
@@ -152,7 +152,8 @@ impl World<'_> {
         }
     }
 
-    /// Does something that tends to bring the event about. The load brings the others.
+    /// Does something that is likely to cause the event. The load alone causes acknowledgements,
+    /// writes and early answers.
     fn provoke(&mut self, event: Event) {
         let partition = self.any_partition();
         let (replica, leader) =
@@ -172,12 +173,12 @@ impl World<'_> {
                 self.restart(node);
             }
             Event::Fetch => {
-                // The others go on keeping their logs for a second one that stays down.
+                // A second replica stays down, so that the others keep retaining their logs for it.
                 let second = self.any_of(self.replicas_of(partition));
                 self.kill(replica | second);
                 self.wait(100..=400);
-                // A start drops the log before the checkpoint, so this leader's log is now shorter
-                // than the others.
+                // A restart drops the part of the log that is before the checkpoint, so this
+                // leader's log is now shorter than the others'.
                 if self.rng.percent(70) {
                     self.restart(leader);
                     self.wait(50..=100);
@@ -190,8 +191,8 @@ impl World<'_> {
         }
     }
 
-    /// Makes the copy outlast a fault. If the log then catches up by itself, the two end at about
-    /// the same time.
+    /// Makes a state transfer last until after a fault. If the replica then catches up from the log
+    /// instead, the transfer ends at about the same moment.
     fn inject_during_fetch(&mut self, parties: Parties, holds: &mut Vec<Hold>) {
         let (Parties { node, peer, partition: Some(partition) }, now) = (parties, self.now) else {
             return;
@@ -248,8 +249,8 @@ impl World<'_> {
         }
     }
 
-    /// Holds these packets back, even if they are on their way, and delivers all others that are
-    /// held.
+    /// Holds back these packets, including those that are already on their way, and delivers all
+    /// other held packets.
     fn hold_only(&mut self, holds: &[Hold]) {
         say!(self, Events, "HOLD {holds:?}");
         let holds = holds.to_vec();

@@ -1,5 +1,6 @@
-//! What clients ask for: a few accounts near their limits, so that most transfers contend, mixed
-//! with repeats, reused IDs, strangers, unknown accounts and sums that overflow.
+//! The requests that clients make. A few accounts are near their limits, so most transfers contend
+//! for funds. Mixed in are repeats, reused IDs, callers who do not own the account, unknown
+//! accounts, and amounts that overflow.
 
 use ledger::{
     AccountId, Amount, Balance, MemberId, Opening, PartitionId, Placement, Transfer, TransferId,
@@ -19,11 +20,13 @@ pub struct Workload {
     pub admin: AdminWorkload,
     placement: Placement,
     contended: Vec<Opening>,
-    /// How often the first of them is chosen outright.
+    /// The percentage of picks that go straight to the first of those accounts.
     hot_percent: u32,
-    /// How often a credit is sure to be declined, so that its reservation is released.
+    /// The percentage of transfers that credit an unknown account. They are declined, so their
+    /// reservations are released.
     unknown_credit_percent: u32,
-    /// For each partition, two rich accounts with which to ask whether it serves.
+    /// For each partition, two accounts with ample funds. Transfers between them probe whether the
+    /// partition is serving.
     probes: Vec<[Opening; 2]>,
     transfers: Vec<Transfer>,
     ids: u128,
@@ -71,7 +74,8 @@ impl Workload {
         }
     }
 
-    /// Call it before the accounts are opened. One more is empty, so that some can be closed.
+    /// Turns on the admin operations, and adds an empty account that can be closed. Call it before
+    /// the accounts are opened.
     pub fn add_operator(&mut self, rng: &mut SimRng) {
         self.admin.percent = rng.pick(&[3, 15]);
         self.contended.push(opening(13, 0, 0));
@@ -86,7 +90,8 @@ impl Workload {
         self.transfers.iter().copied()
     }
 
-    /// Mostly lately sent, since those are the ones that race, and sometimes long forgotten.
+    /// Picks a transfer that was sent before. It is usually a recent one, since those are the ones
+    /// that race, and sometimes one that is long decided.
     pub fn earlier_transfer(&self, rng: &mut SimRng) -> Option<Transfer> {
         let reach = rng.pick(&[2, 10, usize::MAX]);
         let lately = &self.transfers[self.transfers.len().saturating_sub(reach)..];
@@ -116,12 +121,13 @@ impl Workload {
         (self.caller(transfer.debit, rng), Call::Transfer(transfer))
     }
 
-    /// A transfer that fits, and involves no other partition.
+    /// Returns a transfer that has enough funds, and involves no other partition.
     pub fn probe_transfer(&mut self, partition: PartitionId) -> Transfer {
         self.probe_transfer_between(partition, partition)
     }
 
-    /// Its ID is at home with its debit.
+    /// Returns a transfer that has enough funds, and whose ID is in the same partition as its
+    /// debit.
     pub fn probe_transfer_between(&mut self, from: PartitionId, to: PartitionId) -> Transfer {
         self.transfer_with_id_in_debit_partition(
             self.probes[from.index()][0].account,

@@ -1,5 +1,6 @@
-//! The event loop. Whatever is due first happens next: a packet arrives, a client calls, a disk
-//! finishes a task, or a node takes a turn. Work takes no time, and waiting takes no CPU.
+//! The simulator's event loop. Whatever is due first happens next: a packet arrives, a client
+//! calls, a disk finishes a task, or a node runs one iteration of its own event loop. Computation
+//! takes no simulated time, and waiting takes no real time.
 
 use std::mem;
 use std::time::Duration;
@@ -26,24 +27,25 @@ use crate::trace::{Trace, say, take_node_log};
 use crate::triggers::{Event, Trigger};
 use crate::zombie::Zombie;
 
-/// How often `run_until` looks.
+/// The shortest step by which `run_until` advances between two tests of its condition.
 const POLL_INTERVAL: Duration = us(100);
 const SLOW_APPLY: Duration = us(20_000);
 const IDLE_ITERATIONS_MAX: u32 = 1000;
 
+/// The whole state of one run. Most modules of this crate add methods to it.
 pub struct World<'run> {
     pub setup: Setup,
-    /// The newest that any node has had.
+    /// The newest topology that any node has had.
     pub topology: Topology,
     pub now: Time,
     pub rng: SimRng,
     pub machines: Vec<Machine>,
     pub zombie: Option<Zombie>,
-    /// Those whose replacement has been asked for, and may yet come about.
+    /// The nodes whose replacement has been asked for, and may still happen.
     pub being_replaced: Nodes,
-    /// The changes of machines, and the tags of the cuts and inspections, that operators have asked
-    /// for.
+    /// The changes of machines that operators have asked for.
     pub changes: Vec<Change>,
+    /// The tags of the backup cuts and verifications that operators have asked for.
     pub tags: Vec<u64>,
     pub network: Network,
     pub clients: Clients,
@@ -65,7 +67,7 @@ enum Next {
 }
 
 impl<'run> World<'run> {
-    /// A cluster with newly formatted disks, and no process running.
+    /// Returns a cluster with newly formatted disks, in which no process is running.
     pub fn new(setup: Setup, mut rng: SimRng, trace: &'run mut Trace) -> Self {
         Self {
             machines: setup
@@ -116,7 +118,7 @@ impl<'run> World<'run> {
         self.now = end;
     }
 
-    /// Runs until `done`, for at most `limit`. Returns whether it came true.
+    /// Runs until `done` is true, for at most `limit`. Returns whether it became true.
     pub fn run_until(&mut self, limit: Duration, done: impl Fn(&Self) -> bool) -> bool {
         let end = self.now + limit;
         while !done(self) {
@@ -174,10 +176,11 @@ impl<'run> World<'run> {
         }
     }
 
+    /// Gives a node its queued inputs, checks its new state, and carries out its effects.
     pub fn run_iteration(&mut self, node: NodeId) {
         let mut effects = mem::take(&mut self.effects);
         let Machine { process, clock, .. } = &mut self.machines[nodes::index(node)];
-        let process = process.as_mut().expect("only a process takes turns");
+        let process = process.as_mut().expect("only a running process has iterations");
         let finished = process.apply_tasks.extract_if(.., |(due, _)| *due <= self.now);
         process.inbox.extend(finished.map(|(_, task)| Input::Applied(task)));
         let (reading, had_input) = (clock.read(self.now), !process.inbox.is_empty());
@@ -189,7 +192,7 @@ impl<'run> World<'run> {
             process.node.step(reading, input);
             let now_known = process.node.replicator().topology().version();
             let is_told = now_known == known || process.node.status().topology_version == now_known;
-            check!(is_told, "a call in this turn would be told of an old topology");
+            check!(is_told, "a status call in this iteration would report an old topology");
         }
         process.node.poll(reading, &mut effects);
         process.next_iteration_at = clock.when(process.node.wake_at()).max(self.now + us(1));
@@ -207,7 +210,11 @@ impl<'run> World<'run> {
         let spins = !had_input && effects.is_empty() && process.node.wake_at() <= reading;
         process.idle_iterations = if spins { process.idle_iterations + 1 } else { 0 };
         if process.idle_iterations > IDLE_ITERATIONS_MAX {
-            fail!(Stuck, "{} spins: it asks for turn after turn, and does nothing", name(node));
+            fail!(
+                Stuck,
+                "{} is in a busy loop: it keeps asking to be woken, and does nothing",
+                name(node)
+            );
         }
         take_node_log().lines().for_each(|line| say!(self, Calls, "{} logs {line}", name(node)));
         self.check_iteration(node);
@@ -227,13 +234,19 @@ impl<'run> World<'run> {
         self.effects = effects;
         self.exit_if_stopped(node);
         if self.machine(node).disk.has_failed {
-            say!(self, Events, "{} stops, because its archive is of another history", name(node));
+            say!(
+                self,
+                Events,
+                "{} stops, because its archive has diverged from its log",
+                name(node)
+            );
             self.kill(node.into());
         }
     }
 
     fn send(&mut self, mut envelope: Envelope) {
-        // A sample is enough to show that every kind of message survives the wire.
+        // Encoding a sample of the messages is enough to show that every kind survives
+        // serialisation.
         if self.rng.percent(2) {
             let bytes = postcard::to_stdvec(&envelope.message).expect("a message can be encoded");
             envelope.message = postcard::from_bytes(&bytes).expect("a message can be decoded");

@@ -1,8 +1,9 @@
-//! A machine that has been replaced or removed, and has not been told.
+//! A zombie: a machine that has been replaced or removed, but does not know it and keeps running.
 //!
-//! It has the ID of its successor, so its friends' packets for that ID reach both, and they hear
-//! both. For each of its turns it takes the successor's place in the world, so that every check
-//! applies to it too.
+//! The zombie has the same node ID as its successor. Packets for that ID from the peers that the
+//! zombie can reach go to both machines, and those peers hear from both. For each of its iterations
+//! the zombie is swapped into its successor's place in the world, so that every check applies to it
+//! too.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -28,9 +29,9 @@ pub struct Zombie {
     machine: Machine,
     view: NodeView,
     reachable: Nodes,
-    /// Whether it has changed places with its successor just now.
+    /// True while the zombie is in its successor's place in the world.
     is_swapped_in: bool,
-    /// To and from it, each with when it arrives.
+    /// The packets to and from the zombie, each with the time at which it arrives.
     packets: VecDeque<(Time, Envelope)>,
 }
 
@@ -46,13 +47,13 @@ impl Zombie {
 }
 
 impl World<'_> {
-    /// From now on the ghost reaches these and no others. If it was dead, it starts again from its
+    /// Lets the zombie reach these nodes and no others. If its process is down, starts it from its
     /// old disk.
     pub fn connect_zombie(&mut self, reachable: Nodes) {
         let Some(zombie) = &mut self.zombie else { return };
         zombie.reachable = reachable;
         let node = zombie.machine.id;
-        say!(self, Events, "the old {} HAUNTS {}", name(node), reachable & self.setup.nodes);
+        say!(self, Events, "the old {} can REACH {}", name(node), reachable & self.setup.nodes);
         self.as_zombie(|world| {
             if world.node(node).is_none() && world.machine(node).can_start() {
                 world.start_process(node);
@@ -60,10 +61,10 @@ impl World<'_> {
         });
     }
 
-    /// Kills the ghost, and gives it an empty disk or any that it has had.
+    /// Kills the zombie, and gives it an empty disk or any disk that it has had before.
     pub fn swap_zombies_disk(&mut self) {
         let Some(Zombie { machine, view, .. }) = &mut self.zombie else { return };
-        // `kill` passes over a machine that has been removed from the cluster.
+        // `kill` would skip a machine that has been removed from the cluster.
         (machine.process, *view) = (None, NodeView::default());
         machine.disk.crash(&mut self.rng);
         let (node, any) = (machine.id, BadDisk::Earlier(self.rng.within(0..machine.volumes.len())));
@@ -72,6 +73,8 @@ impl World<'_> {
         self.as_zombie(|world| world.swap_disk(node, bad));
     }
 
+    /// Switches the zombie off for good. Its disks count towards P1 until its successor has caught
+    /// up.
     pub fn remove_zombie(&mut self) {
         if let Some(Zombie { machine, .. }) = self.zombie.take() {
             let lost = &mut self.machine_mut(machine.id).lost;
@@ -81,7 +84,8 @@ impl World<'_> {
         }
     }
 
-    /// Every disk that has served as this node's in the active ledger, and still counts.
+    /// Returns every disk that this node ID has had in the active ledger and that still counts
+    /// towards P1.
     pub fn disks_of(&self, node: NodeId) -> impl Iterator<Item = &Contents> {
         let zombie = self
             .zombie
@@ -112,7 +116,8 @@ impl World<'_> {
         }
     }
 
-    /// Returns whether the packet is the ghost's own, and so none of the network's business.
+    /// Copies a packet into the zombie's queue if the zombie sends it or should receive it. Returns
+    /// true if the zombie sent it, in which case the network must not carry it.
     pub fn intercept_for_zombie(&mut self, envelope: &Envelope) -> bool {
         let Some(zombie) = &mut self.zombie else { return false };
         let crosses = envelope.goes(A, B) || envelope.goes(B, A);
@@ -134,7 +139,8 @@ impl World<'_> {
     }
 
     fn swap_with_successor(&mut self) {
-        let mut zombie = self.zombie.take().expect("nothing lays a ghost while it walks");
+        let mut zombie =
+            self.zombie.take().expect("the zombie is not removed during its own iteration");
         let node = zombie.machine.id;
         mem::swap(&mut zombie.machine, self.machine_mut(node));
         mem::swap(&mut zombie.view, self.view_mut(node));

@@ -1,9 +1,10 @@
-//! The random runs, and the evidence that the simulator itself can be believed.
+//! Runs random seeds, and checks the simulator itself: that it is deterministic, and that it
+//! notices when a safety rule is missing.
 
 use meridian_sim::{Detail, Kind, Plan, Rule, Script, Summary, cores};
 
 const SEEDS_A_CORE: u64 = 200;
-/// Enough for the rarest path to be all but sure to come up.
+/// Enough seeds that even the rarest path is almost certain to be taken.
 const SEEDS_MIN: u64 = 1000;
 
 #[test]
@@ -52,7 +53,7 @@ fn the_same_seed_gives_the_same_run_down_to_every_message() {
     for seed in 0..4 {
         let [first, second] = [(); 2].map(|()| Plan::default().run(seed, Detail::Everything));
         let parting = first.trace.iter().zip(&second.trace).find(|(one, other)| one != other);
-        assert!(first == second, "seed {seed} parts at {parting:?}");
+        assert!(first == second, "the two runs of seed {seed} first differ at {parting:?}");
     }
 }
 
@@ -65,7 +66,7 @@ fn tracing_a_run_does_not_change_it() {
     }
 }
 
-/// Where the lack of each rule shows. With no script, it is in random faults.
+/// Returns the scripts that fail without a rule. If there are none, random faults find the failure.
 fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
     match rule {
         Rule::WitnessGate => &["link_is_cut"],
@@ -109,8 +110,9 @@ fn scripts_that_need(rule: Rule) -> &'static [&'static str] {
     }
 }
 
-/// A run that is merely stuck, or a script that misses its aim, does not count. The exception is
-/// the one rule whose lack can do no worse than leave a replica behind for ever.
+/// A run that is merely stuck does not count, and nor does a script whose setup fails. The
+/// exception is `Rule::EarlierStay`, without which the worst result is that a replica stays behind
+/// for ever.
 #[test]
 fn without_any_one_safety_rule_a_promise_is_seen_to_break() {
     for rule in Rule::ALL {

@@ -1,12 +1,12 @@
-//! One node's copy of a partition's archive, which grows by the same rules as the real store's.
+//! One node's copy of a partition's archive, which follows the same rules as the real store's.
 //!
-//! The node's own batches confirm the bytes that they cover, and a checkpoint confirms the bytes
-//! below it. Any other bytes are unconfirmed: a crash or an interrupted copy left them behind.
-//! Nobody is shown those, and they are cut off when different bytes arrive. A confirmed byte never
-//! changes.
+//! A byte is *confirmed* once the node has written it in a batch of its own, or once a checkpoint
+//! covers it. A confirmed byte never changes. Any other bytes were left behind by a crash or an
+//! interrupted state transfer. No reader sees those, and they are truncated when different bytes
+//! arrive.
 //!
-//! Nothing here consults the audit's true archive. If two nodes' histories fork, so do their
-//! answers.
+//! Nothing here consults the reference archive. If two nodes' histories diverge, their answers
+//! diverge too, and the checks can see that.
 
 use std::collections::HashMap;
 use std::rc::Rc;
@@ -19,8 +19,8 @@ use node::disk::LookupResult;
 pub struct Archive {
     records: Rc<Records>,
     confirmed: ArchiveOffset,
-    /// Lookups see no further than this. It lags behind `confirmed`, as the real store's appender
-    /// does.
+    /// Lookups see only the bytes below this offset. It lags behind `confirmed`, as it does in the
+    /// real store.
     searchable: ArchiveOffset,
 }
 
@@ -48,8 +48,8 @@ impl Archive {
         self.searchable
     }
 
-    /// Takes a batch of the node's own, which must start within the confirmed bytes or at their
-    /// end.
+    /// Appends a batch that this node has produced. The batch must start within the confirmed bytes
+    /// or at their end.
     pub fn append(&mut self, batch: &ArchiveBatch) -> Result<(), OtherHistory> {
         let held = &self.confirmed()[batch.start.0 as usize..];
         let overlap = held.len().min(batch.bytes.len());
@@ -61,10 +61,10 @@ impl Archive {
         Ok(())
     }
 
-    /// Copies a peer's whole records up to `to`, and leaves them unconfirmed.
+    /// Copies a peer's complete records up to `to`, and leaves them unconfirmed.
     ///
-    /// Like the real store, it compares only the end of what is confirmed here with the peer's
-    /// bytes.
+    /// Like the real store, it compares only the last of the bytes that are confirmed here with the
+    /// peer's.
     pub fn copy(&mut self, peer: &Self, to: ArchiveOffset) -> Result<(), OtherHistory> {
         let theirs = &peer.confirmed()[..to.0 as usize];
         let shared = self.confirmed().len().min(theirs.len());
@@ -85,8 +85,8 @@ impl Archive {
         (self.confirmed, self.searchable) = (self.confirmed.max(end), self.searchable.max(end));
     }
 
-    /// Leaves what a new process would find: the whole records below `kept`, confirmed up to
-    /// `checkpointed`.
+    /// Resets the archive to what a new process would find. The complete records below `kept`
+    /// remain, and those below `checkpointed` are confirmed.
     pub fn reopen(&mut self, checkpointed: ArchiveOffset, kept: ArchiveOffset) {
         (self.confirmed, self.searchable) = (checkpointed, checkpointed);
         if kept < self.end() {
@@ -111,8 +111,8 @@ impl Archive {
         Record::decode(self.confirmed().get(at.0 as usize..)?, at).ok().map(|(record, _)| record)
     }
 
-    /// Unconfirmed bytes stay if they agree with the new ones. A torn record at the end is left
-    /// out.
+    /// Writes bytes after the confirmed ones. Unconfirmed bytes are kept if they agree with the new
+    /// ones. An incomplete record at the end is dropped.
     fn put_after_confirmed(&mut self, bytes: &[u8]) {
         let start = self.confirmed.0 as usize;
         let unconfirmed = &self.records.bytes[start..];

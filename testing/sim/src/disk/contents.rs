@@ -1,4 +1,5 @@
-//! What is on a disk: all that outlives a crash, and all that a backup copies.
+//! The durable contents of a disk. They survive a crash, and they are what a snapshot of the disk
+//! copies.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -32,7 +33,7 @@ pub struct Log {
 #[derive(Clone, Default)]
 pub struct PartitionFiles {
     pub checkpoint: Option<Rc<CheckpointFile>>,
-    /// Only the part that the checkpoint counts on is sure to be durable.
+    /// Only the part below the checkpoint's `archive_end` is certain to survive a crash.
     pub archive: Archive,
 }
 
@@ -43,7 +44,7 @@ pub struct CheckpointFile {
 }
 
 impl Contents {
-    /// What a process finds when it starts.
+    /// Returns what a process reads from this disk when it starts.
     pub fn load(&self) -> Stored {
         let group = |(&group, log): (&GroupId, &Log)| {
             let from = self.checkpoint_index(group);
@@ -71,7 +72,8 @@ impl Contents {
             .for_each(|files| files.archive.reopen(files.synced_end(), files.archive.end()));
     }
 
-    /// What the real store keeps of a folder in which it finds the log or a checkpoint damaged.
+    /// Returns what the real store keeps when it finds the log or a checkpoint corrupt: the
+    /// archives, and no logs or checkpoints.
     pub fn archives_alone(&self) -> Self {
         let mut partitions = self.partitions.clone();
         partitions.values_mut().for_each(|files| files.checkpoint = None);
@@ -154,7 +156,7 @@ impl Log {
 }
 
 impl PartitionFiles {
-    /// Returns false, and keeps the stored checkpoint, if that is the later one.
+    /// Stores a checkpoint. If the stored one is later, keeps that one and returns false.
     pub fn store(&mut self, file: Rc<CheckpointFile>) -> bool {
         self.archive.publish(file.archive_end);
         let newest = self

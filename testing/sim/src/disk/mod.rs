@@ -1,5 +1,6 @@
-//! A disk that does a node's jobs in memory. It keeps the promises of [`node::disk`] and no others:
-//! jobs finish in any order, lookups lag, and a crash keeps or loses whatever was under way.
+//! A simulated disk, which does a node's disk jobs in memory. It gives only the guarantees that
+//! [`node::disk`] documents: jobs finish in any order, lookups lag behind writes, and a crash may
+//! keep or lose any job that was in progress.
 
 mod archive;
 mod contents;
@@ -20,9 +21,9 @@ use crate::coverage::{Coverage, Seen};
 use crate::failure::check;
 use crate::rng::SimRng;
 
-/// Work in flight.
+/// A disk job that is in progress.
 pub enum Task {
-    /// With how long it takes.
+    /// A write to the log, and how long it takes.
     WriteLog(LogWrite, Time),
     ReadLog(LogRead),
     Archive(PartitionId, ArchiveOffset),
@@ -33,11 +34,11 @@ pub enum Task {
         offer: Offer,
     },
     Release(PartitionId),
-    /// News that changes nothing on the disk.
+    /// A result that is waiting to be reported to the node, and that changes nothing on the disk.
     Report(Done),
 }
 
-/// The checkpoint and the archive that a peer had when a copy began.
+/// The checkpoint and the archive that a peer had when a state transfer began.
 pub struct Offer {
     file: Rc<CheckpointFile>,
     archive: Archive,
@@ -45,13 +46,13 @@ pub struct Offer {
 
 pub struct Disk {
     pub contents: Contents,
-    /// How long a sync takes. Other work takes a multiple of it.
+    /// How long an fsync takes. The times of other jobs are derived from this.
     pub sync: Duration,
     pub hung_until: Time,
     pub unreadable_percent: u32,
-    /// The node's own batch has contradicted its confirmed archive, which stops the process.
+    /// Set when a batch from the node contradicts its confirmed archive. That stops the process.
     pub has_failed: bool,
-    /// In order of when they finish.
+    /// Each task with the time at which it finishes, earliest first.
     tasks: Vec<(Time, Task)>,
 }
 
@@ -86,7 +87,8 @@ impl Disk {
         self.begin(now + rng.up_to(4 * self.sync), task);
     }
 
-    /// Readings see the batch at once, and lookups only when its task has finished.
+    /// Appends a batch to an archive. Scans see it at once, but lookups see it only when the task
+    /// has finished.
     pub fn archive(
         &mut self,
         now: Time,
@@ -107,7 +109,8 @@ impl Disk {
         }
     }
 
-    /// The findings are made now and told later, when they may be out of date.
+    /// Looks IDs up in the archives. The results are computed now and delivered later, by when they
+    /// may be out of date.
     pub fn look_up(&mut self, now: Time, lookups: Vec<Lookup>, rng: &mut SimRng) {
         let mut findings = Vec::new();
         for lookup in lookups {
@@ -139,7 +142,11 @@ impl Disk {
                 coverage.note_if(matches!(record, Some(Record::Index(_))), Seen::FeedIndexRead);
                 record
             });
-            check!(excerpt.is_some(), "p{}: a reading strays from its records", partition.0);
+            check!(
+                excerpt.is_some(),
+                "p{}: a scan of the archive reads at an offset that holds the wrong record or none",
+                partition.0
+            );
             let excerpt = excerpt.filter(|_| !rng.percent(self.unreadable_percent));
             let takes = rng.up_to(self.sync + ms(10));
             self.begin(now + takes, Task::Report(Done::ArchiveRead(vec![(read, excerpt)])));
@@ -160,13 +167,14 @@ impl Disk {
         self.begin(now + self.sync + rng.up_to(ms(40)), Task::Checkpoint(partition, Rc::new(file)));
     }
 
-    /// What a peer may copy, if there is a checkpoint here.
+    /// Returns what a peer could copy from this disk, or `None` if the partition has no checkpoint.
     pub fn offer(&self, partition: PartitionId) -> Option<Offer> {
         let files = self.contents.partitions.get(&partition)?;
         Some(Offer { file: files.checkpoint.clone()?, archive: files.archive.clone() })
     }
 
-    /// There is no offer if the peer does not answer.
+    /// Begins a state transfer from a peer. `offer` is `None` if the peer cannot serve one, and the
+    /// transfer then fails.
     pub fn fetch(
         &mut self,
         now: Time,
@@ -184,8 +192,8 @@ impl Disk {
         self.begin(now + takes, Task::Fetch { partition, from, offer });
     }
 
-    /// Changes when the fetch in flight ends. A real one may take minutes, and does not hold up the
-    /// log's writes.
+    /// Changes the time at which the state transfer in progress ends. A real one may take minutes,
+    /// and does not delay writes to the log.
     pub fn end_fetch_at(&mut self, ends: Time) {
         self.tasks.retain(|(_, task)| !matches!(task, Task::Report(Done::Fetching { .. })));
         if let Some(place) =
@@ -224,26 +232,26 @@ impl Disk {
         self.tasks.first().map_or(Time::MAX, |&(at, _)| at.max(self.hung_until))
     }
 
-    /// The peer that the task which is due copies from, if it is a fetch.
+    /// If the next task to finish is a state transfer, returns the peer that it copies from.
     pub fn copying_from(&self) -> Option<NodeId> {
         if let (_, Task::Fetch { from, .. }) = self.tasks.first()? { Some(*from) } else { None }
     }
 
-    /// Finishes the task that is due. A fetch fails unless its source is still there.
+    /// Finishes the next task. A state transfer fails unless its source is still serving.
     pub fn finish(&mut self, rng: &mut SimRng, source_serves: bool) -> Option<Done> {
         match self.tasks.remove(0).1 {
             Task::Fetch { partition, offer, .. } if !source_serves => {
                 self.abort_fetch(partition, &offer, rng);
                 Some(Done::FetchFailed(partition))
             }
-            // One report may stand for many batches.
+            // The store may report many batches at once, so most of these are not reported.
             task @ Task::Archive(..) => Some(self.complete(task)).filter(|_| rng.percent(10)),
             task => Some(self.complete(task)),
         }
     }
 
-    /// Each task in flight lands or does not, and each archive loses some or all of its unsynced
-    /// tail.
+    /// Simulates a power failure. Each task in progress either completes or does not, and each
+    /// archive loses none, some or all of its unsynced tail.
     pub fn crash(&mut self, rng: &mut SimRng) {
         for (_, task) in std::mem::take(&mut self.tasks) {
             match task {
@@ -308,10 +316,10 @@ impl Disk {
         }
     }
 
-    /// A copy that stops leaves some of the archive behind, and no checkpoint.
+    /// An interrupted state transfer leaves part of the archive behind, and no checkpoint.
     fn abort_fetch(&mut self, partition: PartitionId, offer: &Offer, rng: &mut SimRng) {
         let reached = ArchiveOffset(rng.within(0..=offer.file.archive_end.0));
-        // A peer with another history is refused, and then nothing is left behind.
+        // If the peer's archive has diverged from this one, the copy is refused and leaves nothing.
         _ = self.contents.files(partition).archive.copy(&offer.archive, reached);
     }
 }

@@ -1,5 +1,5 @@
-//! Holds the register against the archives and against what operators were told, once nothing is in
-//! flight.
+//! Checks admin operations. It compares the audit log with the answers that operators were given
+//! and, once nothing is in flight, with the archives.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +19,7 @@ pub fn reference_audit_log(references: &[Reference]) -> &AuditLog {
     references[AuditLog::ADMIN_PARTITION.index()].ledger.audit_log()
 }
 
-/// The changes that were made, with their IDs.
+/// Returns the changes that were made and not refused, with their IDs.
 pub fn changes(references: &[Reference]) -> impl Iterator<Item = (TransferId, Change)> {
     reference_audit_log(references).entries_after(0).filter_map(|entry| match entry.action {
         AuditAction::Changed { id, change, refusal: None } => Some((id, change)),
@@ -27,7 +27,7 @@ pub fn changes(references: &[Reference]) -> impl Iterator<Item = (TransferId, Ch
     })
 }
 
-/// The highest that the account has had.
+/// Returns the highest overdraft limit that the account has had.
 pub fn highest_limit(
     references: &[Reference],
     account: AccountId,
@@ -48,7 +48,7 @@ fn postings(references: &[Reference]) -> impl Iterator<Item = Posting> {
 }
 
 impl World<'_> {
-    /// An order is answered only from the committed register.
+    /// Checks that the reply to an admin operation matches the committed audit log.
     pub fn check_admin_reply(&self, operation: &AdminOp, reply: &Reply) {
         let audit_log = reference_audit_log(self.invariants.references());
         let action = audit_log.outcome(operation.id).map(|(action, _)| action);
@@ -65,10 +65,12 @@ impl World<'_> {
         };
         check!(
             is_logged,
-            "P1: {operation:?} is answered {reply:?}, and the register says {action:?}"
+            "P1: {operation:?} is answered {reply:?}, and the audit log says {action:?}"
         );
     }
 
+    /// Reads the audit log as a client would, and checks it and every cut-off against the archives.
+    /// Nothing may be in flight.
     pub fn check_admin_operations(&mut self) {
         let entries = self.read_audit_log();
         let references = self.invariants.references();
@@ -92,7 +94,7 @@ impl World<'_> {
             let epoch = *cutoff_of.entry(leg.transfer).or_insert(leg.cutoff);
             check!(
                 epoch == leg.cutoff,
-                "a cut-off parts {leg:?} from its other leg, in epoch {epoch}"
+                "a cut-off separates {leg:?} from its other leg, which is in cut-off {epoch}"
             );
         }
         for entry in entries {
@@ -134,8 +136,8 @@ impl World<'_> {
         }
     }
 
-    /// It has each transfer that was acknowledged before it was asked for, and none first sent
-    /// after its answer.
+    /// Checks that a cut-off includes each transfer that was acknowledged before the cut-off was
+    /// asked for, and no transfer that was first sent after the cut-off was answered.
     fn check_cutoff_is_linearizable(
         &self,
         operation: AdminOp,
@@ -167,8 +169,8 @@ impl World<'_> {
     }
 }
 
-/// A member's postings up to a cut-off add up to its position, and no account spends what came
-/// after it.
+/// Checks that each member's postings up to a cut-off add up to its position. Also checks that no
+/// account is past its limit at the cut-off, as it would be if it had spent a later credit.
 fn check_positions(cutoff: &Cutoff, postings: &[Posting], references: &[Reference]) {
     let (mut members, mut accounts) =
         (BTreeMap::<MemberId, i128>::new(), BTreeMap::<AccountId, i128>::new());

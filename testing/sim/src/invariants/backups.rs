@@ -1,5 +1,5 @@
-//! Backups: asks for cuts amid the faults, and at the end restores every one that all partitions
-//! took part in.
+//! Checks backups. A run asks for backup cuts while faults are happening. At its end, each cut that
+//! every partition took part in is restored and checked.
 
 use std::collections::BTreeMap;
 
@@ -16,12 +16,14 @@ use crate::failure::{check, fail};
 use crate::world::World;
 
 impl World<'_> {
-    /// The tag is the time of first asking, so that the audit knows what had been acknowledged by
-    /// then.
+    /// Asks some nodes to begin a backup cut. The cut's tag is the time at which it was first asked
+    /// for, which tells the checks what had been acknowledged by then.
     pub fn ask_for_backup_cut(&mut self) {
         self.ask_some_nodes("a cut", |tag| Input::Cut(CutTag(tag)));
     }
 
+    /// Restores each complete backup cut, and checks that it invents no decision and holds no half
+    /// of a transfer.
     pub fn check_backups(&mut self) {
         let references = self.invariants.references();
         let whole = |number| {
@@ -51,7 +53,7 @@ impl World<'_> {
                 let is_true = credit
                     .decision(decision.transfer.id)
                     .is_some_and(|(_, decided)| decided == decision);
-                check!(is_true, "cut {number} invents {decision:?}");
+                check!(is_true, "backup cut {number} holds {decision:?}, which the log does not");
             }
             let covered = cuts[..=place].iter().rfind(|earlier| BackupCut::covers(cut, earlier));
             if let Some(earlier) = covered {
@@ -68,6 +70,8 @@ impl World<'_> {
         self.invariants.references().iter().for_each(compare_recomputed_accounts);
     }
 
+    /// Checks that a restored cut holds every transfer and admin operation that had been answered
+    /// by the time `by`.
     fn check_backup_has_acknowledged(
         &self,
         by: Time,
@@ -101,6 +105,7 @@ impl World<'_> {
         }
     }
 
+    /// Checks that every replica recorded the same state for a cut as the reference did.
     fn compare_backup_cuts(&self) {
         for partition in self.partitions() {
             let ledgers = self
@@ -113,7 +118,7 @@ impl World<'_> {
                     reference.is_some_and(|reference| reference.to_bytes() == state.to_bytes());
                 check!(
                     is_same,
-                    "p{}: replicas' snapshots of cut {} differ",
+                    "p{}: the replicas' states at backup cut {} differ",
                     partition.0,
                     state.cut()
                 );
@@ -122,6 +127,7 @@ impl World<'_> {
     }
 }
 
+/// Rebuilds a partition from its state at a cut and its archive, as a restore does.
 fn rebuild((state, reference): (&BackupCut, &Reference)) -> Partition {
     let mut rebuild =
         Rebuild::new(BackupCut::from_bytes(&state.to_bytes()).expect("it reads back"));
@@ -130,7 +136,7 @@ fn rebuild((state, reference): (&BackupCut, &Reference)) -> Partition {
         .unwrap_or_else(|why| fail!(Unsafe, "cut {}: {why}", state.cut()))
 }
 
-/// The archive alone must give each account's balance, limit and status.
+/// Checks that each account's balance, limit and status can be recomputed from the archive alone.
 fn compare_recomputed_accounts(reference: &Reference) {
     let mut copy = Partition::from(reference.ledger.image());
     copy.apply(Command::Cut(CutTag(u64::MAX)), &mut Vec::new());
@@ -144,7 +150,8 @@ fn compare_recomputed_accounts(reference: &Reference) {
     }
 }
 
-/// No transfer may be there by half. Returns the decisions.
+/// Verifies the restored partitions as `meridian verify` would, and checks that each transfer in
+/// them is complete. Returns their decisions.
 fn prove(
     ledgers: &mut [Partition],
     references: &[Reference],

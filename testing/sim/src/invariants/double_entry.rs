@@ -1,4 +1,7 @@
-//! Audits the books from the archives alone, once nothing is in flight (P2, P3).
+//! Checks the double-entry books from the archives alone, once nothing is in flight (P2, P3).
+//!
+//! Every settled transfer must have exactly two postings and every funding one, each account's
+//! postings must lead to its balance, and all balances must add up to zero.
 
 use std::collections::BTreeMap;
 
@@ -9,8 +12,8 @@ use ledger::{
 use super::{Reference, admin};
 use crate::failure::check;
 
-/// The change that a transfer makes to one of its two accounts, and whether it is a funding
-/// instead.
+/// One posting: the transfer's ID, the account, the change to its balance, and whether the posting
+/// is a funding.
 type Leg = (TransferId, AccountId, i64, bool);
 
 pub fn check_double_entry(references: &[Reference]) {
@@ -43,17 +46,18 @@ pub fn check_double_entry(references: &[Reference]) {
     let odd = (0..=posted.len())
         .map(|at| (posted.get(at), owed.get(at)))
         .find(|(one, other)| one != other);
-    check!(odd.is_none(), "P3: the postings and the settled transfers part at {odd:?}");
+    check!(odd.is_none(), "P3: the postings and the settled transfers first differ at {odd:?}");
     check!(
         references.iter().all(Reference::has_decided_every_early_ack),
-        "P1: an acknowledged transfer was never ruled on"
+        "P1: an acknowledged transfer was never decided in the log"
     );
     references.iter().for_each(|reference| check_accounts(reference, references));
     let total: i128 = references.iter().map(|reference| reference.ledger.net_position()).sum();
     check!(total == 0, "P3: all balances add up to {total}");
 }
 
-/// Each account's postings form a chain from its opening to its balance, always within its limit.
+/// Checks that each account's postings form a chain from its opening to its balance, and that no
+/// balance on the way is past the highest limit that the account has had.
 fn check_accounts(reference: &Reference, references: &[Reference]) {
     let mut accounts = BTreeMap::<AccountId, (Opening, ArchiveOffset, Balance)>::new();
     for (position, record) in reference.records() {

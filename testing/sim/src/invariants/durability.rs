@@ -1,4 +1,5 @@
-//! P1, held against the disks themselves: at every commit, and again at every acknowledgement.
+//! Checks P1 by looking at the simulated disks, at every commit and again whenever a client is
+//! given a final answer.
 
 use ledger::{AccountId, Decision, Outcome, PartitionId, Transfer};
 use replication::Site;
@@ -12,8 +13,11 @@ use crate::triggers::Event;
 use crate::world::World;
 
 impl World<'_> {
-    /// The credit partition's ruling must be durable. Or else both votes must be, and the ruling
-    /// must follow.
+    /// Checks that an outcome is durable as it is given to a client.
+    ///
+    /// Either the credit's partition has logged the decision, or this is an early acknowledgement.
+    /// In the second case the claim and the reservation must both be durable, and the reference
+    /// remembers that the credit's partition has to log the same decision later.
     pub fn check_outcome(&mut self, transfer: Transfer, outcome: Outcome) {
         let (placement, decision) = (self.setup.placement, Decision { transfer, outcome });
         let id_partition = placement.of_id(transfer.id);
@@ -44,16 +48,20 @@ impl World<'_> {
         self.trace.coverage.note_if(!in_both_sites, Seen::AcknowledgedByOneSite);
     }
 
+    /// Checks that an account's opening is durable as it is acknowledged.
     pub fn check_opening(&self, account: AccountId) {
         let partition = self.setup.placement.of_account(account);
         match self.invariants.reference(partition).opening(account) {
             Some(index) => _ = self.check_durable(partition, index),
-            None => fail!(Unsafe, "P1: account {account} is called open, and is not in the log"),
+            None => fail!(
+                Unsafe,
+                "P1: account {account} is acknowledged as open, but is not in the log"
+            ),
         }
     }
 
-    /// An entry must be on three disks in both sites, or on two in a site whose grant is on the
-    /// witness's. Returns whether it is the former.
+    /// Checks that a committed entry is on three disks that span both sites, or else on two disks
+    /// in a site whose grant the witness has stored. Returns true in the first case.
     pub fn check_durable(&self, partition: PartitionId, index: u64) -> bool {
         if index <= self.invariants.reference(partition).inherited_commits {
             return true;
@@ -75,8 +83,9 @@ impl World<'_> {
         in_both_sites
     }
 
-    /// A recovery without the witness makes the grant in its place, and the survivors keep the
-    /// record.
+    /// Whether a grant for the site is on the witness's disk. A disaster recovery without the
+    /// witness issues the grant itself, and in that case the survivors' disks hold the record of
+    /// it.
     fn is_granted(&self, site: Site, holders: Nodes) -> bool {
         let recorders = if self.ledgers.active == FIRST_LEDGER { W } else { holders | W };
         recorders.iter().any(|node| {

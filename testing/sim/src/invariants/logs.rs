@@ -1,5 +1,5 @@
-//! Watches every replica after every turn: one leader a term, and no committed entry lost or
-//! changed.
+//! Inspects every replica after each iteration of its node. It checks Raft's safety properties: a
+//! term has at most one leader, and no committed entry is lost or changed.
 
 use std::mem;
 
@@ -15,13 +15,13 @@ use crate::trace::say;
 use crate::triggers::Event;
 use crate::world::World;
 
-/// A node after its last turn. Everything is blank for one that is down.
+/// A node's state after its last iteration. It has the default value while the node is down.
 #[derive(Default)]
 pub struct NodeView {
     pub grant: Grant,
-    /// By partition, for those of which it is a member.
+    /// Indexed by partition. An element is `None` if the node is not in that partition's group.
     pub replicas: Vec<Option<ReplicaProbe>>,
-    /// By partition.
+    /// Indexed by partition.
     pub(super) record: Vec<ReplicaRecord>,
 }
 
@@ -34,10 +34,13 @@ impl NodeView {
         self.hosted().any(|replica| replica.joint)
     }
 
+    /// Whether any of the node's replicas is a candidate or is in a joint configuration.
     pub fn is_in_transition(&self) -> bool {
         self.hosted().any(|replica| replica.joint || replica.candidate)
     }
 
+    /// Whether each of the node's replicas has finished restart recovery and stored its log as far
+    /// as its vote floor.
     pub fn has_caught_up(&self) -> bool {
         !self.replicas.is_empty() && self.hosted().all(|it| it.admitted && it.durable >= it.floor)
     }
@@ -77,7 +80,7 @@ impl World<'_> {
             let Some(after) = after else { continue };
             check!(
                 !after.miscounts,
-                "p{}: {} counts other voters than its log's",
+                "p{}: {} counts a different set of voters from the one in its log",
                 partition.0,
                 name(node)
             );
@@ -102,7 +105,7 @@ impl World<'_> {
                 Seen::Grant
             });
         }
-        // An old disk may not know of the partitions that have moved to its machine.
+        // A node on an old disk may not know yet of the partitions that have moved to its machine.
         let is_whole = |world: &Self| {
             world
                 .partitions()
@@ -112,13 +115,14 @@ impl World<'_> {
         let machine = self.machine_mut(node);
         if is_recovering && view.has_caught_up() && machine.disk.contents.grant() == grant {
             machine.lost.clear();
-            say!(self, Events, "{} has made up for its bad disk", name(node));
+            say!(self, Events, "{} has caught up after its bad disk", name(node));
         }
         self.invariants.views[nodes::index(node)] = view;
     }
 
-    /// A replica calls an entry committed only once it is on its own disk, so it is read from
-    /// there.
+    /// Compares each entry that the replica has newly committed with the reference, or adds it to
+    /// the reference if no replica has committed it before. A replica reports an entry as committed
+    /// only once it is on its own disk, so the entry is read from there.
     fn check_commits(
         &mut self,
         node: NodeId,
@@ -136,7 +140,7 @@ impl World<'_> {
                 (Some(entry), Some(first)) => {
                     check!(
                         entry == first,
-                        "p{p}: {} commits another entry {index} than others did",
+                        "p{p}: {} commits a different entry {index} from the other replicas",
                         name(node)
                     )
                 }
@@ -163,6 +167,8 @@ impl World<'_> {
         }
     }
 
+    /// Checks that a new leader is the only one in its term, and holds every entry that was
+    /// committed by then.
     fn check_election(&mut self, node: NodeId, partition: PartitionId, leader: &ReplicaProbe) {
         let (p, who, term) = (partition.0, name(node), leader.term);
         say!(self, Events, "p{p}: {who} leads term {term}, with the voters {}", voters(leader));
@@ -181,6 +187,7 @@ impl World<'_> {
         }
     }
 
+    /// Traces and counts what an iteration has changed in a replica.
     fn trace_changes(
         &mut self,
         node: NodeId,
@@ -200,7 +207,7 @@ impl World<'_> {
             say!(
                 self,
                 Events,
-                "p{p}: {who} is admitted in term {term}, and must catch up to entry {floor}"
+                "p{p}: {who} finishes restart recovery in term {term}, and must catch up to entry {floor}"
             );
             self.note_event(Event::RestartRecoveryEnds, node, node, Some(partition));
         }

@@ -1,13 +1,18 @@
-//! The checks that run all the time, with a view that no client has: of every replica and every
-//! disk.
-//!
-//! `logs` watches elections and commits, and from them builds each partition's `truth`.
-//! `durability` holds each acknowledgement against the disks (P1). `books` audits the archives at
-//! the end, `office` the cut-offs and the audit log, `cuts` what a backup would hold, and
-//! `inspections` what `meridian verify` would find. `invariants` checks the rules behind the
-//! promises, such as that a vote is on disk before it is sent, and `quorums` helps it to judge
-//! commits amid restarts. What clients can see for themselves (P2 to P6) is judged by the `history`
+//! The invariant checks. They run throughout a simulation and can see every replica and every disk,
+//! which no client can. What clients can see for themselves (P2 to P6) is judged by the `checker`
 //! crate.
+//!
+//! | Module | What it checks |
+//! |---|---|
+//! | `logs` | Elections and commits. It feeds each committed entry to `reference` |
+//! | `reference` | One correct copy of each partition, with which the replicas are compared |
+//! | `durability` | That whatever is committed or acknowledged is on enough disks (P1) |
+//! | `protocol` | The rules behind the promises, such as that a vote is stored before it is sent |
+//! | `quorums` | That a commit does not rest on an acknowledgement that a restart has outdated |
+//! | `double_entry` | That the archives balance, at the end of a run |
+//! | `admin` | The cut-offs and the audit log |
+//! | `backups` | What a backup would hold |
+//! | `verify` | What `meridian verify` would report |
 
 mod admin;
 mod backups;
@@ -37,18 +42,19 @@ use crate::nodes::{W, name};
 use crate::setup::Setup;
 use crate::world::World;
 
+/// Everything that the checks remember about one ledger.
 pub struct Invariants {
     verify_rounds: verify::VerifyRounds,
-    /// By version, as the first node that had it.
+    /// Each version of the topology, as the first node to know that version had it.
     pub topologies: BTreeMap<u64, Arc<Topology>>,
     references: Vec<Reference>,
-    /// How far a partition had committed at each time that it committed more.
+    /// For each partition and each time at which it committed entries, the last of those entries.
     commits: BTreeMap<(PartitionId, Time), LogId>,
     pub protocol: protocol::ProtocolChecks,
     leaders: BTreeMap<(PartitionId, u64), NodeId>,
-    /// What each node looked like after its last turn.
+    /// Each node's state after its last iteration.
     views: Vec<NodeView>,
-    /// The first image that any replica took at each index.
+    /// For each partition and log index, the first checkpoint image that any replica took there.
     images: BTreeMap<(PartitionId, u64), Vec<u8>>,
 }
 
@@ -70,7 +76,7 @@ impl Invariants {
         }
     }
 
-    /// The audit of a ledger that a recovery has founded on these logs.
+    /// Returns the checks for a new ledger, which a disaster recovery has started from these logs.
     pub fn inheriting(setup: &Setup, references: Vec<Reference>) -> Self {
         Self { references, ..Self::new(setup) }
     }
@@ -101,6 +107,7 @@ impl Invariants {
         &self.references
     }
 
+    /// Checks that all replicas' checkpoint images at one log index are the same.
     pub fn checkpoint(
         &mut self,
         partition: PartitionId,
@@ -110,7 +117,8 @@ impl Invariants {
         let index = file.applied.index;
         let first = self.images.entry((partition, index)).or_insert_with(|| file.image.clone());
         check!(*first == file.image, "p{}: two replicas' images at {index} differ", partition.0);
-        // The real store mostly keeps only the changes since an earlier image.
+        // The real store usually writes only the changes since an earlier image, so check that
+        // those changes reproduce this image.
         if let Some((_, earlier)) =
             self.images.range((partition, 0)..(partition, index)).next_back()
         {
@@ -122,7 +130,11 @@ impl Invariants {
                 .write_changes(earlier.archive_end(), &mut changes)
                 .expect("a vector takes any image");
             let is_same = bytes_of(read(Some(earlier), &changes)) == file.image;
-            check!(is_same, "p{}: the changes up to {index} leave something out", partition.0);
+            check!(
+                is_same,
+                "p{}: the incremental checkpoint at {index} does not reproduce the full one",
+                partition.0
+            );
         }
     }
 
@@ -132,7 +144,7 @@ impl Invariants {
 }
 
 impl World<'_> {
-    /// The witness learns nothing of accounts or amounts.
+    /// Checks that the witness is sent nothing about accounts or amounts.
     pub fn check_message(&self, Envelope { from, to, message, .. }: &Envelope) {
         match message {
             Message::Replication(packet) if W.has(*to) => {
@@ -178,7 +190,8 @@ impl World<'_> {
         }
     }
 
-    /// A gateway looks at a call each time it has been quiet, and notices that in its next sweep.
+    /// Checks that no call has waited past its deadline. A gateway examines a call after
+    /// `resend_after` without progress, and only at a tick, so the limit allows for both.
     pub fn check_waiting_calls(&self, node: NodeId) {
         let (machine, tuning) = (self.machine(node), &self.setup.tuning);
         if let Some((call, &taken)) =

@@ -1,10 +1,10 @@
-//! The invariants on which the design's safety argument rests, checked at the moment when each
-//! applies.
+//! Checks the replication protocol's own invariants, such as that a vote is on disk before it is
+//! sent. Each is checked at the moment when it applies.
 //!
 //! A bug usually breaks one of these long before it breaks a promise, which takes several more
-//! faults at the right moments. So these checks find a bug in far fewer runs. A breach does not end
-//! the run: it is reported at the end, and only if nothing worse has happened. A failure thus still
-//! shows whether a promise was broken.
+//! faults at the right moments. These checks therefore find a bug in far fewer runs. A broken
+//! invariant, which the code calls a *breach*, does not end the run. It is reported at the end, and
+//! only if nothing worse has happened, so a failure still shows whether a promise was broken.
 
 use std::collections::BTreeMap;
 
@@ -23,26 +23,26 @@ use crate::world::World;
 #[derive(Default)]
 pub struct ProtocolChecks {
     pub first_breach: Option<String>,
-    /// By partition, term and sender: the highest index that it has acknowledged, in any of its
-    /// boots.
+    /// For each partition, term and node, the highest index that any of the node's incarnations has
+    /// acknowledged.
     acknowledged: BTreeMap<(PartitionId, u64, NodeId), u64>,
-    /// By partition, the leader's term and index: the position that the witness was told of.
+    /// For each partition, leader's term and index, the log position that was sent to the witness.
     recorded: BTreeMap<(PartitionId, u64, u64), LogId>,
     quorums: Quorums,
-    /// When a member last confirmed a round of reads.
+    /// For each partition, when a replica last answered a ReadIndex request.
     confirmed_at: BTreeMap<PartitionId, Time>,
 }
 
-/// What the audit remembers of one process's part in one partition.
+/// What the checks remember about one replica during one incarnation of its node.
 #[derive(Default)]
 pub struct ReplicaRecord {
     /// The index through which the log had committed when the process started.
     committed_at_start: u64,
-    /// The term in which it was last admitted.
+    /// The term in which the replica last finished restart recovery.
     admitted_in: u64,
-    /// For whom it has voted since then, by term.
+    /// The candidate that it has voted for in each term since then.
     votes: BTreeMap<u64, NodeId>,
-    /// The term and index of its highest acknowledgement since its admission.
+    /// The term and index of its highest acknowledgement since then.
     acknowledged: (u64, u64),
 }
 
@@ -58,13 +58,13 @@ macro_rules! invariant {
 }
 
 impl World<'_> {
-    /// Returns the record of a process that is taking its first turn.
+    /// Returns the record for a replica whose process is in its first iteration.
     pub(super) fn new_replica_record(&self, partition: PartitionId) -> ReplicaRecord {
         let committed_at_start = self.invariants.reference(partition).last_index();
         ReplicaRecord { committed_at_start, ..ReplicaRecord::default() }
     }
 
-    /// Checks a member after each of its turns.
+    /// Checks a replica after each iteration of its node.
     pub(super) fn check_replica(
         &mut self,
         (node, partition): (NodeId, PartitionId),
@@ -79,20 +79,20 @@ impl World<'_> {
                 admitted_in: after.term,
                 ..ReplicaRecord::default()
             };
-            // Its disk may have lost any such entry, and then only the floor stops it from voting
-            // for a log without it.
+            // The disk may have lost any entry that committed before the process started. Only the
+            // vote floor then stops the replica from voting for a log without that entry.
             let entry = self.invariants.reference(partition).entry(committed_at_start);
             let committed =
                 entry.map(|it| LogId { term: it.term, index: it.index }).unwrap_or_default();
             invariant!(
                 self,
                 after.floor >= committed,
-                "p{p}: {who} is admitted with a floor below entry {}, which committed before it started",
+                "p{p}: {who} finishes restart recovery with a vote floor below entry {}, which committed before it started",
                 committed.index
             );
         }
-        // The leader of that term may yet count the acknowledgement. Only a later leader may
-        // replace the entry.
+        // The leader of that term may still count the acknowledgement, so the replica has to keep
+        // the entry. Only the leader of a later term may replace it.
         let (term, index) = record.acknowledged;
         invariant!(
             self,
@@ -112,8 +112,8 @@ impl World<'_> {
                 "p{p}: {who} commits entry {index} without a consistent majority"
             );
         }
-        // A new leader would serve an account that is not listed, although its balance lacks the
-        // credit.
+        // If the account were not listed as expecting a credit, a new leader would answer reads of
+        // it with a balance that lacks an acknowledged credit.
         let unlisted = self.invariants.reference(partition).unexpected_early_credit();
         invariant!(
             self,
@@ -135,7 +135,7 @@ impl World<'_> {
             invariant!(
                 self,
                 told <= stored,
-                "the witness tells of a grant that is not on its disk: {told:?}"
+                "the witness announces a grant that is not on its disk: {told:?}"
             );
         }
         let (Some(partition), Some((term, assertion))) = (envelope.partition(), packet.assertion())
@@ -157,20 +157,21 @@ impl World<'_> {
         }
     }
 
-    /// Checks a balance as it is given out. A round that began before the read was made proves
+    /// Checks a balance read as it is answered. A ReadIndex round that began before the read proves
     /// nothing about it, since the leader may have been deposed in between.
     pub fn check_read(&mut self, account: AccountId, made_at: Time) {
         let partition = self.setup.placement.of_account(account);
         invariant!(
             self,
             self.invariants.protocol.confirmed_at.get(&partition).is_some_and(|&at| at >= made_at),
-            "p{}: a read is answered, and no member has confirmed the leader since it was made",
+            "p{}: a read is answered, and no replica has confirmed the leader since it was made",
             partition.0
         );
     }
 
-    /// A member may have voted in the term of its admission and forgotten it, so that vote counts
-    /// as spent.
+    /// Checks a vote as it is sent. A replica may have voted in the term in which it finished
+    /// restart recovery and lost the record of that, so it must not vote in that term or an earlier
+    /// one.
     fn check_vote(&mut self, voter: NodeId, partition: PartitionId, term: u64, candidate: NodeId) {
         let (p, who) = (partition.0, name(voter));
         let (stored_term, stored_vote, _) = self.stored_ballot(voter, partition);
@@ -186,10 +187,11 @@ impl World<'_> {
         invariant!(
             self,
             term > admitted_in,
-            "p{p}: {who} votes in term {term}, which began before its admission"
+            "p{p}: {who} votes in term {term}, which began before it finished restart recovery"
         );
     }
 
+    /// Checks that what a replica acknowledges is on its disk.
     fn check_acknowledgement(
         &mut self,
         node: NodeId,
@@ -223,8 +225,9 @@ impl World<'_> {
         *highest = index.max(*highest);
     }
 
-    /// The witness refuses every candidate that is behind it, so it must not get ahead of a replica
-    /// that may have to take over.
+    /// Checks the witness gate as a leader sends a log position to the witness. The witness refuses
+    /// every candidate whose log ends before that position, so the witness must not get ahead of a
+    /// replica that may have to take over.
     fn check_witness_append(
         &mut self,
         node: NodeId,

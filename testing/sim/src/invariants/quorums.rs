@@ -1,10 +1,10 @@
-//! Checks that the acknowledgements behind each commit are consistent with the restarts among their
-//! senders.
+//! Checks that the acknowledgements behind each commit are consistent with their senders' restarts.
 //!
-//! Two acknowledgements conflict if one was sent after its sender had met a later boot of the
-//! other's sender. That boot may have lost the entry, and may have been told that nobody has it. A
-//! commit must therefore rest on a majority without a conflict. This check needs only a restart to
-//! show the bug, where losing a transfer takes two bad disks and a change of leader as well.
+//! Suppose that node X acknowledges an entry and restarts, and that node Y acknowledges the entry
+//! after it has met X's new incarnation. X may have lost the entry, and Y may have told X that it
+//! did not have the entry either. Those two acknowledgements *conflict*, and a commit must rest on
+//! a majority that has no conflict. This check needs only one restart to reveal a bug. To lose a
+//! transfer would take two bad disks and a change of leader as well.
 
 use std::collections::BTreeMap;
 
@@ -19,11 +19,13 @@ use crate::nodes::Nodes;
 pub struct Quorums {
     /// Counts the packets, in order to tell which of two was sent first.
     sent: u64,
-    /// By node and the version of the topology that brought its machine in: its boots, in order.
+    /// The incarnations of each machine, oldest first. A machine is identified by its node ID and
+    /// the version of the topology that added it.
     incarnations: BTreeMap<(NodeId, u64), Vec<u64>>,
-    /// When one boot first addressed a packet to another.
+    /// For a pair of incarnations, the value of `sent` when the first one first addressed a packet
+    /// to the second.
     met_at: BTreeMap<(u64, u64), u64>,
-    /// By partition and term: those that may still matter to a commit.
+    /// For each partition and term, the acknowledgements that may still count towards a commit.
     acknowledgements: BTreeMap<(PartitionId, u64), Vec<Acknowledgement>>,
 }
 
@@ -55,8 +57,8 @@ impl Quorums {
         }
     }
 
-    /// Whether a majority without a conflict has acknowledged the leader's commit index. The voters
-    /// are not joint.
+    /// Whether a majority without a conflict has acknowledged the leader's commit index. The leader
+    /// must not be in a joint configuration.
     pub fn supports_commit(
         &mut self,
         node: NodeId,
@@ -66,7 +68,7 @@ impl Quorums {
         let (index, voters) = (leader.known_committed, voters(leader));
         let all = self.acknowledgements.entry((partition, leader.term)).or_default();
         all.retain(|acknowledgement| acknowledgement.index >= index);
-        // Of one boot's acknowledgements, the first has the fewest conflicts.
+        // Keep only each incarnation's first acknowledgement, which has the fewest conflicts.
         let mut firsts: Vec<Acknowledgement> = Vec::new();
         for &next in all.iter().filter(|it| voters.has(it.machine.0)) {
             firsts.extend(
@@ -77,6 +79,7 @@ impl Quorums {
         self.has_consistent(&firsts, voters.count() / 2 + 1 - own.count())
     }
 
+    /// Whether `wanted` of these acknowledgements come from different nodes and have no conflict.
     fn has_consistent(&self, acknowledgements: &[Acknowledgement], wanted: usize) -> bool {
         let Some((first, rest)) = acknowledgements.split_first().filter(|_| wanted > 0) else {
             return wanted == 0;
@@ -90,6 +93,8 @@ impl Quorums {
             || self.has_consistent(rest, wanted)
     }
 
+    /// Whether `one` was sent after its sender had met a later incarnation of the sender of
+    /// `other`.
     fn outdates(&self, one: &Acknowledgement, other: &Acknowledgement) -> bool {
         let mut later_incarnations = self.incarnations[&other.machine]
             .iter()

@@ -1,6 +1,6 @@
-//! One partition as it really is: every entry that any replica has ever called committed, and the
-//! ledger and archive that follow from them. Replicas are compared with this, and so with each
-//! other.
+//! The reference copy of a partition: every entry that any replica has reported as committed, and
+//! the ledger and archive that result from applying them. Each replica is compared with this copy,
+//! and therefore with every other replica.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -23,20 +23,21 @@ pub struct Reference {
     /// How many claims and reservations have been logged.
     pub prepares: u64,
     pub has_halted_an_account: bool,
-    /// The entries through this index were committed in an earlier ledger, which was held to P1 for
+    /// The entries through this index were committed in an earlier ledger, where P1 was checked for
     /// them.
     pub inherited_commits: u64,
-    /// By the number of their cut.
+    /// The partition's state at each backup cut, by the cut's number.
     pub backup_cuts: BTreeMap<u64, Arc<BackupCut>>,
-    /// Each entry, with the term of the replica that first called it committed.
+    /// Each entry, with the term of the replica that first reported it as committed.
     entries: Vec<(Entry, u64)>,
-    /// The entry in which this partition first ruled on an ID, and its ruling.
+    /// For each ID, the index of the entry in which this partition first decided it, and the
+    /// decision.
     first_decisions: HashMap<TransferId, (u64, Decision)>,
-    /// The entry in which a transfer was granted its ID, and the first in which its debit was asked
-    /// for.
+    /// For each transfer, the index of the entry in which it claimed its ID.
     claims: HashMap<Transfer, u64>,
+    /// For each transfer, the index of the first entry that asked to reserve its debit.
     reserves: HashMap<Transfer, u64>,
-    /// What clients have been told before this partition ruled.
+    /// The outcomes that clients have been given, and that this partition has not yet logged.
     acknowledged_early: HashMap<TransferId, Decision>,
     openings: HashMap<AccountId, u64>,
     archived: HashSet<TransferId>,
@@ -77,6 +78,7 @@ impl Reference {
         Some(LogId { term: entry.term, index: entry.index })
     }
 
+    /// Applies the next committed entry.
     pub fn commit(&mut self, entry: Entry, in_term: u64) {
         let (index, mut events) = (entry.index, Vec::new());
         let (archive_end, closed_cutoff) = (self.ledger.archive_end(), self.ledger.closed_cutoff());
@@ -127,8 +129,8 @@ impl Reference {
         self.entries.push((entry, in_term));
     }
 
-    /// The limit in force binds each new posting, and none belongs to a cut-off that was complete
-    /// here.
+    /// Checks the postings from this offset on. Each must leave its account within the present
+    /// limit, and none may belong to a cut-off that this partition had already completed.
     fn check_postings(&self, from: ArchiveOffset, closed_cutoff: CutoffNumber) {
         for (_, record) in self.records_from(from) {
             let Record::Posted(posting) = record else { continue };
@@ -156,15 +158,15 @@ impl Reference {
         self.reserves.get(&transfer).copied()
     }
 
-    /// The partition must come to this very ruling.
+    /// Records an early acknowledgement. The partition must later log exactly this decision.
     pub fn note_early_ack(&mut self, decision: Decision) {
         let earlier =
             self.acknowledged_early.insert(decision.transfer.id, decision).unwrap_or(decision);
         check!(earlier == decision, "P2: both {earlier:?} and {decision:?} are acknowledged");
     }
 
-    /// An account with an acknowledged credit that is not applied yet, and that the ledger does not
-    /// expect.
+    /// Returns an account that has an acknowledged credit still to be applied, but that the ledger
+    /// does not list as expecting one.
     pub fn unexpected_early_credit(&self) -> Option<AccountId> {
         let settled = self
             .acknowledged_early
@@ -202,6 +204,7 @@ impl Reference {
     }
 
     pub fn record(&self, at: ArchiveOffset) -> (Record, usize) {
-        Record::decode(&self.archive[at.0 as usize..], at).expect("the true archive is whole")
+        Record::decode(&self.archive[at.0 as usize..], at)
+            .expect("the reference archive is complete")
     }
 }

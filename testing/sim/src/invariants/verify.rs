@@ -1,4 +1,5 @@
-//! `meridian verify` amid the faults: it must never find anything wrong with a sound cluster.
+//! Runs the checks of `meridian verify` while faults are happening. They must never report a
+//! discrepancy in a cluster that is working correctly.
 
 use std::collections::BTreeMap;
 
@@ -10,15 +11,17 @@ use crate::coverage::Seen;
 use crate::failure::check;
 use crate::world::World;
 
-/// By round and partition, what the first replica to yield a sample showed.
+/// For each round of verification and each partition, the result from the first replica to report.
 #[derive(Default)]
 pub struct VerifyRounds(BTreeMap<u64, BTreeMap<PartitionId, Evidence>>);
 
 impl World<'_> {
     pub fn ask_for_verify(&mut self) {
-        self.ask_some_nodes("an inspection", |tag| Input::Verify(VerifyId(tag)));
+        self.ask_some_nodes("a verification", |tag| Input::Verify(VerifyId(tag)));
     }
 
+    /// Verifies one replica's image against its archive, and compares the result with the other
+    /// replicas'. Once every partition has reported, checks that the results add up.
     pub fn check_verify_image(&mut self, node: NodeId, image: VerifyImage) {
         let mut proof = Proof::of_verify_image(image, || {});
         let files = self.machine(node).disk.contents.partitions.get(&proof.partition());
@@ -32,18 +35,18 @@ impl World<'_> {
         let (id, number) = (evidence.partition.0, evidence.round);
         check!(
             evidence.discrepancies.is_empty(),
-            "p{id}: inspection {number} finds {:?}",
+            "p{id}: verification {number} finds {:?}",
             evidence.discrepancies
         );
         let round = self.invariants.verify_rounds.0.entry(number).or_default();
         let first = round.entry(evidence.partition).or_insert_with(|| evidence.clone());
-        check!(*first == evidence, "p{id}: inspection {number} finds that replicas differ");
+        check!(*first == evidence, "p{id}: verification {number} finds that replicas differ");
         if round.len() == partitions {
             let mut legs = Legs::default();
             round.values().for_each(|it| legs.merge(&it.legs));
             check!(
                 legs == Legs::default(),
-                "inspection {number} finds half of a transfer: {}",
+                "verification {number} finds half of a transfer: {}",
                 legs.net
             );
             self.trace.coverage.note_if(round.values().any(|it| it.postings > 0), Seen::Verified);

@@ -1,9 +1,9 @@
-//! The banks as they read: lookups, feeds and statements, at any node and in the midst of any
-//! fault.
+//! Clients that read the past with lookups, feeds and statements, at any node and during any fault.
 //!
-//! Lookups, and one reader of each feed, go into the history. But a client cannot see what is
-//! committed, so each page is also held against the true archives. So are those of readers that go
-//! back to an old cursor, or bring one that is not theirs.
+//! The lookups, and the pages of one reader of each member's feed, go into the history for the
+//! `checker` crate. A client cannot see what is committed, so every page is also compared with the
+//! reference archives. That includes the pages of readers that go back to an old cursor, or that
+//! present another member's.
 
 mod statements;
 
@@ -22,24 +22,27 @@ use crate::world::World;
 #[derive(Default)]
 pub struct Readers {
     pub history: Vec<Event>,
-    /// Every cursor given out, with whose it is and the postings before it in each partition.
+    /// Every cursor that a node has returned, with its member and, for each partition, the postings
+    /// that come before it.
     cursors: BTreeMap<String, (MemberId, Vec<Vec<Movement>>)>,
-    /// Each member's reader in the history: its cursor, and how many pages it has had.
+    /// For each member, the reader whose pages go into the history: its cursor, and how many pages
+    /// it has read.
     followers: BTreeMap<MemberId, (Cursor, u32)>,
-    /// By the cursor of their next page: when each statement was begun, and its postings so far.
+    /// The unfinished statements, by the cursor of their next page: when each was begun, and its
+    /// postings so far.
     statements: BTreeMap<String, (Time, Vec<Movement>)>,
-    /// The cursors from before a recovery that may have lost postings. Only these may be called
-    /// lost.
+    /// The cursors from before a disaster recovery that may have lost postings. A node may answer
+    /// `BadCursor::Lost` for these and no others.
     doubtful: BTreeSet<String>,
     at_rest: bool,
 }
 
 impl Readers {
-    /// The readers of a recovered ledger, in which the answers from `void_from` on may no longer be
-    /// true.
+    /// Returns the readers for a recovered ledger, in which the answers from `void_from` on may no
+    /// longer be true.
     ///
-    /// After such a loss each member reads its feed again from the beginning, and old cursors are
-    /// still tried.
+    /// If anything may have been lost, each member reads its feed again from the beginning. The old
+    /// cursors are still tried from time to time.
     pub fn inherited(&self, void_from: Time) -> Self {
         let (mut history, cursors) = (self.history.clone(), self.cursors.clone());
         if void_from == Time::MAX {
@@ -54,7 +57,7 @@ impl Readers {
 }
 
 impl World<'_> {
-    /// Sends some read once, or none.
+    /// May send one random read, without retries.
     pub fn read_something(&mut self) {
         match self.rng.within(0..10) {
             0 => self.look_up_earlier(),
@@ -91,7 +94,8 @@ impl World<'_> {
         }
     }
 
-    /// `sent` is when the call was.
+    /// Checks or records a reply, and may follow it with another read. `sent` is the time of the
+    /// call.
     pub fn check_reply_as_reader(
         &mut self,
         caller: Caller,
@@ -101,7 +105,8 @@ impl World<'_> {
     ) {
         match (call, reply) {
             (_, Reply::Retry(_)) => {}
-            // Just now its claim is likely to be open still, and neither leg posted.
+            // Read the transfer straight after its answer, when its claim is probably still open
+            // and neither leg has been posted.
             (Call::Transfer(transfer), Reply::Decided { replayed: false, .. })
                 if self.rng.percent(20) =>
             {
@@ -153,7 +158,8 @@ impl World<'_> {
         self.call_anywhere(caller, Call::Feed(FeedQuery { member, after, limit }));
     }
 
-    /// With any cursor, which may be another member's or have a wrong letter.
+    /// Asks for a page with any cursor, which may be another member's or have one character
+    /// changed.
     fn request_page_with_any_cursor(&mut self) {
         let place = self.rng.within(0..self.readers.cursors.len().max(1));
         let mut cursor = self.readers.cursors.keys().nth(place).cloned().unwrap_or_default();
@@ -195,7 +201,8 @@ impl World<'_> {
         }
     }
 
-    /// In each partition, what has been read must be the beginning of what is committed.
+    /// Checks that, in each partition, the postings that have been read are a prefix of the
+    /// committed ones.
     fn check_page(&mut self, member: MemberId, read: &mut [Vec<Movement>], page: &FeedPage) {
         self.trace.coverage.note_if(!page.postings.is_empty(), Seen::FeedPage);
         for (partition, read) in self.partitions().zip(read) {
@@ -240,7 +247,8 @@ impl World<'_> {
         self.rng.pick(&self.clients.workload.openings())
     }
 
-    /// The call may have a cursor that only the active ledger's readers know.
+    /// Sends the call to a random gateway, unless that belongs to another ledger. The call may
+    /// carry a cursor that only the active ledger's readers know.
     fn call_anywhere(&mut self, caller: Caller, call: Call) {
         if let Some(node) = self.any_gateway().filter(|&node| self.is_of_active(node)) {
             self.call(node, caller, call);

@@ -1,4 +1,4 @@
-//! Statements, page by page, each held against one that is worked out from the true archive.
+//! Reads statements page by page, and compares each with one computed from the reference archive.
 
 use ledger::{AccountId, Balance, CutoffNumber, Movement, Outcome, Period, Record, Rest};
 use node::Time;
@@ -79,8 +79,8 @@ impl World<'_> {
     }
 }
 
-/// Worked out from the beginning, as a node never does: the opening balance, and the postings
-/// newest first.
+/// Computes a statement by reading the archive from its beginning, which a node never does. Returns
+/// the opening balance, and the postings with the newest first.
 fn statement(
     reference: &Reference,
     account: AccountId,

@@ -33,7 +33,7 @@ pub struct Metadata {
     pub is_earlier_copy: bool,
 }
 
-/// A process's timer for [`Label::up_to_date`].
+/// A process's timer for [`Metadata::up_to_date`].
 #[derive(Default)]
 pub struct UpToDate {
     /// On the machine's clock.

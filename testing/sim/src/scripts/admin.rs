@@ -1,4 +1,5 @@
-//! Operators' orders, aimed at the moments when a transfer or the order itself is half done.
+//! Scripts that send admin operations at the moments when a transfer, or the operation itself, is
+//! half done.
 
 use ledger::{AdminAction, AuditLog, Change, CutoffNumber};
 use service::{Call, Caller, Reply};
@@ -16,7 +17,7 @@ scripts![
     account_is_emptied_and_closed_while_a_barrier_is_open
 ];
 
-/// The news of the next epoch could reach the credit's new leader before the votes do.
+/// The number of the next cut-off could reach the credit's new leader before the votes do.
 fn cutoff_after_a_credit_answered_by_a_lost_leader(world: &mut World) {
     answer_a_credit_and_lose_its_leader(world, P2, P1);
     let call = world.clients.workload.admin.new_operation(AdminAction::CutOff);
@@ -25,7 +26,7 @@ fn cutoff_after_a_credit_answered_by_a_lost_leader(world: &mut World) {
     world.resume();
 }
 
-/// Nobody asks again, and the other site finishes it all the same.
+/// The operator does not ask again, and the other site must finish the cut-off anyway.
 fn cutoff_outlives_the_site_that_began_it(world: &mut World) {
     let call = world.clients.workload.admin.new_operation(AdminAction::CutOff);
     world.call(A1.id(), Caller::Operator, call);
@@ -38,7 +39,7 @@ fn cutoff_outlives_the_site_that_began_it(world: &mut World) {
             .cutoff(None)
             .is_some()
     };
-    world.reach("the next epoch has begun", |world| {
+    world.reach("the next cut-off period has begun", |world| {
         world.invariants.reference(P0).ledger.epoch() > CutoffNumber(1)
     });
     world.kill(A);
@@ -51,8 +52,8 @@ fn cutoff_outlives_the_site_that_began_it(world: &mut World) {
     });
 }
 
-/// The debit's ending comes behind that fence's echo, so the fence closes while the debit is still
-/// reserved.
+/// The debit's commit message is behind the barrier's acknowledgement in its channel, so the
+/// barrier completes while the debit is still reserved.
 fn account_is_emptied_and_closed_while_a_barrier_is_open(world: &mut World) {
     world.quiesce();
     let account = world.clients.workload.probe_account(P0);

@@ -1,4 +1,4 @@
-//! One site serves alone, and then something else fails.
+//! Scripts in which one site serves alone, and then something else fails.
 
 use ledger::PartitionId;
 use replication::Site;
@@ -51,7 +51,8 @@ fn lose_site_b_and_a3(world: &mut World) {
     world.wait(50..=100);
 }
 
-/// When both sites are whole and reach the witness, it chooses A.
+/// Cuts the link between the sites. When both sites are healthy and reach the witness, the witness
+/// gives the grant to site A.
 pub fn cut_off_site_b(world: &mut World) {
     world.cut(A, B);
     world.expect_voters(A);
@@ -117,7 +118,8 @@ fn machine_flaps_in_the_only_site(world: &mut World) {
     world.expect_service();
 }
 
-/// One partition has closed the epoch and others have not, so site A needs a new one.
+/// One partition has closed the epoch and the others have not, so site A needs a grant with a new
+/// epoch.
 fn link_is_cut_again_on_the_way_back(world: &mut World) {
     cut_off_site_b(world);
     world.repair_links();
@@ -128,7 +130,7 @@ fn link_is_cut_again_on_the_way_back(world: &mut World) {
     world.expect_service();
 }
 
-/// Site A has acknowledged transfers that exist nowhere else.
+/// Site A dies with acknowledged transfers that exist nowhere else, so site B must refuse to serve.
 fn holder_dies(world: &mut World) {
     cut_off_site_b(world);
     world.cut(A, W);
@@ -138,7 +140,7 @@ fn holder_dies(world: &mut World) {
     world.expect_refusal_at(B);
 }
 
-/// Nobody can know that the grant is unused.
+/// Site B must still refuse to serve, because no survivor can know that the grant was never used.
 fn holder_dies_before_it_uses_the_grant(world: &mut World) {
     world.cut(A, B);
     world.reach("the grant is on the witness's disk", |world| world.holder().is_some());
@@ -146,8 +148,8 @@ fn holder_dies_before_it_uses_the_grant(world: &mut World) {
     world.expect_refusal_at(B);
 }
 
-/// Site B gets ahead of the witness, site A commits alone again and dies, and B campaigns all it
-/// can.
+/// Site B's logs get ahead of the witness's position. Site A then commits alone again and dies, and
+/// every node in B starts an election. None of them may serve.
 fn holder_dies_and_the_other_site_insists(world: &mut World) {
     world.cut(A, B);
     world.reach("site A holds the grant", |world| world.grant(A1).holder().is_some());
@@ -172,15 +174,16 @@ fn holder_dies_while_the_other_site_is_evicted(world: &mut World) {
     lose_the_holder_under_load(world);
 }
 
-/// Site B is back and level, and has yet to vote again.
+/// Site A dies when site B has returned and caught up, but does not vote yet.
 fn holder_dies_in_the_hold_down(world: &mut World) {
     cut_off_site_b(world);
     world.repair_links();
     lose_the_holder_under_load(world);
 }
 
-/// Each entry leaves for site B before it commits. So B has all that was committed, once the last
-/// packets have arrived, and none of its logs holds an effect whose cause another lacks.
+/// A leader sends each entry to site B before it commits the entry. Once the last packets have
+/// arrived, B must therefore have every committed entry. Otherwise one of B's logs could hold the
+/// effect of an entry that another of its logs lacks.
 fn lose_the_holder_under_load(world: &mut World) {
     world.wait(700..=800);
     world.setup.request_gap = ms(1);
@@ -202,10 +205,12 @@ fn lose_the_holder_under_load(world: &mut World) {
     }
 }
 
-/// Site B is sent new entries at once, but that must not let what it has missed flood the link.
+/// A returning site is sent new entries at once, but the entries that it has missed must stay
+/// within the catch-up rate limit, so that they do not flood the link.
 fn returning_site_catches_up_within_its_rate_limit(world: &mut World) {
     let tuning = &mut world.setup.tuning.replication;
-    // No entry weighs less than 64 bytes, so this is at most one entry in each tick of 10 ms.
+    // Every entry counts as at least 64 bytes, so this allows at most one entry in each tick of 10
+    // ms.
     (tuning.catch_up_bytes_per_s, tuning.retain_absent_bytes) = (6400, 1 << 20);
     world.restart(ALL);
     world.reach("the cluster is back to normal", World::is_normal);
@@ -277,7 +282,7 @@ fn two_voters_and_the_witness_restart(world: &mut World) {
     world.expect_service();
 }
 
-/// a3 is back, but it is the witness that votes.
+/// a3 starts again too, but that does not help, because the third voter is the witness.
 fn two_voters_restart_without_the_witness(world: &mut World) {
     lose_site_b_and_a3(world);
     world.kill(ALL);

@@ -1,4 +1,4 @@
-//! Disks that are old, empty, slow or hung, and copies that are interrupted.
+//! Scripts with disks that are old, empty, slow or hung, and with interrupted state transfers.
 
 use super::degraded::{cut_off_site_b, lose_site_b};
 use super::helpers::P0;
@@ -43,7 +43,7 @@ fn witness_has_a_bad_disk(world: &mut World) {
     expect_recovery(world);
 }
 
-/// A transfer is acknowledged with a1, a2 and b1 alone, and two of those three lose it.
+/// A transfer is acknowledged when only a1, a2 and b1 have it, and then two of those three lose it.
 fn two_voters_have_bad_disks(world: &mut World) {
     world.cut(A1, A3 | B2 | B3);
     world.pay_until_settled(A1);
@@ -75,7 +75,8 @@ fn witness_forgets_the_grant(world: &mut World) {
     world.expect_refusal_at(B);
 }
 
-/// Site B never heard of the grant either, and looks whole to the witness.
+/// Site B never heard of the grant either, and looks healthy to the witness. It must still not be
+/// allowed to serve.
 fn witness_forgets_the_grant_of_a_dead_holder(world: &mut World) {
     world.cut(B, A | W);
     world.expect_voters(A);
@@ -113,7 +114,7 @@ fn empty_disks_never_bootstrap_a_cluster(world: &mut World) {
 
 fn expect_recovery(world: &mut World) {
     world.expect_service();
-    world.expect("every bad disk is made up for", |world| world.bad_disks().is_empty());
+    world.expect("every node with a bad disk has caught up", |world| world.bad_disks().is_empty());
 }
 
 fn node_crashes_while_it_copies_a_checkpoint(world: &mut World) {
@@ -139,7 +140,7 @@ fn source_crashes_while_its_checkpoint_is_copied(world: &mut World) {
 }
 
 fn begin_copy_to_b1(world: &mut World) {
-    world.reach("the logs have lost their beginnings", |world| {
+    world.reach("the logs have been compacted", |world| {
         (world.replicas_of(P0) - B1)
             .iter()
             .all(|node| world.disk(node.into()).entry(group(P0), 2).is_none())
@@ -153,7 +154,8 @@ fn is_b1_copying(world: &World) -> bool {
     world.machine(B1.id()).disk.any(|task| matches!(task, Task::Fetch { .. }))
 }
 
-/// Not even the last such entry, which may be of any size.
+/// Compaction must not keep even the last entry that every checkpoint covers, because an entry may
+/// be of any size.
 fn logs_keep_nothing_that_every_checkpoint_holds(world: &mut World) {
     (0..60).for_each(|_| world.pay_until_settled(A1));
     world.quiesce();
@@ -171,8 +173,8 @@ fn logs_keep_nothing_that_every_checkpoint_holds(world: &mut World) {
     world.resume();
 }
 
-/// The spare is fed from the leader's disk once a tick, so one append's worth each time would not
-/// do.
+/// The leader reads entries from its disk for the learner once a tick. If it read only enough for
+/// one append each time, the learner would never catch up.
 fn learner_catches_up_from_a_log_that_grows_by_several_appends_a_tick(world: &mut World) {
     let tuning = &mut world.setup.tuning.replication;
     (tuning.append_bytes_max, tuning.window_bytes, tuning.retain_absent_bytes) = (100, 0, u64::MAX);
@@ -186,11 +188,11 @@ fn learner_catches_up_from_a_log_that_grows_by_several_appends_a_tick(world: &mu
     world.reach("a leader reads its log back", |world| {
         world.trace.coverage.of(Seen::LogReadBack) > read_back
     });
-    world.expect("a3 is level under the load", World::is_normal);
+    world.expect("a3 is caught up under the load", World::is_normal);
 }
 
-/// The voters get that much in each round trip, so a spare that got it only once a tick would fall
-/// ever further behind.
+/// The voters are sent the in-flight limit in each round trip. A learner that was sent that much
+/// only once a tick would fall further and further behind.
 fn learners_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_flight(
     world: &mut World,
 ) {
@@ -200,11 +202,12 @@ fn learners_keep_up_with_a_log_that_grows_by_more_in_a_tick_than_may_be_in_fligh
     world.setup.request_gap = ms(2);
     world.restart(ALL);
     world.wait(2000..=2100);
-    world.expect("the spares are level under the load", World::is_normal);
+    world.expect("the learners are caught up under the load", World::is_normal);
 }
 
-/// A few entries fill a follower's backlog until its next replay. A replica gets its role back only
-/// after it has been level for a second, so those moments must not count against it.
+/// A few entries are enough to fill a follower's backlog until it next applies them. A replica gets
+/// its role back only after it has been caught up for a second, so those moments must not reset
+/// that time.
 fn replica_whose_backlog_fills_for_moments_gets_its_role_back(world: &mut World) {
     let tuning = &mut world.setup.tuning.replication;
     (tuning.large_backlog_bytes, tuning.full_backlog_bytes) = (100, 200);
@@ -218,8 +221,8 @@ fn replica_whose_backlog_fills_for_moments_gets_its_role_back(world: &mut World)
     world.expect("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
 }
 
-/// While the spare copies a checkpoint, the log grows by many times what is retained, and the
-/// leader writes newer ones.
+/// While the learner copies a checkpoint, the log grows by many times the amount that is retained,
+/// and the leader writes newer checkpoints.
 fn learner_catches_up_although_each_copy_outlasts_the_retained_log(world: &mut World) {
     let tuning = &mut world.setup.tuning;
     (tuning.replication.retain_absent_bytes, tuning.replication.retain_bytes_max) = (500, 500);
@@ -240,7 +243,7 @@ fn learner_catches_up_although_each_copy_outlasts_the_retained_log(world: &mut W
         world.run(ms(100));
         copies += 1;
     }
-    world.expect("a3 is level after a few copies", |world| copies < 20 && world.is_normal());
+    world.expect("a3 is caught up after a few copies", |world| copies < 20 && world.is_normal());
 }
 
 fn leaders_leave_a_slow_disk(world: &mut World) {

@@ -1,5 +1,5 @@
-//! A credit is answered before its partition has logged it, and then that partition's leader is
-//! lost.
+//! Scripts for early acknowledgement and for the channels between partitions. In most of them a
+//! transfer is answered before the credit's partition has logged it, and a leader is then lost.
 
 use ledger::{AdminAction, Change, PartitionId, Period, Transfer};
 use node::{LeaderRequest, Message};
@@ -25,7 +25,8 @@ scripts![
     channel_drains_into_a_leader_whose_backlog_is_full,
 ];
 
-/// The partition `to` gets a new leader, which the votes from the partition `from` do not reach.
+/// Has a transfer acknowledged early, and kills the leader of the credit's partition `to`. The
+/// votes from the partition `from` are held back, so they do not reach the new leader.
 pub(super) fn answer_a_credit_and_lose_its_leader(
     world: &mut World,
     from: PartitionId,
@@ -78,8 +79,8 @@ fn credit_answered_by_a_lost_leader_is_spent(world: &mut World) {
     world.resume();
 }
 
-/// a1 hears no acknowledgement for long enough to age the expected accounts several times. Whatever
-/// it logs in that time commits under its successor, ahead of the credit.
+/// a1 receives no acknowledgement for long enough to age its list of expected credits several
+/// times. Whatever it logs in that time commits under its successor, ahead of the credit.
 fn credit_is_answered_after_commits_have_stalled(world: &mut World) {
     world.quiesce();
     let votes = |packet: &Envelope| delivery(packet, P1, P0);
@@ -116,7 +117,8 @@ fn deposed_leader_hears_the_commit_of_a_later_debit(world: &mut World) {
     let_the_commit_message_reach_a1(world, transfer);
 }
 
-/// The ending comes behind an echo, so a1's successor closes that fence without it.
+/// The debit's commit message is behind a barrier's acknowledgement in its channel, so a1's
+/// successor completes that barrier without having seen the commit message.
 fn statement_follows_a_debit_whose_commit_message_a_lost_leader_held(world: &mut World) {
     world.quiesce();
     let transfer = world.clients.workload.probe_transfer_between(P0, P1);
@@ -155,8 +157,8 @@ fn statement_follows_a_debit_whose_commit_message_a_lost_leader_held(world: &mut
     world.resume();
 }
 
-/// a1 logs the debit and never hears that it committed, so its successor sends the vote before any
-/// mark.
+/// a1 logs the debit and never hears that the entry committed, so its successor sends the vote
+/// before any barrier request.
 fn deposed_leader_hears_the_commit_of_a_debit_that_it_logged(world: &mut World) {
     let new_leader = hide_the_next_election(world);
     let transfer = pay_from_p0_to_p1(world, new_leader);
@@ -165,8 +167,8 @@ fn deposed_leader_hears_the_commit_of_a_debit_that_it_logged(world: &mut World) 
     let_the_commit_message_reach_a1(world, transfer);
 }
 
-/// Neither a1 nor the credit's leader will hear of a1's successor, which is returned. So endings go
-/// to a1.
+/// Holds back packets so that neither a1 nor the credit's leader will hear of a1's successor.
+/// Commit messages therefore keep going to a1. Returns the successor.
 fn hide_the_next_election(world: &mut World) -> Nodes {
     world.quiesce();
     let creditor = Nodes::from_iter(world.leader(P1));
@@ -198,8 +200,9 @@ fn let_the_commit_message_reach_a1(world: &mut World, transfer: Transfer) {
     world.resume();
 }
 
-/// Partition 0 gets only sixteen messages in each sweep. Every chase of a lone vote adds
-/// one more behind them, so the channel drains only if the chases slow down.
+/// Partition 0 receives only sixteen messages in each tick. Each time it asks again for a missing
+/// vote, which is called a chase, one more message joins the queue. The channel therefore drains
+/// only if the chases slow down.
 fn chases_do_not_outrun_a_slow_channel(world: &mut World) {
     let tuning = &mut world.setup.tuning;
     (tuning.chase_after, tuning.bounds.delivery_messages) = (ms(1), 1);
@@ -208,7 +211,8 @@ fn chases_do_not_outrun_a_slow_channel(world: &mut World) {
     world.quiesce();
     world.hold(|packet| delivery(packet, P1, P0));
     for _ in 0..80 {
-        // The second loses the ID to the first, and its home denies it anew whenever it is chased.
+        // The second transfer loses the ID to the first, and the ID's partition refuses its claim
+        // again each time it is chased.
         let first = world.clients.workload.probe_transfer(P1);
         let mut second = world.clients.workload.probe_transfer_between(P2, P0);
         second.id = first.id;
@@ -219,14 +223,15 @@ fn chases_do_not_outrun_a_slow_channel(world: &mut World) {
     }
     world.require("votes are chased", world.trace.coverage.of(Seen::ClaimChased) > 0);
     world.hold(|_| false);
-    world.expect("no vote is lone", |world| {
+    world.expect("no vote is unmatched", |world| {
         world.invariants.reference(P0).ledger.lone_votes().next().is_none()
     });
     world.await_quiet();
 }
 
-/// Each burst of deliveries is several times what partition 0's backlog holds. If its leader
-/// dropped the rest, the channel would move two messages for each timeout of its sender.
+/// Each burst of deliveries is several times as large as partition 0's backlog. If the leader
+/// dropped the excess, the channel would advance by only two messages for each timeout of its
+/// sender.
 fn channel_drains_into_a_leader_whose_backlog_is_full(world: &mut World) {
     let bounds = &mut world.setup.tuning.bounds;
     (bounds.backlog_bytes, bounds.backlog_bytes_for_new_work, bounds.delivery_messages) =

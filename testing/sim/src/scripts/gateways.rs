@@ -1,4 +1,5 @@
-//! Calls at gateways that, in a larger cluster, hold no replica of what they ask about.
+//! Scripts about gateways. In a larger cluster, a gateway may hold no replica of the partitions
+//! that a call involves.
 
 use ledger::PartitionId;
 use node::{LeaderRequest, Message};
@@ -16,7 +17,7 @@ scripts![
     new_calls_do_not_crowd_out_the_lookup_of_a_chased_claim
 ];
 
-/// Whichever claim wins, neither call may have to wait for its gateway to ask again.
+/// Whichever claim wins, both calls must be answered before their gateways would resend them.
 fn one_transfer_at_two_gateways_at_once(world: &mut World) {
     world.quiesce();
     let last_of =
@@ -33,12 +34,13 @@ fn one_transfer_at_two_gateways_at_once(world: &mut World) {
         let timeout = world.setup.tuning.resend_after - ms(20);
         if !world.run_until(timeout, |world| world.is_answered(first) && world.is_answered(second))
         {
-            fail!(Stuck, "of two calls {gap:?} apart, one is not told the ruling");
+            fail!(Stuck, "of two calls {gap:?} apart, one is not told the decision");
         }
     }
 }
 
-/// Otherwise a partition that takes no new work until its old work is finished could wait for ever.
+/// If new calls could crowd out that lookup, a partition that takes no new work until its old work
+/// is finished could wait for ever.
 fn new_calls_do_not_crowd_out_the_lookup_of_a_chased_claim(world: &mut World) {
     world.quiesce();
     world.setup.tuning.bounds.lookups = 1;

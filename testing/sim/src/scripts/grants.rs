@@ -1,5 +1,5 @@
-//! Races with a grant that the witness has issued and then forgotten, and that turns up later, and
-//! with its release.
+//! Scripts in which the witness issues a grant and loses its record of it, and the grant turns up
+//! later. One script is about the release of a grant.
 
 use ledger::PartitionId;
 use replication::Site;
@@ -29,7 +29,8 @@ scripts![
     witness_backs_no_grant_until_it_is_admitted_in_every_partition,
 ];
 
-/// Only b3 will take the old boot's word, since it does not meet the new one.
+/// Restarts the witness on an empty disk. b3 does not meet the new incarnation, so it alone will
+/// still accept packets from the old one.
 fn wipe_witness_unseen_by_b3(world: &mut World) {
     world.hold(|packet| packet.goes(W, B3));
     world.swap_disk(W.id(), BadDisk::Empty);
@@ -43,11 +44,12 @@ fn hold_grants(packet: &Envelope) -> bool {
     raft(packet, ALL, W) || packet.goes(W, ALL) && packet.epoch() > 0
 }
 
-/// The news of it is still on its way to b3.
+/// The witness gives the grant to B and then loses its disk. A packet that announces the grant is
+/// still held on its way to b3.
 fn witness_decides_for_b_and_forgets(world: &mut World) {
     world.cut(A, B | W);
     world.hold(hold_grants);
-    world.reach("the witness decides for B", |world| world.holder() == Some(Site::B));
+    world.reach("the witness gives B the grant", |world| world.holder() == Some(Site::B));
     world.wait(1..=2);
     wipe_witness_unseen_by_b3(world);
 }
@@ -59,7 +61,8 @@ fn b3_hears_the_forgotten_grant(world: &mut World) {
     });
 }
 
-/// A leader in B asks the witness to acknowledge what only B has, under a grant that is on no disk.
+/// A leader in B asks the witness to acknowledge entries that only B has, under a grant that is on
+/// no disk.
 fn commit_on_a_forgotten_grant(world: &mut World) {
     witness_decides_for_b_and_forgets(world);
     world.reconnect(B, B);
@@ -70,17 +73,18 @@ fn commit_on_a_forgotten_grant(world: &mut World) {
     world.resume();
 }
 
-/// The witness decides for A instead. B then hears of the old grant.
+/// After it has forgotten its grant to B, the witness gives the grant to A. B then hears of the old
+/// grant.
 fn shrink_on_a_forgotten_grant(world: &mut World) {
     witness_decides_for_b_and_forgets(world);
     world.cut(B, A | W);
     world.hold(hold_grants);
-    world.reach("the witness decides for A", |world| world.holder() == Some(Site::A));
+    world.reach("the witness gives A the grant", |world| world.holder() == Some(Site::A));
     world.cut(A, W);
     world.reconnect(W, B3);
     b3_hears_the_forgotten_grant(world);
-    // The link comes and goes, so that B could commit a shrink with A's help and without the
-    // witness's.
+    // The link comes and goes, so that B could commit a change to voters in B alone with A's
+    // acknowledgements and without the witness's.
     for _ in 0..3 {
         world.reconnect(DATA, DATA);
         world.wait(100..=150);
@@ -91,8 +95,8 @@ fn shrink_on_a_forgotten_grant(world: &mut World) {
     world.resume();
 }
 
-/// The witness gives B a second epoch and forgets it, and then gives A the same one. b3 brings up
-/// the old one after A has shrunk.
+/// The witness gives B a grant with a second epoch and forgets it, and then gives A a grant with
+/// the same epoch. b3 hears of the forgotten grant after the voters have shrunk to site A.
 fn b3_brings_up_a_forgotten_grant(world: &mut World, down: Nodes) {
     world.cut(A, B | W);
     world.expect_voters(B);
@@ -120,8 +124,8 @@ fn forgotten_grant_returns(world: &mut World) {
     world.expect_service_at(A);
 }
 
-/// If the witness believed it on starting, B would hold the grant for ever, and only A would have
-/// voters.
+/// If the restarted witness accepted the forgotten grant, B would hold the grant for ever while
+/// only A had voters.
 fn forgotten_grant_returns_while_the_witness_is_down(world: &mut World) {
     b3_brings_up_a_forgotten_grant(world, W);
     world.repair_links();
@@ -130,9 +134,9 @@ fn forgotten_grant_returns_while_the_witness_is_down(world: &mut World) {
     world.expect_service();
 }
 
-/// Site B votes again, but gets no more of partition 0's log. That partition commits with the
-/// witness until it logs the closing of the epoch, so B lacks committed entries. A release would
-/// let B take over without them.
+/// Site B votes again, but receives no more of partition 0's log. That partition commits with the
+/// witness until it logs `Close`, so B lacks committed entries. If the grant were released now, B
+/// could take over without them.
 fn grant_is_held_until_its_closing_reaches_the_other_site(world: &mut World) {
     cut_off_site_b(world);
     world.repair_links();
@@ -153,7 +157,8 @@ fn grant_is_held_until_its_closing_reaches_the_other_site(world: &mut World) {
     world.resume();
 }
 
-/// The witness's disk no longer says which of the two grants was its own, so only the logs do.
+/// The witness's disk no longer says which of the two grants is in use, so it has to learn that
+/// from the logs.
 fn forgotten_grant_returns_to_a_witness_with_an_empty_disk(world: &mut World) {
     b3_brings_up_a_forgotten_grant(world, W);
     world.repair_links();
@@ -163,16 +168,16 @@ fn forgotten_grant_returns_to_a_witness_with_an_empty_disk(world: &mut World) {
     world.expect_service();
 }
 
-/// The witness decides for a site, and starts on an empty disk before anyone has heard. Returns the
-/// first disk.
+/// The witness gives a site the grant, and restarts on an empty disk before any node has heard of
+/// it. Returns the disk that has the grant.
 fn witness_loses_a_disk_with_an_unheard_grant(world: &mut World, site: Site) -> Contents {
     let favoured = Nodes::of_site(site);
     world.cut(DATA - favoured, favoured | W);
     world.hold(hold_grants);
-    world.reach("the witness decides", |world| world.holder() == Some(site));
+    world.reach("the witness issues the grant", |world| world.holder() == Some(site));
     let first_disk = world.disk(W).clone();
     world.swap_disk(W.id(), BadDisk::Empty);
-    // A cut swallows the packets that were held.
+    // Cutting the links drops the packets that were held.
     world.repair_links();
     world.cut(W, ALL);
     world.wait(20..=30);
@@ -197,8 +202,9 @@ fn witness_gets_back_a_disk_with_an_unheard_grant_for_b(world: &mut World) {
     witness_gets_its_first_disk_back(world, Site::B);
 }
 
-/// Meanwhile the other site has had a grant with the same epoch, and serves alone. It must go on,
-/// whether or not the first site is back.
+/// The witness gets back a disk with a grant that no node has heard of. Meanwhile the other site
+/// has been given a grant with the same epoch, and serves alone. It must keep serving, whether or
+/// not the first site is back.
 fn witness_gets_its_first_disk_back(world: &mut World, unheard: Site) {
     let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, unheard);
     let holder = Nodes::of_site(unheard.other());
@@ -216,15 +222,16 @@ fn witness_gets_its_first_disk_back(world: &mut World, unheard: Site) {
     );
 }
 
-/// A has settled a transfer that B lacks, but B still votes. A recovery would trust the witness's
-/// disk to say so.
+/// Site A has settled a transfer that B lacks, but B still votes. The witness's disk must name A as
+/// the holder, because a disaster recovery relies on it to tell that B may lack commits.
 fn witness_gets_back_an_unheard_grant_before_the_voters_shrink(world: &mut World) {
     let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, Site::B);
     world.quiesce();
     world.cut(B, A | W);
     world.hold(|packet| append(packet, A, B | W));
     world.reach("A holds the grant", |world| world.grant(A1).holder() == Some(Site::A));
-    // A would shrink the voters if the witness answered before B is level and in contact again.
+    // A would shrink the voters if the witness answered before B had caught up and was in contact
+    // again.
     world.reconnect(ALL, ALL);
     world.wait(60..=70);
     world.hold(|packet| append(packet, A, B));
@@ -240,7 +247,7 @@ fn witness_gets_back_an_unheard_grant_before_the_voters_shrink(world: &mut World
         world.partitions().all(|it| world.voters(it).is_none_or(spans_both)),
     );
     start_witness_on(world, first_disk);
-    world.reach("the witness is admitted", |world| {
+    world.reach("the witness has finished restart recovery in some partition", |world| {
         world.view(W.id()).hosted().any(|it| it.admitted)
     });
     world.wait(100..=110);
@@ -248,8 +255,8 @@ fn witness_gets_back_an_unheard_grant_before_the_voters_shrink(world: &mut World
     world.resume();
 }
 
-/// The witness reaches only a2, so it cannot be admitted. If a2 passed its grant on, site A would
-/// stop.
+/// The witness reaches only a2, so it cannot finish restart recovery. If it announced the grant on
+/// its disk and a2 passed that on, site A would stop serving.
 fn witness_keeps_an_unheard_grant_to_itself_until_it_is_admitted(world: &mut World) {
     let first_disk = witness_loses_a_disk_with_an_unheard_grant(world, Site::B);
     world.kill(B);
@@ -257,17 +264,17 @@ fn witness_keeps_an_unheard_grant_to_itself_until_it_is_admitted(world: &mut Wor
     world.cut(W, A - A2);
     start_witness_on(world, first_disk);
     world.expect_service_at(A);
-    world.require("the witness is not admitted", !world.view(W.id()).has_caught_up());
+    world.require("the witness is still in restart recovery", !world.view(W.id()).has_caught_up());
     world.resume();
 }
 
-/// A has shrunk partition 0 alone when everyone hears of the forgotten grant for B, which is also
-/// on the disk that the witness gets back. Partition 0 will give the grant to A, so B must not
-/// commit alone before then.
+/// Only partition 0's voters have shrunk to site A when every node hears of the forgotten grant for
+/// B. That grant is also on the disk that the witness gets back. Once the witness finishes restart
+/// recovery in partition 0 it will give the grant to A, so B must not commit alone before then.
 fn witness_backs_no_grant_until_it_is_admitted_in_every_partition(world: &mut World) {
     world.cut(A, B | W);
     world.hold(hold_grants);
-    world.reach("the witness decides for B", |world| world.holder() == Some(Site::B));
+    world.reach("the witness gives B the grant", |world| world.holder() == Some(Site::B));
     world.wait(1..=2);
     let first_disk = world.disk(W).clone();
     wipe_witness_unseen_by_b3(world);
@@ -284,14 +291,14 @@ fn witness_backs_no_grant_until_it_is_admitted_in_every_partition(world: &mut Wo
     world.hold(|packet| packet.partition() == Some(P0));
     world.cut(W, A3);
     start_witness_on(world, first_disk);
-    world.reach("the witness is admitted in partition 1", |world| {
+    world.reach("the witness has finished restart recovery in partition 1", |world| {
         world.replica(W.id(), P1).is_some_and(|seat| seat.admitted)
     });
     world.cut(A, B);
     let transfer = world.clients.workload.probe_transfer(P1);
     let call = world.call(B1.id(), Caller::Operator, Call::Transfer(transfer));
     world.wait_about_a_second();
-    world.require("it is not admitted in partition 0", !world.p0_replica(W).admitted);
+    world.require("it is still in restart recovery in partition 0", !world.p0_replica(W).admitted);
     check!(
         !world.is_answered(call),
         "B has settled a transfer under a grant that will be displaced"

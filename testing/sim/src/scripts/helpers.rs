@@ -1,4 +1,7 @@
-//! The words in which scripts are written, beyond the faults themselves.
+//! The functions that scripts are written with, apart from the faults themselves.
+//!
+//! `reach` and `require` set a situation up, and fail with `Kind::SetupFailed` if it does not
+//! arise. The `expect` functions state what the cluster must then do.
 
 use std::time::Duration;
 
@@ -20,8 +23,9 @@ pub const P0: PartitionId = PartitionId(0);
 pub const P1: PartitionId = PartitionId(1);
 pub const P2: PartitionId = PartitionId(2);
 
-/// Longer than any failover, and than any step that a script waits for.
+/// Longer than any failover takes.
 const FAILOVER: Duration = ms(1500);
+/// How long a script waits for a state to arise.
 const REACH_WITHIN: Duration = ms(8000);
 const PROBE_WITHIN: Duration = ms(300);
 
@@ -37,12 +41,12 @@ impl World<'_> {
         });
     }
 
-    /// Lets the faults so far play out.
+    /// Lets the cluster react to the faults so far.
     pub(super) fn wait_about_a_second(&mut self) {
         self.wait(900..=1000);
     }
 
-    /// Stops the load, lets the logs level out, and backs up every disk.
+    /// Stops the load, waits for every replica to catch up, and backs up every disk.
     pub(super) fn quiesce(&mut self) {
         self.stop_load();
         self.await_quiet();
@@ -50,24 +54,24 @@ impl World<'_> {
         self.back_up();
     }
 
-    /// Runs until a state that the script is about. Without it, the script would prove nothing.
+    /// Runs until a state that the script needs in order to test anything.
     pub(super) fn reach(&mut self, state: &str, reached: impl Fn(&Self) -> bool) {
         if !self.run_until(REACH_WITHIN, reached) {
             self.describe();
-            fail!(SetupFailed, "it never comes about that {state}");
+            fail!(SetupFailed, "timed out waiting until {state}");
         }
         say!(self, Events, "{state}");
     }
 
-    /// Like `reach`, for what must be so already.
+    /// Like `reach`, but the state must hold already.
     pub(super) fn require(&mut self, state: &str, is_so: bool) {
         if !is_so {
             self.describe();
-            fail!(SetupFailed, "it is not so that {state}");
+            fail!(SetupFailed, "the script requires that {state}");
         }
     }
 
-    /// Lets go of every packet and repairs every link, and expects service.
+    /// Releases every held packet, repairs every link, starts the load, and expects service.
     pub(super) fn resume(&mut self) {
         self.repair_links();
         self.start_load();
@@ -89,7 +93,7 @@ impl World<'_> {
         )
     }
 
-    /// Pays, as often as it takes to be told that one transfer has settled.
+    /// Sends new transfers one after another until one of them is answered.
     pub(super) fn pay_until_settled(&mut self, gateway: Nodes) {
         for _ in 0..REACH_WITHIN.div_duration_f32(PROBE_WITHIN) as u32 {
             let call = self.pay(gateway);
@@ -102,9 +106,10 @@ impl World<'_> {
     }
 }
 
-/// Looking at partition 0.
+/// Inspecting partition 0, the disks and the grant.
 impl World<'_> {
-    /// Blank while the node is down.
+    /// Returns the state of the node's replica of partition 0, or the default while the node is
+    /// down.
     pub(super) fn p0_replica(&self, node: Nodes) -> ReplicaProbe {
         self.replica(node.id(), P0).cloned().unwrap_or_default()
     }
@@ -117,7 +122,7 @@ impl World<'_> {
         self.view(node.id()).grant
     }
 
-    /// The site whose grant is on the witness's disk.
+    /// Returns the site that holds the grant, according to the witness's disk.
     pub(super) fn holder(&self) -> Option<Site> {
         self.disk(W).grant().holder()
     }
@@ -127,23 +132,26 @@ impl World<'_> {
     }
 }
 
-/// What must come of it.
+/// Stating what the cluster must do.
 impl World<'_> {
     pub(super) fn expect_service(&mut self) {
         self.expect_service_at(self.running() & DATA);
     }
 
-    /// Once a failover has had its time, each partition settles a transfer and answers a read at
-    /// one of these gateways.
+    /// Waits long enough for a failover. Each partition must then settle a transfer and answer a
+    /// read through at least one of these gateways.
     pub(super) fn expect_service_at(&mut self, gateways: Nodes) {
         self.expect_served(gateways, self.partitions().count());
     }
 
-    /// Waiting is the price of not losing or doubling anything here, so to serve would be wrong.
+    /// Waits long enough for a failover. No partition may then settle a transfer through these
+    /// gateways, because doing so could lose or duplicate one.
     pub(super) fn expect_refusal_at(&mut self, gateways: Nodes) {
         self.expect_served(gateways, 0);
     }
 
+    /// Waits long enough for a failover. Exactly this many partitions must then settle a transfer
+    /// through these gateways, and at least as many must answer a read.
     pub(super) fn expect_served(&mut self, gateways: Nodes, partitions: usize) {
         self.run(FAILOVER);
         let mut probes = Vec::new();
@@ -183,10 +191,11 @@ impl World<'_> {
         say!(self, Events, "{partitions} partitions serve, as they should");
     }
 
+    /// Runs until a state that the cluster must reach, and fails the run as stuck if it does not.
     pub(super) fn expect(&mut self, state: &str, holds: impl Fn(&Self) -> bool) {
         if !self.run_until(REACH_WITHIN, holds) {
             self.describe();
-            fail!(Stuck, "it never comes about that {state}");
+            fail!(Stuck, "timed out waiting until {state}");
         }
         say!(self, Events, "{state}");
     }
@@ -199,7 +208,8 @@ impl World<'_> {
     }
 }
 
-/// A packet of some group's, as opposed to the pings by which nodes know that others are alive.
+/// Whether this is a Raft packet between these nodes, as opposed to a heartbeat or a message
+/// outside replication.
 pub fn raft(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
     packet.goes(from, to) && packet.kind().is_some_and(|kind| kind != PacketKind::Heartbeat)
 }
@@ -208,7 +218,7 @@ pub fn append(packet: &Envelope, from: Nodes, to: Nodes) -> bool {
     packet.goes(from, to) && packet.kind() == Some(PacketKind::Append)
 }
 
-/// Messages on the channel from one partition to another.
+/// Whether this packet carries messages on the channel from one partition to another.
 pub fn delivery(packet: &Envelope, from: PartitionId, to: PartitionId) -> bool {
     matches!(&packet.message, Message::LeaderRequest(partition, LeaderRequest::Deliver(it, _)) if (it.from(), *partition) == (from, to))
 }

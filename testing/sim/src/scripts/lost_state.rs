@@ -1,5 +1,5 @@
-//! A member says something and then no longer has it: after a crash, on a bad disk, or through a
-//! fetch.
+//! Scripts in which a replica sends a vote or an acknowledgement and then loses the state behind
+//! it, through a crash, a bad disk or a state transfer.
 //!
 //! Each script is aimed at one rule. `testing/plants/plants.toml` lists the bugs that they are
 //! known to catch.
@@ -44,7 +44,7 @@ fn voter_forgets_its_vote_and_a_rival_asks_for_it(world: &mut World) {
     world.hang_disk(B1.id(), FOR_EVER);
     world.reach("b1 leads", |world| world.p0_replica(B1).leads);
     world.restart_on_bad_disk(B2);
-    world.reach("b2 is admitted again", |world| world.p0_replica(B2).admitted);
+    world.reach("b2 has finished restart recovery", |world| world.p0_replica(B2).admitted);
     world.require("a2 has not heard of b1's term", world.p0_replica(A2).term < term);
     world.wait(10..=15);
     world.campaign(A2, P0);
@@ -53,9 +53,9 @@ fn voter_forgets_its_vote_and_a_rival_asks_for_it(world: &mut World) {
     world.resume();
 }
 
-/// b1 needs the witness's vote, and the witness crashes while it writes that down. The other two
-/// that voted lose their disks. If b1 had won, no disk would know of its term, and a2 could win it
-/// again.
+/// b1 needs the witness's vote, and the witness crashes while it is storing that vote. The other
+/// two voters then lose their disks. If b1 had won, no disk would know of its term, and a2 could
+/// win the same term.
 fn witness_crashes_before_its_vote_is_synced(world: &mut World) {
     world.quiesce();
     world.hold(|packet| raft(packet, B1, A) || raft(packet, A1, B | W) || append(packet, B1, ALL));
@@ -66,7 +66,7 @@ fn witness_crashes_before_its_vote_is_synced(world: &mut World) {
     world.restart(W);
     world.hang_disk(W.id(), ms(0));
     world.restart_on_bad_disk(B1 | B2);
-    world.reach("all three are admitted again", |world| {
+    world.reach("all three have finished restart recovery", |world| {
         (B1 | B2 | W).iter().all(|node| world.p0_replica(node.into()).admitted)
     });
     world.wait(20..=25);
@@ -75,11 +75,11 @@ fn witness_crashes_before_its_vote_is_synced(world: &mut World) {
     world.resume();
 }
 
-/// The witness decides for B, and crashes while it writes that down. When it is back, it reaches
-/// only A.
+/// The witness gives the grant to B, and crashes while it is storing the grant. When it is back, it
+/// reaches only A.
 fn witness_crashes_before_its_grant_is_synced(world: &mut World) {
     world.cut(A, B | W);
-    world.reach("the witness decides for B", |world| world.grant(W).holder() == Some(Site::B));
+    world.reach("the witness gives B the grant", |world| world.grant(W).holder() == Some(Site::B));
     world.hang_disk(W.id(), FOR_EVER);
     world.wait(50..=150);
     world.kill(W);
@@ -91,13 +91,13 @@ fn witness_crashes_before_its_grant_is_synced(world: &mut World) {
     world.resume();
 }
 
-/// b1 is behind a1's log, and begins to copy a checkpoint. a2 takes over with a longer log, and
-/// sends b1 all of it. The copy arrives before b1 has written those entries, when its
-/// acknowledgement of them is already queued.
+/// b1 is too far behind for a1's log, and begins to copy a checkpoint. a2 takes over with a log
+/// that reaches further back, and sends b1 all the entries. The copy finishes before b1 has written
+/// those entries, when its acknowledgement of them is already queued.
 fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
     world.quiesce();
     let end_of_b1 = world.p0_replica(B1).last.index;
-    // Both go on answering pings, so the others keep their logs for them. b3 stays behind
+    // Both keep sending heartbeats, so the others retain their logs for them. b3 stays behind
     // throughout.
     world.hold(|packet| append(packet, ALL, B1 | B3));
     let is_past_b1 =
@@ -105,7 +105,7 @@ fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
     while !is_past_b1(world, A1) {
         world.pay_until_settled(A1);
     }
-    // A start drops the log before the checkpoint.
+    // A restart drops the part of the log that is before the checkpoint.
     world.restart(A1);
     world.reach("a1 has caught up", |world| {
         world.p0_replica(A1).durable.term > world.p0_replica(B1).last.term
@@ -119,7 +119,8 @@ fn checkpoint_arrives_after_the_log_has_passed_it(world: &mut World) {
         world.machine(B1.id()).disk.any(|task| matches!(task, Task::Fetch { .. }))
     });
     end_b1s_fetch_in(world, FOR_EVER);
-    // Nobody else but a1 gets a2's first entry, so that entry can commit only with b1.
+    // Only a1 and b1 are sent a2's first entry, so that entry can commit only with b1's
+    // acknowledgement.
     world.hold(|packet| {
         packet.partition() == Some(P0)
             && (append(packet, ALL, ALL - A1 - B1) || packet.kind() == Some(PacketKind::TimeoutNow))
@@ -162,8 +163,8 @@ fn old_leader_crashes_between_a_fetch_and_clearing_its_log(world: &mut World) {
     {
         world.pay_until_settled(B1);
     }
-    // A start drops the log before the checkpoint, so no log reaches back to where a1's parts from
-    // it.
+    // A restart drops the part of the log that is before the checkpoint, so no log then reaches
+    // back to where a1's log diverges.
     world.restart(ALL);
     world.repair_links();
     world.reach("a1 has copied a checkpoint", |world| checkpoint_of(world, A1) > shared);
@@ -198,7 +199,8 @@ fn learner_has_an_entry_that_a_live_voter_lacks(world: &mut World) {
     world.expect_service();
 }
 
-/// In the only site, a transfer is on a1 and a2 alone. a2 loses it while a1 is out of reach.
+/// While site A serves alone, a transfer is stored only on a1 and a2. a2 then loses it while a1 is
+/// unreachable.
 fn voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach(world: &mut World) {
     lose_site_b(world);
     world.back_up();
@@ -210,20 +212,23 @@ fn voter_restarts_on_a_bad_disk_while_the_other_copy_is_out_of_reach(world: &mut
     world.resume();
 }
 
-/// a2 is admitted by a marker, and then stores a transfer that b2 lacks. It comes back with a bad
-/// disk, and the pings that it gets still carry that marker.
+/// a2 finishes restart recovery through a recovery entry, and then stores a transfer that b2 lacks.
+/// It comes back with a bad disk, and the heartbeats that it receives still name that old recovery
+/// entry.
 fn voter_hears_the_recovery_entry_of_its_earlier_incarnation(world: &mut World) {
     world.quiesce();
     world.cut(A2, B2);
     world.restart(A2);
-    world.reach("a2 is admitted by a marker", |world| world.p0_replica(A2).admitted);
+    world.reach("a2 finishes restart recovery through a recovery entry", |world| {
+        world.p0_replica(A2).admitted
+    });
     world.repair_links();
     world.quiesce();
     world.hold(|packet| raft(packet, A1, ALL - A2 - B1));
     world.pay_until_settled(A1);
     world.hold(|packet| raft(packet, A1 | B1, ALL));
     world.restart_on_bad_disk(A2);
-    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
+    world.reach("a2 has finished restart recovery", |world| world.p0_replica(A2).admitted);
     world.wait(20..=40);
     world.campaign(B2, P0);
     world.wait(100..=200);

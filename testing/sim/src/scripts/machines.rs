@@ -1,5 +1,5 @@
-//! Machines that are replaced, added and removed: the old one that runs on, operators who race, and
-//! faults in the middle of a move.
+//! Scripts in which machines are replaced, added and removed. They cover a replaced machine that
+//! keeps running, operators who race each other, and faults while a replica is moving.
 
 use replication::{Change, ChangeRefused, Site};
 
@@ -44,12 +44,13 @@ fn dead_node_is_replaced_and_then_needed(world: &mut World) {
     world.expect_service();
 }
 
-/// Each site has a witness that would grant it service.
+/// Site A reaches the new witness and site B reaches the old one, so each site has a witness that
+/// might give it the grant.
 fn replaced_witness_runs_on_beside_the_other_site(world: &mut World) {
     world.cut(W | B2, ALL - W - B2);
     replace(world, W);
     world.cut(W, B2);
-    world.reach("the new witness is admitted", |world| world.view(W.id()).has_caught_up());
+    world.reach("the new witness  has caught up", |world| world.view(W.id()).has_caught_up());
     world.wait(600..=700);
     world.cut(B, A | W);
     world.reconnect(B, B);
@@ -62,7 +63,7 @@ fn replaced_leader_runs_on_with_a_peer_that_has_not_heard(world: &mut World) {
     world.cut(A1 | B2, ALL - A1 - B2);
     replace(world, A1);
     world.cut(A1, B2);
-    world.reach("the new a1 is admitted", |world| world.view(A1.id()).has_caught_up());
+    world.reach("the new a1  has caught up", |world| world.view(A1.id()).has_caught_up());
     // The old a1, b2 and the witness would be a majority, and so are the new a1, a2 and b1.
     world.reconnect(B2, W);
     world.connect_zombie(B2 | W);
@@ -94,7 +95,7 @@ fn two_operators_replace_one_machine_at_two_leaders(world: &mut World) {
     world.kill(B3);
     world.wait_about_a_second();
     let [first, second] = [(); 2].map(|()| world.replacement_of(B3));
-    // Some seeds let the first entry reach the next leader, and some do not.
+    // In some seeds the first entry reaches the next leader, and in others it does not.
     let reached = world.rng.pick(&[Nodes::default(), A2, A2 | B1]);
     world.hold(move |packet| append(packet, A1, DATA - reached) && packet.partition() == Some(P0));
     check!(world.ask(A1, &first).is_ok(), "the first is refused");
@@ -108,7 +109,10 @@ fn two_operators_replace_one_machine_at_two_leaders(world: &mut World) {
         made == [answer.is_err(), answer.is_ok()],
         "{made:?} are made, and the second heard {answer:?}"
     );
-    check!(ask_until_answered(world, &first).is_ok() == made[0], "the first is not told the truth");
+    check!(
+        ask_until_answered(world, &first).is_ok() == made[0],
+        "the first operator is given the wrong answer"
+    );
     let winner = world.topology.machine(B3.id()).and_then(|it| it.address.clone());
     let address = winner.expect("a replacement has an address");
     let twin = Change::Add { name: "a4".into(), site: Site::A, address };
@@ -174,14 +178,18 @@ fn dead_machine_is_removed_only_once_there_is_a_fourth(world: &mut World) {
     world.expect_service_at(A2 | A4);
 }
 
-/// It wakes to find that the ID of a1 has passed to another machine.
+/// b3 is cut off while a1 is removed and added again. It returns to find that a1's node ID belongs
+/// to another machine.
 fn node_sleeps_through_every_change(world: &mut World) {
     world.cut(B3, ALL);
     add_a4_and_remove_a1(world);
     world.cut(B3, ALL);
     world.await_that("a1 is removed", |world| !world.setup.nodes.has(A1.id()));
     let addition = world.addition().expect("an ID is free");
-    check!(ask_until_answered(world, &addition).is_ok(), "the name cannot be used again");
+    check!(
+        ask_until_answered(world, &addition).is_ok(),
+        "the removed machine's name cannot be used again"
+    );
     world.connect_zombie(B3);
     world.expect_service_at(A);
 }
@@ -215,7 +223,7 @@ pub fn add_a4_and_remove_a1(world: &mut World) {
     }
 }
 
-/// Returns at some moment of a move.
+/// Adds a4 and removes a1, and returns at a random moment soon after a replica has begun to move.
 pub fn begin_moves(world: &mut World) {
     add_a4_and_remove_a1(world);
     world.reach("a replica is to move", |world| {

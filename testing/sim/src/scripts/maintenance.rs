@@ -1,4 +1,5 @@
-//! Planned work, and faults that strike in the middle of it.
+//! Scripts for planned maintenance (stopping, draining and evicting), and for faults in the middle
+//! of it.
 
 use std::time::Duration;
 
@@ -40,7 +41,8 @@ scripts![
     each_site_believes_the_other_evicted,
 ];
 
-/// Well short of the failure detector's wait, so that meeting it shows that nobody waited for that.
+/// Much shorter than the failure detector's timeout. A transfer that is answered within this time
+/// has not waited for a failure to be detected.
 const UNNOTICED: Duration = ms(100);
 
 fn every_process_restarts_one_by_one_without_a_pause(world: &mut World) {
@@ -79,7 +81,8 @@ fn node_that_is_catching_up_sends_callers_elsewhere(world: &mut World) {
     world.expect_service_at(A3);
 }
 
-/// It cannot know yet whether it is drained, or whether others serve.
+/// A node that has just started cannot know whether it is drained, or whether other nodes are
+/// serving.
 fn node_that_has_yet_to_meet_its_peers_takes_no_call(world: &mut World) {
     world.drain(A3);
     world.kill(A3);
@@ -100,7 +103,7 @@ fn stopping_leader_has_no_learner(world: &mut World) {
     world.wait_about_a_second();
     world.stop(A1);
     world.expect_no_pause(A2 | B, ms(600));
-    check!(!world.running().has(A1.id()), "a1 waits for a spare that is dead");
+    check!(!world.running().has(A1.id()), "a1 waits for a learner that is dead");
 }
 
 fn site_stops_without_the_wait_for_its_silence(world: &mut World) {
@@ -142,11 +145,11 @@ fn goodbye_arrives_after_the_restart(world: &mut World) {
     world.start(A3);
     world.expect("the cluster is back to normal", World::is_normal);
     let released = world.release(|_| true);
-    world.require("the old boot's packets were held", released > 0);
+    world.require("the old incarnation's packets were held", released > 0);
     let is_missed = |world: &World| !world.replicator(B1.id()).overview().nodes[index(A3.id())].up;
     check!(
         !world.run_until(ms(100), is_missed),
-        "the goodbye of an old boot was taken for the new one's"
+        "the goodbye of an old incarnation was taken for the new one's"
     );
 }
 
@@ -165,7 +168,7 @@ fn drained_node_stays_idle_through_a_restart(world: &mut World) {
     world.expect_refusal_at(A1);
     check!(
         world.voters(P0) == Some(A2 | A3 | B1 | B2 | W),
-        "a drained node votes, with a spare beside it"
+        "a drained node votes, although a learner could replace it"
     );
     world.clear_maintenance();
     world.expect("a1 leads again", |world| world.leader(P0) == Some(A1.id()));
@@ -227,7 +230,8 @@ fn evicted_site_stays_out_until_that_is_undone(world: &mut World) {
     world.expect("the cluster is back to normal", World::is_normal);
 }
 
-/// Too slow for the contract, and too quick to be taken for dead.
+/// Site A's disks are too slow for the latency aim, but too fast for the site to be suspected of
+/// failure.
 fn evicted_site_is_slow(world: &mut World) {
     (A & world.setup.nodes).iter().for_each(|node| world.slow_disk(node, ms(60)));
     world.wait_about_a_second();
@@ -259,7 +263,8 @@ fn eviction_waits_for_the_witness(world: &mut World) {
     world.expect_voters(B);
 }
 
-/// It has commits that the other lacks, so the grant must not simply change hands.
+/// The holder has commits that the other site lacks, so the grant must not pass straight to the
+/// other site.
 fn holder_of_the_grant_is_evicted(world: &mut World) {
     world.cut(A, B);
     world.expect_voters(A);
@@ -289,8 +294,8 @@ fn each_site_believes_the_other_evicted(world: &mut World) {
 }
 
 impl World<'_> {
-    /// For this long, transfers in every partition are answered at these gateways without a
-    /// failover's wait.
+    /// For this long, transfers in every partition must be answered at these gateways without
+    /// waiting for a failover.
     fn expect_no_pause(&mut self, gateways: Nodes, span: Duration) {
         let end = self.now + span;
         let gateways: Vec<_> = (gateways & DATA & self.running()).iter().collect();
@@ -304,9 +309,9 @@ impl World<'_> {
                     transfer,
                 ));
             }
-            // The load reuses IDs on purpose, and may win the race for a probe's. The probe then
-            // waits for that transfer, which may be waiting for funds, so its delay says nothing
-            // about the planned work.
+            // The load reuses IDs on purpose, and one of its transfers may claim a probe's ID
+            // first. The probe then waits for that transfer, which may be waiting for funds, so the
+            // probe's delay says nothing about the maintenance.
             let is_final = |world: &Self, (call, probe): (_, ledger::Transfer)| {
                 let id_partition =
                     &world.invariants.reference(world.setup.placement.of_id(probe.id)).ledger;
@@ -317,7 +322,7 @@ impl World<'_> {
             };
             if !self.run_until(UNNOTICED, |world| calls.iter().all(|&call| is_final(world, call))) {
                 self.describe();
-                fail!(Stuck, "planned work has held a transfer up for {UNNOTICED:?}");
+                fail!(Stuck, "maintenance has delayed a transfer for {UNNOTICED:?}");
             }
         }
     }

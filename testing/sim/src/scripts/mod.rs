@@ -1,9 +1,12 @@
-//! Faults in a chosen order, with what must come of them.
+//! Scripts: faults in a chosen order, each with the result that must follow.
 //!
-//! Each script finds seven nodes under load, with production's intervals and a recent backup of
-//! every disk. In partition 0, a1 leads, a2, b1, b2 and the witness vote, and a3 and b3 are the
-//! spares. The seed still draws the timing and the load, and every check of a random run applies.
-//! When the script ends all is healed, and the cluster must return to normal.
+//! A script starts with seven nodes under load, production's intervals, and a recent backup of
+//! every disk. In partition 0, a1 leads, the other voters are a2, b1, b2 and the witness, and a3
+//! and b3 are learners. The seed still determines the timing and the load, and every check of a
+//! random run applies. When the script ends, all faults are healed and the cluster must return to
+//! normal.
+//!
+//! `helpers` has the functions that scripts are written with.
 
 mod admin;
 mod degraded;

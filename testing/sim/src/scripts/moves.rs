@@ -1,7 +1,10 @@
-//! Races with a change of machines, each aimed at one rule or one bug that we had.
+//! Scripts that race with a change of machines. Each is aimed at one rule, or at one bug that was
+//! found.
 //!
-//! When a4 is added, partition 0 moves there from its leader a1, and then partition 2 from its
-//! spare a2. When a4 is removed both move back, to processes that have run all along.
+//! When a4 is added, partition 0's replica moves there from its leader a1, and then partition 2's
+//! replica from its learner a2. When a4 is removed both move back, to processes that have been
+//! running all along. A replica's *earlier membership* is its time in the group before it moved
+//! away.
 
 use ledger::PartitionId;
 use replication::ChangeRefused;
@@ -32,8 +35,8 @@ scripts![
     leader_that_announces_its_own_move_hands_over_at_the_first_try,
 ];
 
-/// a1 alone learns that the first has committed. Its successor would find both in the log, and take
-/// the second.
+/// Only a1 learns that the first change has committed. If it had logged the second too, its
+/// successor would find both in the log and use the second.
 fn second_change_is_asked_for_before_the_first_commits(world: &mut World) {
     world.kill(B3);
     world.wait_about_a_second();
@@ -59,8 +62,8 @@ fn second_change_is_asked_for_before_the_first_commits(world: &mut World) {
     );
 }
 
-/// a3, b3 and the witness are a majority, and no other disk has the entries but the one that would
-/// delete them.
+/// a3, b3 and the witness are a majority, but the only other disk with the entries is a2's, and a2
+/// is about to delete them. The entries must not commit.
 fn replica_that_is_moving_away_has_the_third_copy(world: &mut World) {
     world.quiesce();
     world.hold(|packet| append(packet, A3, ALL - A2 - B3 - W) && packet.partition() == Some(P2));
@@ -75,13 +78,13 @@ fn replica_that_is_moving_away_has_the_third_copy(world: &mut World) {
     world.resume();
 }
 
-/// b2 and the witness have missed everything since a1 last voted. With a1 they would be a majority
-/// of that time.
+/// b2 and the witness have missed everything since a1 last voted. Together with a1, they would be a
+/// majority of the voters of that time.
 fn replica_returns_to_a_recovery_entry_from_its_earlier_membership(world: &mut World) {
     world.kill(A1);
     world.wait_about_a_second();
     world.start(A1);
-    world.reach("a1 is admitted, and leads again", |world| {
+    world.reach("a1 has finished restart recovery, and leads again", |world| {
         world.p0_replica(A1).leads && world.is_normal()
     });
     world.quiesce();
@@ -98,7 +101,7 @@ fn replica_returns_to_a_recovery_entry_from_its_earlier_membership(world: &mut W
     world.resume();
 }
 
-/// If a3 believed it, it would never send a2 the entries that a2 has deleted.
+/// If a3 believed the late acknowledgement, it would never send a2 the entries that a2 has deleted.
 fn acknowledgement_from_an_earlier_membership_arrives_late(world: &mut World) {
     let term = |world: &World| world.replica(A3.id(), P2).filter(|it| it.leads).map(|it| it.term);
     let before = term(world);
@@ -121,8 +124,8 @@ fn acknowledgement_from_an_earlier_membership_arrives_late(world: &mut World) {
     world.expect("a2 has caught up", |world| world.view(A2.id()).has_caught_up());
 }
 
-/// b2 and the witness answer it in a1's new term. That must not confirm the reads that a1 has yet
-/// to take.
+/// b2 and the witness answer the late request in a1's new term. Their answers must not confirm
+/// reads that a1 receives afterwards.
 fn read_index_request_from_an_earlier_membership_arrives_late(world: &mut World) {
     world.quiesce();
     world.hold(|packet| is(packet, PacketKind::ReadIndex, P0));
@@ -140,7 +143,7 @@ fn read_index_request_from_an_earlier_membership_arrives_late(world: &mut World)
     world.wait_about_a_second();
     for voter in [B2, W] {
         let late = world.release(|packet| packet.goes(A1, voter));
-        world.require(&format!("the question reaches {voter}"), late > 0);
+        world.require(&format!("the ReadIndex request reaches {voter}"), late > 0);
     }
     world.wait(20..=30);
     world.hold(|packet| packet.goes(ALL, A1));
@@ -148,7 +151,8 @@ fn read_index_request_from_an_earlier_membership_arrives_late(world: &mut World)
     depose_a1_and_wake_it_to_a_read(world);
 }
 
-/// a1 must keep its vote, so its move cannot end. That must not keep a3's replicas from moving.
+/// With the learner a3 dead, a1 must keep its vote, so its move cannot finish. That must not
+/// prevent a3's own replicas from moving.
 fn learner_dies_for_good_as_it_is_to_replace_a_voter(world: &mut World) {
     add_a4(world);
     await_move(world, P0, A1);
@@ -159,7 +163,8 @@ fn learner_dies_for_good_as_it_is_to_replace_a_voter(world: &mut World) {
     world.expect("a3 is removed", |world| !world.setup.nodes.has(A3.id()));
 }
 
-/// One of the two has a vote in partition 0, since there is nobody else to give it to.
+/// One of the two stopped machines keeps a vote in partition 0, because the site has no other
+/// replica to give it to.
 fn one_of_two_stopped_machines_is_removed(world: &mut World) {
     for node in [A2, A1] {
         world.stop(node);
@@ -207,8 +212,8 @@ fn remove_b1_so_that_its_site_can_return(world: &mut World) {
     world.expect_service();
 }
 
-/// An heir that has not heard of the move would drop the offer, and no transfer commits until that
-/// lapses.
+/// A transferee that has not yet heard of the move would ignore the leadership transfer, and no
+/// payment would commit until that attempt timed out.
 fn leader_that_announces_its_own_move_hands_over_at_the_first_try(world: &mut World) {
     add_a4(world);
     await_move(world, P0, A1);
@@ -223,7 +228,7 @@ fn is(packet: &Envelope, kind: PacketKind, partition: PartitionId) -> bool {
     packet.kind() == Some(kind) && packet.partition() == Some(partition)
 }
 
-/// Returns at once, before any move has begun.
+/// Adds a4, and returns before any replica has begun to move.
 pub fn add_a4(world: &mut World) {
     let addition = world.addition().expect("there is room");
     check!(world.ask(ALL, &addition).is_ok(), "a4 is refused");
@@ -236,7 +241,8 @@ pub fn await_move(world: &mut World, partition: PartitionId, from: Nodes) {
     });
 }
 
-/// The `sleepers` are cut off before they can hear of it.
+/// Moves a partition's replica from `from` to a4. The nodes in `cut_off` are disconnected before
+/// they can hear of it.
 fn move_away(world: &mut World, partition: PartitionId, from: Nodes, cut_off: Nodes) {
     world.cut(cut_off, ALL);
     add_a4(world);
@@ -249,12 +255,13 @@ fn move_away(world: &mut World, partition: PartitionId, from: Nodes, cut_off: No
 
 fn move_back(world: &mut World, partition: PartitionId, to: Nodes) {
     make_change(world, &world.removal_of(A4));
-    world.reach(&format!("{to} is admitted to p{} again", partition.0), |world| {
+    world.reach(&format!("{to} has finished restart recovery in p{}", partition.0), |world| {
         world.replica(to.id(), partition).is_some_and(|replica| replica.admitted)
     });
 }
 
-/// P1 is checked as an entry commits. It must still hold once a replica has deleted its files.
+/// Checks P1 again for the partition's last committed entry. It was checked when the entry
+/// committed, and must still hold after a replica has deleted its files.
 pub fn check_copies(world: &World, partition: PartitionId) {
     world.check_durable(partition, world.invariants.reference(partition).last_index());
 }

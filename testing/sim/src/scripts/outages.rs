@@ -1,4 +1,4 @@
-//! Machines, sites and links fail while the cluster is whole.
+//! Scripts in which machines, sites and links fail in a healthy cluster.
 
 use replication::Site;
 use service::Reply;
@@ -40,14 +40,17 @@ scripts![
 fn healthy_cluster_has_no_election_and_no_grant(world: &mut World) {
     let elections = world.trace.coverage.of(Seen::Election);
     world.expect_service();
-    check!(world.trace.coverage.of(Seen::Election) == elections, "a calm cluster held an election");
-    check!(world.grant(W).epoch == 0, "a calm cluster needed a grant");
+    check!(
+        world.trace.coverage.of(Seen::Election) == elections,
+        "a healthy cluster held an election"
+    );
+    check!(world.grant(W).epoch == 0, "a healthy cluster needed a grant");
 }
 
 fn leader_dies(world: &mut World) {
     world.kill(A1);
     world.expect_service();
-    world.expect("the spare votes in its place", |world| {
+    world.expect("the learner votes in its place", |world| {
         world.voters(P0) == Some(A2 | A3 | B1 | B2 | W)
     });
 }
@@ -74,7 +77,8 @@ fn link_is_cut(world: &mut World) {
     expect_only_the_holder_serves(world);
 }
 
-/// It cannot hear who has the grant, and sends its callers away as soon as it would have.
+/// Site A cannot hear who has the grant. It must still answer `retry` as promptly as if it had
+/// heard.
 fn site_is_cut_from_all_others(world: &mut World) {
     world.cut(A, B | W);
     let call = world.pay(A2);
@@ -137,7 +141,7 @@ fn two_machines_die_in_one_site(world: &mut World) {
     world.expect_service();
 }
 
-/// The gate has kept the witness from getting ahead of b1 and b2, so they can take over.
+/// The witness gate has kept the witness from getting ahead of b1 and b2, so they can take over.
 fn site_dies_while_the_other_sites_voters_lag(world: &mut World) {
     world.cut(A, B1 | B2);
     world.pay(A1);
@@ -147,14 +151,14 @@ fn site_dies_while_the_other_sites_voters_lag(world: &mut World) {
     world.expect_service();
 }
 
-/// Some partitions are left with one voter and the witness. A grant that helps only the others is
-/// not given.
+/// Some partitions are left with only one voter and the witness. The witness does not issue a grant
+/// that would help only the other partitions.
 fn site_and_another_machine_die_at_once(world: &mut World) {
     world.kill(B | A3);
     world.expect_refusal_at(A);
 }
 
-/// The grant must go to the site that is whole.
+/// The grant must go to the site that has all its machines.
 fn link_is_cut_as_a_machine_dies(world: &mut World) {
     world.cut(A, B);
     world.kill(A3);
@@ -190,8 +194,8 @@ fn power_fails(world: &mut World) {
     world.expect_service();
 }
 
-/// Any disk may have been restored, so a partition waits for all its voters. a1 is only a spare in
-/// one.
+/// Any disk may have been rolled back, so each partition waits for all its voters. Only the
+/// partition in which a1 is a learner can serve.
 fn power_fails_and_one_machine_stays_down(world: &mut World) {
     world.kill(ALL);
     world.start(ALL - A1);

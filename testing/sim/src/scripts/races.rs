@@ -1,5 +1,5 @@
-//! Schedules aimed at one race each, built by holding chosen packets back. Random faults seldom
-//! find these. Each is the reason for a safety rule, and fails without it.
+//! Scripts that each reproduce one race, by holding chosen packets back. Random faults seldom find
+//! these races. Each is the reason for a safety rule, and fails without that rule.
 
 use replication::simulation::PacketKind;
 
@@ -33,11 +33,12 @@ fn last_on_disk(world: &World, node: Nodes) -> u64 {
     world.disk(node).last_index(group(P0))
 }
 
-/// a2 comes back with a bad disk, unseen by a3, and is admitted by a census, which asks no spare.
+/// Restarts a2 on a bad disk, without a3 noticing. a2 finishes restart recovery by polling all the
+/// voters, which does not involve the learner a3.
 fn roll_back_a2(world: &mut World) {
     world.cut(A2, A3);
     world.restart_on_bad_disk(A2);
-    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
+    world.reach("a2 has finished restart recovery", |world| world.p0_replica(A2).admitted);
 }
 
 /// Each site has two votes of the five, so the witness decides. Both ask it before it has answered
@@ -54,7 +55,7 @@ fn each_site_asks_the_witness_for_its_vote_in_one_term(world: &mut World) {
     world.resume();
 }
 
-/// a1, the spare a3 and the witness commit, and then a1 is wiped.
+/// a1, the learner a3 and the witness commit an entry, and then a1 loses its disk.
 fn learner_holds_the_only_full_log(world: &mut World) {
     lose_site_b(world);
     world.cut(A3, ALL);
@@ -126,7 +127,7 @@ fn voter_that_lost_an_entry_is_asked_to_vote(world: &mut World) {
     world.pay_until_settled(A1);
     world.hold(|packet| raft(packet, A1 | B1, ALL));
     world.restart_on_bad_disk(A2);
-    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
+    world.reach("a2 has finished restart recovery", |world| world.p0_replica(A2).admitted);
     world.require(
         "b2 lacks the transfer",
         world.p0_replica(B2).last.index < world.p0_replica(A1).committed,
@@ -139,18 +140,20 @@ fn acknowledgement_is_forgotten_before_the_commit(world: &mut World) {
     elect_b2_if_it_may(world);
 }
 
-/// The acknowledgement arrives after the leader has met a2's new boot.
+/// The acknowledgement arrives after the leader has met a2's new incarnation.
 fn acknowledgement_of_an_old_incarnation_arrives_late(world: &mut World) {
     a2_acknowledges_and_forgets(world, |packet| raft(packet, A1, ALL - A2) || packet.goes(A2, A1));
-    // The pings go first, because an answer counts only after a ping of the same boot.
+    // The heartbeats are released first, because a packet counts only after a heartbeat from the
+    // same incarnation.
     world.release(|packet| packet.goes(A2, A1) && packet.kind() == Some(PacketKind::Heartbeat));
     world.run(us(10));
     let late = world.release(|packet| packet.goes(A2, A1));
-    world.require("the old boot has spoken", late > 0);
+    world.require("the old incarnation's packets were held", late > 0);
     elect_b2_if_it_may(world);
 }
 
-/// The leader's disk is slow, so no census finds the entry. Afterwards it is on a1 and b1 alone.
+/// a2 acknowledges an entry and then loses it. The leader's disk hangs, so a2 does not learn of the
+/// entry when it polls the voters. Afterwards only a1 and b1 have the entry.
 fn a2_acknowledges_and_forgets(world: &mut World, hold: fn(&Envelope) -> bool) {
     world.quiesce();
     let before = last_on_disk(world, A1);
@@ -159,14 +162,15 @@ fn a2_acknowledges_and_forgets(world: &mut World, hold: fn(&Envelope) -> bool) {
     world.pay(B1);
     world.reach("a2 has the entry", |world| last_on_disk(world, A2) > before);
     world.wait(20..=25);
-    // If a1 first heard of the new boot from another node, `Rule::CompareBoots` would stop the old
-    // boot's answers, and would hide the lack of the rules that these scripts are about.
+    // If a1 first heard of the new incarnation from another node, `Rule::CompareIncarnations` would
+    // discard the old incarnation's answers. That would hide the absence of the rules that these
+    // scripts test.
     world.hold(|packet| raft(packet, A1, ALL) || packet.goes(ALL - A2, A1));
     world.restart_on_bad_disk(A2);
-    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
+    world.reach("a2 has finished restart recovery", |world| world.p0_replica(A2).admitted);
     world.hold(|packet| raft(packet, A1, ALL));
     world.release(|packet| packet.goes(ALL - A2, A1));
-    world.require("its floor is below the entry", world.p0_replica(A2).floor.index == before);
+    world.require("its vote floor is below the entry", world.p0_replica(A2).floor.index == before);
     world.hang_disk(A1.id(), ms(0));
     world.release(|packet| packet.goes(A1, B1));
     world.reach("a1 and b1 have the entry", |world| {
@@ -183,9 +187,9 @@ fn two_voters_forget_acknowledgements_that_arrive_late(world: &mut World) {
     two_voters_acknowledge_and_forget(world, true);
 }
 
-/// a2 and b1 acknowledge a transfer and lose it. b2 reports to their new boots, and only then
-/// acknowledges it. The leader's own disk hangs, so it has three acknowledgements of an entry that
-/// no census finds.
+/// a2 and b1 acknowledge a transfer and then lose it. b2 answers their new incarnations' polls, and
+/// only then acknowledges the transfer. The leader's own disk hangs, so it has three
+/// acknowledgements of an entry that neither poll found.
 fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
     let pair = A2 | B1;
     world.quiesce();
@@ -198,8 +202,8 @@ fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
     });
     world.wait(5..=6);
 
-    // In half of the runs, b2's acknowledgement is all that the leader hears from those who know
-    // the new boots.
+    // In half of the runs, b2's acknowledgement is the only packet that the leader receives from a
+    // node that knows the new incarnations.
     let muffled = if world.rng.percent(50) { ALL } else { pair };
     let hides_restarts = move |packet: &Envelope| {
         raft(packet, A1, ALL)
@@ -213,16 +217,19 @@ fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
     world.wait(8..=10);
     world.require("b2 has the entry", last_on_disk(world, B2) > before);
     let late = world.release(|packet| raft(packet, pair, A1));
-    world.require("the old boots' acknowledgements arrive as planned", (late > 0) == are_late);
+    world.require(
+        "the old incarnations' acknowledgements arrive as planned",
+        (late > 0) == are_late,
+    );
     world.wait(1..=2);
 
     world.hold(move |packet| raft(packet, A1 | B2, ALL) || packet.goes(B2, pair));
-    world.reach("both are admitted", |world| {
+    world.reach("both have finished restart recovery", |world| {
         world.p0_replica(A2).admitted && world.p0_replica(B1).admitted
     });
     let floor = world.p0_replica(A2).floor.max(world.p0_replica(B1).floor);
     world.require(
-        "a1 leads, and their floors are below the entry",
+        "a1 leads, and their vote floors are below the entry",
         world.p0_replica(A1).leads && floor.index <= before,
     );
     world.hang_disk(A1.id(), ms(0));
@@ -232,8 +239,9 @@ fn two_voters_acknowledge_and_forget(world: &mut World, are_late: bool) {
     world.resume();
 }
 
-/// a2 votes for b1 and forgets it. The witness reports to the new boot, and only then votes for b1
-/// too. b1 then loses its own disk, so a2 never learns of that term, and votes in it again.
+/// a2 votes for b1 and forgets it. The witness answers the poll of a2's new incarnation, and only
+/// then votes for b1 too. b1 then loses its own disk, so a2 never learns of that term, and could
+/// vote in it again.
 fn voter_and_candidate_forget_an_election(world: &mut World) {
     world.quiesce();
     world.campaign(B1, P0);
@@ -256,7 +264,7 @@ fn voter_and_candidate_forget_an_election(world: &mut World) {
 
     world.hold(move |packet| hides_the_term(packet) || packet.goes(W, A2 | B1));
     world.restart_on_bad_disk(B1);
-    world.reach("a2 is admitted again", |world| world.p0_replica(A2).admitted);
+    world.reach("a2 has finished restart recovery", |world| world.p0_replica(A2).admitted);
     world.require("a2 does not know of b1's term", world.p0_replica(A2).term < term);
     elect_b2_if_it_may(world);
 }
@@ -268,8 +276,8 @@ fn elect_b2_if_it_may(world: &mut World) {
     world.resume();
 }
 
-/// The leader sleeps through an election, and wakes to a read and to the answers to its earlier
-/// ones.
+/// The leader is paused through an election. When it wakes, it receives a new read, and the
+/// ReadIndex answers for its earlier reads.
 fn read_at_a_leader_that_slept(world: &mut World) {
     world.hold(|packet| packet.goes(ALL, A1));
     world.read(A1);

@@ -1,8 +1,8 @@
-//! Chance, aimed at the one-round commit.
+//! Random faults that are aimed at early acknowledgement.
 //!
-//! Its bugs have needed one channel that lags behind the others, and a leader that is deposed
-//! without knowing. Faults that strike whole machines and links almost never bring that about, so
-//! here nothing else is drawn.
+//! The bugs in that path have needed one channel that lags behind the others, and a leader that has
+//! been deposed without knowing it. Faults of whole machines and links almost never produce that
+//! state, so this script injects nothing else.
 
 use std::collections::BTreeSet;
 
@@ -21,15 +21,15 @@ scripts![channels_lag_while_leaders_are_deposed_without_knowing];
 
 const ACTIONS: usize = 60;
 
-/// What is held back.
+/// Which packets are being held back.
 #[derive(Clone, Debug, Default)]
 struct Holds {
     channels: BTreeSet<(PartitionId, PartitionId)>,
-    /// It goes on leading, and hears nothing of what commits.
+    /// A leader that receives no replication packets, so it does not learn what commits.
     deaf: Nodes,
-    /// It goes on leading, and what it logs stays with it.
+    /// A leader whose appends reach nobody.
     stalled: Nodes,
-    /// Nobody hears from it whom it leads.
+    /// A node whose heartbeats reach nobody, so that others do not learn what it leads.
     quiet: Nodes,
 }
 
