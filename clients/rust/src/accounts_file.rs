@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use ledger::{AccountId, MemberId, Opening};
 use wire::{Problem, text};
 
-use crate::{Client, ImportError, Tally};
+use crate::{BadFile, Client, ImportError, Tally};
 
 const COLUMNS: [&str; 4] = ["account", "member", "opening_balance", "overdraft_limit"];
 const LINE_BYTES_MAX: u64 = 1_024;
@@ -24,15 +24,6 @@ pub struct AccountsFile {
     path: PathBuf,
     rows: u64,
     members: BTreeSet<MemberId>,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("{}{}: {problem}", path.display(), line.map(|line| format!(", line {line}")).unwrap_or_default())]
-pub struct BadFile {
-    pub path: PathBuf,
-    /// Counted from 1, which is the header.
-    pub line: Option<u64>,
-    pub problem: String,
 }
 
 impl AccountsFile {

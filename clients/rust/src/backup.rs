@@ -6,8 +6,8 @@ use hyper::Method;
 use hyper::body::Bytes;
 use ledger::{ArchiveOffset, CutTag, PartitionId};
 
+use crate::broken::silent;
 use crate::json::{Requests, TIMEOUT, exchange};
-use crate::link::silent;
 use crate::{Broken, Endpoint};
 
 pub struct BackupLine {

@@ -14,7 +14,8 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
 
-use crate::link::{News, Waiter, silent};
+use crate::broken::silent;
+use crate::link::{News, Waiter};
 use crate::routes::{AFTER_A_FAILURE, Route, Routes, WHEN_SERVED};
 use crate::{BalanceAnswer, Broken, CallError, Endpoint, KnownLedger, NoAnswer, TransferAnswer};
 

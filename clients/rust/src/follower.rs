@@ -10,8 +10,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 use wire::{SIGN_OF_LIFE, proto};
 
+use crate::broken::silent;
 use crate::client::Failure;
-use crate::link::silent;
 use crate::past::refusal;
 use crate::routes::Route;
 use crate::{Broken, Client, ReadError};

@@ -2,13 +2,14 @@
 //!
 //! An opening is safe to repeat, so an import keeps no notes: after an interruption, run it again.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use ledger::{AccountId, Opening, OpeningResult};
 use service::{Call, OPENINGS_MAX, Reply};
 
-use crate::{BadFile, CallError, Client, LedgerChanged, NoAnswer};
+use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
 const BATCHES_IN_FLIGHT: usize = 12;
 /// A long import should outlast a failover, whatever deadline suits the client's transfers.
@@ -36,6 +37,16 @@ pub enum ImportError {
     LedgerChanged(#[from] LedgerChanged),
     #[error(transparent)]
     BadFile(#[from] BadFile),
+}
+
+/// What is wrong with a file of accounts, and where.
+#[derive(Debug, thiserror::Error)]
+#[error("{}{}: {problem}", path.display(), line.map(|line| format!(", line {line}")).unwrap_or_default())]
+pub struct BadFile {
+    pub path: PathBuf,
+    /// Counted from 1, which is the header.
+    pub line: Option<u64>,
+    pub problem: String,
 }
 
 /// Opens the accounts through all nodes at once, and calls `progress` after each batch.

@@ -10,7 +10,7 @@ use hyper::client::conn::http2::SendRequest;
 use hyper::{Method, Request, StatusCode};
 use serde::de::DeserializeOwned;
 
-use crate::link::silent;
+use crate::broken::silent;
 use crate::stream::{REPLIES_BYTES_MAX, send_in_ledger};
 use crate::{Broken, Endpoint, KnownLedger};
 

@@ -14,6 +14,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedSender};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use uuid::Uuid;
 
+use crate::broken::silent;
 use crate::{Broken, Endpoint, NotSent};
 
 /// Silence is counted in ticks, so that a stall of our own is not blamed on the node.
@@ -144,10 +145,6 @@ impl Keeper {
         self.down.store(true, Ordering::Relaxed);
         waiting.values().for_each(|waiter| waiter.tell(Err(why.clone())));
     }
-}
-
-pub(crate) fn silent() -> Broken {
-    Broken("it does not answer".into())
 }
 
 impl From<NotSent> for Broken {

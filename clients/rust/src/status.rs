@@ -12,7 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use service::{Call, Caller, Mode, NodeStatus, PartitionStatus, Reply, Status};
 use tokio::time::{Instant, timeout_at};
 
-use crate::link::silent;
+use crate::broken::silent;
 use crate::{Broken, Endpoint};
 
 const TIMEOUT: Duration = Duration::from_secs(2);

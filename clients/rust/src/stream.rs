@@ -29,7 +29,7 @@ use wire::proto::ledger_client::LedgerClient;
 use wire::{BATCH_MAX, proto};
 
 use crate::KnownLedger;
-use crate::link::silent;
+use crate::broken::{Broken, silent};
 
 /// How many calls may wait to be written.
 const UNSENT_MAX: usize = 65_536;
@@ -58,11 +58,6 @@ pub struct Replies {
     named: Uuid,
     known: KnownLedger,
 }
-
-/// The stream is gone, and the outcome of its unanswered calls is unknown.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Broken(pub(crate) String);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum NotSent {
@@ -300,18 +295,5 @@ impl Replies {
 
     pub(crate) fn check_ledger(&self) -> Result<(), Broken> {
         Ok(self.known.check(self.named)?)
-    }
-}
-
-impl Broken {
-    /// The innermost cause is the one that tells people something.
-    pub(crate) fn because(error: impl Error + 'static) -> Self {
-        let error: &dyn Error = &error;
-        let cause =
-            std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
-        let words = cause
-            .downcast_ref()
-            .map_or_else(|| cause.to_string(), |status: &tonic::Status| status.message().into());
-        Self(words)
     }
 }

@@ -7,8 +7,8 @@ use ledger::{AdminOpId, Change, TransferId};
 use wire::{Problem, text};
 
 use crate::arguments::ClientArgs;
-use crate::commands::block_on;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 pub struct AdminOpArgs {

@@ -6,8 +6,8 @@ use client::{Broken, NodePolicy};
 use config::{Amendment, Cluster, Policy};
 use serde_json::{Map, json};
 
-use crate::commands::block_on;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 /// What each node answered, by name.
 pub struct Answers {

@@ -10,11 +10,11 @@ use serde_json::json;
 use service::Call;
 use wire::text;
 
-use super::block_on;
 use crate::admin_op::AdminOpArgs;
 use crate::arguments::ClientArgs;
 use crate::progress::Progress;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const EXAMPLE: &str = "\
 Example:

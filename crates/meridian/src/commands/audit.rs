@@ -4,10 +4,10 @@ use api::admin_json;
 use client::{AdminError, Client};
 use ledger::{AuditAction, AuditEntry};
 
-use super::block_on;
 use crate::admin_op::report_admin_error;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 /// Read the audit log, which records who changed each account and who took each cut-off
 #[derive(clap::Args)]

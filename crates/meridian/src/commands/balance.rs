@@ -5,9 +5,9 @@ use client::{BalanceAnswer, CallError};
 use ledger::{Account, AccountId};
 use wire::{Problem, text};
 
-use super::block_on;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 /// Show an account's balance, which includes every transfer acknowledged so far
 #[derive(clap::Args)]

@@ -4,10 +4,10 @@ use api::admin_json;
 use ledger::{Cutoff, CutoffNumber};
 use wire::{Problem, text};
 
-use super::block_on;
 use crate::admin_op::{AdminOpArgs, report_admin_error};
 use crate::arguments::ClientArgs;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const EXAMPLE: &str = "\
 Example:

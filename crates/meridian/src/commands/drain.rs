@@ -9,11 +9,12 @@ use config::{Amendment, Cluster, Eviction, Site};
 use serde_json::json;
 use service::{Caller, DrainState, Mode, Status};
 
-use super::{block_on, require_status};
+use super::require_status;
 use crate::arguments::ClusterArgs;
 use crate::policy::Answers;
 use crate::progress::Progress;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const DRAIN_HELP: &str = "\
 Example:

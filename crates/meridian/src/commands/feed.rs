@@ -9,10 +9,10 @@ use ledger::Movement;
 use service::{Cursor, FeedPage, FeedQuery, PAGE_MAX};
 use wire::text;
 
-use super::block_on;
 use super::lookup::report_read_error;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const AFTER_HELP: &str = "\
 Examples:

@@ -5,9 +5,9 @@ use client::ReadError;
 use ledger::TransferId;
 use wire::{Problem, text};
 
-use super::block_on;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const AFTER_HELP: &str = "\
 Example:

@@ -6,11 +6,11 @@ use config::{Cluster, Node, NodePlan, Site};
 use serde_json::json;
 use service::{NodeStatus, Status};
 
-use super::block_on;
 use super::init::{Machine, machine};
 use crate::arguments::{CallerArgs, ClusterArgs};
 use crate::progress::Progress;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const EXAMPLE: &str = "\
 A MACHINE is HOST, HOST:PORT or HOST:PORT/HOST:PORT, as for `meridian init`.

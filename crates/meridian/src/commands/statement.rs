@@ -6,11 +6,11 @@ use ledger::{AccountId, Rest};
 use service::{PAGE_MAX, StatementPage, StatementQuery};
 use wire::text;
 
-use super::block_on;
 use super::feed::table;
 use super::lookup::report_read_error;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const AFTER_HELP: &str = "\
 Examples:

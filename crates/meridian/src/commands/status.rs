@@ -2,9 +2,9 @@
 
 use service::{CatchUp, DrainState, Mode, NodeStatus, Status};
 
-use super::block_on;
 use crate::arguments::{CallerArgs, ClusterArgs};
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const AFTER_HELP: &str = "\
 Example:

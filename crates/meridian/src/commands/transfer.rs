@@ -6,9 +6,9 @@ use ledger::{AccountId, Amount, Transfer, TransferId};
 use service::{Call, Reply, RetryReason};
 use wire::text;
 
-use super::block_on;
 use crate::arguments::ClientArgs;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const AFTER_HELP: &str = "\
 Example:

@@ -15,7 +15,9 @@ use hyper::rt::bounds::Http2ServerConnExec;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 use tower::ServiceExt;
 use tracing::debug;
@@ -23,7 +25,7 @@ use wire::{CONNECTION_WINDOW, Class, Problem};
 
 use crate::backend::Session;
 use crate::fair_executor::FairExecutor;
-use crate::{ServedLedger, grpc, http, listener};
+use crate::{ServedLedger, grpc, http};
 
 const REQUESTS_MAX: u32 = 128;
 /// A request's line and its headers together.
@@ -31,6 +33,8 @@ const HEAD_BYTES_MAX: usize = 64 * 1024;
 /// After this long, an idle HTTP/1.1 connection is closed, and an idle HTTP/2 one must answer a
 /// ping.
 const IDLE: Duration = Duration::from_secs(120);
+/// How long a refused client has to finish sending.
+const TURN_AWAY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn converse(
     mut stream: TlsStream<TcpStream>,
@@ -67,7 +71,7 @@ pub(crate) async fn converse(
         served.right_future()
     };
     if speak(&mut stream, clerk, ledger, answer).await.is_err_and(|error| error.is_parse()) {
-        let _ = listener::turn_away(stream, b"").await;
+        let _ = turn_away(stream, b"").await;
     }
 }
 
@@ -139,4 +143,15 @@ fn is_grpc(request: &Request<Incoming>) -> bool {
     let content_type = request.headers().get(CONTENT_TYPE);
     content_type.is_some_and(|name| name.as_bytes().starts_with(b"application/grpc"))
         && request.uri().path().starts_with("/meridian.")
+}
+
+/// Closing with bytes unread would send a reset, and the client would never learn why it was
+/// refused.
+pub(crate) async fn turn_away(
+    mut socket: impl AsyncRead + AsyncWrite + Unpin,
+    last_words: &[u8],
+) -> io::Result<u64> {
+    socket.write_all(last_words).await?;
+    socket.shutdown().await?;
+    timeout(TURN_AWAY_TIMEOUT, io::copy(&mut socket, &mut io::sink())).await?
 }

@@ -13,7 +13,6 @@ use config::{Certificate, PolicyFile};
 use futures_util::FutureExt;
 use hyper::rt::Executor;
 use rustls::ServerConfig;
-use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -102,7 +101,7 @@ async fn greet(
         Err(problem) => {
             debug!(%certificate.identity, problem.reason, "refused a connection");
             connection::refuse(&mut stream, problem, &ledger).await;
-            turn_away(stream, b"").await.ok().and(None)
+            connection::turn_away(stream, b"").await.ok().and(None)
         }
     }
 }
@@ -121,7 +120,7 @@ async fn handshake(
             "tls_required",
             "use https, with a member's or an operator's certificate",
         );
-        return turn_away(socket, &http::last_words(400, &problem, ledger.id()))
+        return connection::turn_away(socket, &http::last_words(400, &problem, ledger.id()))
             .await
             .ok()
             .and(None);
@@ -130,18 +129,7 @@ async fn handshake(
         Ok(stream) => Some(stream),
         Err((error, socket)) => {
             debug!(%address, %error, "a handshake failed");
-            turn_away(socket, b"").await.ok().and(None)
+            connection::turn_away(socket, b"").await.ok().and(None)
         }
     }
-}
-
-/// Closing with bytes unread would send a reset, and the client would never learn why it was
-/// refused.
-pub(crate) async fn turn_away(
-    mut socket: impl AsyncRead + AsyncWrite + Unpin,
-    last_words: &[u8],
-) -> io::Result<u64> {
-    socket.write_all(last_words).await?;
-    socket.shutdown().await?;
-    timeout(HANDSHAKE_TIMEOUT, io::copy(&mut socket, &mut io::sink())).await?
 }

@@ -5,17 +5,13 @@
 //! A node's ledger ID never changes while it runs, so the check is made once for each HTTP request
 //! or gRPC stream, and never for a call on a stream.
 
-use axum::Json;
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderMap, HeaderValue};
+use axum::response::Response;
 use config::{Cluster, LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor};
-use serde_json::json;
 use uuid::Uuid;
 use wire::Problem;
 
-use crate::http::ErrorResponse;
-
-const REASON: &str = "ledger_changed";
+pub(crate) const LEDGER_CHANGED: &str = "ledger_changed";
 
 /// The ledger that a node serves.
 #[derive(Clone, Debug)]
@@ -86,30 +82,15 @@ impl Mismatch {
                 tonic::Status::invalid_argument(format!("{reason}: {message}")).into_http()
             }
             Self::Other { loss, message, .. } => with_loss(
-                tonic::Status::failed_precondition(format!("{REASON}: {message}")).into_http(),
+                tonic::Status::failed_precondition(format!("{LEDGER_CHANGED}: {message}"))
+                    .into_http(),
                 loss,
             ),
         }
     }
 }
 
-impl IntoResponse for Mismatch {
-    fn into_response(self) -> Response {
-        match self {
-            Self::Malformed(problem) => ErrorResponse(problem).into_response(),
-            Self::Other { ledger, loss, message } => {
-                let mut body = json!({ "reason": REASON, "message": message, "ledger": ledger });
-                if let Some(loss) = loss {
-                    body["loss"] = loss.name().into();
-                    body["resend_since"] = loss.resend_since().into();
-                }
-                with_loss((StatusCode::PRECONDITION_FAILED, Json(body)).into_response(), loss)
-            }
-        }
-    }
-}
-
-fn with_loss(mut response: Response, loss: Option<Loss>) -> Response {
+pub(crate) fn with_loss(mut response: Response, loss: Option<Loss>) -> Response {
     if let Some(loss) = loss {
         response
             .headers_mut()

@@ -11,10 +11,9 @@ use std::time::Duration;
 use replication::{NodeId, Topology};
 use rustls::{ClientConnection, StreamOwned};
 
-use crate::gossip::RevocationGuard;
 use crate::handshake::Purpose;
 use crate::inbox::Arrival;
-use crate::link::Link;
+use crate::link::{Link, RevocationGuard};
 use crate::peers::{HANDSHAKE_TIMEOUT, Host, set_timeout};
 
 const DIAL_EVERY: Duration = Duration::from_millis(50);

@@ -11,14 +11,14 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::{Certificate, Policy, PolicyFile};
+use config::{Certificate, Eviction, Policy, PolicyFile};
 use replication::Maintenance;
 use rustls::CommonState;
 use tokio::runtime::{Builder, Handle};
-use tokio::task::{AbortHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use crate::inbox::{Arrival, Inbox};
-use crate::setup;
+use crate::link::RevocationGuard;
 
 const POLICY_BYTES_MAX: u32 = 32 << 20;
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -54,7 +54,7 @@ impl Gossip {
         let mut changes = self.policy.watch();
         let mut given = Maintenance::default();
         let mut give = move |policy: &Policy| {
-            let maintenance = setup::maintenance(policy);
+            let maintenance = maintenance(policy);
             if given != maintenance {
                 tracing::warn!(event = "maintenance_changed", "{maintenance}");
                 inbox.push(Arrival::Input(node::Input::Maintenance(maintenance.clone())));
@@ -119,31 +119,13 @@ fn invalid(why: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.into())
 }
 
-/// While this is kept, the socket is shut down if the peer's certificate is revoked. It can also
-/// stand in for the socket.
-pub(crate) struct RevocationGuard {
-    socket: Arc<TcpStream>,
-    watch: AbortHandle,
-}
-
-impl Drop for RevocationGuard {
-    fn drop(&mut self) {
-        self.watch.abort();
-    }
-}
-
-impl Read for RevocationGuard {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        self.socket.as_ref().read(into)
-    }
-}
-
-impl Write for RevocationGuard {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.socket.as_ref().write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+fn maintenance(policy: &Policy) -> Maintenance {
+    let drained =
+        policy.drained.iter().filter(|(_, decree)| decree.value).map(|(name, _)| name.clone());
+    let evicted = policy.evicted.and_then(|decree| match decree.value {
+        Eviction::A => Some(replication::Site::A),
+        Eviction::B => Some(replication::Site::B),
+        Eviction::None => None,
+    });
+    Maintenance { drained: drained.collect(), evicted }
 }

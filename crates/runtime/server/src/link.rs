@@ -6,13 +6,12 @@
 
 use std::io::{self, BufRead, Read, Write};
 use std::net::TcpStream;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use node::Message;
 use rustix::event::{PollFd, PollFlags};
-
-use crate::gossip::RevocationGuard;
+use tokio::task::AbortHandle;
 
 const FRAME_LEN_MAX: usize = 64 << 20;
 const UNSENT_BYTES_MAX: usize = 32 << 20;
@@ -160,5 +159,34 @@ fn unless_busy(error: io::Error) -> io::Result<()> {
         Ok(())
     } else {
         Err(error)
+    }
+}
+
+/// While this is kept, the socket is shut down if the peer's certificate is revoked. It can also
+/// stand in for the socket.
+pub(crate) struct RevocationGuard {
+    pub socket: Arc<TcpStream>,
+    pub watch: AbortHandle,
+}
+
+impl Drop for RevocationGuard {
+    fn drop(&mut self) {
+        self.watch.abort();
+    }
+}
+
+impl Read for RevocationGuard {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.socket.as_ref().read(into)
+    }
+}
+
+impl Write for RevocationGuard {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.socket.as_ref().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

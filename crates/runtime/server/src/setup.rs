@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use config::{Cluster, Eviction, Policy, Site};
+use config::{Cluster, Site};
 use ledger::{PartitionId, Placement};
-use replication::{GroupId, Location, Maintenance, Topology};
+use replication::{GroupId, Location, Topology};
 use uuid::Uuid;
 
 use crate::handshake::Handshake;
@@ -89,15 +89,4 @@ pub(crate) fn topology(
     Ok(stored
         .or(listed)
         .unwrap_or_else(|| Arc::unwrap_or_clone(host.ask_for_topology(cluster.topology_version))))
-}
-
-pub(crate) fn maintenance(policy: &Policy) -> Maintenance {
-    let drained =
-        policy.drained.iter().filter(|(_, decree)| decree.value).map(|(name, _)| name.clone());
-    let evicted = policy.evicted.and_then(|decree| match decree.value {
-        Eviction::A => Some(replication::Site::A),
-        Eviction::B => Some(replication::Site::B),
-        Eviction::None => None,
-    });
-    Maintenance { drained: drained.collect(), evicted }
 }

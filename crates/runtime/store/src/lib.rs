@@ -10,7 +10,8 @@
 //! | `log` | The write-ahead log: every Raft group's entries and state |
 //! | `checkpoint` | Each partition's newest checkpoint |
 //! | `archive` | Each partition's permanent records, and the LSM tree that indexes their IDs |
-//! | `state_transfer` | Copying from a peer, to catch up or to repair corruption |
+//! | `lookups`, `scans` | Reading the archives, to deduplicate an ID or to serve a feed |
+//! | `state_transfer`, `peers` | Copying from a peer, to catch up or to repair corruption |
 //! | `verify` | Reading everything back, for `meridian verify` |
 //! | `restore_target` | Filling a new data directory from a backup |
 //! | `offline` | Reading, sealing and converting a data directory, for `meridian recover` |
@@ -25,11 +26,14 @@ mod error;
 mod files;
 mod frame;
 mod log;
+mod lookups;
 mod maintenance;
 pub mod offline;
 mod partitions;
+mod peers;
 mod relocation;
 mod restore_target;
+mod scans;
 mod state_transfer;
 mod verify;
 mod workers;
@@ -50,10 +54,10 @@ use data_dir::DataDir;
 pub use data_dir::Identity;
 pub use error::Error;
 use files::Reaper;
-use log::Log;
-use partitions::{Storage, WITNESS_LOG_FILE_LEN};
+use log::{Log, WITNESS_LOG_FILE_LEN};
+use partitions::Storage;
+pub use peers::{Peers, Stream};
 pub use restore_target::RestoreTarget;
-pub use state_transfer::{Peers, Stream};
 pub use verify::{OnStep, check_folder, place_in_archive};
 use workers::Queues;
 

@@ -21,8 +21,7 @@ use crate::data_dir::DataDir;
 use crate::error::is_damage;
 use crate::files::{Reaper, give_to_owner_of, replace, sync_dir};
 use crate::frame::{FrameReader, FrameWriter, read_value, write_value};
-use crate::log::Log;
-use crate::partitions::{LOG_FILE_LEN, WITNESS_LOG_FILE_LEN};
+use crate::log::{LOG_FILE_LEN, Log, WITNESS_LOG_FILE_LEN};
 use crate::{Error, Identity};
 
 /// A running node may replace a checkpoint and compact its log between our reading of the one and

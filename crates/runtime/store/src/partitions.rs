@@ -22,7 +22,7 @@ use crate::control::Control;
 use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::files::Reaper;
-use crate::log::Log;
+use crate::log::{LOG_FILE_LEN, Log, WITNESS_LOG_FILE_LEN};
 
 /// The memory for all of a node's ID filters, which is enough for 270 million IDs. Older ones are
 /// read.
@@ -30,9 +30,6 @@ const FILTER_BYTES_MAX: u64 = 512 << 20;
 /// Filling fresh memory on more threads stalls whatever shares the machine, and saves about a
 /// second.
 const LOADERS: usize = 2;
-pub const LOG_FILE_LEN: u64 = 64 << 20;
-/// The witness logs no payloads, and its directory should stay small.
-pub const WITNESS_LOG_FILE_LEN: u64 = 256 << 10;
 
 /// One partition's files, apart from the log that all partitions share.
 pub struct PartitionFiles {

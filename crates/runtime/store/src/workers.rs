@@ -18,11 +18,11 @@ use raft_engine::LogBatch;
 use replication::disk::{LogRead, LogWrite};
 use replication::{Applied, NodeId};
 
-use crate::archive::lookups::{look_up, read_decisions};
-use crate::archive::scans::{self, Scans};
 use crate::control::Pacer;
+use crate::lookups::{look_up, read_decisions};
 use crate::partitions::Storage;
 use crate::relocation::{self, Move};
+use crate::scans::{self, Scans};
 use crate::{maintenance, state_transfer};
 
 /// The appender sleeps this long after each round, so that batches gather without waking it. A scan

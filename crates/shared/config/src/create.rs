@@ -40,7 +40,7 @@ impl Cluster {
     ) -> Result<Self, Error> {
         let cluster =
             Self::lay_out(&path::absolute(file).of_file("create", file)?, partitions, nodes);
-        check_layout(&cluster)?;
+        check_layout(&cluster.nodes, cluster.partitions)?;
         let own = [
             &cluster.file,
             &cluster.ca,

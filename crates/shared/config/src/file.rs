@@ -16,7 +16,7 @@ use uuid::Uuid;
 use crate::error::OfFile;
 use crate::files::{PUBLIC, replace};
 use crate::node::check_layout;
-use crate::{Error, Node, Predecessor, Site};
+use crate::{Credentials, Error, Node, Predecessor, Site};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Cluster {
@@ -50,28 +50,12 @@ pub struct Cluster {
     pub members: BTreeMap<MemberId, Credentials>,
 }
 
-/// The PEM files of a certificate and its private key.
-#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Credentials {
-    pub cert: PathBuf,
-    pub key: PathBuf,
-}
-
-impl Credentials {
-    pub(crate) fn named(directory: &Path, name: &str) -> Self {
-        Self {
-            cert: directory.join(format!("{name}.pem")),
-            key: directory.join(format!("{name}.key")),
-        }
-    }
-}
-
 impl Cluster {
     pub fn load(file: &Path) -> Result<Self, Error> {
         const ACTION: &str = "read the cluster file";
         let text = fs::read(file).of_file(ACTION, file)?;
         let mut cluster: Self = serde_json::from_slice(&text).of_file(ACTION, file)?;
-        check_layout(&cluster).of_file(ACTION, file)?;
+        check_layout(&cluster.nodes, cluster.partitions).of_file(ACTION, file)?;
         cluster.file = path::absolute(file).of_file(ACTION, file)?;
         let directory = cluster.directory().to_owned();
         cluster.paths().for_each(|path| *path = directory.join(&path));

@@ -60,7 +60,7 @@ impl Cluster {
         let mut next = self.clone();
         next.nodes.retain(|node| node.name != plan.name);
         next.nodes.push(plan.clone().lay_out(&self.file));
-        check_layout(&next).and_then(|()| Authority::load(self).map(drop))
+        check_layout(&next.nodes, next.partitions).and_then(|()| Authority::load(self).map(drop))
     }
 
     fn enrol(&self, serial: Serial, cert: &str) -> Result<(), Error> {

@@ -13,6 +13,7 @@ mod authority;
 mod certificate;
 #[cfg(feature = "authority")]
 mod create;
+mod credentials;
 mod error;
 mod exit;
 mod explain;
@@ -35,10 +36,11 @@ mod tls;
 #[cfg(feature = "authority")]
 pub use authority::CERTIFICATE_DAYS;
 pub use certificate::{Certificate, Serial};
+pub use credentials::Credentials;
 pub use error::Error;
 pub use exit::exit;
 pub use explain::explain;
-pub use file::{Cluster, Credentials};
+pub use file::Cluster;
 pub use identity::Identity;
 pub use ledger_id::{LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecessor, new_ledger_id};
 pub use node::{Node, NodePlan, Site, check_address, check_name, server_name};

@@ -34,7 +34,7 @@ impl Cluster {
             status.nodes.iter().filter(|node| !is_gone(node)).map(|node| self.entry_for(node));
         let nodes = nodes.collect::<Result<_, _>>()?;
         let next = Self { nodes, topology_version: status.topology_version, ..self.clone() };
-        check_layout(&next).map(|()| next)
+        check_layout(&next.nodes, next.partitions).map(|()| next)
     }
 
     fn entry_for(

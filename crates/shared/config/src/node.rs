@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, Credentials, Error};
+use crate::{Credentials, Error};
 
 const SITE_MACHINES_MIN: usize = 3;
 const NODES_MAX: usize = 63;
@@ -125,7 +126,7 @@ impl FromStr for Site {
     }
 }
 
-pub(crate) fn check_layout(Cluster { nodes, partitions, .. }: &Cluster) -> Result<(), Error> {
+pub(crate) fn check_layout(nodes: &[Node], partitions: NonZeroU16) -> Result<(), Error> {
     if partitions.get() > PARTITIONS_MAX {
         return Err(Error::Layout(format!("a cluster has at most {PARTITIONS_MAX} partitions")));
     }

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use rustls::SignatureScheme;
 use rustls::client::ResolvesClientCert;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{PrivateKeyDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
@@ -16,7 +17,7 @@ use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 
 use crate::error::OfFile;
-use crate::{Certificate, Credentials, Error, Identity, certificate, tls};
+use crate::{Certificate, Credentials, Error, Identity, certificate};
 
 #[derive(Debug)]
 pub(crate) struct OwnCertificate {
@@ -78,7 +79,7 @@ fn versions(Credentials { cert, key }: &Credentials) -> Versions {
 
 fn read(Credentials { cert, key }: &Credentials) -> Result<Arc<CertifiedKey>, Error> {
     let secret = PrivateKeyDer::from_pem_file(key).of_file("read the key", key)?;
-    let pair = CertifiedKey::from_der(vec![certificate::read(cert)?], secret, &tls::provider());
+    let pair = CertifiedKey::from_der(vec![certificate::read(cert)?], secret, &provider());
     pair.map(Arc::new).of_file("use the key", key)
 }
 
@@ -96,4 +97,8 @@ impl ResolvesClientCert for OwnCertificate {
     fn has_certs(&self) -> bool {
         true
     }
+}
+
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    Arc::new(aws_lc_rs::default_provider())
 }

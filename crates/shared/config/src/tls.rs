@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use rustls::client::danger::HandshakeSignatureValid;
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -18,7 +17,7 @@ use rustls::{
 use service::Caller;
 
 use crate::error::OfFile;
-use crate::own::OwnCertificate;
+use crate::own::{OwnCertificate, provider};
 use crate::{Certificate, Cluster, Credentials, Error, Identity, Node, certificate};
 
 impl Cluster {
@@ -82,10 +81,6 @@ impl Cluster {
         roots.add(certificate::read(&self.ca)?).of_file("trust", &self.ca)?;
         Ok(Arc::new(roots))
     }
-}
-
-pub(crate) fn provider() -> Arc<CryptoProvider> {
-    Arc::new(aws_lc_rs::default_provider())
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -18,11 +18,11 @@ use service::Caller;
 
 use self::picture::Picture;
 use self::screen::Screen;
-use super::block_on;
 use super::console::switches;
 use crate::labs::bring_up;
 use crate::progress::Progress;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const AFTER_HELP: &str = "Example:\n  meridian demo";
 const ACCOUNTS_UNDER_LOAD: u64 = 10_000;

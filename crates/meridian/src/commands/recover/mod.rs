@@ -19,10 +19,10 @@ use uuid::Uuid;
 
 use self::access::Access;
 pub use self::access::{StepArgs, run_step};
-use super::block_on;
 use crate::arguments::ClusterArgs;
 use crate::progress::Progress;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 /// One status proves little. A node reports service until it has missed the heartbeats of a machine

@@ -13,10 +13,11 @@ use clap::value_parser;
 use client::VerifyOptions;
 
 use self::verdict::{Conclusion, Verdict};
-use super::{block_on, require_status};
+use super::require_status;
 use crate::arguments::ClusterArgs;
 use crate::progress::Progress;
 use crate::report::Report;
+use crate::runtime::block_on;
 
 const MB: u64 = 1_000_000;
 

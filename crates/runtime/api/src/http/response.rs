@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 use service::{Reply, RetryReason};
 use wire::{Class, Problem};
 
+use crate::served_ledger::{LEDGER_CHANGED, Mismatch, with_loss};
+
 /// How one transfer ended, or why it has not.
 #[derive(Clone, Debug, Serialize)]
 pub struct TransferResult {
@@ -157,4 +159,21 @@ fn respond(status: StatusCode, body: impl Serialize) -> Response {
         response.headers_mut().insert(RETRY_AFTER, seconds.into());
     }
     response
+}
+
+impl IntoResponse for Mismatch {
+    fn into_response(self) -> Response {
+        match self {
+            Self::Malformed(problem) => ErrorResponse(problem).into_response(),
+            Self::Other { ledger, loss, message } => {
+                let mut body =
+                    json!({ "reason": LEDGER_CHANGED, "message": message, "ledger": ledger });
+                if let Some(loss) = loss {
+                    body["loss"] = loss.name().into();
+                    body["resend_since"] = loss.resend_since().into();
+                }
+                with_loss((StatusCode::PRECONDITION_FAILED, Json(body)).into_response(), loss)
+            }
+        }
+    }
 }

@@ -14,9 +14,8 @@
 //! rest is compared with new batches, and replaced where it differs.
 
 mod append;
+mod blocks;
 mod index;
-pub mod lookups;
-pub mod scans;
 mod segments;
 
 use std::collections::BTreeSet;
@@ -31,6 +30,7 @@ use crate::data_dir::DataDir;
 use crate::error::{damage, is_damage};
 use crate::files::STEP_LEN;
 pub use append::Generation;
+pub use blocks::Blocks;
 use index::Index;
 pub use index::{Candidates, Runs};
 pub use segments::Segments;

@@ -25,9 +25,12 @@ use replication::{GroupId, LogId};
 use crate::control::Control;
 use crate::error::{damage, is_damage};
 use crate::files::{Reaper, create_dir, sync_dir};
-use crate::partitions::WITNESS_LOG_FILE_LEN;
 use chunks::{Chunk, Chunks};
 use files::LogFiles;
+
+pub const LOG_FILE_LEN: u64 = 64 << 20;
+/// The witness logs no payloads, and its directory should stay small.
+pub const WITNESS_LOG_FILE_LEN: u64 = 256 << 10;
 
 /// Below this many files nothing is purged. Purged files are reused, which makes their syncs
 /// cheaper.

@@ -12,7 +12,8 @@ use ledger::{ArchiveOffset, PartitionId, Record};
 use node::disk::{Checkpoint, Done};
 use replication::NodeId;
 
-use super::{Offer, Request, Stream, receive_records};
+use super::{Offer, Request, receive_records};
+use crate::Stream;
 use crate::archive::Generation;
 use crate::checkpoint::{Author, Stack};
 use crate::control::{Control, Pacer};

@@ -8,10 +8,9 @@ mod fetch;
 mod repair;
 mod serve;
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 
 use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
-use replication::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::sound_records;
@@ -23,18 +22,6 @@ pub use serve::serve;
 
 /// A node fetches one partition at a time, so this is also the most that it takes in.
 const BYTES_PER_SECOND: u64 = 64_000_000;
-
-/// A blocking, authenticated connection whose reads and writes time out.
-pub trait Stream: Read + Write + Send {}
-impl<T: Read + Write + Send> Stream for T {}
-
-/// Opens connections to other nodes' stores.
-pub trait Peers: Send + Sync + 'static {
-    /// The far end is passed to that node's [`Store::serve`](crate::Store::serve).
-    fn connect(&self, node: NodeId) -> io::Result<Box<dyn Stream>>;
-    /// The partition's other replicas, nearest first.
-    fn sources(&self, partition: PartitionId) -> Vec<NodeId>;
-}
 
 #[derive(Deserialize, Serialize)]
 enum Request {

@@ -9,9 +9,9 @@ use std::io;
 use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 use replication::NodeId;
 
-use super::{Peers, Request, receive_records};
+use super::{Request, receive_records};
 use crate::archive::Archive;
-use crate::frame;
+use crate::{Peers, frame};
 
 /// Repairs one place, and returns whether there was one that some peer could supply.
 pub fn repair(archive: &Archive, peers: &dyn Peers) -> io::Result<bool> {

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, Sender};
 
 use node::disk::{Done, Lookup, LookupResult};
 
-use super::{Candidates, IndexResult};
+use crate::archive::{Candidates, IndexResult};
 use crate::partitions::Storage;
 
 /// Enough to keep a disk busy, and few enough that the log's sync does not wait long behind them.
