@@ -58,9 +58,9 @@ class Lab:
 
 @pytest.fixture
 def lab(tmp_path):
-    """A lab that is not up yet. Its keeper takes it down, even if the tests are killed."""
+    """A lab that is not up yet. Its watchdog takes it down, even if the tests are killed."""
     lab = Lab(os.environ.get("MERIDIAN") or pytest.fail("run ./test.sh, or set MERIDIAN"), tmp_path / "lab")
     lab.folder.mkdir()
-    keeper = [lab.program, "lab", "keeper", "--remove", "--dir", lab.folder]
-    with subprocess.Popen(keeper, stdin=subprocess.PIPE, start_new_session=True):
+    watchdog = [lab.program, "lab", "watchdog", "--remove", "--dir", lab.folder]
+    with subprocess.Popen(watchdog, stdin=subprocess.PIPE, start_new_session=True):
         yield lab

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use lab::{Farewell, Lab, Plan, Roster, Watchdog};
+use lab::{ExitHandler, Lab, Plan, Roster, Watchdog};
 use load::Population;
 
 use crate::progress::Progress;
@@ -59,7 +59,7 @@ pub fn bring_up(
     directory: Option<&Path>,
     plan: &Plan,
     progress: &Progress,
-    farewell: Farewell,
+    farewell: ExitHandler,
 ) -> Result<Watchdog> {
     let watchdog = match directory {
         Some(directory) => {

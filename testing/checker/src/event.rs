@@ -19,7 +19,7 @@ pub enum Event {
     Opening(Opening),
     Attempt(Attempt),
     Fault(Time, Fault),
-    Office(Box<AdminAttempt>),
+    Admin(Box<AdminAttempt>),
     /// No money has ever moved in this ledger but as the history records. So it explains each
     /// cut-off.
     WholeLedger,

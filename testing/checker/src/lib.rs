@@ -15,20 +15,20 @@
 //! It is strictest if the recorder ends by sending each transfer whose outcome is unknown until it
 //! is known, and then reading the accounts that were touched.
 
+mod admin;
+mod admin_lines;
 mod check;
 mod event;
 mod file;
 mod lines;
-mod office;
-mod office_lines;
-mod past;
-mod past_lines;
+mod queries;
+mod query_lines;
 mod verdict;
 
+pub use admin::{AdminAnswer, AdminAttempt, AdminRequest};
 pub use check::Checker;
 pub use event::{Answer, Attempt, Event, Fault, Request, Site, Time};
 pub use file::{ReadError, Reader, Writer};
 pub use lines::{read_lines, write_line};
-pub use office::{AdminAnswer, AdminAttempt, AdminRequest};
-pub use past::{Found, Lookup, Page};
+pub use queries::{Found, Lookup, Page};
 pub use verdict::{Coverage, Promise, Verdict, Violations};

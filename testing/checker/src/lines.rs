@@ -21,8 +21,8 @@ use serde_with::{DisplayFromStr, serde_as};
 use service::{Caller, RetryReason};
 use uuid::Uuid;
 
-use crate::office_lines::OfficeLine;
-use crate::past_lines::{LookupLine, PageLine};
+use crate::admin_lines::AdminLine;
+use crate::query_lines::{LookupLine, PageLine};
 use crate::{Answer, Attempt, Event, Fault, ReadError, Request, Site, Time};
 
 const LINE_LEN_MAX: u64 = 1 << 20;
@@ -51,10 +51,10 @@ fn parse(text: &[u8]) -> Result<Event, Box<dyn std::error::Error>> {
 #[derive(Deserialize, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case", deny_unknown_fields)]
 enum Line {
-    Opening(Terms),
+    Opening(AccountFields),
     Transfer(TransferLine),
     Read(ReadLine),
-    Office(OfficeLine),
+    Admin(AdminLine),
     WholeLedger,
     Lookup(LookupLine),
     Page(PageLine),
@@ -65,7 +65,7 @@ enum Line {
 
 #[serde_as]
 #[derive(Deserialize, Serialize)]
-struct Terms {
+struct AccountFields {
     #[serde_as(as = "DisplayFromStr")]
     account: u64,
     member: MemberId,
@@ -125,7 +125,7 @@ enum Told {
     Conflict,
     Account {
         #[serde(flatten)]
-        terms: Terms,
+        fields: AccountFields,
         status: AccountStatus,
     },
     UnknownAccount,
@@ -140,7 +140,7 @@ impl From<&Event> for Line {
     fn from(event: &Event) -> Self {
         match *event {
             Event::Opening(Opening { account, member, balance, limit, .. }) => {
-                Self::Opening(Terms {
+                Self::Opening(AccountFields {
                     account: account.get(),
                     member,
                     balance: balance.0,
@@ -170,7 +170,7 @@ impl From<&Event> for Line {
                     }
                 }
             }
-            Event::Office(ref attempt) => Self::Office(attempt.as_ref().into()),
+            Event::Admin(ref attempt) => Self::Admin(attempt.as_ref().into()),
             Event::WholeLedger => Self::WholeLedger,
             Event::Lookup(lookup) => Self::Lookup(lookup.into()),
             Event::Page(ref page) => Self::Page(page.into()),
@@ -193,13 +193,15 @@ impl TryFrom<Line> for Event {
                 Ok(Self::Attempt(Attempt { caller, site, request, sent, answer }))
             };
         match line {
-            Line::Opening(Terms { account, member, balance, overdraft_limit }) => Opening::new(
-                account.try_into()?,
-                member,
-                Balance(balance),
-                overdraft_limit.try_into()?,
-            )
-            .map(Self::Opening),
+            Line::Opening(AccountFields { account, member, balance, overdraft_limit }) => {
+                Opening::new(
+                    account.try_into()?,
+                    member,
+                    Balance(balance),
+                    overdraft_limit.try_into()?,
+                )
+                .map(Self::Opening)
+            }
             Line::Transfer(TransferLine {
                 caller,
                 site,
@@ -221,7 +223,7 @@ impl TryFrom<Line> for Event {
             Line::Read(ReadLine { caller, site, account, sent, answer }) => {
                 attempt(caller, site, Request::Balance(account.try_into()?), sent, answer)
             }
-            Line::Office(line) => Ok(Self::Office(Box::new(line.try_into()?))),
+            Line::Admin(line) => Ok(Self::Admin(Box::new(line.try_into()?))),
             Line::WholeLedger => Ok(Self::WholeLedger),
             Line::Lookup(line) => line.try_into().map(Self::Lookup),
             Line::Page(line) => line.try_into().map(Self::Page),
@@ -241,13 +243,13 @@ impl From<Answer> for Told {
             }
             Answer::Conflict => Self::Conflict,
             Answer::Account(Account { id, member, balance, limit, status }) => {
-                let terms = Terms {
+                let fields = AccountFields {
                     account: id.get(),
                     member,
                     balance: balance.0,
                     overdraft_limit: limit.get(),
                 };
-                Self::Account { terms, status }
+                Self::Account { fields, status }
             }
             Answer::UnknownAccount => Self::UnknownAccount,
             Answer::Forbidden => Self::Forbidden,
@@ -268,7 +270,7 @@ impl TryFrom<Told> for Answer {
             }
             Told::Conflict => Self::Conflict,
             Told::Account {
-                terms: Terms { account, member, balance, overdraft_limit },
+                fields: AccountFields { account, member, balance, overdraft_limit },
                 status,
             } => {
                 let (id, limit) = (AccountId::try_from(account)?, overdraft_limit.try_into()?);

@@ -11,61 +11,62 @@ use lab::{Link, Machine, Roster, Target};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::faults::{BadDisk, NOTICE};
-use crate::trial::Trial;
+use crate::faults::{BadDisk, DETECTION_TIME};
+use crate::run::Run;
 
-pub(crate) fn run(trial: &mut Trial) -> Result<()> {
-    let mut dice = Dice(SmallRng::seed_from_u64(trial.stage.settings.seed), trial.lab()?.roster()?);
+pub(crate) fn run(run: &mut Run) -> Result<()> {
+    let mut rng =
+        FaultRng(SmallRng::seed_from_u64(run.testbed.settings.seed), run.lab()?.roster()?);
     loop {
-        match dice.0.random_range(0..10) {
-            0 | 1 => spoil_a_disk(trial, &mut dice)?,
-            2 => flap(trial, &mut dice)?,
-            _ => overlap(trial, &mut dice)?,
+        match rng.0.random_range(0..10) {
+            0 | 1 => swap_a_disk(run, &mut rng)?,
+            2 => flap(run, &mut rng)?,
+            _ => overlap(run, &mut rng)?,
         }
-        if trial.now() >= trial.stage.settings.span {
-            trial.wait(NOTICE);
-            trial.await_normal()?;
-            trial.mark("the chaos is over, and service is normal");
+        if run.now() >= run.testbed.settings.span {
+            run.wait(DETECTION_TIME);
+            run.await_normal()?;
+            run.mark("the chaos is over, and service is normal");
             return Ok(());
         }
-        trial.wait(dice.millis(100..6_000));
+        run.wait(rng.millis(100..6_000));
     }
 }
 
-fn spoil_a_disk(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
-    trial.wait(NOTICE);
-    trial.await_normal()?;
-    trial.spoil_disk(dice.machine(), dice.pick(&[BadDisk::Empty, BadDisk::Restored]))
+fn swap_a_disk(run: &mut Run, rng: &mut FaultRng) -> Result<()> {
+    run.wait(DETECTION_TIME);
+    run.await_normal()?;
+    run.swap_disk(rng.machine(), rng.pick(&[BadDisk::Empty, BadDisk::Restored]))
 }
 
 /// Around the time that it takes to notice a cut, so that some are noticed and some just not.
-fn flap(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
-    let link = dice.link();
-    for _ in 0..dice.0.random_range(2..6) {
-        trial.cut(link)?;
-        trial.wait(dice.millis(50..700));
-        trial.mend("healed it")?;
-        trial.wait(dice.millis(20..700));
+fn flap(run: &mut Run, rng: &mut FaultRng) -> Result<()> {
+    let link = rng.link();
+    for _ in 0..rng.0.random_range(2..6) {
+        run.cut(link)?;
+        run.wait(rng.millis(50..700));
+        run.heal_all("healed it")?;
+        run.wait(rng.millis(20..700));
     }
     Ok(())
 }
 
-fn overlap(trial: &mut Trial, dice: &mut Dice) -> Result<()> {
-    for _ in 0..dice.pick(&[1, 1, 2, 2, 3]) {
-        match dice.0.random_range(0..7) {
-            0 | 1 => trial.kill(dice.target())?,
-            2 | 3 => trial.pause(dice.target())?,
-            4 | 5 => trial.cut(dice.link())?,
-            _ => trial.cut_one_way(dice.link())?,
+fn overlap(run: &mut Run, rng: &mut FaultRng) -> Result<()> {
+    for _ in 0..rng.pick(&[1, 1, 2, 2, 3]) {
+        match rng.0.random_range(0..7) {
+            0 | 1 => run.kill(rng.target())?,
+            2 | 3 => run.pause(rng.target())?,
+            4 | 5 => run.cut(rng.link())?,
+            _ => run.cut_one_way(rng.link())?,
         }
-        trial.wait(dice.millis(50..2_500));
+        run.wait(rng.millis(50..2_500));
     }
-    trial.mend("mended everything")
+    run.heal_all("mended everything")
 }
 
-struct Dice(SmallRng, Roster);
+struct FaultRng(SmallRng, Roster);
 
-impl Dice {
+impl FaultRng {
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         *choices.choose(&mut self.0).expect("there are choices")
     }

@@ -7,19 +7,21 @@ use lab::{Link, Machine, Target};
 use load::{Job, Pace, Workload};
 use service::{Mode, Status};
 
-use crate::faults::{BadDisk, NOTICE};
+use crate::faults::{BadDisk, DETECTION_TIME};
 use crate::figures::{ms, seconds};
 use crate::overload::{self, Surge};
-use crate::stage::GLANCE;
-use crate::trial::Trial;
-use crate::{Disaster, Figures, LATENCY_LIMIT, Stage, chaos, machines, recover, restore, rolling};
+use crate::run::Run;
+use crate::testbed::POLL_INTERVAL;
+use crate::{
+    Disaster, Figures, LATENCY_LIMIT, Testbed, chaos, machines, recover, restore, rolling,
+};
 
 const STORM: Duration = Duration::from_secs(5);
 /// By then a failover is over, and what is left of the cluster must carry the whole load.
 const FAILOVER: Duration = Duration::from_secs(3);
-const EFFECT_PATIENCE: Duration = Duration::from_secs(60);
+const EFFECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A backlog is built at up to this many times the run's rate.
-const BACKLOG_HASTE: u64 = 6;
+const BACKLOG_RATE_FACTOR: u64 = 6;
 const CHAOS_CUTOFF_EVERY: Duration = Duration::from_secs(1);
 const CATCH_UP_MAX_S: f64 = 180.0;
 const REJOIN_DISK_BYTES_MAX: u64 = 60_000_000_000;
@@ -83,69 +85,67 @@ impl Drill {
         !matches!(self, Self::RetryStorm | Self::Overload)
     }
 
-    pub fn run(self, mut stage: Stage, options: DrillOptions) -> Result<Figures> {
-        stage.watch.await_normal(|trouble| {
-            (stage.progress)(&format!("waiting for {trouble}"));
+    pub fn run(self, mut testbed: Testbed, options: DrillOptions) -> Result<Figures> {
+        testbed.watch.await_normal(|problem| {
+            (testbed.progress)(&format!("waiting for {problem}"));
             Ok(())
         })?;
         if self == Self::Restore {
-            return restore::run(stage);
+            return restore::run(testbed);
         }
         if self == Self::Recover {
-            return recover::run(stage, options.disaster);
+            return recover::run(testbed, options.disaster);
         }
         if self == Self::Rejoin {
-            build_backlog(&mut stage, options)?;
+            build_backlog(&mut testbed, options)?;
         }
         if self == Self::Chaos {
-            stage.settings.changes = true;
-            stage.settings.cutoff_every.get_or_insert(CHAOS_CUTOFF_EVERY);
+            testbed.settings.changes = true;
+            testbed.settings.cutoff_every.get_or_insert(CHAOS_CUTOFF_EVERY);
         }
-        let fault_at = Duration::from_secs((stage.settings.span.as_secs() / 5).clamp(1, 10));
-        stage.settings.feeds |= matches!(self, Self::Chaos);
-        let (workload, seed) = (stage.workload(), stage.settings.seed);
-        let mut trial = match self {
-            Self::RetryStorm => Trial::start(
-                stage,
+        let fault_at = Duration::from_secs((testbed.settings.span.as_secs() / 5).clamp(1, 10));
+        testbed.settings.feeds |= matches!(self, Self::Chaos);
+        let (workload, seed) = (testbed.workload(), testbed.settings.seed);
+        let mut run = match self {
+            Self::RetryStorm => Run::start(
+                testbed,
                 load::with_retry_storm(workload, fault_at..fault_at + STORM, seed),
             )?,
             Self::Overload => {
-                Trial::start_with_surge(stage, Surge::new(fault_at, options.highest))?
+                Run::start_with_surge(testbed, Surge::new(fault_at, options.highest))?
             }
-            _ => Trial::start(stage, workload)?,
+            _ => Run::start(testbed, workload)?,
         };
-        trial.wait_until(fault_at);
-        if let Err(error) = self.script(&mut trial, options) {
-            trial.stage.failures.push(format!("{error:#}"));
+        run.wait_until(fault_at);
+        if let Err(error) = self.script(&mut run, options) {
+            run.testbed.failures.push(format!("{error:#}"));
             if self.needs_lab() {
-                let _ = trial.mend("gave up, and mended everything");
+                let _ = run.heal_all("gave up, and mended everything");
             }
         }
-        run_out(&mut trial, fault_at);
-        let mut figures = trial.finish()?;
+        run_to_end(&mut run, fault_at);
+        let mut figures = run.finish()?;
         self.judge(&mut figures);
         Ok(figures)
     }
 
-    fn script(self, trial: &mut Trial, options: DrillOptions) -> Result<()> {
+    fn script(self, run: &mut Run, options: DrillOptions) -> Result<()> {
         match self {
-            Self::LeaderKill => lose_leader(trial, Trial::kill),
-            Self::LeaderPause => lose_leader(trial, Trial::pause),
-            Self::SiteLoss => lose_site(trial, options.site),
-            Self::LinkCut => cut_link(trial),
-            Self::WitnessLoss => lose_witness(trial),
-            Self::RetryStorm => weather_storm(trial),
-            Self::Overload => overload::weather(trial),
-            Self::Rejoin => come_back(trial, format!("started {}", options.site)),
-            Self::OldDisk => spoil_disks(trial),
-            Self::PowerLoss => lose_power(trial),
-            Self::RollingRestart => rolling::run(trial),
+            Self::LeaderKill => lose_leader(run, Run::kill),
+            Self::LeaderPause => lose_leader(run, Run::pause),
+            Self::SiteLoss => lose_site(run, options.site),
+            Self::LinkCut => cut_link(run),
+            Self::WitnessLoss => lose_witness(run),
+            Self::RetryStorm => wait_out_storm(run),
+            Self::Overload => overload::wait_out_surge(run),
+            Self::Rejoin => heal_and_await_normal(run, format!("started {}", options.site)),
+            Self::OldDisk => swap_disks(run),
+            Self::PowerLoss => lose_power(run),
+            Self::RollingRestart => rolling::run(run),
             Self::Restore | Self::Recover => unreachable!("it runs a trial of its own"),
-            Self::ReplaceMachine => {
-                leader(trial).and_then(|leader| machines::replace(trial, leader))
-            }
-            Self::AddAndRemove => machines::add_and_remove(trial, options.site),
-            Self::Chaos => chaos::run(trial),
+            Self::ReplaceMachine => leader(run).and_then(|leader| machines::replace(run, leader)),
+            Self::AddAndRemove => machines::add_and_remove(run, options.site),
+            Self::Chaos => chaos::run(run),
         }
     }
 
@@ -185,128 +185,136 @@ impl Drill {
     }
 }
 
-fn lose_leader(trial: &mut Trial, strike: fn(&mut Trial, Target) -> Result<()>) -> Result<()> {
-    let leader = leader(trial)?;
-    strike(trial, Target::One(leader))?;
+fn lose_leader(run: &mut Run, inject: fn(&mut Run, Target) -> Result<()>) -> Result<()> {
+    let leader = leader(run)?;
+    inject(run, Target::One(leader))?;
     let replaced = |status: &Status| {
         status
             .partitions
             .iter()
             .all(|each| each.leader.as_deref().is_some_and(|name| name != leader.name()))
     };
-    hold(trial, &format!("{leader} replaced as leader"), replaced)?;
-    come_back(trial, format!("brought {leader} back"))
+    hold(run, &format!("{leader} replaced as leader"), replaced)?;
+    heal_and_await_normal(run, format!("brought {leader} back"))
 }
 
-fn lose_site(trial: &mut Trial, site: Target) -> Result<()> {
-    trial.kill(site)?;
+fn lose_site(run: &mut Run, site: Target) -> Result<()> {
+    run.kill(site)?;
     let taken_over = |status: &Status| is_degraded(status) && status.grant != Some(site.name());
-    hold(trial, "the other site serving alone", taken_over)?;
-    come_back(trial, format!("started {site}"))
+    hold(run, "the other site serving alone", taken_over)?;
+    heal_and_await_normal(run, format!("started {site}"))
 }
 
-fn cut_link(trial: &mut Trial) -> Result<()> {
-    trial.cut(Link::BETWEEN_SITES)?;
-    hold(trial, "one site serving alone", is_degraded)?;
+fn cut_link(run: &mut Run) -> Result<()> {
+    run.cut(Link::BETWEEN_SITES)?;
+    hold(run, "one site serving alone", is_degraded)?;
     ensure!(
-        trial.stream.timeline().sent_to_other_site > 0,
+        run.stream.timeline().sent_to_other_site > 0,
         "the site without the grant never said so"
     );
-    come_back(trial, "healed the link")
+    heal_and_await_normal(run, "healed the link")
 }
 
-fn lose_witness(trial: &mut Trial) -> Result<()> {
-    trial.kill(Target::WITNESS)?;
+fn lose_witness(run: &mut Run) -> Result<()> {
+    run.kill(Target::WITNESS)?;
     let is_missed = |status: &Status| {
         status.nodes.iter().any(|node| node.name == Machine::WITNESS.name() && !node.up)
     };
-    hold(trial, "both sites serving without the witness", |status| {
+    hold(run, "both sites serving without the witness", |status| {
         is_missed(status) && status.grant.is_none()
     })?;
-    come_back(trial, "started the witness")
+    heal_and_await_normal(run, "started the witness")
 }
 
 /// The storm is part of the stream of jobs, and begins by itself.
-fn weather_storm(trial: &mut Trial) -> Result<()> {
-    let storm = trial.now()..trial.now() + STORM;
-    trial.mark("the storm begins");
-    trial.wait_until(storm.end);
-    trial.mark("the storm ends");
-    trial.require_pace(storm);
-    trial.await_normal()
+fn wait_out_storm(run: &mut Run) -> Result<()> {
+    let storm = run.now()..run.now() + STORM;
+    run.mark("the storm begins");
+    run.wait_until(storm.end);
+    run.mark("the storm ends");
+    run.require_pace(storm);
+    run.await_normal()
 }
 
-fn spoil_disks(trial: &mut Trial) -> Result<()> {
+fn swap_disks(run: &mut Run) -> Result<()> {
     for disk in [BadDisk::Restored, BadDisk::Empty] {
-        trial.spoil_disk(leader(trial)?, disk)?;
-        trial.spoil_disk(Machine::WITNESS, disk)?;
+        run.swap_disk(leader(run)?, disk)?;
+        run.swap_disk(Machine::WITNESS, disk)?;
     }
     Ok(())
 }
 
-fn lose_power(trial: &mut Trial) -> Result<()> {
-    trial.kill(Target::All)?;
-    trial.wait(NOTICE);
-    ensure!(trial.status().is_err(), "a node still answers");
-    come_back(trial, "started every machine")
+fn lose_power(run: &mut Run) -> Result<()> {
+    run.kill(Target::All)?;
+    run.wait(DETECTION_TIME);
+    ensure!(run.status().is_err(), "a node still answers");
+    heal_and_await_normal(run, "started every machine")
 }
 
-fn build_backlog(stage: &mut Stage, DrillOptions { site, behind, .. }: DrillOptions) -> Result<()> {
-    stage.expect_gone(site);
-    stage.lab.as_ref().context("this drill needs a lab")?.kill(site)?;
+fn build_backlog(
+    testbed: &mut Testbed,
+    DrillOptions { site, behind, .. }: DrillOptions,
+) -> Result<()> {
+    testbed.expect_gone(site);
+    testbed.lab.as_ref().context("this drill needs a lab")?.kill(site)?;
     let workload = Workload::new(
-        stage.population.clone(),
-        !stage.settings.seed,
-        BACKLOG_HASTE * stage.settings.rate,
+        testbed.population.clone(),
+        !testbed.settings.seed,
+        BACKLOG_RATE_FACTOR * testbed.settings.rate,
     );
     let backlog = workload.filter(Job::is_new_transfer).take(behind as usize);
-    let stream = stage.load.offer(backlog, Pace::closed_loop())?;
-    stage.see_through(stream, behind, &format!("leaving {site} behind"))
+    let stream = testbed.load.offer(backlog, Pace::closed_loop())?;
+    testbed.await_stream(stream, behind, &format!("leaving {site} behind"))
 }
 
 /// Waits for the fault's `effect` to show, and leaves the fault in place for the rest of the run's
 /// span.
-fn hold(trial: &mut Trial, effect: &str, shows: impl Fn(&Status) -> bool) -> Result<()> {
-    let struck = trial.now();
-    await_status(trial, effect, shows)?;
-    trial
-        .wait_until(trial.stage.settings.span.max(struck + 2 * FAILOVER).max(trial.now() + NOTICE));
-    trial.require_pace(struck + FAILOVER..trial.now());
+fn hold(run: &mut Run, effect: &str, shows: impl Fn(&Status) -> bool) -> Result<()> {
+    let injected_at = run.now();
+    await_status(run, effect, shows)?;
+    run.wait_until(
+        run.testbed.settings.span.max(injected_at + 2 * FAILOVER).max(run.now() + DETECTION_TIME),
+    );
+    run.require_pace(injected_at + FAILOVER..run.now());
     Ok(())
 }
 
 pub(crate) fn await_status(
-    trial: &mut Trial,
+    run: &mut Run,
     effect: &str,
     shows: impl Fn(&Status) -> bool,
 ) -> Result<()> {
-    let struck = trial.now();
-    while !trial.status().is_ok_and(|status| shows(&status)) {
-        ensure!(trial.now() < struck + EFFECT_PATIENCE, "status never showed {effect}");
-        trial.wait(GLANCE);
+    let injected_at = run.now();
+    while !run.status().is_ok_and(|status| shows(&status)) {
+        ensure!(run.now() < injected_at + EFFECT_TIMEOUT, "status never showed {effect}");
+        run.wait(POLL_INTERVAL);
     }
     Ok(())
 }
 
-fn come_back(trial: &mut Trial, words: impl Into<String>) -> Result<()> {
-    trial.mend(words)?;
-    trial.see_normal()
+fn heal_and_await_normal(run: &mut Run, words: impl Into<String>) -> Result<()> {
+    run.heal_all(words)?;
+    run.await_and_mark_normal()
 }
 
 /// Keeps the load on for the run's span, and for long enough that a recovery can show.
-fn run_out(trial: &mut Trial, fault_at: Duration) {
-    trial.wait_until(trial.stage.settings.span.max(trial.now() + NOTICE));
-    if trial.stream.timeline().recovery(fault_at..trial.now() - NOTICE / 2, LATENCY_LIMIT).is_none()
+fn run_to_end(run: &mut Run, fault_at: Duration) {
+    run.wait_until(run.testbed.settings.span.max(run.now() + DETECTION_TIME));
+    if run
+        .stream
+        .timeline()
+        .recovery(fault_at..run.now() - DETECTION_TIME / 2, LATENCY_LIMIT)
+        .is_none()
     {
-        trial.wait(Duration::from_secs(5));
+        run.wait(Duration::from_secs(5));
     }
 }
 
 /// The leader of a partition that the seed picks.
-pub(crate) fn leader(trial: &Trial) -> Result<Machine> {
+pub(crate) fn leader(run: &Run) -> Result<Machine> {
     let leaders: Vec<_> =
-        trial.status()?.partitions.into_iter().filter_map(|each| each.leader).collect();
-    let pick = (trial.stage.settings.seed as usize)
+        run.status()?.partitions.into_iter().filter_map(|each| each.leader).collect();
+    let pick = (run.testbed.settings.seed as usize)
         .checked_rem(leaders.len())
         .context("no partition has a leader")?;
     Ok(leaders[pick].parse()?)

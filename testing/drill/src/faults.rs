@@ -7,10 +7,10 @@ use checker::Fault;
 use lab::{Lab, Link, Machine, Target};
 use service::Status;
 
-use crate::trial::Trial;
+use crate::run::Run;
 
 /// Long enough for every node to notice a fault, and for the watch to hear that it has.
-pub(crate) const NOTICE: Duration = Duration::from_millis(1500);
+pub(crate) const DETECTION_TIME: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum BadDisk {
@@ -18,17 +18,17 @@ pub(crate) enum BadDisk {
     Restored,
 }
 
-impl Trial {
+impl Run {
     pub fn lab(&self) -> Result<Lab> {
-        self.stage.lab.clone().context("this drill needs a lab")
+        self.testbed.lab.clone().context("this drill needs a lab")
     }
 
     pub fn status(&self) -> Result<Status> {
-        self.stage.watch.status().context("no node answers")
+        self.testbed.watch.status().context("no node answers")
     }
 
     pub fn kill(&mut self, target: Target) -> Result<()> {
-        self.stage.expect_gone(target);
+        self.testbed.expect_gone(target);
         self.mark(format!("killed {target}"));
         self.lab()?.kill(target)
     }
@@ -43,7 +43,7 @@ impl Trial {
         self.lab()?.cut(link)?;
         if [link, link.reversed()].contains(&Link::BETWEEN_SITES) && !self.sites_are_cut {
             self.sites_are_cut = true;
-            self.stage.load.note(Fault::LinkCut);
+            self.testbed.load.note(Fault::LinkCut);
         }
         Ok(())
     }
@@ -60,22 +60,22 @@ impl Trial {
 
     fn note_sites_healed(&mut self) {
         if std::mem::take(&mut self.sites_are_cut) {
-            self.stage.load.note(Fault::LinkHealed);
+            self.testbed.load.note(Fault::LinkHealed);
         }
     }
 
     /// Heals, resumes and starts everything.
-    pub fn mend(&mut self, words: impl Into<String>) -> Result<()> {
-        self.stage.look_now();
+    pub fn heal_all(&mut self, words: impl Into<String>) -> Result<()> {
+        self.testbed.poll();
         self.mark(words);
         self.note_sites_healed();
-        self.lab()?.restore()?;
-        self.stage.expected = self.lab()?.roster()?.all().collect();
+        self.lab()?.heal_all()?;
+        self.testbed.expected = self.lab()?.roster()?.all().collect();
         Ok(())
     }
 
     /// Waits until every node reports normal service, and marks that.
-    pub fn see_normal(&mut self) -> Result<()> {
+    pub fn await_and_mark_normal(&mut self) -> Result<()> {
         self.await_normal()?;
         self.mark("normal service");
         Ok(())
@@ -83,13 +83,13 @@ impl Trial {
 
     /// Brings a machine back with a disk that has forgotten something, and waits until it has
     /// caught up. The cluster must be whole, since the design tolerates one such disk at a time.
-    pub fn spoil_disk(&mut self, machine: Machine, disk: BadDisk) -> Result<()> {
+    pub fn swap_disk(&mut self, machine: Machine, disk: BadDisk) -> Result<()> {
         let (lab, target) = (self.lab()?, Target::One(machine));
         if disk == BadDisk::Restored {
             self.kill(target)?;
             lab.copy_disk(machine)?;
-            self.mend(format!("copied the disk of {machine}, and started it"))?;
-            self.wait(NOTICE);
+            self.heal_all(format!("copied the disk of {machine}, and started it"))?;
+            self.wait(DETECTION_TIME);
             self.await_normal()?;
         }
         self.kill(target)?;
@@ -97,10 +97,10 @@ impl Trial {
             BadDisk::Empty => lab.wipe(target)?,
             BadDisk::Restored => lab.restore_disk(machine)?,
         }
-        self.wait(NOTICE / 2);
+        self.wait(DETECTION_TIME / 2);
         let words =
             if disk == BadDisk::Empty { "an empty disk" } else { "the old copy of its disk" };
-        self.mend(format!("started {machine} on {words}"))?;
-        self.see_normal()
+        self.heal_all(format!("started {machine} on {words}"))?;
+        self.await_and_mark_normal()
     }
 }

@@ -14,9 +14,9 @@ mod plot;
 mod recover;
 mod restore;
 mod rolling;
-mod stage;
+mod run;
 mod summary;
-mod trial;
+mod testbed;
 
 use std::time::Duration;
 
@@ -27,24 +27,24 @@ pub use cutoffs::CutoffFigures;
 pub use drills::{Drill, DrillOptions};
 pub use figures::Figures;
 pub use recover::Disaster;
-pub use stage::{Progress, Settings, Stage, open_accounts};
+pub use testbed::{Progress, Settings, Testbed, open_accounts};
 
 /// What the contract allows the slowest transfers.
 const LATENCY_LIMIT: Duration = Duration::from_millis(20);
 
 /// Offers the contract workload, and does nothing to the cluster. With `flood`, one member sends
 /// that many lookups a second on top.
-pub fn bench(stage: Stage, flood: Option<u64>) -> Result<Figures> {
-    let (workload, span) = (stage.workload(), stage.settings.span);
-    let flood =
-        flood.map(|rate| Flood::start(&stage.cluster, &stage.population, workload.clone(), rate));
+pub fn bench(testbed: Testbed, flood: Option<u64>) -> Result<Figures> {
+    let (workload, span) = (testbed.workload(), testbed.settings.span);
+    let flood = flood
+        .map(|rate| Flood::start(&testbed.cluster, &testbed.population, workload.clone(), rate));
     let flood = flood.transpose()?;
-    let mut trial = trial::Trial::start(stage, workload)?;
-    trial.stream.end_at(span);
-    trial.wait_until(span);
+    let mut run = run::Run::start(testbed, workload)?;
+    run.stream.end_at(span);
+    run.wait_until(span);
     let flood = flood.map(Flood::stop);
-    trial.require_pace(Duration::ZERO..span);
-    let mut figures = Figures { flood, ..trial.finish()? };
+    run.require_pace(Duration::ZERO..span);
+    let mut figures = Figures { flood, ..run.finish()? };
     figures.missed.extend(figures.cutoffs.as_ref().and_then(CutoffFigures::missed));
     Ok(figures)
 }

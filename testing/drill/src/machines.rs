@@ -3,48 +3,45 @@
 use anyhow::{Result, ensure};
 use lab::{Machine, Target, Watch};
 
-use crate::faults::NOTICE;
-use crate::trial::Trial;
+use crate::faults::DETECTION_TIME;
+use crate::run::Run;
 
 /// A node that leads, and then the witness. Each old machine is then started again, and must be
 /// refused.
-pub(crate) fn replace(trial: &mut Trial, leader: Machine) -> Result<()> {
+pub(crate) fn replace(run: &mut Run, leader: Machine) -> Result<()> {
     for machine in [leader, Machine::WITNESS] {
         let (lab, address) =
-            (trial.lab()?, |trial: &Trial| trial.stage.cluster.node(&machine.name()).cloned());
-        let old = address(trial)?.api;
-        trial.kill(Target::One(machine))?;
-        trial.wait(NOTICE);
-        let began = trial.now();
+            (run.lab()?, |run: &Run| run.testbed.cluster.node(&machine.name()).cloned());
+        let old = address(run)?.api;
+        run.kill(Target::One(machine))?;
+        run.wait(DETECTION_TIME);
+        let began = run.now();
         lab.replace(machine)?;
-        follow(trial)?;
-        let new = address(trial)?.api;
+        follow(run)?;
+        let new = address(run)?.api;
         ensure!(new != old, "{machine} has the address that it had");
-        trial.mark(format!("replaced {machine}, at {new}"));
-        trial.see_normal()?;
-        let last_words = lab.raise_the_dead(machine)?;
-        ensure!(
-            last_words.contains("has been replaced"),
-            "the old {machine} ended with: {last_words}"
-        );
-        trial.mark(format!("the old {machine} came back, and was refused"));
-        trial.wait(NOTICE);
-        trial.require_pace(began..trial.now());
+        run.mark(format!("replaced {machine}, at {new}"));
+        run.await_and_mark_normal()?;
+        let log_tail = lab.start_replaced(machine)?;
+        ensure!(log_tail.contains("has been replaced"), "the old {machine} ended with: {log_tail}");
+        run.mark(format!("the old {machine} came back, and was refused"));
+        run.wait(DETECTION_TIME);
+        run.require_pace(began..run.now());
     }
     Ok(())
 }
 
 /// The newcomer first gets its share, and then what the site's first machine had.
-pub(crate) fn add_and_remove(trial: &mut Trial, site: Target) -> Result<()> {
-    let (lab, began) = (trial.lab()?, trial.now());
+pub(crate) fn add_and_remove(run: &mut Run, site: Target) -> Result<()> {
+    let (lab, began) = (run.lab()?, run.now());
     let machines: Vec<_> = lab.roster()?.of(site).collect();
     let (first, newcomer) = (machines[0], machines[machines.len() - 1].next()?);
-    trial.mark(format!("added {newcomer}"));
+    run.mark(format!("added {newcomer}"));
     lab.add(newcomer)?;
-    follow(trial)?;
-    trial.see_normal()?;
+    follow(run)?;
+    run.await_and_mark_normal()?;
     let holds = |machine: Machine| -> Result<bool> {
-        Ok(trial
+        Ok(run
             .status()?
             .partitions
             .iter()
@@ -52,22 +49,22 @@ pub(crate) fn add_and_remove(trial: &mut Trial, site: Target) -> Result<()> {
     };
     ensure!(holds(newcomer)?, "no partition has moved to {newcomer}");
 
-    trial.stage.expect_gone(Target::One(first));
-    trial.mark(format!("began to remove {first}"));
+    run.testbed.expect_gone(Target::One(first));
+    run.mark(format!("began to remove {first}"));
     lab.remove(first, |_| {})?;
-    follow(trial)?;
-    trial.mark(format!("removed {first}"));
-    trial.see_normal()?;
-    trial.require_pace(began..trial.now());
+    follow(run)?;
+    run.mark(format!("removed {first}"));
+    run.await_and_mark_normal()?;
+    run.require_pace(began..run.now());
     Ok(())
 }
 
 /// Watches the machines that the lab has now. The load keeps its old addresses, as a member's
 /// might.
-fn follow(trial: &mut Trial) -> Result<()> {
-    let lab = trial.lab()?;
-    trial.stage.cluster = lab.cluster()?;
-    trial.stage.watch = Watch::start(&trial.stage.cluster)?;
-    trial.stage.expected = lab.roster()?.all().collect();
+fn follow(run: &mut Run) -> Result<()> {
+    let lab = run.lab()?;
+    run.testbed.cluster = lab.cluster()?;
+    run.testbed.watch = Watch::start(&run.testbed.cluster)?;
+    run.testbed.expected = lab.roster()?.all().collect();
     Ok(())
 }

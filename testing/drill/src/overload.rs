@@ -12,7 +12,7 @@ use load::Timeline;
 use serde::Serialize;
 
 use crate::LATENCY_LIMIT;
-use crate::trial::Trial;
+use crate::run::Run;
 
 const SURGE: Duration = Duration::from_secs(5);
 const CARRIED_PERCENT_MIN: u64 = 80;
@@ -92,11 +92,11 @@ impl Surge {
 }
 
 /// The surge is part of the stream of jobs, and begins by itself.
-pub(crate) fn weather(trial: &mut Trial) -> Result<()> {
-    trial.mark("the surge begins");
-    trial.wait(SURGE);
-    trial.mark("the surge ends");
+pub(crate) fn wait_out_surge(run: &mut Run) -> Result<()> {
+    run.mark("the surge begins");
+    run.wait(SURGE);
+    run.mark("the surge ends");
     // A calm must last five seconds to count, and the last second is not complete.
-    trial.wait(CALM_AFTER_MAX + Duration::from_secs(6));
-    trial.await_normal()
+    run.wait(CALM_AFTER_MAX + Duration::from_secs(6));
+    run.await_normal()
 }

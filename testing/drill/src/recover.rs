@@ -20,11 +20,11 @@ use serde_json::Value;
 use service::{Caller, Mode, Status};
 
 use crate::drills::{await_status, leader};
-use crate::faults::NOTICE;
+use crate::faults::DETECTION_TIME;
 use crate::figures::seconds;
-use crate::stage::GLANCE;
-use crate::trial::Trial;
-use crate::{Figures, Stage};
+use crate::run::Run;
+use crate::testbed::POLL_INTERVAL;
+use crate::{Figures, Testbed};
 
 /// The longest time from the command until every partition has settled a new transfer.
 const SERVICE_BACK_MAX: Duration = Duration::from_secs(60);
@@ -33,10 +33,10 @@ const SERVICE_BACK_MAX: Duration = Duration::from_secs(60);
 const PAUSES: u32 = 12;
 /// The old machines are asked in so many rounds, each of so many calls, with a pause of
 /// `NOTICE / 3` between.
-const QUESTIONING_ROUNDS: usize = 10;
-const QUESTIONS: usize = 100;
+const OLD_MACHINE_ROUNDS: usize = 10;
+const CALLS_PER_ROUND: usize = 100;
 /// For an old machine to read its disk, and for the load to drain after a recovery.
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -80,26 +80,26 @@ pub struct Recovery {
     pub refused_by_old_machines: usize,
 }
 
-pub(crate) fn run(mut stage: Stage, only: Option<Disaster>) -> Result<Figures> {
+pub(crate) fn run(mut testbed: Testbed, only: Option<Disaster>) -> Result<Figures> {
     ensure!(
-        stage.settings.owns_lab,
+        testbed.settings.owns_lab,
         "this drill gives up machines, so it must make its own cluster"
     );
-    let settings = &mut stage.settings;
+    let settings = &mut testbed.settings;
     ensure!(
         !settings.changes && settings.cutoff_every.is_none(),
         "this drill takes no operator's orders"
     );
     settings.feeds = false;
-    stage.load.expect_recoveries();
+    testbed.load.expect_recoveries();
     let disasters = only.map_or(vec![Disaster::PowerLoss, Disaster::LostHolder], |it| vec![it]);
-    let (workload, mut recoveries) = (stage.workload(), Vec::new());
-    let mut trial = Trial::start(stage, workload)?;
-    if let Err(error) = script(&mut trial, &disasters, &mut recoveries) {
-        trial.stage.failures.push(format!("{error:#}"));
-        let _ = trial.mend("gave up, and mended everything");
+    let (workload, mut recoveries) = (testbed.workload(), Vec::new());
+    let mut run = Run::start(testbed, workload)?;
+    if let Err(error) = script(&mut run, &disasters, &mut recoveries) {
+        run.testbed.failures.push(format!("{error:#}"));
+        let _ = run.heal_all("gave up, and mended everything");
     }
-    let mut figures = trial.finish()?;
+    let mut figures = run.finish()?;
     let slowest = recoveries.iter().map(|it| it.command_to_service_s).reduce(f64::max);
     if slowest > Some(seconds(SERVICE_BACK_MAX)) {
         figures
@@ -115,13 +115,13 @@ pub(crate) fn run(mut stage: Stage, only: Option<Disaster>) -> Result<Figures> {
     Ok(Figures { recover: Some(recover), ..figures })
 }
 
-fn script(trial: &mut Trial, disasters: &[Disaster], recoveries: &mut Vec<Recovery>) -> Result<()> {
-    let pause = NOTICE.max(trial.stage.settings.span / PAUSES);
+fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>) -> Result<()> {
+    let pause = DETECTION_TIME.max(run.testbed.settings.span / PAUSES);
     for &disaster in disasters {
-        trial.wait(pause);
-        let old = trial.stage.cluster.clone();
-        let lost = strike(trial, disaster, pause)?;
-        recoveries.push(recover(trial, disaster, lost)?);
+        run.wait(pause);
+        let old = run.testbed.cluster.clone();
+        let lost = inject(run, disaster, pause)?;
+        recoveries.push(recover(run, disaster, lost)?);
         let recovery = recoveries.last_mut().expect("it has just been added");
         match disaster {
             Disaster::PowerLoss => {
@@ -133,66 +133,66 @@ fn script(trial: &mut Trial, disasters: &[Disaster], recoveries: &mut Vec<Recove
             Disaster::Evicted => {}
         }
 
-        trial.mend(format!("started {lost} with the old disks"))?;
-        recovery.refused_by_old_machines = question(trial, &old, lost)?;
-        trial.kill(lost)?;
-        trial.lab()?.wipe(lost)?;
-        trial.mend(format!("started {lost} with empty disks"))?;
+        run.heal_all(format!("started {lost} with the old disks"))?;
+        recovery.refused_by_old_machines = call_old_machines(run, &old, lost)?;
+        run.kill(lost)?;
+        run.lab()?.wipe(lost)?;
+        run.heal_all(format!("started {lost} with empty disks"))?;
         if disaster == Disaster::Evicted {
-            operate(trial, &["evict", "b", "--undo"])?;
+            run_command(run, &["evict", "b", "--undo"])?;
         }
-        trial.see_normal()?;
-        await_backlog(trial)?;
+        run.await_and_mark_normal()?;
+        await_backlog(run)?;
     }
-    let calm_from = trial.now();
-    trial.wait(pause);
-    trial.require_pace(calm_from..trial.now());
-    trial.stream.stop();
-    trial.follow_feeds()
+    let calm_from = run.now();
+    run.wait(pause);
+    run.require_pace(calm_from..run.now());
+    run.stream.stop();
+    run.follow_feeds()
 }
 
 /// Returns the machines that are lost, once every survivor says that it cannot serve.
-fn strike(trial: &mut Trial, disaster: Disaster, pause: Duration) -> Result<Target> {
-    let (lab, site_a) = (trial.lab()?, "a".parse()?);
-    let lost = if disaster == Disaster::PowerLoss { Target::One(leader(trial)?) } else { site_a };
+fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> {
+    let (lab, site_a) = (run.lab()?, "a".parse()?);
+    let lost = if disaster == Disaster::PowerLoss { Target::One(leader(run)?) } else { site_a };
     let survivors: Vec<_> =
         lab.roster()?.all().filter(|&machine| !lost.includes(machine)).collect();
     if disaster == Disaster::PowerLoss {
-        trial.kill(Target::All)?;
-        trial.mark(format!("started every machine but {lost}"));
+        run.kill(Target::All)?;
+        run.mark(format!("started every machine but {lost}"));
         survivors.iter().try_for_each(|&machine| lab.start(Target::One(machine)))?;
     } else {
         if disaster == Disaster::Evicted {
-            operate(trial, &["evict", "b"])?;
+            run_command(run, &["evict", "b"])?;
         } else {
-            trial.cut(Link::BETWEEN_SITES)?;
+            run.cut(Link::BETWEEN_SITES)?;
         }
         let serves_alone =
             |it: &Status| it.mode == Mode::Degraded && it.grant.as_deref() == Some("a");
-        await_status(trial, "site A serving alone", serves_alone)?;
-        trial.wait(pause);
-        trial.kill(lost)?;
-        trial.heal_sites()?;
+        await_status(run, "site A serving alone", serves_alone)?;
+        run.wait(pause);
+        run.kill(lost)?;
+        run.heal_sites()?;
     }
-    let is_waiting = |trial: &Trial| {
-        let views = trial.stage.watch.views();
+    let is_waiting = |run: &Run| {
+        let views = run.testbed.watch.views();
         // The witness has no view.
         views.len() + 1 == survivors.len()
             && views.iter().all(|view| view.mode == Mode::Unavailable)
     };
-    wait_for(trial, "the survivors to say that they cannot serve", is_waiting)?;
-    trial.wait(NOTICE);
+    wait_for(run, "the survivors to say that they cannot serve", is_waiting)?;
+    run.wait(DETECTION_TIME);
     Ok(lost)
 }
 
 /// Runs the command, and then does what it tells the members to do.
-fn recover(trial: &mut Trial, disaster: Disaster, lost: Target) -> Result<Recovery> {
-    trial.stage.expect_gone(Target::All);
-    let began = trial.now();
-    let report = operate(trial, &["recover", "--lost", &lost.name(), "--yes"])?;
-    let command_time = trial.now() - began;
-    let new = trial.lab()?.cluster()?;
-    let predecessor = new.predecessor.filter(|it| it.ledger == trial.stage.cluster.id);
+fn recover(run: &mut Run, disaster: Disaster, lost: Target) -> Result<Recovery> {
+    run.testbed.expect_gone(Target::All);
+    let began = run.now();
+    let report = run_command(run, &["recover", "--lost", &lost.name(), "--yes"])?;
+    let command_time = run.now() - began;
+    let new = run.lab()?.cluster()?;
+    let predecessor = new.predecessor.filter(|it| it.ledger == run.testbed.cluster.id);
     let loss =
         predecessor.with_context(|| format!("the command founded no new ledger: {report}"))?.loss;
     ensure!(
@@ -200,40 +200,40 @@ fn recover(trial: &mut Trial, disaster: Disaster, lost: Target) -> Result<Recove
             && report["resend_since"].as_str() == loss.resend_since().as_deref(),
         "the cluster file says that {loss}, and the command said {report}"
     );
-    let acknowledged = trial.stage.load.follow_recovery(new.id, loss)?;
-    trial.stage.expected = trial.lab()?.roster()?.all().filter(|&it| !lost.includes(it)).collect();
-    trial.stage.cluster = new;
-    trial.mark("the members go on in the new ledger");
+    let acknowledged = run.testbed.load.follow_recovery(new.id, loss)?;
+    run.testbed.expected = run.lab()?.roster()?.all().filter(|&it| !lost.includes(it)).collect();
+    run.testbed.cluster = new;
+    run.mark("the members go on in the new ledger");
 
-    let outage_end = |trial: &Trial| trial.stream.timeline().longest_outage(began..trial.now()).end;
-    wait_for(trial, "service in every partition", |trial| {
-        outage_end(trial) + NOTICE < trial.now()
+    let outage_end = |run: &Run| run.stream.timeline().longest_outage(began..run.now()).end;
+    wait_for(run, "service in every partition", |run| {
+        outage_end(run) + DETECTION_TIME < run.now()
     })?;
     let mut recovery = Recovery {
         disaster,
         verdict: report["verdict"].as_str().unwrap_or_default().to_owned(),
         command_s: seconds(command_time),
-        command_to_service_s: seconds(outage_end(trial) - began),
+        command_to_service_s: seconds(outage_end(run) - began),
         sent_again: acknowledged.in_doubt.len(),
         transfers_lost: 0,
         transfers_repaired: 0,
         outcomes_changed: 0,
         refused_by_old_machines: 0,
     };
-    await_backlog(trial)?;
-    repair(trial, &acknowledged, &mut recovery)?;
+    await_backlog(run)?;
+    repair(run, &acknowledged, &mut recovery)?;
     Ok(recovery)
 }
 
 /// The lookups come first, because a transfer that is sent again is no longer missing. The checker
 /// judges them.
-fn repair(trial: &mut Trial, acknowledged: &Acknowledged, recovery: &mut Recovery) -> Result<()> {
-    let Stage { load, cluster, progress, .. } = &trial.stage;
+fn repair(run: &mut Run, acknowledged: &Acknowledged, recovery: &mut Recovery) -> Result<()> {
+    let Testbed { load, cluster, progress, .. } = &run.testbed;
     progress("looking up what the old ledger had acknowledged");
     load.look_up_all(cluster, acknowledged.latest_kept[..].into())?;
     let lost = load.look_up_all(cluster, acknowledged.in_doubt.keys().copied().collect())?;
-    trial.stage.send_at_once(&acknowledged.to_resend(), "sending again what may have been lost")?;
-    let outcomes = trial.stage.load.new_outcomes(acknowledged);
+    run.testbed.send_at_once(&acknowledged.to_resend(), "sending again what may have been lost")?;
+    let outcomes = run.testbed.load.new_outcomes(acknowledged);
     let repaired =
         || lost.iter().filter_map(|id| Some((acknowledged.in_doubt[id].1, *outcomes.get(id)?)));
     (recovery.transfers_lost, recovery.transfers_repaired) = (lost.len(), repaired().count());
@@ -250,29 +250,34 @@ fn repair(trial: &mut Trial, acknowledged: &Acknowledged, recovery: &mut Recover
 ///
 /// Half of the calls repeat the beginning of the run, which the old disks could answer alone. The
 /// rest are new.
-fn question(trial: &mut Trial, old: &Cluster, lost: Target) -> Result<usize> {
-    let Stage { population, settings, .. } = &trial.stage;
+fn call_old_machines(run: &mut Run, old: &Cluster, lost: Target) -> Result<usize> {
+    let Testbed { population, settings, .. } = &run.testbed;
     let new_jobs = load::Workload::new(population.clone(), !settings.seed, settings.rate);
-    let jobs: Vec<_> =
-        trial.stage.workload().take(QUESTIONS / 2).chain(new_jobs).take(QUESTIONS).collect();
+    let jobs: Vec<_> = run
+        .testbed
+        .workload()
+        .take(CALLS_PER_ROUND / 2)
+        .chain(new_jobs)
+        .take(CALLS_PER_ROUND)
+        .collect();
     let is_lost = |name: &str| name.parse().is_ok_and(|machine| lost.includes(machine));
     let nodes = old.nodes.iter().filter(|node| node.site != Site::Witness && is_lost(&node.name));
     let endpoints = nodes.map(|node| Endpoint::new(old, node, Caller::Operator));
     let endpoints = endpoints.collect::<Result<Vec<_>, _>>()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listen =
-        |_: &Trial| endpoints.iter().all(|endpoint| runtime.block_on(endpoint.connect()).is_ok());
-    wait_for(trial, "the old machines to read their disks", listen)?;
-    for _ in 0..QUESTIONING_ROUNDS {
+        |_: &Run| endpoints.iter().all(|endpoint| runtime.block_on(endpoint.connect()).is_ok());
+    wait_for(run, "the old machines to read their disks", listen)?;
+    for _ in 0..OLD_MACHINE_ROUNDS {
         for endpoint in &endpoints {
-            let refused = async { tokio::time::timeout(PATIENCE, refuses(endpoint, &jobs)).await? };
+            let refused = async { tokio::time::timeout(TIMEOUT, refuses(endpoint, &jobs)).await? };
             runtime
                 .block_on(refused)
                 .with_context(|| format!("the old machine {}", endpoint.name))?;
         }
-        trial.wait(NOTICE / 3);
+        run.wait(DETECTION_TIME / 3);
     }
-    Ok(QUESTIONING_ROUNDS * endpoints.len() * jobs.len())
+    Ok(OLD_MACHINE_ROUNDS * endpoints.len() * jobs.len())
 }
 
 async fn refuses(endpoint: &Endpoint, jobs: &[Job]) -> Result<()> {
@@ -291,14 +296,14 @@ async fn refuses(endpoint: &Endpoint, jobs: &[Job]) -> Result<()> {
 }
 
 /// Runs `meridian` with these words, as the operator would, and returns its report.
-fn operate(trial: &mut Trial, words: &[&str]) -> Result<Value> {
+fn run_command(run: &mut Run, words: &[&str]) -> Result<Value> {
     let line = format!("meridian {}", words.join(" "));
-    trial.mark(format!("ran {line}"));
-    let mut command = trial.lab()?.operator_command(words);
+    run.mark(format!("ran {line}"));
+    let mut command = run.lab()?.operator_command(words);
     let output = thread::scope(|scope| {
         let running = scope.spawn(|| command.arg("--json").stdin(Stdio::null()).output());
         while !running.is_finished() {
-            trial.wait(GLANCE);
+            run.wait(POLL_INTERVAL);
         }
         running.join().expect("waiting for a process does not panic")
     })?;
@@ -308,18 +313,21 @@ fn operate(trial: &mut Trial, words: &[&str]) -> Result<Value> {
 }
 
 /// Waits until the transfers that fell due during the outage have been answered.
-fn await_backlog(trial: &mut Trial) -> Result<()> {
-    wait_for(trial, "the load to be answered on time", |trial| {
-        trial.stream.timeline().transfers(trial.now() - NOTICE..trial.now() - NOTICE / 3).count()
+fn await_backlog(run: &mut Run) -> Result<()> {
+    wait_for(run, "the load to be answered on time", |run| {
+        run.stream
+            .timeline()
+            .transfers(run.now() - DETECTION_TIME..run.now() - DETECTION_TIME / 3)
+            .count()
             > 0
     })
 }
 
-fn wait_for(trial: &mut Trial, what: &str, has_come: impl Fn(&Trial) -> bool) -> Result<()> {
-    let deadline = trial.now() + PATIENCE;
-    while !has_come(trial) {
-        ensure!(trial.now() < deadline && !trial.stream.is_finished(), "waited in vain for {what}");
-        trial.wait(GLANCE);
+fn wait_for(run: &mut Run, what: &str, has_come: impl Fn(&Run) -> bool) -> Result<()> {
+    let deadline = run.now() + TIMEOUT;
+    while !has_come(run) {
+        ensure!(run.now() < deadline && !run.stream.is_finished(), "waited in vain for {what}");
+        run.wait(POLL_INTERVAL);
     }
     Ok(())
 }

@@ -14,11 +14,11 @@ use backup::{BackupDirectory, Manifest, Options};
 use lab::Target;
 use serde::Serialize;
 
-use crate::faults::NOTICE;
+use crate::faults::DETECTION_TIME;
 use crate::figures::{ms, seconds};
-use crate::stage::GLANCE;
-use crate::trial::Trial;
-use crate::{Figures, LATENCY_LIMIT, Stage};
+use crate::run::Run;
+use crate::testbed::POLL_INTERVAL;
+use crate::{Figures, LATENCY_LIMIT, Testbed};
 
 /// Of the run's span: before each backup, after the second, and once the new cluster has caught up.
 const PAUSES: u32 = 4;
@@ -41,45 +41,45 @@ pub struct RestoreFigures {
     pub sent_again: usize,
 }
 
-pub(crate) fn run(mut stage: Stage) -> Result<Figures> {
-    ensure!(stage.settings.owns_lab, "this drill destroys its cluster, so it must make its own");
-    let settings = &mut stage.settings;
+pub(crate) fn run(mut testbed: Testbed) -> Result<Figures> {
+    ensure!(testbed.settings.owns_lab, "this drill destroys its cluster, so it must make its own");
+    let settings = &mut testbed.settings;
     ensure!(
         !settings.changes && settings.cutoff_every.is_none(),
         "this drill takes no operator's orders"
     );
     settings.feeds = false;
-    let (workload, mut restore) = (stage.workload(), RestoreFigures::default());
-    let mut trial = Trial::start(stage, workload)?;
-    if let Err(error) = script(&mut trial, &mut restore) {
-        trial.stage.failures.push(format!("{error:#}"));
-        let _ = trial.mend("gave up, and mended everything");
+    let (workload, mut restore) = (testbed.workload(), RestoreFigures::default());
+    let mut run = Run::start(testbed, workload)?;
+    if let Err(error) = script(&mut run, &mut restore) {
+        run.testbed.failures.push(format!("{error:#}"));
+        let _ = run.heal_all("gave up, and mended everything");
     }
-    let mut figures = trial.finish()?;
+    let mut figures = run.finish()?;
     let was_slow = restore.backup_p99_ms > Some(ms(LATENCY_LIMIT));
     figures.missed.extend(was_slow.then(|| "p99 was over 20 ms during the backups".to_owned()));
     Ok(Figures { restore: Some(restore), ..figures })
 }
 
-fn script(trial: &mut Trial, figures: &mut RestoreFigures) -> Result<()> {
+fn script(run: &mut Run, figures: &mut RestoreFigures) -> Result<()> {
     let (folder, pause) = (
-        BackupDirectory::new(&trial.lab()?.folder().join("backups")),
-        trial.stage.settings.span / PAUSES,
+        BackupDirectory::new(&run.lab()?.directory().join("backups")),
+        run.testbed.settings.span / PAUSES,
     );
-    trial.wait(pause);
-    let (full, first) = back_up(trial, &folder)?;
-    trial.wait(pause);
-    trial.stage.load.void_answers();
-    let (incremental, second) = back_up(trial, &folder)?;
+    run.wait(pause);
+    let (full, first) = back_up(run, &folder)?;
+    run.wait(pause);
+    run.testbed.load.void_answers();
+    let (incremental, second) = back_up(run, &folder)?;
     ensure!(
         incremental.builds_on().contains(&full.number),
         "the second backup did not build on the first"
     );
-    trial.wait(pause.max(NOTICE));
+    run.wait(pause.max(DETECTION_TIME));
 
-    let answered = trial.now() - NOTICE / 2;
+    let answered = run.now() - DETECTION_TIME / 2;
     let others = [Duration::ZERO..first.start, first.end..second.start, second.end..answered];
-    let p99 = |spans: &[_]| trial.stream.timeline().transfers_near(spans).quantile(0.99).map(ms);
+    let p99 = |spans: &[_]| run.stream.timeline().transfers_near(spans).quantile(0.99).map(ms);
     (figures.backup_p99_ms, figures.no_backup_p99_ms) =
         (p99(&[first.clone(), second.clone()]), p99(&others));
     (figures.full_backup_s, figures.full_backup_bytes) =
@@ -87,63 +87,67 @@ fn script(trial: &mut Trial, figures: &mut RestoreFigures) -> Result<()> {
     figures.incremental_backup_s = seconds(second.end - second.start);
     figures.incremental_backup_bytes = incremental.new_bytes();
 
-    destroy_and_restore(trial, &folder, incremental.number, figures)?;
-    carry_on(trial, pause, figures)
+    destroy_and_restore(run, &folder, incremental.number, figures)?;
+    continue_after_restore(run, pause, figures)
 }
 
 /// Also returns when it ran.
-fn back_up(trial: &mut Trial, folder: &BackupDirectory) -> Result<(Manifest, Range<Duration>)> {
-    let (cluster, began) = (trial.stage.cluster.clone(), trial.now());
+fn back_up(run: &mut Run, folder: &BackupDirectory) -> Result<(Manifest, Range<Duration>)> {
+    let (cluster, began) = (run.testbed.cluster.clone(), run.now());
     let taken = thread::scope(|scope| {
         let backup = scope.spawn(|| backup::take(&cluster, folder, Options::default(), &|_| ()));
         while !backup.is_finished() {
-            trial.wait(GLANCE);
+            run.wait(POLL_INTERVAL);
         }
         backup.join().expect("a backup does not panic")
     })?;
-    Ok((taken.manifest, began..trial.now()))
+    Ok((taken.manifest, began..run.now()))
 }
 
 fn destroy_and_restore(
-    trial: &mut Trial,
+    run: &mut Run,
     folder: &BackupDirectory,
     number: u32,
     figures: &mut RestoreFigures,
 ) -> Result<()> {
-    let (lab, lost_at) = (trial.lab()?, trial.now());
-    trial.kill(Target::All)?;
+    let (lab, lost_at) = (run.lab()?, run.now());
+    run.kill(Target::All)?;
     lab.wipe(Target::All)?;
-    let checked = folder.check(number, &trial.stage.progress)?;
+    let checked = folder.check(number, &run.testbed.progress)?;
     figures.in_flight_at_the_cut = checked.contents.finished_after_the_cut;
-    lab.restore_backup(checked, &trial.stage.progress)?;
-    trial.stage.load.trust_answers();
-    trial.stage.load.accept_ledger(lab.cluster()?.id);
-    trial.mend("started the restored cluster")?;
-    trial.see_normal()?;
-    figures.restore_s = seconds(trial.now() - lost_at);
-    ensure!(lab.cluster()?.id != trial.stage.cluster.id, "the restored cluster is not a new one");
-    trial.stage.cluster = lab.cluster()?;
+    lab.restore_backup(checked, &run.testbed.progress)?;
+    run.testbed.load.trust_answers();
+    run.testbed.load.accept_ledger(lab.cluster()?.id);
+    run.heal_all("started the restored cluster")?;
+    run.await_and_mark_normal()?;
+    figures.restore_s = seconds(run.now() - lost_at);
+    ensure!(lab.cluster()?.id != run.testbed.cluster.id, "the restored cluster is not a new one");
+    run.testbed.cluster = lab.cluster()?;
     Ok(())
 }
 
 /// First the load that has waited drains. The lookups come before anything is sent again.
-fn carry_on(trial: &mut Trial, pause: Duration, figures: &mut RestoreFigures) -> Result<()> {
-    let last_second = |trial: &Trial| trial.now() - NOTICE..trial.now() - NOTICE / 3;
-    while trial.stream.timeline().transfers(last_second(trial)).count() == 0
-        && !trial.stream.is_finished()
+fn continue_after_restore(
+    run: &mut Run,
+    pause: Duration,
+    figures: &mut RestoreFigures,
+) -> Result<()> {
+    let last_second = |run: &Run| run.now() - DETECTION_TIME..run.now() - DETECTION_TIME / 3;
+    while run.stream.timeline().transfers(last_second(run)).count() == 0
+        && !run.stream.is_finished()
     {
-        trial.wait(GLANCE);
+        run.wait(POLL_INTERVAL);
     }
-    (trial.stage.progress)("looking up what was acknowledged before the backup");
-    figures.looked_up = trial.stage.load.look_up_acknowledged(&trial.stage.cluster)?;
-    let voided = trial.stage.load.take_voided();
+    (run.testbed.progress)("looking up what was acknowledged before the backup");
+    figures.looked_up = run.testbed.load.look_up_acknowledged(&run.testbed.cluster)?;
+    let voided = run.testbed.load.take_voided();
     figures.sent_again = voided.len();
-    trial.stream.timeline().put_off.extend(voided);
-    let calm_from = trial.now();
-    trial.wait(pause.max(NOTICE));
-    trial.require_pace(calm_from..trial.now());
-    trial.stream.stop();
-    trial.follow_feeds()
+    run.stream.timeline().put_off.extend(voided);
+    let calm_from = run.now();
+    run.wait(pause.max(DETECTION_TIME));
+    run.require_pace(calm_from..run.now());
+    run.stream.stop();
+    run.follow_feeds()
 }
 
 impl Display for RestoreFigures {

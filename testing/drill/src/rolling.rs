@@ -4,16 +4,16 @@ use anyhow::{Result, ensure};
 use lab::Target;
 use service::{DrainState, Status};
 
-use crate::faults::NOTICE;
-use crate::stage::GLANCE;
-use crate::trial::Trial;
+use crate::faults::DETECTION_TIME;
+use crate::run::Run;
+use crate::testbed::POLL_INTERVAL;
 
 /// As an operator would: the next goes as soon as every node is ready, and no later.
-pub(crate) fn run(trial: &mut Trial) -> Result<()> {
-    let lab = trial.lab()?;
+pub(crate) fn run(run: &mut Run) -> Result<()> {
+    let lab = run.lab()?;
     for machine in lab.roster()?.all() {
-        trial.stage.expect_gone(Target::One(machine));
-        trial.mark(format!("stopped {machine}"));
+        run.testbed.expect_gone(Target::One(machine));
+        run.mark(format!("stopped {machine}"));
         lab.stop(Target::One(machine))?;
         // Until every view shows this, an old one could pass for normal service.
         let has_heard = |view: &Status| {
@@ -21,14 +21,14 @@ pub(crate) fn run(trial: &mut Trial) -> Result<()> {
                 .iter()
                 .any(|node| node.name == machine.name() && node.drain_state == DrainState::Stopped)
         };
-        let end = trial.now() + 20 * NOTICE;
-        while !trial.stage.watch.views().iter().all(has_heard) {
-            ensure!(trial.now() < end, "{machine} left without saying so");
-            trial.wait(GLANCE);
+        let end = run.now() + 20 * DETECTION_TIME;
+        while !run.testbed.watch.views().iter().all(has_heard) {
+            ensure!(run.now() < end, "{machine} left without saying so");
+            run.wait(POLL_INTERVAL);
         }
-        trial.mend(format!("started {machine}"))?;
-        trial.await_normal()?;
+        run.heal_all(format!("started {machine}"))?;
+        run.await_normal()?;
     }
-    trial.mark("normal service");
+    run.mark("normal service");
     Ok(())
 }

@@ -22,12 +22,12 @@ use crate::{Delays, Link, Machine, Roster, Target, relay};
 pub(crate) const CLUSTER_FILE: &str = "lab.json";
 /// A process that is going to refuse its port or its folder does so sooner than this.
 const START_WATCH: Duration = Duration::from_millis(500);
-const RELAY_PATIENCE: Duration = Duration::from_secs(20);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(20);
 const LOG_LINES_SHOWN: usize = 5;
 
 #[derive(Clone, Debug)]
 pub struct Lab {
-    pub(crate) folder: PathBuf,
+    pub(crate) directory: PathBuf,
     /// The `meridian` program.
     pub(crate) program: PathBuf,
     /// The process group that new processes join. With 0, each has its own. Neither hears Ctrl-C.
@@ -35,28 +35,28 @@ pub struct Lab {
 }
 
 impl Lab {
-    pub fn open(folder: &Path, program: &Path) -> Result<Self> {
-        let shown = folder.display();
+    pub fn open(directory: &Path, program: &Path) -> Result<Self> {
+        let shown = directory.display();
         ensure!(
-            State::exists(folder),
+            State::exists(directory),
             "there is no lab in {shown}; `meridian lab up --dir {shown}` makes one"
         );
-        Self::at(folder, program)
+        Self::at(directory, program)
     }
 
     /// The folder is made if need be, and may have no lab yet.
-    pub fn at(folder: &Path, program: &Path) -> Result<Self> {
-        fs::create_dir_all(folder)
-            .with_context(|| format!("cannot make the folder {}", folder.display()))?;
-        Ok(Self { folder: folder.canonicalize()?, program: program.to_owned(), group: 0 })
+    pub fn at(directory: &Path, program: &Path) -> Result<Self> {
+        fs::create_dir_all(directory)
+            .with_context(|| format!("cannot make the folder {}", directory.display()))?;
+        Ok(Self { directory: directory.canonicalize()?, program: program.to_owned(), group: 0 })
     }
 
-    pub fn folder(&self) -> &Path {
-        &self.folder
+    pub fn directory(&self) -> &Path {
+        &self.directory
     }
 
     pub fn cluster_file(&self) -> PathBuf {
-        self.folder.join(CLUSTER_FILE)
+        self.directory.join(CLUSTER_FILE)
     }
 
     pub fn cluster(&self) -> Result<Cluster> {
@@ -64,21 +64,21 @@ impl Lab {
     }
 
     pub fn roster(&self) -> Result<Roster> {
-        Ok(State::load(&self.folder)?.roster)
+        Ok(State::load(&self.directory)?.roster)
     }
 
     pub fn delays(&self) -> Result<Delays> {
-        Ok(State::load(&self.folder)?.delays)
+        Ok(State::load(&self.directory)?.delays)
     }
 
     pub fn is_cut(&self, link: Link) -> Result<bool> {
-        let State { roster, cuts, .. } = State::load(&self.folder)?;
+        let State { roster, cuts, .. } = State::load(&self.directory)?;
         Ok(roster.pairs(link).all(|pair| cuts.contains(&pair)))
     }
 
     /// The machines whose process exists, paused or not.
     pub fn running(&self) -> Result<Vec<Machine>> {
-        let processes = State::load(&self.folder)?.processes.into_iter();
+        let processes = State::load(&self.directory)?.processes.into_iter();
         Ok(processes
             .filter(|(_, process)| process.is_running())
             .map(|(machine, _)| machine)
@@ -91,7 +91,7 @@ impl Lab {
         self.roster()?
             .of(target)
             .find(|machine| !running.contains(machine))
-            .map_or(Ok(()), |machine| Err(self.obituary(&machine.name())))
+            .map_or(Ok(()), |machine| Err(self.exit_error(&machine.name())))
     }
 
     /// Does not wait for the processes to catch up.
@@ -109,7 +109,7 @@ impl Lab {
                     let command = self.node_command(machine, state, &file);
                     let process = self.spawn(&command, &machine.name(), |process| {
                         state.processes.insert(machine, process.clone());
-                        state.save(&self.folder)
+                        state.save(&self.directory)
                     })?;
                     node.pid = Some(process.pid);
                 }
@@ -128,7 +128,7 @@ impl Lab {
     /// Returns once they have exited. One that is paused is woken, or it could not hear.
     pub fn stop(&self, target: Target) -> Result<()> {
         self.signal(target, Signal::TERM).and_then(|()| self.resume(target))?;
-        State::load(&self.folder)?.processes_of(target).iter().try_for_each(Process::await_exit)
+        State::load(&self.directory)?.processes_of(target).iter().try_for_each(Process::await_exit)
     }
 
     pub fn kill(&self, target: Target) -> Result<()> {
@@ -137,7 +137,7 @@ impl Lab {
 
     pub fn pause(&self, target: Target) -> Result<()> {
         self.signal(target, Signal::STOP)?;
-        let processes = State::load(&self.folder)?.processes_of(target);
+        let processes = State::load(&self.directory)?.processes_of(target);
         // One that is slower than this is waiting for the disk, and stops before it does anything
         // else.
         wait_until(START_WATCH, || {
@@ -192,36 +192,37 @@ impl Lab {
 
     /// Starts the relay if need be, and returns once it follows `state`.
     fn tell_relay(&self, state: &mut State) -> Result<()> {
-        state.save(&self.folder)?;
+        state.save(&self.directory)?;
         let relay = match state.relay.take().filter(Process::is_running) {
             Some(relay) => relay,
             None => self.spawn(&self.helper_command("relay"), "relay", |relay| {
                 state.relay = Some(relay.clone());
-                state.save(&self.folder)
+                state.save(&self.directory)
             })?,
         };
         let relay = state.relay.insert(relay);
-        let answers = || relay::ring(state.ports, relay.pid).is_ok();
-        let heard = wait_until(RELAY_PATIENCE, || answers() || !relay.is_running());
+        let answers = || relay::reload(state.ports, relay.pid).is_ok();
+        let heard = wait_until(RELAY_TIMEOUT, || answers() || !relay.is_running());
         ensure!(heard, "the relay, process {}, does not answer", relay.pid);
-        if relay.is_running() { Ok(()) } else { Err(self.obituary("relay")) }
+        if relay.is_running() { Ok(()) } else { Err(self.exit_error("relay")) }
     }
 
     /// Saves the state even if `edit` fails, since it may have started something by then.
     pub(crate) fn change<T>(&self, edit: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
-        let _turn = self.lock()?;
-        let mut state = State::load(&self.folder)?;
+        let _lock = self.lock()?;
+        let mut state = State::load(&self.directory)?;
         let before = state.clone();
         let result = edit(&mut state);
         if state != before {
-            state.save(&self.folder)?;
+            state.save(&self.directory)?;
         }
         result
     }
 
     pub(crate) fn lock(&self) -> Result<File> {
-        let locked = File::open(&self.folder).and_then(|folder| folder.lock().map(|()| folder));
-        locked.with_context(|| format!("cannot lock {}", self.folder.display()))
+        let locked =
+            File::open(&self.directory).and_then(|directory| directory.lock().map(|()| directory));
+        locked.with_context(|| format!("cannot lock {}", self.directory.display()))
     }
 
     /// It is told the way to every machine that may ever be added.
@@ -254,7 +255,7 @@ impl Lab {
 
     pub(crate) fn helper_command(&self, role: &str) -> Command {
         let mut command = Command::new(&self.program);
-        command.args(["lab", role, "--dir"]).arg(&self.folder);
+        command.args(["lab", role, "--dir"]).arg(&self.directory);
         command
     }
 
@@ -264,20 +265,20 @@ impl Lab {
         name: &str,
         record: impl FnOnce(&Process) -> Result<()>,
     ) -> Result<Process> {
-        fs::create_dir_all(self.folder.join("logs"))?;
-        Process::spawn_recorded(command, &self.folder, self.group, &self.log_file(name), record)
+        fs::create_dir_all(self.directory.join("logs"))?;
+        Process::spawn_recorded(command, &self.directory, self.group, &self.log_file(name), record)
     }
 
     pub fn log_file(&self, name: &str) -> PathBuf {
-        self.folder.join("logs").join(format!("{name}.log"))
+        self.directory.join("logs").join(format!("{name}.log"))
     }
 
-    fn obituary(&self, name: &str) -> anyhow::Error {
+    fn exit_error(&self, name: &str) -> anyhow::Error {
         let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
         // Indented lines are a backtrace, which would crowd out its cause.
         let lines: Vec<_> = log.lines().filter(|line| !line.starts_with(' ')).collect();
-        let last_words = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
-        anyhow!("{name} has stopped. {} ends:\n    {last_words}", self.log_file(name).display())
+        let log_tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
+        anyhow!("{name} has stopped. {} ends:\n    {log_tail}", self.log_file(name).display())
     }
 }
 

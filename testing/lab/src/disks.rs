@@ -47,8 +47,8 @@ fn copy_of(data: &Path) -> PathBuf {
     data.with_extension("copy")
 }
 
-pub(crate) fn remove(folder: &Path) -> io::Result<()> {
-    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
+pub(crate) fn remove(directory: &Path) -> io::Result<()> {
+    if directory.exists() { fs::remove_dir_all(directory) } else { Ok(()) }
 }
 
 fn copy(from: &Path, to: &Path) -> io::Result<()> {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use crate::Lab;
-use crate::wire::{self, Wire};
+use crate::tcp_link::{self, OneWayLink};
 
 const INTERVAL: Duration = Duration::from_millis(10);
 const PAGE: [u8; 4096] = [1; 4096];
@@ -39,13 +39,13 @@ pub fn probe_floor(lab: &Lab, goes_on: impl Fn() -> bool) -> Result<Vec<Duration
 
 /// A connection across the link to a thread that syncs a page before each answer.
 fn far_side(lab: &Lab) -> Result<TcpStream> {
-    let file = tempfile::tempfile_in(lab.folder())?;
+    let file = tempfile::tempfile_in(lab.directory())?;
     let (entrance, exit) = (TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?);
     let near = TcpStream::connect(entrance.local_addr()?)?;
-    let link = Arc::new(Wire::default());
+    let link = Arc::new(OneWayLink::default());
     link.set(lab.delays()?.link, false);
     let destination = exit.local_addr()?;
-    wire::carry(entrance, move || destination, link.clone(), link);
+    tcp_link::carry(entrance, move || destination, link.clone(), link);
     let (mut far, _) = exit.accept()?;
     near.set_nodelay(true)?;
     far.set_nodelay(true)?;

@@ -12,29 +12,29 @@
 //! state.json        the ports, the delays, the cuts and the processes
 //! ```
 
-mod changes;
 mod control;
 mod disks;
 mod floor;
-mod keeper;
+mod forwarder;
 mod machine;
+mod machine_changes;
 mod ports;
 mod process;
-mod pump;
-mod rebirth;
 mod relay;
+mod restore;
 mod setup;
 mod state;
+mod tcp_link;
 mod usage;
 mod watch;
-mod wire;
+mod watchdog;
 
 pub use control::Lab;
 pub use floor::probe_floor;
-pub use keeper::{Farewell, Watchdog, interrupted, run_watchdog};
 pub use machine::{BadTarget, Link, Machine, Roster, Target};
 pub use relay::run_relay;
 pub use setup::Plan;
 pub use state::Delays;
 pub use usage::{Meter, Usage};
 pub use watch::Watch;
+pub use watchdog::{ExitHandler, Watchdog, interrupted, run_watchdog};

@@ -38,25 +38,25 @@ impl Ports {
     }
 
     pub fn api(self, machine: Machine) -> SocketAddr {
-        self.address(lap(machine), 1, 1 + seat(machine))
+        self.address(address_group(machine), 1, 1 + slot(machine))
     }
 
     pub fn peer(self, machine: Machine) -> SocketAddr {
-        self.address(lap(machine), 1, 9 + seat(machine))
+        self.address(address_group(machine), 1, 9 + slot(machine))
     }
 
     /// Where `from` dials `to`. All of 127/8 is loopback, so the address names the caller.
     pub fn relayed(self, from: Machine, to: Machine) -> SocketAddr {
-        self.address(lap(to), 11 + 8 * lap(from) + seat(from), 9 + seat(to))
+        self.address(address_group(to), 11 + 8 * address_group(from) + slot(from), 9 + slot(to))
     }
 
     /// Connecting here makes the relay read the lab's state again.
-    pub fn relay_bell(self) -> SocketAddr {
+    pub fn relay_control(self) -> SocketAddr {
         self.address(0, 1, 0)
     }
 
-    fn address(self, lap: u8, host: u8, offset: u8) -> SocketAddr {
-        (Ipv4Addr::new(127, 0, lap, host), self.0 + u16::from(offset)).into()
+    fn address(self, address_group: u8, host: u8, offset: u8) -> SocketAddr {
+        (Ipv4Addr::new(127, 0, address_group, host), self.0 + u16::from(offset)).into()
     }
 
     fn ports(self) -> impl Iterator<Item = u16> {
@@ -77,11 +77,11 @@ impl Ports {
 
 /// A block has ports for three machines a site. Each further three use them again, at another
 /// address.
-fn lap(machine: Machine) -> u8 {
+fn address_group(machine: Machine) -> u8 {
     (machine.number - 1) / 3
 }
 
-fn seat(machine: Machine) -> u8 {
+fn slot(machine: Machine) -> u8 {
     3 * machine.site() as u8 + (machine.number - 1) % 3
 }
 
@@ -98,7 +98,7 @@ mod tests {
     use super::Ports;
 
     #[test]
-    fn labs_that_are_founded_together_get_different_ports_though_none_listens_yet() {
+    fn labs_that_are_created_together_get_different_ports_though_none_listens_yet() {
         let blocks: BTreeSet<_> = (0..200).map(|_| Ports::find_free().unwrap().0).collect();
         assert_eq!(blocks.len(), 200);
     }

@@ -20,7 +20,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use serde::{Deserialize, Serialize};
 
 /// A killed process may first have to finish a sync, and to give back gigabytes.
-const EXIT_PATIENCE: Duration = Duration::from_secs(60);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Process {
@@ -100,7 +100,7 @@ impl Process {
     /// Returns once its last thread has ended, and so its ports and locks are free.
     pub fn await_exit(&self) -> Result<()> {
         ensure!(
-            self.exits_within(EXIT_PATIENCE),
+            self.exits_within(EXIT_TIMEOUT),
             "process {} has not ended; is the disk hung?",
             self.pid
         );
@@ -132,13 +132,13 @@ mod tests {
     #[test]
     fn a_program_runs_only_once_its_process_is_recorded() {
         for is_recorded in [true, false] {
-            let (folder, mut process) = (tempfile::tempdir().unwrap(), None);
+            let (directory, mut process) = (tempfile::tempdir().unwrap(), None);
             let record = |spawned: &Process| {
                 process = Some(spawned.clone());
                 ensure!(is_recorded, "the parent dies here");
                 Ok(())
             };
-            let (dir, log) = (folder.path(), folder.path().join("log"));
+            let (dir, log) = (directory.path(), directory.path().join("log"));
             let spawned =
                 Process::spawn_recorded(Command::new("touch").arg("it ran"), dir, 0, &log, record);
             process.unwrap().await_exit().unwrap();
@@ -148,17 +148,18 @@ mod tests {
 
     #[test]
     fn a_recycled_number_is_never_signalled() {
-        let folder = tempfile::tempdir().unwrap();
-        let stranger =
-            Process::spawn(Command::new("sleep").arg("600"), &folder.path().join("log")).unwrap();
-        let long_dead = Process { started: stranger.started - 1, ..stranger.clone() };
+        let directory = tempfile::tempdir().unwrap();
+        let unrelated =
+            Process::spawn(Command::new("sleep").arg("600"), &directory.path().join("log"))
+                .unwrap();
+        let long_dead = Process { started: unrelated.started - 1, ..unrelated.clone() };
 
         assert!(!long_dead.is_running());
         long_dead.signal(Signal::KILL).unwrap();
-        assert!(!stranger.exits_within(Duration::from_millis(200)));
+        assert!(!unrelated.exits_within(Duration::from_millis(200)));
 
-        stranger.signal(Signal::KILL).unwrap();
-        stranger.await_exit().unwrap();
-        assert!(!stranger.is_running());
+        unrelated.signal(Signal::KILL).unwrap();
+        unrelated.await_exit().unwrap();
+        assert!(!unrelated.is_running());
     }
 }

@@ -25,7 +25,7 @@ pub struct Plan {
 impl Lab {
     /// Founds the cluster if the folder has none, and checks that `plan` fits it. Starts nothing.
     pub fn prepare(&self, plan: &Plan) -> Result<()> {
-        self.found_once(plan)?;
+        self.bootstrap_once(plan)?;
         self.change(|state| {
             let mut cluster = self.cluster()?;
             ensure!(
@@ -47,7 +47,7 @@ impl Lab {
     /// Undoes every fault, and returns once all machines serve. `progress` hears what they wait
     /// for.
     pub fn up(&self, mut progress: impl FnMut(&str)) -> Result<()> {
-        self.restore()?;
+        self.heal_all()?;
         Watch::start(&self.cluster()?)?.await_normal(|waiting_for| {
             progress(waiting_for);
             self.ensure_running(Target::All)
@@ -55,7 +55,7 @@ impl Lab {
     }
 
     /// Undoes every fault, and does not wait.
-    pub fn restore(&self) -> Result<()> {
+    pub fn heal_all(&self) -> Result<()> {
         self.change(|state| {
             state.cuts.clear();
             Ok(())
@@ -65,9 +65,9 @@ impl Lab {
     }
 
     /// The state is written last, so a folder that has one is a whole lab.
-    fn found_once(&self, plan: &Plan) -> Result<()> {
-        let _turn = self.lock()?;
-        if State::exists(&self.folder) {
+    fn bootstrap_once(&self, plan: &Plan) -> Result<()> {
+        let _lock = self.lock()?;
+        if State::exists(&self.directory) {
             return Ok(());
         }
         let (roster, ports) = (plan.roster.unwrap_or(Roster::USUAL), Ports::find_free()?);
@@ -76,7 +76,7 @@ impl Lab {
         let state = State::new(roster, ports);
         let cluster = Cluster::create(&self.cluster_file(), partitions, node_plans(&state))?;
         server::bootstrap(&cluster)?;
-        state.save(&self.folder)
+        state.save(&self.directory)
     }
 }
 

@@ -82,23 +82,26 @@ impl State {
     /// Each replacement has the same ports, in a loopback network of its own.
     fn moved(&self, machine: Machine, first: SocketAddr) -> SocketAddr {
         let IpAddr::V4(host) = first.ip() else { return first };
-        let [net, _, lap, host] = host.octets();
-        ([net, self.replacements.get(&machine).copied().unwrap_or(0), lap, host], first.port())
+        let [net, _, address_group, host] = host.octets();
+        (
+            [net, self.replacements.get(&machine).copied().unwrap_or(0), address_group, host],
+            first.port(),
+        )
             .into()
     }
 
-    pub fn exists(folder: &Path) -> bool {
-        folder.join(FILE).exists()
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(FILE).exists()
     }
 
-    pub fn load(folder: &Path) -> Result<Self> {
-        let path = folder.join(FILE);
+    pub fn load(directory: &Path) -> Result<Self> {
+        let path = directory.join(FILE);
         let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))
     }
 
-    pub fn save(&self, folder: &Path) -> Result<()> {
-        let (path, draft) = (folder.join(FILE), folder.join("state.draft"));
+    pub fn save(&self, directory: &Path) -> Result<()> {
+        let (path, draft) = (directory.join(FILE), directory.join("state.draft"));
         fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")
             .and_then(|()| fs::rename(&draft, &path))
             .with_context(|| format!("cannot write {}", path.display()))

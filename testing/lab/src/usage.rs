@@ -54,7 +54,7 @@ impl Meter {
 
     pub fn sample(&mut self) {
         let processes =
-            State::load(self.lab.folder()).map(|state| state.processes).unwrap_or_default();
+            State::load(self.lab.directory()).map(|state| state.processes).unwrap_or_default();
         for process in processes.values().filter(|process| process.is_running()) {
             let Ok(entry) = procfs::process::Process::new(process.pid as i32) else { continue };
             let Ok(stat) = entry.stat() else { continue };
@@ -64,7 +64,7 @@ impl Meter {
             let peak_kib = entry.status().ok().and_then(|status| status.vmhwm).unwrap_or(0);
             self.rss_bytes_max = self.rss_bytes_max.max(peak_kib << 10);
         }
-        self.disk_bytes_held_max = self.disk_bytes_held_max.max(bytes_held(self.lab.folder()));
+        self.disk_bytes_held_max = self.disk_bytes_held_max.max(bytes_held(self.lab.directory()));
     }
 
     pub fn usage(&self) -> Usage {
@@ -84,11 +84,11 @@ impl Meter {
 }
 
 /// Files that come and go while it looks are skipped.
-fn bytes_held(folder: &Path) -> u64 {
+fn bytes_held(directory: &Path) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => bytes_held(&entry.path()),
         Ok(metadata) => metadata.blocks() * 512,
         Err(_) => 0,
     };
-    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+    fs::read_dir(directory).into_iter().flatten().flatten().map(size).sum()
 }

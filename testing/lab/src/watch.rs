@@ -13,10 +13,10 @@ use tokio::time::{sleep, timeout};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A node that takes longer to answer has no view, until it answers again.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a cluster may stay as it is before we stop waiting for it. Catching up counts as
 /// change.
-const STANDSTILL_PATIENCE: Duration = Duration::from_secs(120);
+const NO_PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 
 type View = Arc<Mutex<Option<Status>>>;
 
@@ -53,7 +53,7 @@ impl Watch {
     }
 
     /// What stands between the cluster and every node saying that all is well, if anything.
-    pub fn trouble(&self) -> Option<String> {
+    pub fn problem(&self) -> Option<String> {
         let views = self.views();
         let silent = self.views.len() - views.len();
         let silence =
@@ -62,25 +62,25 @@ impl Watch {
             .iter()
             .filter(|view| view.mode != Mode::Unavailable)
             .chain(&views)
-            .find_map(trouble)
+            .find_map(problem)
             .or_else(silence)
     }
 
     /// Waits for as long as the cluster makes progress. `meanwhile` hears the trouble, and may give
     /// up.
     pub fn await_normal(&self, mut meanwhile: impl FnMut(&str) -> Result<()>) -> Result<()> {
-        let mut troubles_seen = Vec::new();
-        let mut last_news = Instant::now();
-        while let Some(trouble) = self.trouble() {
-            meanwhile(&trouble)?;
+        let mut progress_seen = Vec::new();
+        let mut last_progress = Instant::now();
+        while let Some(problem) = self.problem() {
+            meanwhile(&problem)?;
             ensure!(
-                last_news.elapsed() < STANDSTILL_PATIENCE,
-                "the cluster is still waiting for: {trouble}"
+                last_progress.elapsed() < NO_PROGRESS_TIMEOUT,
+                "the cluster is still waiting for: {problem}"
             );
             let progress = self.status().map(|status| progress(&status));
-            if !troubles_seen.contains(&progress) {
-                troubles_seen.push(progress);
-                last_news = Instant::now();
+            if !progress_seen.contains(&progress) {
+                progress_seen.push(progress);
+                last_progress = Instant::now();
             }
             thread::sleep(INTERVAL / 2);
         }
@@ -88,7 +88,7 @@ impl Watch {
     }
 }
 
-fn trouble(view: &Status) -> Option<String> {
+fn problem(view: &Status) -> Option<String> {
     let unready: Vec<_> =
         view.nodes.iter().filter(|node| !node.ready).map(|node| &*node.name).collect();
     if view.mode == Mode::Normal && unready.is_empty() && !view.moving {
@@ -114,9 +114,9 @@ fn progress(status: &Status) -> (Mode, u64, Vec<(bool, Option<u8>)>) {
 async fn follow(endpoint: Endpoint, view: View) {
     let show = |status| *view.lock().expect("nothing panics under this lock") = status;
     loop {
-        if let Ok(Ok((calls, mut replies))) = timeout(ANSWER_PATIENCE, endpoint.connect()).await {
+        if let Ok(Ok((calls, mut replies))) = timeout(ANSWER_TIMEOUT, endpoint.connect()).await {
             while calls.send(0, Call::Status).is_ok()
-                && let Ok(Ok(mut answers)) = timeout(ANSWER_PATIENCE, replies.next()).await
+                && let Ok(Ok(mut answers)) = timeout(ANSWER_TIMEOUT, replies.next()).await
                 && let Some((_, Reply::Status(status))) = answers.pop()
             {
                 show(Some(*status));

@@ -69,15 +69,15 @@ impl Flood {
             .thread_name("flood")
             .enable_all()
             .build()?;
-        let (counts, mut lines) = (Arc::<Counts>::default(), Vec::new());
+        let (counts, mut connections) = (Arc::<Counts>::default(), Vec::new());
         for endpoint in Endpoint::all(cluster, Caller::Member(member))? {
             let connected = runtime.block_on(endpoint.connect());
             let (calls, replies) =
                 connected.with_context(|| format!("cannot flood {}", endpoint.name))?;
             runtime.spawn(count(replies, counts.clone()));
-            lines.push(calls);
+            connections.push(calls);
         }
-        runtime.spawn(send(lines, own, rate, counts.clone()));
+        runtime.spawn(send(connections, own, rate, counts.clone()));
         Ok(Self { counts, started: Instant::now(), _runtime: runtime })
     }
 
@@ -94,7 +94,7 @@ impl Flood {
     }
 }
 
-async fn send(lines: Vec<Calls>, own: Vec<TransferId>, rate: u64, counts: Arc<Counts>) {
+async fn send(connections: Vec<Calls>, own: Vec<TransferId>, rate: u64, counts: Arc<Counts>) {
     let (started, mut ticks, mut drawn) = (Instant::now(), interval(TICK), 0);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
@@ -103,7 +103,7 @@ async fn send(lines: Vec<Calls>, own: Vec<TransferId>, rate: u64, counts: Arc<Co
         let sent = (drawn..due).filter(|number| {
             let known = own.choose(&mut rand::rng()).copied().filter(|_| rand::random());
             let lookup = Call::Lookup(known.unwrap_or_else(|| TransferId(rand::random())));
-            lines[number % lines.len()].send(0, lookup).is_ok()
+            connections[number % connections.len()].send(0, lookup).is_ok()
         });
         counts.sent.fetch_add(sent.count() as u64, Relaxed);
         drawn = due;

@@ -8,32 +8,32 @@
 //! A request leaves when the schedule says, whatever the answers do, and is timed from that instant
 //! until its final answer. So a stall counts against every request that it held up.
 
-mod alarm;
-mod book;
-mod crew;
+mod clock_sync;
+mod connections;
+mod distributed;
 mod flood;
-mod lane;
+mod history;
 mod latencies;
-mod lines;
 mod operator;
 mod pace;
 mod population;
 mod readers;
 mod recovery;
+mod restore;
 mod retries;
-mod rollback;
 mod run;
 mod shape;
-mod stamps;
 mod storm;
 mod stream;
 mod timeline;
+mod timer;
+mod worker;
 mod workload;
 
-pub use crew::{Brief, Crew, Share, join};
+pub use distributed::{Generators, Share, SharedSettings, join};
 pub use flood::{Flood, FloodFigures};
 pub use latencies::Latencies;
-pub use operator::{Duties, Operator};
+pub use operator::{Operator, OperatorTasks};
 pub use pace::Pace;
 pub use population::{ACCOUNTS_MIN, Population};
 pub use readers::Readers;

@@ -23,7 +23,7 @@ use service::{Call, Caller, Reply};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::pace::OUTAGE_PATIENCE;
+use crate::pace::OUTAGE_TIMEOUT;
 use crate::population::THIN_BALANCE;
 use crate::run::await_acceptance;
 use crate::{Load, Population, Stream, Workload};
@@ -32,7 +32,7 @@ use crate::{Load, Population, Stream, Workload};
 const PAUSE_MS_MAX: u64 = 100;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Duties {
+pub struct OperatorTasks {
     pub cutoff_every: Option<Duration>,
     pub changes: bool,
     /// Nobody else has ever used the ledger. Only then may members be suspended, and positions be
@@ -45,17 +45,17 @@ pub struct Operator {
     thread: JoinHandle<Result<Vec<Range<Duration>>>>,
 }
 
-struct Desk {
+struct OperatorState {
     load: Load,
     workload: Workload,
-    duties: Duties,
+    tasks: OperatorTasks,
     operator: Client,
     member: (Caller, Client),
     /// When the stream began.
     start: Instant,
     stop: watch::Receiver<bool>,
     /// Every order that was answered, with its refusal if any.
-    orders: RefCell<Vec<(AdminOpId, AdminAction, Option<Refusal>)>>,
+    operations: RefCell<Vec<(AdminOpId, AdminAction, Option<Refusal>)>>,
 }
 
 impl Operator {
@@ -65,34 +65,33 @@ impl Operator {
         load: &Load,
         stream: &Stream,
         workload: Workload,
-        duties: Duties,
+        tasks: OperatorTasks,
     ) -> Result<Option<Self>> {
-        if duties.cutoff_every.is_none() && !duties.changes {
+        if tasks.cutoff_every.is_none() && !tasks.changes {
             return Ok(None);
         }
-        if duties.is_alone {
+        if tasks.is_alone {
             load.note_whole_ledger();
         }
-        let client = |caller| {
-            load.client(cluster, caller, Options { site: None, deadline: OUTAGE_PATIENCE })
-        };
+        let client =
+            |caller| load.client(cluster, caller, Options { site: None, deadline: OUTAGE_TIMEOUT });
         let member = Caller::Member(Population::members().next().expect("there are members"));
         let (operator, member) = (client(Caller::Operator)?, (member, client(member)?));
         let ((stop, stopped), start) = (watch::channel(false), stream.start());
-        let desk = Desk {
+        let state = OperatorState {
             load: load.clone(),
             workload,
-            duties,
+            tasks,
             operator,
             member,
             start,
             stop: stopped,
-            orders: RefCell::default(),
+            operations: RefCell::default(),
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let thread = thread::Builder::new()
             .name("operator".into())
-            .spawn(move || runtime.block_on(desk.work()))?;
+            .spawn(move || runtime.block_on(state.work()))?;
         Ok(Some(Self { stop, thread }))
     }
 
@@ -104,22 +103,22 @@ impl Operator {
     }
 }
 
-impl Desk {
+impl OperatorState {
     async fn work(&self) -> Result<Vec<Range<Duration>>> {
         let (cutoffs, ()) = tokio::try_join!(self.take_cutoffs(), self.make_changes())?;
-        self.find_orders_in_audit_log().await?;
+        self.find_operations_in_audit_log().await?;
         Ok(cutoffs)
     }
 
     async fn take_cutoffs(&self) -> Result<Vec<Range<Duration>>> {
         let mut spans = Vec::new();
-        let Some(every) = self.duties.cutoff_every else { return Ok(spans) };
+        let Some(every) = self.tasks.cutoff_every else { return Ok(spans) };
         // The first comes half way through a period, so that none falls on the start or the end of
         // a run.
         let mut due = every / 2;
-        while self.is_on_duty_after(due.saturating_sub(self.start.elapsed())).await {
+        while self.is_running_after(due.saturating_sub(self.start.elapsed())).await {
             let began = self.start.elapsed();
-            let reply = self.order(AdminAction::CutOff).await?;
+            let reply = self.send_operation(AdminAction::CutOff).await?;
             spans.push(began..self.start.elapsed());
             if let Reply::Cutoff(cutoff) = reply {
                 self.call(self.member.0, &self.member.1, Call::Cutoff(Some(cutoff.number))).await?;
@@ -133,15 +132,15 @@ impl Desk {
         let mut random = SmallRng::seed_from_u64(self.workload.seed);
         let pause =
             |random: &mut SmallRng| Duration::from_millis(random.random_range(0..=PAUSE_MS_MAX));
-        while self.duties.changes && self.is_on_duty_after(pause(&mut random)).await {
+        while self.tasks.changes && self.is_running_after(pause(&mut random)).await {
             for change in self.draw_changes(&mut random) {
-                self.order(AdminAction::Change(change)).await?;
+                self.send_operation(AdminAction::Change(change)).await?;
                 sleep(pause(&mut random)).await;
             }
             // However old an order is, repeating it must change nothing.
             let (id, action, _) =
-                self.orders.borrow()[random.random_range(0..self.orders.borrow().len())];
-            self.call(Caller::Operator, &self.operator, AdminRequest::Order(id, action).into())
+                self.operations.borrow()[random.random_range(0..self.operations.borrow().len())];
+            self.call(Caller::Operator, &self.operator, AdminRequest::Operation(id, action).into())
                 .await?;
         }
         Ok(())
@@ -156,7 +155,7 @@ impl Desk {
             0..3 => vec![Change::SetLimit(account, (sum - 1).try_into().expect("it is small"))],
             3..6 => vec![Change::Fund(account, sum.try_into().expect("it is small"))],
             6 => vec![Change::Close(self.opened_empty(random).unwrap_or(account))],
-            7 if self.duties.is_alone => vec![Change::Suspend(member), Change::Reinstate(member)],
+            7 if self.tasks.is_alone => vec![Change::Suspend(member), Change::Reinstate(member)],
             _ => vec![Change::Block(account), Change::Unblock(account)],
         }
     }
@@ -180,7 +179,7 @@ impl Desk {
             .map(|it| it.account)
     }
 
-    async fn find_orders_in_audit_log(&self) -> Result<()> {
+    async fn find_operations_in_audit_log(&self) -> Result<()> {
         let (mut logged, mut after) = (BTreeMap::<_, Vec<_>>::new(), 0);
         while let page @ [.., last] = &self.operator.audit_log(after).await?[..] {
             after = last.number;
@@ -194,7 +193,7 @@ impl Desk {
                 logged.entry(id).or_default().push((action, refusal));
             }
         }
-        for &(id, action, refusal) in self.orders.borrow().iter() {
+        for &(id, action, refusal) in self.operations.borrow().iter() {
             let entries = logged.remove(&id).unwrap_or_default();
             ensure!(
                 entries == [(action, refusal)],
@@ -204,13 +203,13 @@ impl Desk {
         Ok(())
     }
 
-    async fn order(&self, action: AdminAction) -> Result<Reply> {
+    async fn send_operation(&self, action: AdminAction) -> Result<Reply> {
         let id = TransferId(rand::random());
         let reply = self
-            .call(Caller::Operator, &self.operator, AdminRequest::Order(id, action).into())
+            .call(Caller::Operator, &self.operator, AdminRequest::Operation(id, action).into())
             .await?;
         let refusal = if let Reply::Changed { refusal, .. } = reply { refusal } else { None };
-        self.orders.borrow_mut().push((id, action, refusal));
+        self.operations.borrow_mut().push((id, action, refusal));
         Ok(reply)
     }
 
@@ -224,13 +223,13 @@ impl Desk {
             reply = client.call(call.clone()).await;
         }
         let answer = reply.as_ref().ok().map(|reply| (self.load.clock.now(), reply));
-        self.load.record_office(
+        self.load.record_admin(
             AdminAttempt::of(caller, &call, sent, answer).expect("it is the office's"),
         );
         Ok(reply?)
     }
 
-    async fn is_on_duty_after(&self, wait: Duration) -> bool {
+    async fn is_running_after(&self, wait: Duration) -> bool {
         timeout(wait, self.stop.clone().wait_for(|&stopped| stopped)).await.is_err()
     }
 }

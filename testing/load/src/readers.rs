@@ -24,19 +24,19 @@ use crate::{Job, Load, Population, Stream};
 const LOOKUP_GAP: Duration = Duration::from_millis(5);
 /// Mostly as the transfer is decided, and sometimes once only the archive has it.
 const LOOKUP_DELAYS_MS: [u64; 10] = [0, 1, 2, 3, 4, 6, 8, 12, 100, 10_000];
-const LOOKUPS_IN_HAND_MAX: usize = 1024;
+const LOOKUPS_IN_FLIGHT_MAX: usize = 1024;
 const EVENTS_MAX: usize = 1 << 16;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Readers {
     runtime: Runtime,
-    desks: Desks,
+    state: ReaderState,
     followers: JoinSet<Result<()>>,
     recorder: std::thread::JoinHandle<()>,
 }
 
 #[derive(Clone)]
-struct Desks {
+struct ReaderState {
     /// For each bank, in the population's order.
     clients: Arc<[(Caller, Client)]>,
     population: Population,
@@ -54,10 +54,10 @@ impl Readers {
             Ok((caller, load.client(cluster, caller, options)?))
         };
         let clients =
-            load.directory.callers.iter().enumerate().map(client).collect::<Result<_>>()?;
+            load.endpoints.callers.iter().enumerate().map(client).collect::<Result<_>>()?;
         let (events, mut to_record) = mpsc::channel(EVENTS_MAX);
         let (population, clock, load) = (load.population.clone(), load.clock, load.clone());
-        let desks = Desks { clients, population, clock, events, at_rest: Arc::default() };
+        let state = ReaderState { clients, population, clock, events, at_rest: Arc::default() };
         let recorder = std::thread::spawn(move || {
             let mut events = Vec::new();
             // It rests between rounds, so that no page has to wake it.
@@ -69,36 +69,36 @@ impl Readers {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (mut followers, (behind, mut caught_up)) = (JoinSet::new(), mpsc::channel(1));
-        for (member, (_, client)) in Population::members().zip(desks.clients.iter()) {
+        for (member, (_, client)) in Population::members().zip(state.clients.iter()) {
             followers.spawn_on(
-                desks.clone().follow(member, client.clone(), Some(behind.clone())),
+                state.clone().follow(member, client.clone(), Some(behind.clone())),
                 runtime.handle(),
             );
         }
         drop(behind);
         runtime
-            .block_on(async { timeout(PATIENCE, caught_up.recv()).await })
+            .block_on(async { timeout(TIMEOUT, caught_up.recv()).await })
             .context("cannot follow the feeds")?;
-        Ok(Self { runtime, desks, followers, recorder })
+        Ok(Self { runtime, state, followers, recorder })
     }
 
     /// `jobs` are those of the stream.
     pub fn look_up(&self, jobs: impl Iterator<Item = Job> + Send + 'static, stream: &Stream) {
-        self.runtime.spawn(self.desks.clone().look_up_some(jobs, stream.start()));
+        self.runtime.spawn(self.state.clone().look_up_some(jobs, stream.start()));
     }
 
     /// Reads every feed to its end. Call it once no transfer is in flight.
     pub fn finish(self) -> Result<()> {
-        let Self { runtime, desks, followers, recorder } = self;
-        desks.at_rest.store(true, Relaxed);
-        let ended = runtime.block_on(async { timeout(PATIENCE, followers.join_all()).await });
-        drop((runtime, desks));
+        let Self { runtime, state, followers, recorder } = self;
+        state.at_rest.store(true, Relaxed);
+        let ended = runtime.block_on(async { timeout(TIMEOUT, followers.join_all()).await });
+        drop((runtime, state));
         recorder.join().expect("recording does not panic");
         ended.context("some feed could not be read to its end")?.into_iter().collect()
     }
 }
 
-impl Desks {
+impl ReaderState {
     /// It holds on to `behind` until it has caught up.
     async fn follow(
         self,
@@ -148,19 +148,20 @@ impl Desks {
     }
 
     async fn look_up_some(self, jobs: impl Iterator<Item = Job>, start: Instant) {
-        let (in_hand, mut next) = (Arc::new(Semaphore::new(LOOKUPS_IN_HAND_MAX)), Duration::ZERO);
+        let (in_flight, mut next) =
+            (Arc::new(Semaphore::new(LOOKUPS_IN_FLIGHT_MAX)), Duration::ZERO);
         for job in jobs {
             let (Request::Transfer(transfer), true) = (job.request, job.due >= next) else {
                 continue;
             };
             next = job.due + LOOKUP_GAP;
             sleep_until((start + job.due).into()).await;
-            let Ok(place) = in_hand.clone().try_acquire_owned() else { continue };
-            let (desks, delay) =
+            let Ok(place) = in_flight.clone().try_acquire_owned() else { continue };
+            let (state, delay) =
                 (self.clone(), LOOKUP_DELAYS_MS[rand::random_range(0..LOOKUP_DELAYS_MS.len())]);
             tokio::spawn(async move {
                 sleep_until((start + job.due + Duration::from_millis(delay)).into()).await;
-                desks.look_up(transfer).await;
+                state.look_up(transfer).await;
                 drop(place);
             });
         }

@@ -17,7 +17,7 @@ use config::Loss;
 use ledger::{Outcome, Transfer, TransferId};
 use uuid::Uuid;
 
-use crate::rollback::LATEST_KEPT;
+use crate::restore::LATEST_KEPT;
 use crate::{Job, Load};
 
 #[derive(Default)]
@@ -92,7 +92,7 @@ fn began_before(event: &Event, end: Time) -> bool {
         Event::Attempt(attempt) => attempt.sent < end,
         Event::Fault(at, _) => *at < end,
         Event::Lookup(lookup) => lookup.sent < end,
-        Event::Office(_) | Event::WholeLedger | Event::Page(_) => false,
+        Event::Admin(_) | Event::WholeLedger | Event::Page(_) => false,
     }
 }
 
@@ -120,13 +120,13 @@ impl Acknowledged {
 impl Load {
     /// Call it before anything is sent.
     pub fn expect_recoveries(&self) {
-        self.with_book(|book| book.recoveries = Some(Recoveries::default()));
+        self.with_history(|history| history.recoveries = Some(Recoveries::default()));
     }
 
     /// Goes on in the recovered ledger, which has announced this `loss`. The old ledger must have
     /// stopped.
     pub fn follow_recovery(&self, ledger: Uuid, loss: Loss) -> Result<Acknowledged> {
-        let acknowledged = self.with_book(|book| {
+        let acknowledged = self.with_history(|history| {
             let now = self.clock.now();
             let since = match loss {
                 Loss::Nothing => now,
@@ -137,7 +137,7 @@ impl Load {
                 }
                 Loss::Unknown => Time(0),
             };
-            Some(book.recoveries.as_mut()?.add(since..now))
+            Some(history.recoveries.as_mut()?.add(since..now))
         });
         self.accept_ledger(ledger);
         acknowledged.flatten().context("the run did not expect a recovery")
@@ -145,8 +145,8 @@ impl Load {
 
     /// The outcomes that the recovered ledger has given so far to the transfers that were in doubt.
     pub fn new_outcomes(&self, acknowledged: &Acknowledged) -> BTreeMap<TransferId, Outcome> {
-        let outcomes = self.with_book(|book| {
-            let decisions = book.recoveries.iter().flat_map(Recoveries::decisions);
+        let outcomes = self.with_history(|history| {
+            let decisions = history.recoveries.iter().flat_map(Recoveries::decisions);
             let again = decisions.filter(|(at, transfer, _)| {
                 *at >= acknowledged.recovered_at && acknowledged.in_doubt.contains_key(&transfer.id)
             });
@@ -162,7 +162,7 @@ mod tests {
     use service::Caller;
 
     use super::*;
-    use crate::book::Book;
+    use crate::history::History;
     use crate::{ACCOUNTS_MIN, Population};
 
     /// The promises that are broken if one transfer is carried out at each of two times.
@@ -170,10 +170,13 @@ mod tests {
         let population = Population::new(1, ACCOUNTS_MIN);
         let [debit, credit] = [0, 1].map(|index| population.account(index));
         let transfer = Transfer::new(TransferId(1), debit, credit, 1.try_into().unwrap()).unwrap();
-        let mut book = Book::new(population, None);
-        book.recoveries.insert(Recoveries::default()).add(Time(in_doubt.start)..Time(in_doubt.end));
+        let mut history = History::new(population, None);
+        history
+            .recoveries
+            .insert(Recoveries::default())
+            .add(Time(in_doubt.start)..Time(in_doubt.end));
         for time in times {
-            book.record_attempt(Attempt {
+            history.record_attempt(Attempt {
                 caller: Caller::Operator,
                 site: Site::A,
                 request: Request::Transfer(transfer),
@@ -184,7 +187,7 @@ mod tests {
                 )),
             });
         }
-        book.close().unwrap().broken.into_keys().collect()
+        history.close().unwrap().broken.into_keys().collect()
     }
 
     #[test]

@@ -13,7 +13,7 @@ use crate::Job;
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 
 /// A job that has no final answer yet.
-pub(crate) struct Errand {
+pub(crate) struct PendingJob {
     pub job: Job,
     pub bank: usize,
     pub failures: u32,
@@ -23,7 +23,7 @@ pub(crate) struct Errand {
 
 pub(crate) struct Retries {
     /// By when each may go, and a serial number.
-    waiting: BTreeMap<(Instant, u64), Errand>,
+    waiting: BTreeMap<(Instant, u64), PendingJob>,
     serial: u64,
     budget: usize,
     budget_max: usize,
@@ -35,17 +35,17 @@ impl Retries {
     }
 
     /// The first retry may go at once, and later ones wait longer and longer.
-    pub fn push_failed(&mut self, errand: Errand, node: usize, now: Instant) {
-        let backoff = Duration::from_millis((2 << errand.failures.min(10)) - 2).min(BACKOFF_MAX);
+    pub fn push_failed(&mut self, pending: PendingJob, node: usize, now: Instant) {
+        let backoff = Duration::from_millis((2 << pending.failures.min(10)) - 2).min(BACKOFF_MAX);
         self.push(
-            Errand { failures: errand.failures + 1, failed_at: Some(node), ..errand },
+            PendingJob { failures: pending.failures + 1, failed_at: Some(node), ..pending },
             now + backoff,
         );
     }
 
-    pub fn push(&mut self, errand: Errand, not_before: Instant) {
+    pub fn push(&mut self, pending: PendingJob, not_before: Instant) {
         self.serial += 1;
-        self.waiting.insert((not_before, self.serial), errand);
+        self.waiting.insert((not_before, self.serial), pending);
     }
 
     /// When the next may go, unless there is none or the budget is spent.
@@ -53,8 +53,8 @@ impl Retries {
         self.waiting.first_key_value().filter(|_| self.budget > 0).map(|(&(time, _), _)| time)
     }
 
-    pub fn pop(&mut self) -> Option<Errand> {
-        self.waiting.pop_first().map(|(_, errand)| errand)
+    pub fn pop(&mut self) -> Option<PendingJob> {
+        self.waiting.pop_first().map(|(_, pending)| pending)
     }
 
     pub fn spend(&mut self) {
@@ -75,9 +75,9 @@ mod tests {
     fn refuse_all(retries: &mut Retries) -> usize {
         let refuse = |_: &usize| {
             let Some(now) = retries.next_time() else { return false };
-            let errand = retries.pop().unwrap();
+            let pending = retries.pop().unwrap();
             retries.spend();
-            retries.push_failed(errand, 0, now);
+            retries.push_failed(pending, 0, now);
             true
         };
         (0..1_000).take_while(refuse).count()
@@ -88,7 +88,7 @@ mod tests {
         let mut retries = Retries::new(100);
         for job in Workload::new(Population::new(1, 100), 1, 100).take(10) {
             retries.push_failed(
-                Errand { job, bank: 0, failures: 0, failed_at: None },
+                PendingJob { job, bank: 0, failures: 0, failed_at: None },
                 0,
                 Instant::now(),
             );

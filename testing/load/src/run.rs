@@ -14,9 +14,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use service::Caller;
 use uuid::Uuid;
 
-use crate::book::Book;
-use crate::lines::Directory;
-use crate::pace::OUTAGE_PATIENCE;
+use crate::connections::Endpoints;
+use crate::history::History;
+use crate::pace::OUTAGE_TIMEOUT;
 use crate::{Latencies, Pace, Population, Share, Stream};
 
 /// The one clock of a history.
@@ -39,18 +39,18 @@ pub enum Recording {
     /// For the checker, and for this file if there is one.
     On(Option<File>),
     /// For the first generator's checker.
-    ToHandIn,
+    ForFirstGenerator,
 }
 
 /// The clients of one population, and all that they have seen.
 #[derive(Clone)]
 pub struct Load {
     pub(crate) population: Population,
-    pub(crate) directory: Arc<Directory>,
+    pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) placement: Option<Placement>,
     pub(crate) clock: Clock,
-    book: Arc<Mutex<Option<Book>>>,
-    to_hand_in: Option<Arc<Mutex<Vec<Attempt>>>>,
+    history: Arc<Mutex<Option<History>>>,
+    for_first_generator: Option<Arc<Mutex<Vec<Attempt>>>>,
 }
 
 impl Load {
@@ -68,18 +68,19 @@ impl Load {
         // Hundreds of connections are more than the usual soft limit allows.
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-        let to_hand_in = matches!(recording, Recording::ToHandIn).then(Arc::default);
-        let book = match recording {
-            Recording::Off | Recording::ToHandIn => None,
-            Recording::On(file) => Some(Book::new(population.clone(), file)),
+        let for_first_generator =
+            matches!(recording, Recording::ForFirstGenerator).then(Arc::default);
+        let history = match recording {
+            Recording::Off | Recording::ForFirstGenerator => None,
+            Recording::On(file) => Some(History::new(population.clone(), file)),
         };
         Ok(Self {
-            directory: Arc::new(Directory::new(cluster, share)?),
+            endpoints: Arc::new(Endpoints::new(cluster, share)?),
             population,
             placement: cluster.placement().ok(),
             clock: Clock(Instant::now()),
-            book: Arc::new(Mutex::new(book)),
-            to_hand_in,
+            history: Arc::new(Mutex::new(history)),
+            for_first_generator,
         })
     }
 
@@ -90,7 +91,7 @@ impl Load {
     /// taking answers as soon as it meets a newer ledger. It is for the caller to send again the
     /// transfers that may have been lost.
     pub fn accept_ledger(&self, id: Uuid) {
-        self.directory.ledger.accept(id);
+        self.endpoints.ledger.accept(id);
     }
 
     pub(crate) fn client(
@@ -99,20 +100,20 @@ impl Load {
         caller: Caller,
         options: Options,
     ) -> Result<Client> {
-        Ok(Client::with_ledger(cluster, caller, options, self.directory.ledger.clone())?)
+        Ok(Client::with_ledger(cluster, caller, options, self.endpoints.ledger.clone())?)
     }
 
     pub(crate) fn record(&self, attempts: Vec<Attempt>) {
-        if let Some(kept) = &self.to_hand_in {
+        if let Some(kept) = &self.for_first_generator {
             lock(kept).extend(attempts);
-        } else if let Some(book) = &mut *lock(&self.book) {
-            attempts.into_iter().for_each(|attempt| book.record_attempt(attempt));
+        } else if let Some(history) = &mut *lock(&self.history) {
+            attempts.into_iter().for_each(|attempt| history.record_attempt(attempt));
         }
     }
 
     pub(crate) fn record_events(&self, events: impl Iterator<Item = Event>) {
-        if let Some(book) = &mut *lock(&self.book) {
-            events.for_each(|event| book.record(&event));
+        if let Some(history) = &mut *lock(&self.history) {
+            events.for_each(|event| history.record(&event));
         }
     }
 
@@ -120,48 +121,51 @@ impl Load {
     /// feed.
     pub fn feed_lags(&self, span: Duration) -> Latencies {
         let since = Time::from(self.clock.0.elapsed().saturating_sub(span));
-        lock(&self.book).as_ref().map(|book| book.feed_lags(since)).unwrap_or_default()
+        lock(&self.history).as_ref().map(|history| history.feed_lags(since)).unwrap_or_default()
     }
 
-    pub(crate) fn with_book<T>(&self, read: impl FnOnce(&mut Book) -> T) -> Option<T> {
-        lock(&self.book).as_mut().map(read)
+    pub(crate) fn with_history<T>(&self, read: impl FnOnce(&mut History) -> T) -> Option<T> {
+        lock(&self.history).as_mut().map(read)
     }
 
     pub(crate) fn take_attempts(&self) -> Vec<Attempt> {
-        self.to_hand_in.as_ref().map_or_else(Vec::new, |kept| std::mem::take(&mut lock(kept)))
+        self.for_first_generator
+            .as_ref()
+            .map_or_else(Vec::new, |kept| std::mem::take(&mut lock(kept)))
     }
 
-    pub(crate) fn record_office(&self, attempt: AdminAttempt) {
-        if let Some(book) = &mut *lock(&self.book) {
-            book.record_office(attempt);
+    pub(crate) fn record_admin(&self, attempt: AdminAttempt) {
+        if let Some(history) = &mut *lock(&self.history) {
+            history.record_admin(attempt);
         }
     }
 
     pub(crate) fn note_whole_ledger(&self) {
-        lock(&self.book).iter_mut().for_each(|book| book.record(&Event::WholeLedger));
+        lock(&self.history).iter_mut().for_each(|history| history.record(&Event::WholeLedger));
     }
 
     pub fn note(&self, fault: Fault) {
         let event = Event::Fault(self.clock.now(), fault);
-        lock(&self.book).iter_mut().for_each(|book| book.record(&event));
+        lock(&self.history).iter_mut().for_each(|history| history.record(&event));
     }
 
     /// Asks again for a sample of the outcomes, and reads every account that was touched. Call it
     /// once every stream has finished. Also returns how many jobs that is.
-    pub fn audit(&self) -> Result<(Stream, u64)> {
-        let (jobs, len) = lock(&self.book).as_ref().context("nothing was recorded")?.audit();
+    pub fn final_check(&self) -> Result<(Stream, u64)> {
+        let (jobs, len) =
+            lock(&self.history).as_ref().context("nothing was recorded")?.final_check();
         Ok((self.offer(jobs, Pace::closed_loop())?, len))
     }
 
     pub fn verdict(self) -> Result<Verdict> {
-        lock(&self.book).take().context("nothing was recorded")?.close()
+        lock(&self.history).take().context("nothing was recorded")?.close()
     }
 }
 
 /// Waits for [`Load::accept_ledger`], and fails if the change is not one that the run was going to
 /// make.
 pub(crate) async fn await_acceptance(ledger: &KnownLedger) -> Result<()> {
-    let deadline = Instant::now() + OUTAGE_PATIENCE;
+    let deadline = Instant::now() + OUTAGE_TIMEOUT;
     while let Some(change) = ledger.change() {
         ensure!(Instant::now() < deadline, change);
         tokio::time::sleep(Duration::from_millis(10)).await;

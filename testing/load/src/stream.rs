@@ -13,18 +13,18 @@ use std::{io, panic};
 use anyhow::{Context, Result};
 use checker::{Answer, Attempt};
 
-use crate::lane::Lane;
-use crate::lines::Directory;
+use crate::connections::Endpoints;
 use crate::run::{Clock, lock};
+use crate::worker::Worker;
 use crate::{Job, Load, Pace, Population, Timeline};
 
 /// Several seconds' worth.
 const NOTE_BATCHES_MAX: usize = 16_384;
 /// A lane that runs out of work rests this long where nobody need wake it. That counts in every
 /// latency.
-const NAP: Duration = Duration::from_micros(50);
+const IDLE_SLEEP: Duration = Duration::from_micros(50);
 /// Lets every lane wake before its first job is due.
-const RUN_UP: Duration = Duration::from_millis(20);
+const START_DELAY: Duration = Duration::from_millis(20);
 /// The latest transfers have no latency yet, so live figures look this far back.
 const LIVE_LAG: Duration = Duration::from_millis(200);
 
@@ -43,7 +43,7 @@ pub(crate) type NoteSender = SyncSender<Vec<Note>>;
 /// What the lanes of one stream have in common.
 pub(crate) struct Shared {
     pub population: Population,
-    pub directory: Arc<Directory>,
+    pub endpoints: Arc<Endpoints>,
     pub clock: Clock,
     pub pace: Pace,
     start: OnceLock<Instant>,
@@ -54,7 +54,7 @@ pub(crate) struct Shared {
 pub struct Stream {
     shared: Arc<Shared>,
     timeline: Arc<Mutex<Timeline>>,
-    lanes: Vec<JoinHandle<io::Result<()>>>,
+    workers: Vec<JoinHandle<io::Result<()>>>,
     recorder: JoinHandle<()>,
 }
 
@@ -75,34 +75,36 @@ impl Load {
         pace: Pace,
         wait: impl FnOnce() -> Result<()>,
     ) -> Result<Stream> {
-        let (population, directory) = (self.population.clone(), self.directory.clone());
+        let (population, endpoints) = (self.population.clone(), self.endpoints.clone());
         let (start, end_ns) = (OnceLock::new(), u64::MAX.into());
         let shared =
-            Arc::new(Shared { population, directory, clock: self.clock, pace, start, end_ns });
+            Arc::new(Shared { population, endpoints, clock: self.clock, pace, start, end_ns });
         let (notes, inbox) = mpsc::sync_channel(NOTE_BATCHES_MAX);
-        let connected = Arc::new(Barrier::new(shared.pace.lanes + 1));
-        let mut lanes = Vec::new();
-        for index in 0..shared.pace.lanes {
+        let connected = Arc::new(Barrier::new(shared.pace.workers + 1));
+        let mut workers = Vec::new();
+        for index in 0..shared.pace.workers {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .enable_all()
-                .on_thread_park(|| thread::sleep(NAP))
+                .on_thread_park(|| thread::sleep(IDLE_SLEEP))
                 .build()?;
-            let mut lane = Lane::new(shared.clone(), index, notes.clone());
+            let mut worker = Worker::new(shared.clone(), index, notes.clone());
             let (shared, connected, jobs) = (shared.clone(), connected.clone(), jobs.clone());
-            lanes.push(thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
-                runtime.block_on(lane.connect());
-                connected.wait();
-                runtime.block_on(lane.run(jobs, shared.start()))
-            })?);
+            workers.push(thread::Builder::new().name(format!("lane-{index}")).spawn(
+                move || {
+                    runtime.block_on(worker.connect());
+                    connected.wait();
+                    runtime.block_on(worker.run(jobs, shared.start()))
+                },
+            )?);
         }
         connected.wait();
         let waited = wait().inspect_err(|_| shared.end_at(Duration::ZERO));
-        shared.start.get_or_init(|| Instant::now() + RUN_UP);
+        shared.start.get_or_init(|| Instant::now() + START_DELAY);
         waited?;
         let timeline = Arc::new(Mutex::new(Timeline::new(self.placement)));
         let (load, noted, start) = (self.clone(), timeline.clone(), shared.start());
         let recorder = thread::spawn(move || take_notes(&inbox, &load, &noted, start));
-        Ok(Stream { shared, timeline, lanes, recorder })
+        Ok(Stream { shared, timeline, workers, recorder })
     }
 }
 
@@ -121,7 +123,7 @@ impl Shared {
     }
 
     pub fn stop(&self) {
-        self.end_at(self.start().elapsed() + RUN_UP);
+        self.end_at(self.start().elapsed() + START_DELAY);
     }
 }
 
@@ -153,7 +155,7 @@ impl Stream {
     }
 
     /// The last second in a line, for people.
-    pub fn pulse(&self) -> String {
+    pub fn progress_line(&self) -> String {
         let end = self.elapsed().saturating_sub(LIVE_LAG);
         let span = end.saturating_sub(Duration::from_secs(1))..end;
         let rate = self.timeline().final_rate(span.clone());
@@ -173,8 +175,9 @@ impl Stream {
 
     /// Waits until every job has ended.
     pub fn finish(self) -> Result<Timeline> {
-        for lane in self.lanes {
-            lane.join()
+        for worker in self.workers {
+            worker
+                .join()
                 .unwrap_or_else(|cause| panic::resume_unwind(cause))
                 .context("a lane has no timer")?;
         }

@@ -10,7 +10,7 @@ use ledger::{AccountId, Outcome, Placement};
 use serde::{Deserialize, Serialize};
 use service::RetryReason;
 
-use crate::workload::HEAT;
+use crate::workload::HOT_PERIOD;
 use crate::{Job, Latencies};
 
 const SLICE: Duration = Duration::from_millis(100);
@@ -170,8 +170,8 @@ impl Timeline {
     pub fn hot_shares(&self) -> [Option<f64>; 2] {
         [0, 1].map(|side| {
             let (mut hot, mut all) = (0, 0);
-            for heat in self.slices.chunks(slice_of(HEAT)) {
-                let sample = heat.iter().flat_map(|slice| &slice.sample);
+            for period in self.slices.chunks(slice_of(HOT_PERIOD)) {
+                let sample = period.iter().flat_map(|slice| &slice.sample);
                 let mut accounts: Vec<_> = sample.map(|accounts| accounts[side]).collect();
                 accounts.sort_unstable();
                 hot += accounts.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap_or(0);

@@ -15,19 +15,19 @@ use crate::{Population, Shape, Share};
 
 /// The share of debits in which the hot creditor spends what it was paid.
 const SPENDING_SHARE: f64 = 0.01;
-const DOOMED_SHARE: f64 = 0.05;
+const UNAFFORDABLE_SHARE: f64 = 0.05;
 const RESUBMISSIONS_PER_TRANSFER: f64 = 0.01;
 const READS_PER_TRANSFER: f64 = 0.25;
 const JOBS_PER_TRANSFER: f64 = 1.0 + RESUBMISSIONS_PER_TRANSFER + READS_PER_TRANSFER;
 
 /// How long an account stays hot.
-pub(crate) const HEAT: Duration = Duration::from_secs(8);
+pub(crate) const HOT_PERIOD: Duration = Duration::from_secs(8);
 /// The hot creditor spends a credit between one and two of these after it was sent. A slow credit
 /// is then overtaken by the debit that needs it, which is the ledger's hardest case.
 const SPENDING_LAG: Duration = Duration::from_millis(20);
 const AMOUNT_MAX: f64 = 100_000.0;
 /// More than any account can hold.
-const DOOMED_AMOUNT: u64 = 1 << 56;
+const UNAFFORDABLE_AMOUNT: u64 = 1 << 56;
 /// Reads and resubmissions are about recent transfers, where a stale answer would show.
 const RECENT: usize = 1024;
 
@@ -72,17 +72,17 @@ pub struct Workload {
     burst_due: Duration,
     transfers: usize,
     recent: Vec<Transfer>,
-    takings: Takings,
+    unspent: HotCredits,
 }
 
 /// What the hot creditor has been sent and has not spent.
 #[derive(Clone, Debug, Default)]
-struct Takings {
+struct HotCredits {
     account: u64,
     spendable: u64,
-    ripening: u64,
+    delayed: u64,
     fresh: u64,
-    ripens_at: Duration,
+    next_step_at: Duration,
 }
 
 impl Workload {
@@ -99,7 +99,7 @@ impl Workload {
             burst_due: Duration::ZERO,
             transfers: 0,
             recent: Vec::with_capacity(RECENT),
-            takings: Takings::default(),
+            unspent: HotCredits::default(),
         }
     }
 
@@ -156,7 +156,7 @@ impl Workload {
         let [hot_debits, hot_credits] =
             [hot_debit_percent, hot_credit_percent].map(|it| f64::from(it) / 100.0);
         let (hot_debtor, hot_creditor) = self.hot_accounts_at(self.now);
-        self.takings.advance(hot_creditor, self.now);
+        self.unspent.advance(hot_creditor, self.now);
         let draw: f64 = self.random.random();
         let spends = draw < SPENDING_SHARE;
         let debit = match draw {
@@ -172,19 +172,19 @@ impl Workload {
 
     fn amount(&mut self, spends: bool, pays_hot: bool) -> u64 {
         let ordinary = AMOUNT_MAX.powf(self.random.random()) as u64;
-        if self.random.random_bool(DOOMED_SHARE) {
-            DOOMED_AMOUNT + ordinary
+        if self.random.random_bool(UNAFFORDABLE_SHARE) {
+            UNAFFORDABLE_AMOUNT + ordinary
         } else if spends {
-            self.takings.spend()
+            self.unspent.spend()
         } else {
-            self.takings.fresh += if pays_hot { ordinary } else { 0 };
+            self.unspent.fresh += if pays_hot { ordinary } else { 0 };
             ordinary
         }
     }
 
     /// An ordinary account to take the debits, and a thin one to take the credits.
     pub(crate) fn hot_accounts_at(&self, time: Duration) -> (u64, u64) {
-        let draw = scramble(self.seed, time.as_secs() / HEAT.as_secs());
+        let draw = scramble(self.seed, time.as_secs() / HOT_PERIOD.as_secs());
         let first_thin = self.population.first_thin();
         (
             draw % first_thin,
@@ -208,15 +208,14 @@ impl Workload {
     }
 }
 
-impl Takings {
+impl HotCredits {
     fn advance(&mut self, account: u64, now: Duration) {
         if account != self.account {
             *self = Self { account, ..Self::default() };
         }
-        if now >= self.ripens_at {
-            self.spendable +=
-                std::mem::replace(&mut self.ripening, std::mem::take(&mut self.fresh));
-            self.ripens_at = now + SPENDING_LAG;
+        if now >= self.next_step_at {
+            self.spendable += std::mem::replace(&mut self.delayed, std::mem::take(&mut self.fresh));
+            self.next_step_at = now + SPENDING_LAG;
         }
     }
 

@@ -30,7 +30,7 @@ enum RequestKind {
 
 impl AdminWorkload {
     pub fn operations(&self) -> impl Iterator<Item = Call> {
-        self.operations.iter().map(|&(id, action)| AdminRequest::Order(id, action).into())
+        self.operations.iter().map(|&(id, action)| AdminRequest::Operation(id, action).into())
     }
 
     /// Returns a call for a new operation. The IDs deliberately overlap with the transfers' IDs,
@@ -70,10 +70,10 @@ impl AdminWorkload {
             (FromMember, _) => {
                 return (
                     Caller::Member(target.member),
-                    AdminRequest::Order(TransferId(0), change).into(),
+                    AdminRequest::Operation(TransferId(0), change).into(),
                 );
             }
-            (Repeat, Some((id, action))) => AdminRequest::Order(id, action).into(),
+            (Repeat, Some((id, action))) => AdminRequest::Operation(id, action).into(),
             (OtherContent, Some((id, _))) => self.operation_with_id(id, change),
             (CutOff, _) => self.new_operation(AdminAction::CutOff),
             _ => self.new_operation(change),
@@ -83,7 +83,7 @@ impl AdminWorkload {
 
     fn operation_with_id(&mut self, id: AdminOpId, action: AdminAction) -> Call {
         self.operations.push((id, action));
-        AdminRequest::Order(id, action).into()
+        AdminRequest::Operation(id, action).into()
     }
 }
 

@@ -111,7 +111,7 @@ impl Clients {
         let cuts = self.cuts.iter().map(|(at, fault)| Event::Fault((*at).into(), fault.clone()));
         let attempts = self.calls.iter().filter_map(Sent::attempt).map(Event::Attempt);
         let admin_attempts =
-            self.calls.iter().filter_map(Sent::admin_attempt).map(|it| Event::Office(it.into()));
+            self.calls.iter().filter_map(Sent::admin_attempt).map(|it| Event::Admin(it.into()));
         let mut checker = Checker::default();
         admin_attempts.chain([Event::WholeLedger]).for_each(|event| checker.record(&event));
         openings.chain(cuts).chain(attempts).for_each(|event| checker.record(&event));

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use config::Cluster;
-use drill::{Figures, Settings, Stage};
+use drill::{Figures, Settings, Testbed};
 use lab::Lab;
 
 use super::require_status;
@@ -141,9 +141,11 @@ pub fn run(Args { run, flood, generators, listen, join }: Args) -> Result<Report
         TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))
     };
     let others = listen.map(bind).transpose()?.zip(generators);
-    run.perform(false, |mut stage| {
-        others.map(|(port, generators)| stage.gather_crew(&port, generators)).transpose()?;
-        drill::bench(stage, flood)
+    run.perform(false, |mut testbed| {
+        others
+            .map(|(port, generators)| testbed.gather_generators(&port, generators))
+            .transpose()?;
+        drill::bench(testbed, flood)
     })
 }
 
@@ -151,7 +153,7 @@ impl Run {
     pub fn perform(
         self,
         needs_lab: bool,
-        scenario: impl FnOnce(Stage) -> Result<Figures>,
+        scenario: impl FnOnce(Testbed) -> Result<Figures>,
     ) -> Result<Report> {
         // Create the output files first, so that a bad path fails before a long run and not after
         // it.
@@ -185,14 +187,14 @@ impl Run {
                 (watchdog.lab().cluster()?, Some(watchdog.lab().clone()), Some(watchdog))
             }
         };
-        let stage = Stage::set(
+        let testbed = Testbed::prepare(
             &cluster,
             lab,
             self.settings(),
             history,
             Box::new(move |line| progress.show(line)),
         )?;
-        let figures = scenario(stage)?;
+        let figures = scenario(testbed)?;
         if let Some(mut file) = plot {
             file.write_all(figures.plot.svg().as_bytes()).context("cannot write the plot")?;
         }

@@ -49,8 +49,8 @@ pub fn run(
     Args { name, site, behind, highest, disaster, run, .. }: Args,
 ) -> anyhow::Result<Report> {
     match name {
-        Some(drill) => run.perform(drill.needs_lab(), |stage| {
-            drill.run(stage, DrillOptions { site, behind, highest, disaster })
+        Some(drill) => run.perform(drill.needs_lab(), |testbed| {
+            drill.run(testbed, DrillOptions { site, behind, highest, disaster })
         }),
         None => Ok(list()),
     }

@@ -106,7 +106,7 @@ enum Action {
     Relay(LabDirectory),
     /// Wait until standard input closes, and then stop the lab
     #[command(hide = true, after_help = AFTER_HELP)]
-    Keeper {
+    Watchdog {
         /// Remove the directory too
         #[arg(long)]
         remove: bool,
@@ -197,7 +197,7 @@ pub fn run(Args { action }: Args) -> Result<Report> {
         Action::Restore { from, which, directory } => restore(&from, &which, directory),
         Action::Down(directory) => directory.apply(&[], Lab::down, "the lab is down".to_owned()),
         Action::Relay(directory) => lab::run_relay(&directory.dir).map(|()| Report::new(&(), "")),
-        Action::Keeper { remove, directory } => {
+        Action::Watchdog { remove, directory } => {
             lab::run_watchdog(&directory.dir, remove).map(|()| Report::new(&(), ""))
         }
     }

@@ -64,7 +64,7 @@ impl Room {
     }
 
     pub fn folder(&self) -> &Path {
-        self.lab().folder()
+        self.lab().directory()
     }
 
     pub fn cluster(&self) -> Cluster {

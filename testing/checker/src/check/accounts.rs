@@ -3,13 +3,13 @@
 
 use ledger::{AccountId, AccountStatus, Change, MemberId, Opening, OverdraftLimit, Transfer};
 
+use super::admin::ChangeOutcome;
 use super::changes;
 use super::cutoffs::Gains;
-use super::orders::Amendment;
 use super::reads::{self, Read};
+use super::settings::{AccountSettings, Span};
 use super::shards::Shards;
 use super::take_while;
-use super::terms::{Span, Terms};
 use super::timeline::{Leg, Timeline};
 use crate::{Promise, Request, Time, Verdict};
 
@@ -24,35 +24,35 @@ struct Decline {
 
 /// What the first pass hands to the second.
 #[derive(Debug, Default)]
-pub(super) struct Books {
-    shards: Shards<Book>,
-    pub terms: Terms,
+pub(super) struct Accounts {
+    shards: Shards<AccountShard>,
+    pub settings: AccountSettings,
     /// What has come from the issuer since the openings.
     funded: i128,
 }
 
 #[derive(Debug, Default)]
-struct Book {
+struct AccountShard {
     openings: Vec<Opening>,
     legs: Vec<Leg>,
     declines: Vec<Decline>,
     reads: Vec<Read>,
-    amendments: Vec<Amendment>,
+    change_outcomes: Vec<ChangeOutcome>,
 }
 
-impl Books {
+impl Accounts {
     pub fn open(&mut self, opening: Opening) {
         self.of(opening.account).openings.push(opening);
     }
 
     pub fn owners_by_shard(&self) -> impl Iterator<Item = foldhash::HashMap<AccountId, MemberId>> {
-        self.shards.iter().map(|book| {
-            book.openings.iter().map(|opening| (opening.account, opening.member)).collect()
+        self.shards.iter().map(|shard| {
+            shard.openings.iter().map(|opening| (opening.account, opening.member)).collect()
         })
     }
 
     pub fn openings_by_shard(&self) -> impl Iterator<Item = &[Opening]> {
-        self.shards.iter().map(|book| &*book.openings)
+        self.shards.iter().map(|shard| &*shard.openings)
     }
 
     /// Enters a transfer that settled; or, if it was never acknowledged, one that may have.
@@ -78,10 +78,10 @@ impl Books {
         self.of(read.account).reads.push(read);
     }
 
-    pub fn enter_amendment(&mut self, amendment: Amendment) {
-        let Amendment { change, span, refusal } = amendment;
+    pub fn enter_change(&mut self, change_outcome: ChangeOutcome) {
+        let ChangeOutcome { change, span, refusal } = change_outcome;
         if refusal.is_none() {
-            self.terms.enter(&amendment);
+            self.settings.enter(&change_outcome);
         }
         if let (Change::Fund(account, amount), None) = (change, refusal) {
             let change = amount.get().cast_signed();
@@ -94,7 +94,7 @@ impl Books {
             self.funded += if span.to == Time::NEVER { 0 } else { i128::from(change) };
         }
         if let Some(account) = change.account() {
-            self.of(account).amendments.push(amendment);
+            self.of(account).change_outcomes.push(change_outcome);
         }
     }
 
@@ -103,7 +103,7 @@ impl Books {
         let moved = self
             .shards
             .into_iter()
-            .map(|book| book.judge(&self.terms, &mut timeline, gains, verdict));
+            .map(|shard| shard.judge(&self.settings, &mut timeline, gains, verdict));
         let drift = moved.sum::<i128>() - self.funded;
         if drift != 0 && verdict.checked.accounts_reconciled == verdict.checked.accounts_moved {
             verdict.report(
@@ -115,16 +115,16 @@ impl Books {
         }
     }
 
-    fn of(&mut self, account: AccountId) -> &mut Book {
+    fn of(&mut self, account: AccountId) -> &mut AccountShard {
         self.shards.of(account.get())
     }
 }
 
-impl Book {
+impl AccountShard {
     /// Returns how far the accounts that were read at the end have moved in all.
     fn judge(
         mut self,
-        terms: &Terms,
+        settings: &AccountSettings,
         timeline: &mut Timeline,
         gains: &mut Gains,
         verdict: &mut Verdict,
@@ -132,22 +132,28 @@ impl Book {
         self.sort(verdict);
         let (mut legs, mut declines, mut reads) = (&*self.legs, &*self.declines, &*self.reads);
         let mut openings = self.openings.iter().peekable();
-        let (mut amendments, mut drift) = (&*self.amendments, 0);
-        while let Some(id) = next_account(legs, declines, reads, amendments) {
+        let (mut change_outcomes, mut drift) = (&*self.change_outcomes, 0);
+        while let Some(id) = next_account(legs, declines, reads, change_outcomes) {
             let legs = take_while(&mut legs, |leg| leg.account == id);
             let declines = take_while(&mut declines, |decline| decline.account == id);
             let reads = take_while(&mut reads, |read| read.account == id);
-            let amendments =
-                take_while(&mut amendments, |amendment| amendment.change.account() == Some(id));
+            let change_outcomes = take_while(&mut change_outcomes, |change_outcome| {
+                change_outcome.change.account() == Some(id)
+            });
             while openings.next_if(|opening| opening.account < id).is_some() {}
             let opening = openings.next_if(|opening| opening.account == id);
-            reads.iter().for_each(|read| read.judge_terms(opening, terms, verdict));
+            reads.iter().for_each(|read| read.judge_settings(opening, settings, verdict));
             timeline.load(legs);
-            let account =
-                opening.map(|opening| Account { opening, legs, timeline, terms, amendments });
-            amendments
-                .iter()
-                .for_each(|amendment| changes::judge(amendment, account.as_ref(), verdict));
+            let account = opening.map(|opening| Account {
+                opening,
+                legs,
+                timeline,
+                settings,
+                change_outcomes,
+            });
+            change_outcomes.iter().for_each(|change_outcome| {
+                changes::judge(change_outcome, account.as_ref(), verdict)
+            });
             let Some(account) = account else { continue };
             gains.enter(account.opening.member, legs);
             account.judge_status(verdict);
@@ -164,7 +170,7 @@ impl Book {
         self.legs.sort_unstable_by_key(|leg| (leg.account, leg.sent));
         self.declines.sort_unstable_by_key(|decline| (decline.account, decline.sent));
         self.reads.sort_unstable_by_key(|read| (read.account, read.sent));
-        self.amendments.sort_by_key(|amendment| amendment.change.account());
+        self.change_outcomes.sort_by_key(|change_outcome| change_outcome.change.account());
         for [one, next] in self.openings.array_windows() {
             if one.account == next.account && one != next {
                 verdict.report(
@@ -180,13 +186,14 @@ fn next_account(
     legs: &[Leg],
     declines: &[Decline],
     reads: &[Read],
-    amendments: &[Amendment],
+    change_outcomes: &[ChangeOutcome],
 ) -> Option<AccountId> {
     let leg = legs.first().map(|leg| leg.account);
     let decline = declines.first().map(|decline| decline.account);
     let read = reads.first().map(|read| read.account);
-    let amendment = amendments.first().and_then(|amendment| amendment.change.account());
-    [leg, decline, read, amendment].into_iter().flatten().min()
+    let change_outcome =
+        change_outcomes.first().and_then(|change_outcome| change_outcome.change.account());
+    [leg, decline, read, change_outcome].into_iter().flatten().min()
 }
 
 pub(super) struct Account<'a> {
@@ -194,8 +201,8 @@ pub(super) struct Account<'a> {
     /// In the order of their sending.
     pub legs: &'a [Leg],
     pub timeline: &'a Timeline,
-    pub terms: &'a Terms,
-    pub amendments: &'a [Amendment],
+    pub settings: &'a AccountSettings,
+    pub change_outcomes: &'a [ChangeOutcome],
 }
 
 impl Account<'_> {
@@ -205,7 +212,7 @@ impl Account<'_> {
     }
 
     pub fn may_be(&self, status: AccountStatus, span: Span) -> bool {
-        self.terms.may_be(self.opening.account, self.opening.member, status, span)
+        self.settings.may_be(self.opening.account, self.opening.member, status, span)
     }
 
     fn judge_status(&self, verdict: &mut Verdict) {
@@ -230,7 +237,7 @@ impl Account<'_> {
             let (_, possible) = self.timeline.possible_by(acknowledged);
             let (_, certain) = self.timeline.certain_before(Time(acknowledged.0 + 1));
             let limit = self
-                .terms
+                .settings
                 .limits(self.opening, Span { from: acknowledged, to: acknowledged })
                 .max();
             let short = certain.debits - possible.credits - self.funds(limit);
@@ -259,7 +266,7 @@ impl Account<'_> {
         let (_, possible) = self.timeline.possible_by(answered);
         if account == transfer.debit {
             let (_, certain) = self.timeline.certain_before(sent);
-            let limit = self.terms.limits(self.opening, Span { from: sent, to: answered }).min();
+            let limit = self.settings.limits(self.opening, Span { from: sent, to: answered }).min();
             let funds = self.funds(limit) + certain.credits - possible.debits;
             if amount <= funds {
                 let explanation = format_args!(

@@ -4,13 +4,17 @@
 use ledger::{AccountStatus, Change, Refusal};
 
 use super::accounts::Account;
-use super::orders::Amendment;
-use super::terms::Span;
+use super::admin::ChangeOutcome;
+use super::settings::Span;
 use crate::{Promise, Time, Verdict};
 
 /// `account` is `None` if it does not exist.
-pub(super) fn judge(amendment: &Amendment, account: Option<&Account<'_>>, verdict: &mut Verdict) {
-    let &Amendment { change, span, refusal } = amendment;
+pub(super) fn judge(
+    change_outcome: &ChangeOutcome,
+    account: Option<&Account<'_>>,
+    verdict: &mut Verdict,
+) {
+    let &ChangeOutcome { change, span, refusal } = change_outcome;
     let is_possible = match (account, refusal) {
         _ if span.to == Time::NEVER => true,
         (None, _) => refusal == Some(Refusal::UnknownAccount),
@@ -20,7 +24,7 @@ pub(super) fn judge(amendment: &Amendment, account: Option<&Account<'_>>, verdic
     if !is_possible {
         verdict.report(
             Promise::Changes,
-            format_args!("{amendment}, which cannot be true of that account"),
+            format_args!("{change_outcome}, which cannot be true of that account"),
         );
     }
 }
@@ -40,9 +44,9 @@ impl Account<'_> {
         let (least, most) = self.balance_bounds(span);
         match (reason, change) {
             (Refusal::AccountClosed, _) => self.may_be(AccountStatus::Closed, span),
-            (Refusal::AccountBlocked, Change::Fund(..)) => {
-                self.terms.may_be_barred(self.opening.account, self.opening.member, span)
-            }
+            (Refusal::AccountBlocked, Change::Fund(..)) => self
+                .settings
+                .may_be_blocked_or_suspended(self.opening.account, self.opening.member, span),
             (Refusal::NotEmpty, Change::Close(_)) => (least, most) != (0, 0),
             (Refusal::LimitInUse, Change::SetLimit(_, limit)) => {
                 least + i128::from(limit.get()) < 0
@@ -54,8 +58,11 @@ impl Account<'_> {
     }
 
     fn is_closed_before(&self, time: Time) -> bool {
-        let closes = |it: &Amendment| matches!(it.change, Change::Close(_)) && it.refusal.is_none();
-        self.amendments.iter().any(|amendment| closes(amendment) && amendment.span.to < time)
+        let closes =
+            |it: &ChangeOutcome| matches!(it.change, Change::Close(_)) && it.refusal.is_none();
+        self.change_outcomes
+            .iter()
+            .any(|change_outcome| closes(change_outcome) && change_outcome.span.to < time)
     }
 
     fn balance_bounds(&self, span: Span) -> (i128, i128) {

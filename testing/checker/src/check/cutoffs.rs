@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use ledger::{Cutoff, CutoffNumber, MemberId};
 use service::Caller;
 
-use super::terms::Span;
+use super::settings::Span;
 use super::timeline::Leg;
 use crate::{AdminAnswer, AdminAttempt, AdminRequest, Page, Promise, Time, Verdict};
 

@@ -9,14 +9,14 @@ use std::fmt;
 use ledger::{CutoffNumber, MemberId, Movement, Opening, Outcome, Transfer};
 use uuid::Uuid;
 
-use super::accounts::Books;
-use super::past::Story;
+use super::accounts::Accounts;
+use super::queries::IdHistory;
 use super::shards::Shards;
 use crate::{Page, Promise, Request, Time, Verdict};
 
 /// A posting, and where in whose feed it was seen.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Sighting {
+pub(super) struct SeenPosting {
     pub posting: Movement,
     pub seen: Time,
     member: MemberId,
@@ -25,7 +25,7 @@ pub(super) struct Sighting {
 
 #[derive(Debug, Default)]
 pub(super) struct Feeds {
-    by_account: Shards<Vec<Sighting>>,
+    by_account: Shards<Vec<SeenPosting>>,
     pages: Vec<Summary>,
 }
 
@@ -42,8 +42,8 @@ impl Feeds {
     pub fn record(&mut self, page: &Page) {
         let Page { member, number, answered: seen, complete_through, is_last, .. } = *page;
         for (line, &posting) in page.postings.iter().enumerate() {
-            let sighting = Sighting { posting, seen, member, place: (number, line as u16) };
-            self.by_account.of(posting.account.get()).push(sighting);
+            let seen_posting = SeenPosting { posting, seen, member, place: (number, line as u16) };
+            self.by_account.of(posting.account.get()).push(seen_posting);
         }
         let earliest_cutoff = page.postings.iter().map(|posting| posting.cutoff).min();
         self.pages.push(Summary { member, number, earliest_cutoff, complete_through, is_last });
@@ -53,23 +53,23 @@ impl Feeds {
     /// sorted.
     pub fn judge(
         mut self,
-        books: &Books,
+        accounts: &Accounts,
         verdict: &mut Verdict,
-    ) -> (Shards<Vec<Sighting>>, Vec<MemberId>) {
+    ) -> (Shards<Vec<SeenPosting>>, Vec<MemberId>) {
         self.pages.sort_unstable_by_key(|page| (page.member, page.number));
         self.pages
             .chunk_by(|one, next| one.member == next.member)
             .for_each(|it| judge_cutoffs(it, verdict));
-        let mut by_id = Shards::<Vec<Sighting>>::default();
-        for (mut shard, openings) in self.by_account.into_iter().zip(books.openings_by_shard()) {
+        let mut by_id = Shards::<Vec<SeenPosting>>::default();
+        for (mut shard, openings) in self.by_account.into_iter().zip(accounts.openings_by_shard()) {
             shard.sort_unstable_by_key(|it| (it.posting.account, it.member, it.place));
             let openings: foldhash::HashMap<_, _> =
                 openings.iter().filter(|_| !shard.is_empty()).map(|it| (it.account, it)).collect();
             for run in shard.chunk_by(|one, next| one.posting.account == next.posting.account) {
                 judge_account(run, openings.get(&run[0].posting.account).copied(), verdict);
             }
-            for sighting in shard.into_iter().filter(|it| it.posting.counterparty.is_some()) {
-                by_id.of(sighting.posting.transfer.0).push(sighting);
+            for seen_posting in shard.into_iter().filter(|it| it.posting.counterparty.is_some()) {
+                by_id.of(seen_posting.posting.transfer.0).push(seen_posting);
             }
         }
         let mut ended: Vec<_> =
@@ -94,18 +94,19 @@ fn judge_cutoffs(pages: &[Summary], verdict: &mut Verdict) {
     }
 }
 
-fn judge_account(sightings: &[Sighting], opening: Option<&Opening>, verdict: &mut Verdict) {
+fn judge_account(seen_postings: &[SeenPosting], opening: Option<&Opening>, verdict: &mut Verdict) {
     let mut before = opening.map_or(0, |opening| opening.balance.0);
-    verdict.checked.postings += sightings.len() as u64;
-    for sighting @ Sighting { posting, member, .. } in sightings {
+    verdict.checked.postings += seen_postings.len() as u64;
+    for seen_posting @ SeenPosting { posting, member, .. } in seen_postings {
         if opening.is_none_or(|opening| opening.member != *member) {
-            verdict.report(Promise::Feeds, format_args!("{sighting}, whose account that is not"));
+            verdict
+                .report(Promise::Feeds, format_args!("{seen_posting}, whose account that is not"));
             continue;
         }
         if before.checked_add(posting.change) != Some(posting.balance.0) {
             verdict.report(
                 Promise::Feeds,
-                format_args!("{sighting}, which does not follow from {before}"),
+                format_args!("{seen_posting}, which does not follow from {before}"),
             );
         }
         before = posting.balance.0;
@@ -113,29 +114,32 @@ fn judge_account(sightings: &[Sighting], opening: Option<&Opening>, verdict: &mu
 }
 
 /// The story's sightings are in the order of their amounts, so the debit is first.
-pub(super) fn judge_legs(story: &Story, ended: &[MemberId], verdict: &mut Verdict) {
-    let decision = story.decision();
+pub(super) fn judge_legs(history: &IdHistory, ended: &[MemberId], verdict: &mut Verdict) {
+    let decision = history.decision();
     let explains = |transfer: Transfer| {
         decision.is_none_or(|known| (known.transfer, known.outcome) == (transfer, Outcome::Settled))
-            && story.sightings.iter().all(|sighting| sighting.is_leg_of(transfer))
+            && history.seen_postings.iter().all(|seen_posting| seen_posting.is_leg_of(transfer))
     };
     let mut report = |words: fmt::Arguments| verdict.report(Promise::Feeds, words);
-    let first_seen = story.sightings.iter().min_by_key(|sighting| sighting.seen);
+    let first_seen = history.seen_postings.iter().min_by_key(|seen_posting| seen_posting.seen);
     let cause =
-        first_seen.and_then(|first| story.causes(first.seen).find(|it| explains(it.transfer)));
+        first_seen.and_then(|first| history.causes(first.seen).find(|it| explains(it.transfer)));
     if let (Some(first), None) = (first_seen, cause) {
         return report(format_args!("{first}, but no such transfer can have settled by then"));
     }
-    for [one, next] in story.sightings.array_windows() {
+    for [one, next] in history.seen_postings.array_windows() {
         if one.posting.change == next.posting.change || one.posting.cutoff != next.posting.cutoff {
             report(format_args!("{one}; and also {next}"));
         }
     }
-    let Some(settled) = cause.or_else(|| story.settled()) else { return };
+    let Some(settled) = cause.or_else(|| history.settled()) else { return };
     let Transfer { debit, credit, .. } = settled.transfer;
     for (account, owner) in [(debit, settled.debit_owner), (credit, settled.credit_owner)] {
         if let Some(member) = owner.filter(|owner| ended.binary_search(owner).is_ok())
-            && !story.sightings.iter().any(|sighting| sighting.posting.account == account)
+            && !history
+                .seen_postings
+                .iter()
+                .any(|seen_posting| seen_posting.posting.account == account)
         {
             let request = Request::Transfer(settled.transfer);
             report(format_args!(
@@ -145,7 +149,7 @@ pub(super) fn judge_legs(story: &Story, ended: &[MemberId], verdict: &mut Verdic
     }
 }
 
-impl Sighting {
+impl SeenPosting {
     fn is_leg_of(&self, Transfer { debit, credit, amount, .. }: Transfer) -> bool {
         let Movement { account, counterparty, change, .. } = self.posting;
         let amount = amount.get().cast_signed();
@@ -157,7 +161,7 @@ impl Sighting {
     }
 }
 
-impl fmt::Display for Sighting {
+impl fmt::Display for SeenPosting {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self {
             posting: Movement { transfer, account, change, balance, cutoff, .. },

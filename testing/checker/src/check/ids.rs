@@ -8,8 +8,8 @@ use std::fmt;
 use ledger::{AccountId, AccountStatus, DeclineReason, MemberId, Outcome, Transfer};
 use service::Caller;
 
-use super::accounts::Books;
-use super::terms::Span;
+use super::accounts::Accounts;
+use super::settings::Span;
 use crate::{Answer, Promise, Request, Site, Time, Verdict};
 
 /// An attempt at a transfer, packed for tens of millions.
@@ -90,13 +90,13 @@ impl fmt::Display for Submission {
 }
 
 /// `same_id` holds all the attempts under one ID, in the order of their sending.
-pub(super) fn judge(same_id: &[Submission], books: &mut Books, verdict: &mut Verdict) {
+pub(super) fn judge(same_id: &[Submission], accounts: &mut Accounts, verdict: &mut Verdict) {
     for submission in same_id {
         judge_entitlement(submission, verdict);
     }
     let decided = same_id.iter().filter_map(|submission| Some((submission, submission.outcome()?)));
     let Some((first, outcome)) = decided.min_by_key(|(submission, _)| submission.answered) else {
-        return judge_undecided(same_id, books, verdict);
+        return judge_undecided(same_id, accounts, verdict);
     };
     let mut entitled = same_id.iter().filter(|submission| submission.is_entitled());
     let earliest = entitled.find(|submission| submission.transfer == first.transfer);
@@ -110,7 +110,7 @@ pub(super) fn judge(same_id: &[Submission], books: &mut Books, verdict: &mut Ver
             );
         }
     }
-    judge_outcome(first, outcome, sent, books, verdict);
+    judge_outcome(first, outcome, sent, accounts, verdict);
 }
 
 /// A stranger may be told of a true conflict as well, since that reveals nothing of any account.
@@ -152,7 +152,7 @@ fn judge_outcome(
     first: &Submission,
     outcome: Outcome,
     sent: Time,
-    books: &mut Books,
+    accounts: &mut Accounts,
     verdict: &mut Verdict,
 ) {
     let Submission { transfer, answered, .. } = *first;
@@ -164,7 +164,7 @@ fn judge_outcome(
                 format_args!("{first}, but one of its accounts does not exist"),
             );
         }
-        return books.enter(transfer, sent, answered);
+        return accounts.enter(transfer, sent, answered);
     };
     verdict.checked.declined += 1;
     verdict.checked.declined_for_funds += u64::from(reason == DeclineReason::InsufficientFunds);
@@ -178,22 +178,26 @@ fn judge_outcome(
     match reason {
         DeclineReason::UnknownAccount if !first.has_both_accounts() => {}
         DeclineReason::InsufficientFunds if first.debit_owner.is_some() => {
-            books.enter_decline(transfer.debit, transfer, sent, answered)
+            accounts.enter_decline(transfer.debit, transfer, sent, answered)
         }
         DeclineReason::Overflow if first.credit_owner.is_some() => {
-            books.enter_decline(transfer.credit, transfer, sent, answered)
+            accounts.enter_decline(transfer.credit, transfer, sent, answered)
         }
         DeclineReason::AccountBlocked
-            if either(&|id, owner| books.terms.may_be_barred(id, owner, span)) => {}
+            if either(&|id, owner| {
+                accounts.settings.may_be_blocked_or_suspended(id, owner, span)
+            }) => {}
         DeclineReason::AccountClosed
-            if either(&|id, owner| books.terms.may_be(id, owner, AccountStatus::Closed, span)) => {}
+            if either(&|id, owner| {
+                accounts.settings.may_be(id, owner, AccountStatus::Closed, span)
+            }) => {}
         _ => verdict
             .report(Promise::Answers, format_args!("{first}, which is not true of its accounts")),
     }
 }
 
 /// Nobody was told an outcome, so each content that no conflict rules out may have settled.
-fn judge_undecided(same_id: &[Submission], books: &mut Books, verdict: &mut Verdict) {
+fn judge_undecided(same_id: &[Submission], accounts: &mut Accounts, verdict: &mut Verdict) {
     let first_conflict = conflicts(same_id).min_by_key(|conflict| conflict.answered);
     let decided_by = first_conflict.map_or(Time::NEVER, |conflict| conflict.answered);
     let mut ruled_out: Vec<_> = conflicts(same_id).map(|conflict| conflict.transfer).collect();
@@ -216,7 +220,7 @@ fn judge_undecided(same_id: &[Submission], books: &mut Books, verdict: &mut Verd
     verdict.checked.unresolved += u64::from(!candidates.is_empty());
     for (transfer, sent, has_both_accounts) in candidates {
         if has_both_accounts {
-            books.enter(transfer, sent, Time::NEVER);
+            accounts.enter(transfer, sent, Time::NEVER);
         }
     }
 }

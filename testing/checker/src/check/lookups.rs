@@ -4,31 +4,34 @@ use service::Caller;
 use uuid::Uuid;
 
 use super::ids::Submission;
-use super::past::Story;
+use super::queries::IdHistory;
 use crate::{Found, Lookup, Promise, Verdict, event};
 
-pub(super) fn judge(lookup: &Lookup, story: &Story, verdict: &mut Verdict) {
+pub(super) fn judge(lookup: &Lookup, history: &IdHistory, verdict: &mut Verdict) {
     let Lookup { caller, id, sent, answered, found } = *lookup;
     verdict.checked.lookups += 1;
     verdict.checked.lookups_of_nothing += u64::from(found == Found::Nothing);
-    if let Some(fault) = fault(lookup, story) {
+    if let Some(discrepancy) = discrepancy(lookup, history) {
         let (id, caller) = (Uuid::from_u128(id.0), event::name(caller));
         let explanation = format_args!(
-            "a lookup of {id} by {caller}, sent at {sent}, found {found:?} at {answered}, {fault}"
+            "a lookup of {id} by {caller}, sent at {sent}, found {found:?} at {answered}, {discrepancy}"
         );
         verdict.report(Promise::Lookups, explanation);
     }
 }
 
-fn fault(&Lookup { caller, sent, answered, found, .. }: &Lookup, story: &Story) -> Option<String> {
-    let decision = story.decision();
+fn discrepancy(
+    &Lookup { caller, sent, answered, found, .. }: &Lookup,
+    history: &IdHistory,
+) -> Option<String> {
+    let decision = history.decision();
     // If nobody learnt the decision, any content that was sent in time may hold the ID.
-    let mut holders = story
+    let mut holders = history
         .causes(answered)
         .filter(|it| decision.is_none_or(|known| known.transfer == it.transfer));
     match found {
         Found::Nothing => {
-            let taken = story.known_taken();
+            let taken = history.known_taken();
             (taken < sent).then(|| format!("though the ID was known at {taken} to be taken"))
         }
         Found::Forbidden => holders.all(|holder| is_party(caller, holder)).then(|| {

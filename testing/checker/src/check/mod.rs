@@ -10,24 +10,24 @@
 //! effect at any time after its sending, or never. So a violation is a proof, never a suspicion.
 
 mod accounts;
+mod admin;
 mod changes;
 mod cutoffs;
 mod cuts;
 mod feeds;
 mod ids;
 mod lookups;
-mod orders;
-mod past;
+mod queries;
 mod reads;
+mod settings;
 mod shards;
-mod terms;
 mod timeline;
 
-use self::accounts::Books;
+use self::accounts::Accounts;
 use self::cutoffs::{Cutoffs, FeedSums};
 use self::cuts::{Cuts, LinkChange};
 use self::ids::Submission;
-use self::past::Past;
+use self::queries::Queries;
 use self::reads::Read;
 use self::shards::Shards;
 use crate::{AdminAttempt, Answer, Attempt, Event, Promise, Request, Time, Verdict};
@@ -38,10 +38,10 @@ type Submissions = Shards<Vec<Submission>>;
 #[derive(Debug, Default)]
 pub struct Checker {
     by_debit: Submissions,
-    books: Books,
-    past: Past,
+    accounts: Accounts,
+    queries: Queries,
     link_changes: Vec<LinkChange>,
-    office: Vec<AdminAttempt>,
+    admin_attempts: Vec<AdminAttempt>,
     is_whole_ledger: bool,
     feed_sums: FeedSums,
     verdict: Verdict,
@@ -50,13 +50,13 @@ pub struct Checker {
 impl Checker {
     pub fn record(&mut self, event: &Event) {
         match event {
-            Event::Opening(opening) => self.books.open(*opening),
+            Event::Opening(opening) => self.accounts.open(*opening),
             Event::Attempt(attempt) => self.record_attempt(attempt),
-            Event::Office(attempt) => self.office.push(AdminAttempt::clone(attempt)),
+            Event::Admin(attempt) => self.admin_attempts.push(AdminAttempt::clone(attempt)),
             Event::WholeLedger => self.is_whole_ledger = true,
-            Event::Lookup(lookup) => self.past.lookups.of(lookup.id.0).push(*lookup),
+            Event::Lookup(lookup) => self.queries.lookups.of(lookup.id.0).push(*lookup),
             Event::Page(page) => {
-                self.past.feeds.record(page);
+                self.queries.feeds.record(page);
                 self.feed_sums.record(page);
             }
             Event::Fault(at, fault) => self.link_changes.extend(LinkChange::of(*at, fault)),
@@ -66,32 +66,34 @@ impl Checker {
     pub fn verdict(self) -> Verdict {
         let Self {
             by_debit,
-            mut books,
-            past,
+            mut accounts,
+            queries,
             link_changes,
-            office,
+            admin_attempts,
             is_whole_ledger,
             feed_sums,
             mut verdict,
         } = self;
         let mut cutoffs = Cutoffs::default();
-        orders::judge(&office, &mut cutoffs, &mut verdict)
+        admin::judge(&admin_attempts, &mut cutoffs, &mut verdict)
             .into_iter()
-            .for_each(|it| books.enter_amendment(it));
-        office.iter().for_each(|attempt| cutoffs.judge_fetch(attempt, &mut verdict));
+            .for_each(|it| accounts.enter_change(it));
+        admin_attempts.iter().for_each(|attempt| cutoffs.judge_fetch(attempt, &mut verdict));
         let mut gains = cutoffs.into_gains(is_whole_ledger, &mut verdict);
         let mut cuts = Cuts::new(link_changes);
-        let judges = past.judges(&books, &mut verdict);
-        for (mut shard, judge_past) in look_up_accounts(by_debit, &books).into_iter().zip(judges) {
+        let judges = queries.judges(&accounts, &mut verdict);
+        for (mut shard, judge_queries) in
+            look_up_accounts(by_debit, &accounts).into_iter().zip(judges)
+        {
             shard.sort_unstable_by_key(|submission| (submission.transfer.id, submission.sent));
-            judge_past(&shard, &mut verdict);
+            judge_queries(&shard, &mut verdict);
             for same_id in shard.chunk_by(|one, next| one.transfer.id == next.transfer.id) {
-                ids::judge(same_id, &mut books, &mut verdict);
+                ids::judge(same_id, &mut accounts, &mut verdict);
                 cuts.observe(same_id);
             }
         }
         cuts.judge(&mut verdict);
-        books.judge(&mut gains, &mut verdict);
+        accounts.judge(&mut gains, &mut verdict);
         gains.judge(&feed_sums, &mut verdict);
         verdict
     }
@@ -109,7 +111,7 @@ impl Checker {
             }
             Request::Balance(account) => {
                 if let Some(answer) = answer {
-                    self.books.enter_read(Read::new(caller, account, sent, answer));
+                    self.accounts.enter_read(Read::new(caller, account, sent, answer));
                 }
             }
         }
@@ -141,15 +143,15 @@ impl Checker {
 }
 
 /// Passes each submission through the shards of its two accounts, and leaves it in that of its ID.
-fn look_up_accounts(by_debit: Submissions, books: &Books) -> Submissions {
+fn look_up_accounts(by_debit: Submissions, accounts: &Accounts) -> Submissions {
     let (mut by_credit, mut by_id) = (Submissions::default(), Submissions::default());
-    for (shard, owners) in by_debit.into_iter().zip(books.owners_by_shard()) {
+    for (shard, owners) in by_debit.into_iter().zip(accounts.owners_by_shard()) {
         for mut submission in shard {
             submission.debit_owner = owners.get(&submission.transfer.debit).copied();
             by_credit.of(submission.transfer.credit.get()).push(submission);
         }
     }
-    for (shard, owners) in by_credit.into_iter().zip(books.owners_by_shard()) {
+    for (shard, owners) in by_credit.into_iter().zip(accounts.owners_by_shard()) {
         for mut submission in shard {
             submission.credit_owner = owners.get(&submission.transfer.credit).copied();
             by_id.of(submission.transfer.id.0).push(submission);

@@ -13,7 +13,7 @@ use ledger::{AccountId, AccountStatus, Balance, MemberId, Opening, OverdraftLimi
 use service::Caller;
 
 use super::accounts::Account;
-use super::terms::{Span, Terms};
+use super::settings::{AccountSettings, Span};
 use super::timeline::Turnover;
 use crate::{Answer, Promise, Time, Verdict};
 
@@ -60,15 +60,20 @@ impl Read {
     }
 
     /// Judges all that it was told, bar the balance.
-    pub fn judge_terms(&self, opening: Option<&Opening>, terms: &Terms, verdict: &mut Verdict) {
+    pub fn judge_settings(
+        &self,
+        opening: Option<&Opening>,
+        settings: &AccountSettings,
+        verdict: &mut Verdict,
+    ) {
         verdict.checked.forbidden += u64::from(matches!(self.told, Told::Forbidden));
         let is_true = match (self.told, opening) {
             (Told::Account { member, balance, limit, status }, Some(opening)) => {
                 let span = Span { from: self.sent, to: self.answered };
                 self.caller.acts_for(member)
                     && member == opening.member
-                    && terms.limits(opening, span).any(|possible| possible == limit)
-                    && terms.may_be(self.account, member, status, span)
+                    && settings.limits(opening, span).any(|possible| possible == limit)
+                    && settings.may_be(self.account, member, status, span)
                     && (status != AccountStatus::Closed || balance.0 == 0)
             }
             (Told::Forbidden, Some(opening)) => !self.caller.acts_for(opening.member),
@@ -98,7 +103,7 @@ impl fmt::Display for Read {
 
 /// `reads` are in the order of their sending.
 pub(super) fn judge_balances(account: &Account<'_>, reads: &[Read], verdict: &mut Verdict) {
-    let mut sweep = Sweep::default();
+    let mut scan = ReadScan::default();
     for read in reads {
         let Told::Account { balance, limit, .. } = read.told else { continue };
         verdict.checked.reads += 1;
@@ -109,12 +114,11 @@ pub(super) fn judge_balances(account: &Account<'_>, reads: &[Read], verdict: &mu
                 format_args!("{read} showed {shown}, which is past the limit"),
             );
         }
-        match sweep.explain(account, read, balance) {
+        match scan.explain(account, read, balance) {
             Ok(Explained::Exactly) => verdict.checked.reads_exact += 1,
             Ok(Explained::WithinBounds) => {}
-            Err(flaw) => {
-                verdict.report(Promise::P4, format_args!("{read} showed {shown}, but {flaw}"))
-            }
+            Err(discrepancy) => verdict
+                .report(Promise::P4, format_args!("{read} showed {shown}, but {discrepancy}")),
         }
     }
 }
@@ -125,7 +129,7 @@ enum Explained {
 }
 
 #[derive(Debug, thiserror::Error)]
-enum Flaw {
+enum Discrepancy {
     #[error("no transfer was in flight, and the settled ones make it {0}")]
     Differs(i128),
     #[error("the transfers allow only {0} to {1}")]
@@ -140,7 +144,7 @@ enum Flaw {
 
 /// What is known of one account as its reads go by.
 #[derive(Default)]
-struct Sweep {
+struct ReadScan {
     /// The least turnover that the reads already answered have proved.
     proved: Turnover,
     /// The same for each read that is not answered yet, by the time of its answer.
@@ -151,27 +155,31 @@ struct Sweep {
     open: Vec<(usize, Time)>,
 }
 
-impl Sweep {
+impl ReadScan {
     fn explain(
         &mut self,
         account: &Account<'_>,
         read: &Read,
         balance: Balance,
-    ) -> Result<Explained, Flaw> {
+    ) -> Result<Explained, Discrepancy> {
         let opening = i128::from(account.opening.balance.0);
         let change = i128::from(balance.0) - opening;
         let (possible_legs, possible) = account.timeline.possible_by(read.answered);
         let (certain_legs, certain) = account.timeline.certain_before(read.sent);
-        let within = |least: Turnover, flaw: fn(i128, i128) -> Flaw| {
+        let within = |least: Turnover, discrepancy: fn(i128, i128) -> Discrepancy| {
             let (low, high) = (least.credits - possible.debits, possible.credits - least.debits);
             if (low..=high).contains(&change) {
                 Ok(())
             } else {
-                Err(flaw(opening + low, opening + high))
+                Err(discrepancy(opening + low, opening + high))
             }
         };
         within(certain, |low, high| {
-            if low == high { Flaw::Differs(low) } else { Flaw::OutOfBounds(low, high) }
+            if low == high {
+                Discrepancy::Differs(low)
+            } else {
+                Discrepancy::OutOfBounds(low, high)
+            }
         })?;
         let in_flight = possible_legs - certain_legs;
         if in_flight == 0 {
@@ -179,11 +187,11 @@ impl Sweep {
         }
 
         let least = self.least_turnover(read.sent, certain);
-        within(least, Flaw::WentBack)?;
+        within(least, Discrepancy::WentBack)?;
         if in_flight <= IN_FLIGHT_MAX
             && !self.find_subset(account, read, possible_legs, change - certain.net())
         {
-            return Err(Flaw::Unexplained(in_flight));
+            return Err(Discrepancy::Unexplained(in_flight));
         }
         let proof = Turnover { credits: least.debits + change, debits: least.credits - change };
         self.proofs.push(Reverse((read.answered, proof)));

@@ -2,9 +2,9 @@
 
 use meridian_checker::{Event, Fault, ReadError, Reader, Time, Writer, read_lines, write_line};
 
-use crate::{reference, story};
+use crate::{reference, scenario};
 
-const STORY: &str = "
+const SCENARIO: &str = "
     5 cut
     10-15 7@a t1 1>2 500 => no-funds again
     20-25 op@b read 1 => -3
@@ -41,7 +41,7 @@ fn both_forms_keep_every_event() {
 /// The encoding follows from types in other crates. If this fails, raise the format's version.
 #[test]
 fn the_format_does_not_drift() {
-    let file = write(&story::events(STORY));
+    let file = write(&scenario::events(SCENARIO));
     let version_2 = "6d6572696469616e20686973746f7279024c000000d0e6aba8000107c80114000208000000\
                      030780897a00020500010007000010010000000000000000000000000000000102f4030a01\
                      0f0001000101010101011401190201070514000100070101011e00000000006f84813f";
@@ -50,7 +50,7 @@ fn the_format_does_not_drift() {
 
 #[test]
 fn any_changed_missing_or_extra_byte_is_an_error() {
-    let file = write(&story::events(STORY));
+    let file = write(&scenario::events(SCENARIO));
     for at in 0..file.len() {
         assert!(read(&file[..at]).is_err(), "cut at {at}");
         for bit in 0..8 {

@@ -2,11 +2,11 @@
 
 mod files;
 #[rustfmt::skip]
-mod office;
+mod admin;
 #[rustfmt::skip] // It would double the length of each story.
-mod past;
+mod queries;
 mod planted;
 mod reference;
-mod story;
+mod scenario;
 #[rustfmt::skip]
 mod unusual;

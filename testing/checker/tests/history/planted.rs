@@ -3,7 +3,7 @@
 use meridian_checker::Promise::{Answers, P2, P3, P4, P5, P6, Recording};
 use meridian_checker::{Answer, Event};
 
-use crate::story::{breaks, crowd, events, judge};
+use crate::scenario::{breaks, events, judge, many_credits_in_flight};
 
 #[test]
 fn p2_a_retry_gets_another_outcome() {
@@ -99,7 +99,7 @@ fn p2_two_contents_are_each_told_that_the_other_won() {
 }
 
 #[test]
-fn p2_a_stranger_uses_up_an_id() {
+fn p2_a_caller_who_may_not_debit_uses_up_an_id() {
     breaks(
         &[P2],
         "
@@ -243,14 +243,20 @@ fn p4_a_read_within_bounds_is_no_sum_of_transfers() {
 
 #[test]
 fn p4_a_busy_account_is_read_out_of_bounds() {
-    breaks(&[P4], &(crowd() + "20-25 8@b read 2 => 401"));
-    breaks(&[P4], &(crowd() + "10-15 7@a t1 3>2 5 => settled\n20-25 8@b read 2 => 4"));
+    breaks(&[P4], &(many_credits_in_flight() + "20-25 8@b read 2 => 401"));
+    breaks(
+        &[P4],
+        &(many_credits_in_flight() + "10-15 7@a t1 3>2 5 => settled\n20-25 8@b read 2 => 4"),
+    );
 }
 
 #[test]
 fn p4_a_busy_account_goes_back() {
-    breaks(&[P4], &(crowd() + "20-25 8@a read 2 => 200\n30-35 8@b read 2 => 190"));
-    breaks(&[P4], &(crowd() + "20-25 7@a read 3 => 999800\n30-35 7@b read 3 => 999810"));
+    breaks(&[P4], &(many_credits_in_flight() + "20-25 8@a read 2 => 200\n30-35 8@b read 2 => 190"));
+    breaks(
+        &[P4],
+        &(many_credits_in_flight() + "20-25 7@a read 3 => 999800\n30-35 7@b read 3 => 999810"),
+    );
 }
 
 #[test]
@@ -337,7 +343,7 @@ fn p6_an_unanswered_debit_that_cannot_settle_is_no_excuse() {
 }
 
 #[test]
-fn p6_a_strangers_earlier_sending_is_no_excuse() {
+fn p6_an_earlier_attempt_by_a_caller_who_may_not_debit_is_no_excuse() {
     breaks(
         &[P6],
         "
@@ -390,8 +396,9 @@ fn a_history_that_contradicts_itself_does_not_pass() {
 
 #[test]
 fn every_violation_is_counted_and_a_few_are_explained() {
-    let story: String = (0..50).map(|id| format!("10-15 7@a t{id} 1>2 5 => no-funds\n")).collect();
-    let verdict = breaks(&[P6], &story);
+    let scenario: String =
+        (0..50).map(|id| format!("10-15 7@a t{id} 1>2 5 => no-funds\n")).collect();
+    let verdict = breaks(&[P6], &scenario);
     assert_eq!(verdict.violations(), 50);
     assert!(verdict.to_string().contains("and 45 more"), "{verdict}");
 }

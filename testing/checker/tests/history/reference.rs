@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use service::{Caller, RetryReason};
 
-use crate::story::judge;
+use crate::scenario::judge;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Bug {
@@ -22,11 +22,11 @@ pub enum Bug {
     LosesACredit,
     ReadsTheLastBalanceButOne,
     DeclinesIntoTheOverdraft,
-    TrustsStrangers,
+    SkipsTheOwnerCheck,
 }
 
 #[test]
-fn an_honest_ledger_is_never_accused() {
+fn a_correct_ledger_has_no_violation() {
     let (mut bounded, mut exact, mut unresolved, mut reconciled) = (0, 0, 0, 0);
     for seed in 0..20_000 {
         let verdict = judge(&history(seed, None));
@@ -47,7 +47,7 @@ fn a_ledger_with_a_bug_is_caught_under_the_right_promise() {
         (Bug::LosesACredit, Promise::P3),
         (Bug::ReadsTheLastBalanceButOne, Promise::P4),
         (Bug::DeclinesIntoTheOverdraft, Promise::P6),
-        (Bug::TrustsStrangers, Promise::Answers),
+        (Bug::SkipsTheOwnerCheck, Promise::Answers),
     ] {
         let caught = (0..500)
             .filter(|&seed| judge(&history(seed, Some(bug))).broken.contains_key(&promise))
@@ -170,7 +170,7 @@ impl Ledger {
             request;
         let is_owner =
             self.accounts.get(&account).is_some_and(|account| caller.acts_for(account.member));
-        if !(is_owner || caller == Caller::Operator || self.has(Bug::TrustsStrangers)) {
+        if !(is_owner || caller == Caller::Operator || self.has(Bug::SkipsTheOwnerCheck)) {
             return Answer::Forbidden;
         }
         let Request::Transfer(transfer) = request else {

@@ -2,7 +2,7 @@
 
 use meridian_checker::Coverage;
 
-use crate::story::{crowd, passes};
+use crate::scenario::{many_credits_in_flight, passes};
 
 #[test]
 fn a_transfer_may_take_effect_long_after_retry_or_silence() {
@@ -69,7 +69,7 @@ fn a_conflict_may_come_from_content_that_was_never_answered() {
 }
 
 #[test]
-fn a_stranger_is_refused_and_leaves_the_id_free() {
+fn a_caller_who_may_not_debit_is_refused_and_leaves_the_id_free() {
     passes("
         10-15 8@a t1 1>2 5 => forbidden
         10-15 8@a t1 9>2 5 => forbidden
@@ -103,7 +103,7 @@ fn overlapping_reads_may_disagree_and_so_may_two_accounts() {
 }
 
 #[test]
-fn a_later_read_may_settle_what_an_earlier_one_left_open() {
+fn a_later_read_may_resolve_what_an_earlier_one_left_open() {
     passes("
         10-   7@a t1 3>2 10 => silence
         10-   7@a t2 3>2 20 => silence
@@ -132,7 +132,7 @@ fn the_losing_site_may_repeat_refuse_and_finish_after_the_cut() {
 
 #[test]
 fn the_verdict_says_what_was_really_checked() {
-    let story = "
+    let scenario = "
         5 cut
         10-15 7@a t1 1>2 5 => settled
         20-25 7@a t1 1>2 5 => settled again
@@ -161,6 +161,6 @@ fn the_verdict_says_what_was_really_checked() {
         answers_in_cuts: 4,
         ..Coverage::default()
     };
-    assert_eq!(passes(&(crowd() + story)).checked, expected);
+    assert_eq!(passes(&(many_credits_in_flight() + scenario)).checked, expected);
     assert!(!passes("").to_string().contains("kept"));
 }

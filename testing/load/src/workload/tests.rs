@@ -31,10 +31,10 @@ fn assert_share(count: usize, whole: usize, expected: f64) {
 
 #[test]
 fn the_mix_is_the_contracts() {
-    let jobs = jobs(1, 30_000_000, HEAT);
+    let jobs = jobs(1, 30_000_000, HOT_PERIOD);
     let transfers = new_transfers(&jobs);
     let all = transfers.len();
-    assert_share(all, (RATE * HEAT.as_secs()) as usize, 1.0);
+    assert_share(all, (RATE * HOT_PERIOD.as_secs()) as usize, 1.0);
     assert_eq!(transfers.iter().map(|transfer| transfer.id).collect::<BTreeSet<_>>().len(), all);
     assert_share(commonest(transfers.iter().map(|transfer| transfer.debit)).1, all, 0.15);
     assert_share(commonest(transfers.iter().map(|transfer| transfer.credit)).1, all, 0.25);
@@ -50,7 +50,7 @@ fn the_mix_is_the_contracts() {
 #[test]
 fn one_in_twenty_is_declined_and_the_hot_creditor_spends_its_takings() {
     let population = Population::new(2, 10_000);
-    let transfers = new_transfers(&jobs(2, 10_000, HEAT));
+    let transfers = new_transfers(&jobs(2, 10_000, HOT_PERIOD));
     let mut accounts: BTreeMap<_, _> =
         population.openings().map(|terms| (terms.account, terms)).collect();
     let (hot, _) = commonest(transfers.iter().map(|transfer| transfer.credit));
@@ -70,7 +70,7 @@ fn one_in_twenty_is_declined_and_the_hot_creditor_spends_its_takings() {
 
 #[test]
 fn the_hot_accounts_move() {
-    let transfers = new_transfers(&jobs(3, 1_000_000, 2 * HEAT));
+    let transfers = new_transfers(&jobs(3, 1_000_000, 2 * HOT_PERIOD));
     let hottest = |half: &[Transfer]| {
         (
             commonest(half.iter().map(|each| each.debit)).0,
@@ -92,7 +92,7 @@ fn shaped(accounts: u64, shape: Shape) -> (Population, Vec<Job>) {
     let population = Population::new(6, accounts).shaped(shape);
     (
         population.clone(),
-        Workload::new(population, 6, RATE).take_while(|job| job.due < HEAT / 4).collect(),
+        Workload::new(population, 6, RATE).take_while(|job| job.due < HOT_PERIOD / 4).collect(),
     )
 }
 
@@ -115,7 +115,7 @@ fn bursts_leave_at_one_instant_and_keep_the_rate() {
         jobs.chunk_by(|one, next| one.due == next.due)
             .all(|burst| new_transfers(burst).len() == 500)
     );
-    assert_share(new_transfers(&jobs).len(), (RATE * HEAT.as_secs() / 4) as usize, 1.0);
+    assert_share(new_transfers(&jobs).len(), (RATE * HOT_PERIOD.as_secs() / 4) as usize, 1.0);
 }
 
 #[test]

@@ -151,7 +151,7 @@ impl Demo {
 
     /// Prints plain lines, for a pipe or a log file. It stops early if the reader closes the pipe.
     fn log(&self) -> Result<()> {
-        let (directory, link) = (self.lab.folder().display(), self.console.link());
+        let (directory, link) = (self.lab.directory().display(), self.console.link());
         let curl = self.picture()?.curl(&directory.to_string()).join(" ");
         let mut text = format!(
             "Meridian is running on this machine: two sites of three nodes, and a witness.\n\

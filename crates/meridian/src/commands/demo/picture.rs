@@ -32,7 +32,7 @@ impl Picture<'_> {
         format!(
             "{:>4} s {}  {}{}",
             stream.elapsed().as_secs(),
-            stream.pulse(),
+            stream.progress_line(),
             self.headline(),
             waiting.unwrap_or_default()
         )
@@ -53,7 +53,7 @@ impl Picture<'_> {
             format!(" {}", note.unwrap_or_default().with(colour)),
         ];
         lines.extend(self.map());
-        lines.extend([String::new(), format!(" {}", self.demo.stream.pulse().bold())]);
+        lines.extend([String::new(), format!(" {}", self.demo.stream.progress_line().bold())]);
         lines.extend(self.chart());
         let console = format!(" Console: {}", self.demo.console.link().underlined());
         lines.extend([String::new(), self.keys(), console]);
@@ -62,7 +62,7 @@ impl Picture<'_> {
                 .dim()
                 .to_string(),
         );
-        lines.push(format!(" D='{}'", self.demo.lab.folder().display()));
+        lines.push(format!(" D='{}'", self.demo.lab.directory().display()));
         let [command @ .., body_start, body_end] = self.curl("$D");
         lines.extend(command.map(|part| format!(" {part} \\")));
         lines.extend([format!(" {body_start}"), format!("  {body_end}")]);

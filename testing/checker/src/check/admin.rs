@@ -13,25 +13,25 @@ use service::Caller;
 use uuid::Uuid;
 
 use super::cutoffs::Cutoffs;
-use super::terms::Span;
+use super::settings::Span;
 use crate::{AdminAnswer, AdminAttempt, AdminRequest, Promise, Time, Verdict};
 
 /// A change that was made or refused; or, if its span never ends, one that may have been made.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Amendment {
+pub(super) struct ChangeOutcome {
     pub change: Change,
     pub span: Span,
     pub refusal: Option<Refusal>,
 }
 
-impl fmt::Display for Amendment {
+impl fmt::Display for ChangeOutcome {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let outcome = self.refusal.map_or("done".into(), |reason| format!("refused as {reason:?}"));
         write!(formatter, "the order to {} was {outcome} {}", self.change, self.span)
     }
 }
 
-struct Giving<'a> {
+struct AdminSubmission<'a> {
     action: AdminAction,
     sent: Time,
     answer: Option<(Time, &'a AdminAnswer)>,
@@ -41,18 +41,22 @@ pub(super) fn judge(
     attempts: &[AdminAttempt],
     cutoffs: &mut Cutoffs,
     verdict: &mut Verdict,
-) -> Vec<Amendment> {
-    let mut by_id = BTreeMap::<AdminOpId, Vec<Giving>>::new();
+) -> Vec<ChangeOutcome> {
+    let mut by_id = BTreeMap::<AdminOpId, Vec<AdminSubmission>>::new();
     for attempt in attempts {
         let answer = attempt.answer.as_ref().map(|(at, answer)| (*at, answer));
         let answer = answer.filter(|&(at, answer)| fits(attempt, at, answer, verdict));
-        if let (AdminRequest::Order(id, action), Caller::Operator) =
+        if let (AdminRequest::Operation(id, action), Caller::Operator) =
             (attempt.request, attempt.caller)
         {
-            by_id.entry(id).or_default().push(Giving { action, sent: attempt.sent, answer });
+            by_id.entry(id).or_default().push(AdminSubmission {
+                action,
+                sent: attempt.sent,
+                answer,
+            });
         }
     }
-    let mut amendments = Vec::new();
+    let mut change_outcomes = Vec::new();
     for (id, same_id) in by_id {
         for (action, span, answer) in outcomes(id, &same_id, verdict) {
             match (action, answer) {
@@ -63,15 +67,15 @@ pub(super) fn judge(
                 (AdminAction::Change(change), Some(&AdminAnswer::Changed { refusal, .. })) => {
                     verdict.checked.changes += 1;
                     verdict.checked.changes_refused += u64::from(refusal.is_some());
-                    amendments.push(Amendment { change, span, refusal });
+                    change_outcomes.push(ChangeOutcome { change, span, refusal });
                 }
                 (AdminAction::Change(change), _) => {
-                    amendments.push(Amendment { change, span, refusal: None })
+                    change_outcomes.push(ChangeOutcome { change, span, refusal: None })
                 }
             }
         }
     }
-    amendments
+    change_outcomes
 }
 
 /// Whether this caller can be given this kind of answer to this request. If not, that is reported.
@@ -80,9 +84,9 @@ fn fits(attempt: &AdminAttempt, at: Time, answer: &AdminAnswer, verdict: &mut Ve
     let &AdminAttempt { caller, request, sent, .. } = attempt;
     let fits = match request {
         AdminRequest::Fetch(_) => matches!(answer, Cutoff(_) | UnknownCutoff),
-        AdminRequest::Order(..) if caller != Caller::Operator => *answer == Forbidden,
-        AdminRequest::Order(_, AdminAction::CutOff) => matches!(answer, Cutoff(_) | Conflict),
-        AdminRequest::Order(_, AdminAction::Change(_)) => {
+        AdminRequest::Operation(..) if caller != Caller::Operator => *answer == Forbidden,
+        AdminRequest::Operation(_, AdminAction::CutOff) => matches!(answer, Cutoff(_) | Conflict),
+        AdminRequest::Operation(_, AdminAction::Change(_)) => {
             matches!(answer, Changed { .. } | Conflict)
         }
     };
@@ -104,7 +108,7 @@ fn fits(attempt: &AdminAttempt, at: Time, answer: &AdminAnswer, verdict: &mut Ve
 /// What was done under the ID and when. If nobody was told, then each thing that may have been.
 fn outcomes<'a>(
     id: AdminOpId,
-    same_id: &[Giving<'a>],
+    same_id: &[AdminSubmission<'a>],
     verdict: &mut Verdict,
 ) -> Vec<(AdminAction, Span, Option<&'a AdminAnswer>)> {
     let mut report = |what: &str| {
@@ -112,12 +116,12 @@ fn outcomes<'a>(
     };
     let first_sent =
         |action| same_id.iter().filter(|it| it.action == action).map(|it| it.sent).min();
-    let answered = same_id.iter().filter_map(|giving| Some((giving, giving.answer?)));
+    let answered = same_id.iter().filter_map(|submission| Some((submission, submission.answer?)));
     let (conflicts, told): (Vec<_>, Vec<_>) =
         answered.partition(|(_, (_, it))| **it == AdminAnswer::Conflict);
     let first = told.iter().min_by_key(|(_, (at, _))| *at);
     for (conflict, (at, _)) in &conflicts {
-        let may_hold_id = |it: &Giving| {
+        let may_hold_id = |it: &AdminSubmission| {
             it.sent <= *at && first.is_none_or(|(first, _)| first.action == it.action)
         };
         if !same_id.iter().any(|it| it.action != conflict.action && may_hold_id(it)) {
@@ -145,7 +149,9 @@ fn outcomes<'a>(
     let mut originals = told
         .iter()
         .filter(|(_, (_, it))| matches!(it, AdminAnswer::Changed { replayed: false, .. }));
-    if originals.next().is_some_and(|(giving, _)| giving.sent > to) || originals.next().is_some() {
+    if originals.next().is_some_and(|(submission, _)| submission.sent > to)
+        || originals.next().is_some()
+    {
         report("was carried out twice");
     }
     vec![(

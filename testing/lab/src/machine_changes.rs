@@ -16,21 +16,21 @@ use crate::process::Process;
 use crate::state::State;
 use crate::{Lab, Machine, Target};
 
-const FAREWELL: Duration = Duration::from_secs(5);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Lab {
     /// Kills the machine if it runs, and starts its replacement at a new address. Does not wait for
     /// it to catch up.
     pub fn replace(&self, machine: Machine) -> Result<()> {
         self.kill(Target::One(machine))?;
-        let (mut cluster, mut next) = (self.cluster()?, State::load(&self.folder)?);
-        self.keep_remains(machine)?;
+        let (mut cluster, mut next) = (self.cluster()?, State::load(&self.directory)?);
+        self.save_replaced(machine)?;
         *next.replacements.entry(machine).or_default() += 1;
         let (name, api, peer) =
             (machine.name(), next.api(machine).to_string(), next.peer(machine).to_string());
         Runtime::new()?.block_on(machines::replace(&mut cluster, &name, api, peer))?;
         let data = &cluster.node(&name)?.data;
-        fs::rename(data, self.remains(machine).join("data"))
+        fs::rename(data, self.replaced_dir(machine).join("data"))
             .context("cannot set the old disk aside")?;
         self.rewire(|state| state.replacements = next.replacements)?;
         self.start(Target::One(machine))
@@ -38,7 +38,7 @@ impl Lab {
 
     /// Starts a new machine. Partitions then move to it by themselves.
     pub fn add(&self, machine: Machine) -> Result<()> {
-        let state = State::load(&self.folder)?;
+        let state = State::load(&self.directory)?;
         ensure!(state.roster.all().all(|it| it != machine), "{machine} is in this lab already");
         let (api, peer) = (state.api(machine).to_string(), state.peer(machine).to_string());
         let plan = NodePlan { name: machine.name(), site: machine.site(), api, peer };
@@ -59,17 +59,19 @@ impl Lab {
             state.roster = state.roster.without(machine);
             let process = state.processes.remove(&machine).filter(Process::is_running);
             // One that is paused or cut off would not hear of it.
-            wait_until(FAREWELL, || !process.as_ref().is_some_and(Process::is_running));
+            wait_until(EXIT_TIMEOUT, || !process.as_ref().is_some_and(Process::is_running));
             end(process.as_slice())
         })
     }
 
     /// Starts the machine that was last replaced, as it was: its address, its files and its disk.
     /// Returns its last words, and fails if it runs on.
-    pub fn raise_the_dead(&self, machine: Machine) -> Result<String> {
-        let (remains, state) = (self.remains(machine), State::load(&self.folder)?);
-        let (mut command, log) =
-            (self.node_command(machine, &state, &remains.join(CLUSTER_FILE)), remains.join("log"));
+    pub fn start_replaced(&self, machine: Machine) -> Result<String> {
+        let (replaced_dir, state) = (self.replaced_dir(machine), State::load(&self.directory)?);
+        let (mut command, log) = (
+            self.node_command(machine, &state, &replaced_dir.join(CLUSTER_FILE)),
+            replaced_dir.join("log"),
+        );
         let process = Process::spawn(command.process_group(self.group), &log)?;
         let ended = process.await_exit();
         end(&[process]).and(ended).with_context(|| format!("the old {machine} runs on"))?;
@@ -80,20 +82,23 @@ impl Lab {
             .to_owned())
     }
 
-    fn remains(&self, machine: Machine) -> PathBuf {
-        self.folder.join("replaced").join(machine.name())
+    fn replaced_dir(&self, machine: Machine) -> PathBuf {
+        self.directory.join("replaced").join(machine.name())
     }
 
-    fn keep_remains(&self, machine: Machine) -> Result<()> {
-        let (remains, mut cluster) = (self.remains(machine), self.cluster()?);
-        crate::disks::remove(&remains).and_then(|()| fs::create_dir_all(&remains))?;
+    fn save_replaced(&self, machine: Machine) -> Result<()> {
+        let (replaced_dir, mut cluster) = (self.replaced_dir(machine), self.cluster()?);
+        crate::disks::remove(&replaced_dir).and_then(|()| fs::create_dir_all(&replaced_dir))?;
         for node in cluster.nodes.iter_mut().filter(|node| node.name == machine.name()) {
             for (path, name) in [(&mut node.cert, "node.pem"), (&mut node.key, "node.key")] {
-                fs::copy(std::mem::replace(path, remains.join(name)), remains.join(name))?;
+                fs::copy(
+                    std::mem::replace(path, replaced_dir.join(name)),
+                    replaced_dir.join(name),
+                )?;
             }
-            node.data = remains.join("data");
+            node.data = replaced_dir.join("data");
         }
-        cluster.file = remains.join(CLUSTER_FILE);
+        cluster.file = replaced_dir.join(CLUSTER_FILE);
         Ok(cluster.save()?)
     }
 }

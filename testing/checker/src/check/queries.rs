@@ -2,40 +2,40 @@
 
 use ledger::{Decision, MemberId, Outcome};
 
-use super::accounts::Books;
-use super::feeds::{self, Feeds, Sighting};
+use super::accounts::Accounts;
+use super::feeds::{self, Feeds, SeenPosting};
 use super::ids::Submission;
 use super::lookups;
 use super::shards::Shards;
 use crate::{Found, Lookup, Time, Verdict};
 
 #[derive(Debug, Default)]
-pub(super) struct Past {
+pub(super) struct Queries {
     pub lookups: Shards<Vec<Lookup>>,
     pub feeds: Feeds,
 }
 
 /// All that a history has under one ID.
-pub(super) struct Story<'a> {
+pub(super) struct IdHistory<'a> {
     /// In the order of their sending.
     pub submissions: &'a [Submission],
     pub lookups: &'a [Lookup],
-    pub sightings: &'a [Sighting],
+    pub seen_postings: &'a [SeenPosting],
 }
 
-impl Past {
+impl Queries {
     /// Judges the feeds by themselves, and returns a judge for each shard of submissions, sorted by
     /// ID.
     pub fn judges(
         self,
-        books: &Books,
+        accounts: &Accounts,
         verdict: &mut Verdict,
     ) -> impl Iterator<Item = impl FnOnce(&[Submission], &mut Verdict) + use<>> + use<> {
-        let (sightings, ended) = self.feeds.judge(books, verdict);
-        self.lookups.into_iter().zip(sightings).map(move |(lookups, sightings)| {
+        let (seen_postings, ended) = self.feeds.judge(accounts, verdict);
+        self.lookups.into_iter().zip(seen_postings).map(move |(lookups, seen_postings)| {
             let ended = ended.clone();
             move |submissions: &[Submission], verdict: &mut Verdict| {
-                judge_shard(submissions, lookups, sightings, &ended, verdict);
+                judge_shard(submissions, lookups, seen_postings, &ended, verdict);
             }
         })
     }
@@ -45,29 +45,31 @@ impl Past {
 fn judge_shard(
     mut submissions: &[Submission],
     mut lookups: Vec<Lookup>,
-    mut sightings: Vec<Sighting>,
+    mut seen_postings: Vec<SeenPosting>,
     ended: &[MemberId],
     verdict: &mut Verdict,
 ) {
     lookups.sort_unstable_by_key(|lookup| (lookup.id, lookup.answered));
-    sightings.sort_unstable_by_key(|sighting| (sighting.posting.transfer, sighting.posting.change));
-    let (mut lookups, mut sightings) = (&*lookups, &*sightings);
+    seen_postings.sort_unstable_by_key(|seen_posting| {
+        (seen_posting.posting.transfer, seen_posting.posting.change)
+    });
+    let (mut lookups, mut seen_postings) = (&*lookups, &*seen_postings);
     loop {
         let submitted = submissions.first().map(|it| it.transfer.id);
         let others =
-            [lookups.first().map(|it| it.id), sightings.first().map(|it| it.posting.transfer)];
+            [lookups.first().map(|it| it.id), seen_postings.first().map(|it| it.posting.transfer)];
         let Some(id) = others.into_iter().flatten().chain(submitted).min() else { return };
-        let story = Story {
+        let history = IdHistory {
             submissions: super::take_while(&mut submissions, |it| it.transfer.id == id),
             lookups: super::take_while(&mut lookups, |it| it.id == id),
-            sightings: super::take_while(&mut sightings, |it| it.posting.transfer == id),
+            seen_postings: super::take_while(&mut seen_postings, |it| it.posting.transfer == id),
         };
-        story.lookups.iter().for_each(|lookup| lookups::judge(lookup, &story, verdict));
-        feeds::judge_legs(&story, ended, verdict);
+        history.lookups.iter().for_each(|lookup| lookups::judge(lookup, &history, verdict));
+        feeds::judge_legs(&history, ended, verdict);
     }
 }
 
-impl Story<'_> {
+impl IdHistory<'_> {
     /// What anyone was told of the ID's decision. If they were told different things, that is
     /// reported.
     pub fn decision(&self) -> Option<Decision> {
@@ -92,7 +94,7 @@ impl Story<'_> {
             self.lookups.iter().filter(|it| it.found != Found::Nothing).map(|it| it.answered);
         answers
             .chain(lookups)
-            .chain(self.sightings.iter().map(|it| it.seen))
+            .chain(self.seen_postings.iter().map(|it| it.seen))
             .min()
             .unwrap_or(Time::NEVER)
     }

@@ -17,12 +17,12 @@ use config::Cluster;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::clock_sync::{self, ClockSample};
 use crate::run::Clock;
-use crate::stamps::{self, Stamp};
 use crate::{Load, Pace, Population, Recording, Shape, Stream, Timeline, Workload};
 
 /// About what is added to an attempt's span, besides a round trip between the generators.
-const STAMP_EVERY: Duration = Duration::from_millis(1);
+const SAMPLE_CLOCK_EVERY: Duration = Duration::from_millis(1);
 const ATTEMPTS_A_FRAME: usize = 4096;
 const DIAL_EVERY: Duration = Duration::from_millis(200);
 /// A generator under way is never silent for this long, unless it is gone.
@@ -41,7 +41,7 @@ impl Share {
 
 /// All that the generators must agree on.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-pub struct Brief {
+pub struct SharedSettings {
     pub cluster: Uuid,
     pub accounts_seed: u64,
     pub accounts: u64,
@@ -53,8 +53,8 @@ pub struct Brief {
 }
 
 #[derive(Deserialize, Serialize)]
-enum Word {
-    Brief(Brief, Share),
+enum Message {
+    SharedSettings(SharedSettings, Share),
     Ready,
     Go,
     WhatTime,
@@ -65,63 +65,67 @@ enum Word {
 
 /// The other generators, as the first sees them. There may be none.
 #[derive(Default)]
-pub struct Crew {
-    waiting: Vec<Line>,
-    at_work: Vec<JoinHandle<Result<Timeline>>>,
+pub struct Generators {
+    waiting: Vec<Connection>,
+    running: Vec<JoinHandle<Result<Timeline>>>,
 }
 
-impl Crew {
+impl Generators {
     /// Returns once the others have joined and connected to the cluster.
     pub fn gather(
         port: &TcpListener,
         generators: u16,
-        brief: Brief,
+        shared_settings: SharedSettings,
         progress: &dyn Fn(&str),
     ) -> Result<Self> {
         let mut waiting = Vec::new();
         for place in 1..generators {
             progress(&format!("waiting for generators to join: {place} of {generators} are here"));
-            let mut line = Line::new(port.accept()?.0)?;
-            line.0.set_read_timeout(Some(SILENCE_MAX))?;
-            line.say(&Word::Brief(brief, Share { place, of: generators }))?;
-            waiting.push(line);
+            let mut connection = Connection::new(port.accept()?.0)?;
+            connection.0.set_read_timeout(Some(SILENCE_MAX))?;
+            connection
+                .send(&Message::SharedSettings(shared_settings, Share { place, of: generators }))?;
+            waiting.push(connection);
         }
-        for line in &mut waiting {
-            ensure!(matches!(line.hear()?, Word::Ready), "a generator spoke out of turn");
+        for connection in &mut waiting {
+            ensure!(
+                matches!(connection.receive()?, Message::Ready),
+                "a generator spoke out of turn"
+            );
         }
-        Ok(Self { waiting, at_work: Vec::new() })
+        Ok(Self { waiting, running: Vec::new() })
     }
 
     pub fn share(&self) -> Share {
-        Share { place: 0, of: 1 + (self.waiting.len() + self.at_work.len()) as u16 }
+        Share { place: 0, of: 1 + (self.waiting.len() + self.running.len()) as u16 }
     }
 
     /// Call it as the first's own stream starts.
     pub fn start(&mut self, load: &Load) {
-        let follow = |line| {
+        let follow = |connection| {
             let load = load.clone();
-            thread::spawn(move || follow(line, &load))
+            thread::spawn(move || follow(connection, &load))
         };
-        self.at_work.extend(self.waiting.drain(..).map(follow));
+        self.running.extend(self.waiting.drain(..).map(follow));
     }
 
     /// Waits until the others' attempts are in the history, and adds their latencies to `timeline`.
     pub fn finish(self, timeline: &mut Timeline) -> Result<()> {
-        for generator in self.at_work {
-            let handed_in = generator.join().expect("following a generator does not panic");
-            timeline.merge(handed_in.context("the history is not whole, so it cannot be judged")?);
+        for generator in self.running {
+            let reported = generator.join().expect("following a generator does not panic");
+            timeline.merge(reported.context("the history is not whole, so it cannot be judged")?);
         }
         Ok(())
     }
 }
 
-fn follow(mut line: Line, load: &Load) -> Result<Timeline> {
-    line.say(&Word::Go)?;
+fn follow(mut connection: Connection, load: &Load) -> Result<Timeline> {
+    connection.send(&Message::Go)?;
     loop {
-        match line.hear()? {
-            Word::WhatTime => line.say(&Word::Time(load.clock.now()))?,
-            Word::Attempts(attempts) => load.record(attempts),
-            Word::Finished(timeline) => return Ok(*timeline),
+        match connection.receive()? {
+            Message::WhatTime => connection.send(&Message::Time(load.clock.now()))?,
+            Message::Attempts(attempts) => load.record(attempts),
+            Message::Finished(timeline) => return Ok(*timeline),
             _ => bail!("a generator spoke out of turn"),
         }
     }
@@ -130,56 +134,67 @@ fn follow(mut line: Line, load: &Load) -> Result<Timeline> {
 /// Sends a share of the run that the generator at `first` leads, and returns how many attempts it
 /// handed in.
 pub fn join(cluster: &Cluster, first: &str, progress: &dyn Fn(&str)) -> Result<usize> {
-    let mut line = Line::dial(first, progress)?;
+    let mut connection = Connection::dial(first, progress)?;
     progress("waiting for the first generator to open the accounts");
-    let Word::Brief(brief, share) = line.hear()? else { bail!("{first} is not a first generator") };
-    ensure!(brief.cluster == cluster.id, "the first generator is using another cluster");
-    let population = Population::new(brief.accounts_seed, brief.accounts).shaped(brief.shape);
-    let load = Load::of_share(cluster, population.clone(), Recording::ToHandIn, share)?;
-    let jobs = Workload::new(population, brief.seed, brief.rate).share(share);
-    let stream =
-        load.offer_after(jobs, Pace::on_own_machine(brief.rate / u64::from(share.of)), || {
-            line.say(&Word::Ready)?;
-            ensure!(matches!(line.hear()?, Word::Go), "the first generator spoke out of turn");
+    let Message::SharedSettings(shared_settings, share) = connection.receive()? else {
+        bail!("{first} is not a first generator")
+    };
+    ensure!(shared_settings.cluster == cluster.id, "the first generator is using another cluster");
+    let population = Population::new(shared_settings.accounts_seed, shared_settings.accounts)
+        .shaped(shared_settings.shape);
+    let load = Load::of_share(cluster, population.clone(), Recording::ForFirstGenerator, share)?;
+    let jobs = Workload::new(population, shared_settings.seed, shared_settings.rate).share(share);
+    let stream = load.offer_after(
+        jobs,
+        Pace::on_own_machine(shared_settings.rate / u64::from(share.of)),
+        || {
+            connection.send(&Message::Ready)?;
+            ensure!(
+                matches!(connection.receive()?, Message::Go),
+                "the first generator spoke out of turn"
+            );
             Ok(())
-        })?;
-    stream.end_at(brief.span);
-    let stamps =
-        keep_time(&mut line, load.clock, &stream, progress).inspect_err(|_| stream.stop())?;
+        },
+    )?;
+    stream.end_at(shared_settings.span);
+    let samples = sample_clock(&mut connection, load.clock, &stream, progress)
+        .inspect_err(|_| stream.stop())?;
     let (mut timeline, attempts) = (stream.finish()?, load.take_attempts());
 
     progress("handing in the history");
     for attempts in attempts.chunks(ATTEMPTS_A_FRAME) {
         let translated: Vec<_> =
-            attempts.iter().map(|&attempt| stamps::translate(attempt, &stamps)).collect();
+            attempts.iter().map(|&attempt| clock_sync::translate(attempt, &samples)).collect();
         timeline.widening.push(span(&translated[0]).saturating_sub(span(&attempts[0])));
-        line.say(&Word::Attempts(translated))?;
+        connection.send(&Message::Attempts(translated))?;
     }
-    line.say(&Word::Finished(Box::new(timeline)))?;
+    connection.send(&Message::Finished(Box::new(timeline)))?;
     Ok(attempts.len())
 }
 
 /// Asks for the time until the stream has finished, and once more.
-fn keep_time(
-    line: &mut Line,
+fn sample_clock(
+    connection: &mut Connection,
     clock: Clock,
     stream: &Stream,
     progress: &dyn Fn(&str),
-) -> Result<Vec<Stamp>> {
-    let (mut stamps, mut next_line) = (Vec::new(), Instant::now());
+) -> Result<Vec<ClockSample>> {
+    let (mut samples, mut next_progress) = (Vec::new(), Instant::now());
     loop {
         let (is_last, asked) = (stream.is_finished(), clock.now());
-        line.say(&Word::WhatTime)?;
-        let Word::Time(told) = line.hear()? else { bail!("the first generator spoke out of turn") };
-        stamps.push(Stamp { asked, told, heard: clock.now() });
+        connection.send(&Message::WhatTime)?;
+        let Message::Time(told) = connection.receive()? else {
+            bail!("the first generator spoke out of turn")
+        };
+        samples.push(ClockSample { asked, told, heard: clock.now() });
         if is_last {
-            return Ok(stamps);
+            return Ok(samples);
         }
-        if next_line < Instant::now() {
-            next_line += Duration::from_secs(1);
-            progress(&format!("{:>4} s {}", stream.elapsed().as_secs(), stream.pulse()));
+        if next_progress < Instant::now() {
+            next_progress += Duration::from_secs(1);
+            progress(&format!("{:>4} s {}", stream.elapsed().as_secs(), stream.progress_line()));
         }
-        thread::sleep(STAMP_EVERY);
+        thread::sleep(SAMPLE_CLOCK_EVERY);
     }
 }
 
@@ -190,9 +205,9 @@ fn span(attempt: &Attempt) -> Duration {
 }
 
 /// A connection between two generators. A frame is a length and a word.
-struct Line(TcpStream);
+struct Connection(TcpStream);
 
-impl Line {
+impl Connection {
     fn new(socket: TcpStream) -> Result<Self> {
         socket.set_nodelay(true)?;
         Ok(Self(socket))
@@ -217,14 +232,14 @@ impl Line {
         }
     }
 
-    fn say(&mut self, word: &Word) -> Result<()> {
-        let mut frame = postcard::to_extend(word, vec![0; 4])?;
+    fn send(&mut self, message: &Message) -> Result<()> {
+        let mut frame = postcard::to_extend(message, vec![0; 4])?;
         let len = u32::try_from(frame.len() - 4)?;
         frame[..4].copy_from_slice(&len.to_le_bytes());
         self.0.write_all(&frame).context("lost the connection between the generators")
     }
 
-    fn hear(&mut self) -> Result<Word> {
+    fn receive(&mut self) -> Result<Message> {
         let mut len = [0; 4];
         self.0.read_exact(&mut len).context("lost the connection between the generators")?;
         let mut frame = Vec::new();

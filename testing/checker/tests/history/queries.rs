@@ -3,7 +3,7 @@
 use meridian_checker::Promise::{Feeds, Lookups};
 use meridian_checker::{Event, read_lines, write_line};
 
-use crate::story::{breaks, events, passes};
+use crate::scenario::{breaks, events, passes};
 
 const PAID: &str = "10-20 7@a t1 1>2 60 => settled\n";
 
@@ -83,8 +83,8 @@ fn both_legs_are_in_one_cutoff_and_none_comes_after_its_cutoff_was_complete() {
 
 #[test]
 fn lookups_and_pages_survive_as_json_lines() {
-    let story = "1-2 7 finds t1 nothing \n 1-2 op finds t1 1>2 6 no-funds \n 3 feed 7 t1 1<2 -6 = 4 \n 4 feed 7 ends";
+    let scenario = "1-2 7 finds t1 nothing \n 1-2 op finds t1 1>2 6 no-funds \n 3 feed 7 t1 1<2 -6 = 4 \n 4 feed 7 ends";
     let mut text = Vec::new();
-    events(story).iter().for_each(|event| write_line(event, &mut text).unwrap());
-    assert_eq!(read_lines(&text[..]).collect::<Result<Vec<Event>, _>>().unwrap(), events(story));
+    events(scenario).iter().for_each(|event| write_line(event, &mut text).unwrap());
+    assert_eq!(read_lines(&text[..]).collect::<Result<Vec<Event>, _>>().unwrap(), events(scenario));
 }

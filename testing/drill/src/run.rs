@@ -8,21 +8,21 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use load::{Duties, Job, Operator, Pace, Readers, Stream, Timeline};
+use load::{Job, Operator, OperatorTasks, Pace, Readers, Stream, Timeline};
 use service::Status;
 
 use crate::cutoffs::CutoffFigures;
 use crate::figures::{Figures, Mark, Observations};
 use crate::overload::Surge;
-use crate::stage::{GLANCE, Settings, Stage};
+use crate::testbed::{POLL_INTERVAL, Settings, Testbed};
 
 /// A cluster keeps up if it answers this share of what is due, in the same span.
 const KEEPING_UP_PERCENT: u64 = 97;
 /// So many may straddle the end of a span that has only a handful.
 const STRAGGLERS: u64 = 10;
 
-pub(crate) struct Trial {
-    pub stage: Stage,
+pub(crate) struct Run {
+    pub testbed: Testbed,
     pub stream: Stream,
     /// What the script did, in order. The first is the fault.
     pub marks: Vec<Mark>,
@@ -39,50 +39,50 @@ pub(crate) struct Trial {
     operator: Option<Operator>,
 }
 
-impl Trial {
+impl Run {
     pub fn start(
-        stage: Stage,
+        testbed: Testbed,
         jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
     ) -> Result<Self> {
-        Self::begin(None, stage, jobs)
+        Self::begin(None, testbed, jobs)
     }
 
-    pub fn start_with_surge(stage: Stage, surge: Surge) -> Result<Self> {
-        let jobs = stage.workload().with_surge(surge.span.clone(), surge.rate());
-        Self::begin(Some(surge), stage, jobs)
+    pub fn start_with_surge(testbed: Testbed, surge: Surge) -> Result<Self> {
+        let jobs = testbed.workload().with_surge(surge.span.clone(), surge.rate());
+        Self::begin(Some(surge), testbed, jobs)
     }
 
     fn begin(
         surge: Option<Surge>,
-        mut stage: Stage,
+        mut testbed: Testbed,
         jobs: impl Iterator<Item = Job> + Clone + Send + 'static,
     ) -> Result<Self> {
-        (stage.progress)("connecting the members");
-        let pace = if stage.lab.is_some() { Pace::open_loop } else { Pace::on_own_machine };
+        (testbed.progress)("connecting the members");
+        let pace = if testbed.lab.is_some() { Pace::open_loop } else { Pace::on_own_machine };
         let pace = match &surge {
             Some(surge) => pace(surge.rate()).with_surge(surge.span.clone()),
-            None => pace(stage.settings.rate / u64::from(stage.crew.share().of)),
+            None => pace(testbed.settings.rate / u64::from(testbed.other_generators.share().of)),
         };
-        let readers = stage
+        let readers = testbed
             .settings
             .feeds
-            .then(|| Readers::connect(&stage.cluster, &stage.load))
+            .then(|| Readers::connect(&testbed.cluster, &testbed.load))
             .transpose()?;
-        let stream = stage.load.offer(jobs.clone(), pace)?;
+        let stream = testbed.load.offer(jobs.clone(), pace)?;
         readers.iter().for_each(|readers| readers.look_up(jobs.clone(), &stream));
-        stage.crew.start(&stage.load);
-        stage.meter.iter_mut().for_each(lab::Meter::restart);
-        let Settings { cutoff_every, changes, owns_lab: is_alone, .. } = stage.settings;
-        let duties = Duties { cutoff_every, changes, is_alone };
+        testbed.other_generators.start(&testbed.load);
+        testbed.meter.iter_mut().for_each(lab::Meter::restart);
+        let Settings { cutoff_every, changes, owns_lab: is_alone, .. } = testbed.settings;
+        let tasks = OperatorTasks { cutoff_every, changes, is_alone };
         let operator =
-            Operator::start(&stage.cluster, &stage.load, &stream, stage.workload(), duties)?;
+            Operator::start(&testbed.cluster, &testbed.load, &stream, testbed.workload(), tasks)?;
         let probing = Arc::new(AtomicBool::new(true));
-        let floor = stage.lab.clone().map(|lab| {
+        let floor = testbed.lab.clone().map(|lab| {
             let probing = probing.clone();
             thread::spawn(move || lab::probe_floor(&lab, || probing.load(Relaxed)))
         });
         Ok(Self {
-            stage,
+            testbed,
             stream,
             marks: Vec::new(),
             sites_are_cut: false,
@@ -99,8 +99,8 @@ impl Trial {
 
     /// Has every bank read its feed from the beginning, from now on.
     pub fn follow_feeds(&mut self) -> Result<()> {
-        (self.stage.progress)("reading the feeds");
-        self.readers = Some(Readers::connect(&self.stage.cluster, &self.stage.load)?);
+        (self.testbed.progress)("reading the feeds");
+        self.readers = Some(Readers::connect(&self.testbed.cluster, &self.testbed.load)?);
         Ok(())
     }
 
@@ -111,7 +111,7 @@ impl Trial {
     pub fn mark(&mut self, what: impl Into<String>) {
         let what = what.into();
         self.marks.push(Mark { at: self.now(), what: what.clone() });
-        self.stage.load.note(checker::Fault::Other(what));
+        self.testbed.load.note(checker::Fault::Other(what));
     }
 
     pub fn wait(&mut self, span: Duration) {
@@ -121,12 +121,12 @@ impl Trial {
     pub fn wait_until(&mut self, time: Duration) {
         while self.now() < time && !self.stream.is_finished() {
             self.observe();
-            thread::sleep(GLANCE.min(time.saturating_sub(self.now())));
+            thread::sleep(POLL_INTERVAL.min(time.saturating_sub(self.now())));
         }
     }
 
     pub fn await_normal(&mut self) -> Result<()> {
-        self.stage.watch.clone().await_normal(|_| {
+        self.testbed.watch.clone().await_normal(|_| {
             self.observe();
             Ok(())
         })
@@ -137,12 +137,12 @@ impl Trial {
     }
 
     fn observe(&mut self) {
-        self.stage.look_around();
-        let status = self.stage.watch.status();
+        self.testbed.poll_if_due();
+        let status = self.testbed.watch.status();
         if let Some(status) = &status {
             self.count_changes(status);
         }
-        (self.stage.progress)(&self.describe(status.as_ref()));
+        (self.testbed.progress)(&self.describe(status.as_ref()));
     }
 
     fn count_changes(&mut self, status: &Status) {
@@ -164,7 +164,7 @@ impl Trial {
             let mode = format!("{:?}", status.mode).to_lowercase();
             status.waiting_for.first().map_or(mode.clone(), |reason| format!("{mode}: {reason}"))
         });
-        format!("{:>4} s {}   {state}", self.now().as_secs(), self.stream.pulse())
+        format!("{:>4} s {}   {state}", self.now().as_secs(), self.stream.progress_line())
     }
 
     /// Ends the load, waits for every answer, reads the accounts back, and judges it all.
@@ -172,55 +172,56 @@ impl Trial {
         self.stream.stop();
         while !self.stream.is_finished() {
             self.observe();
-            thread::sleep(GLANCE / 5);
+            thread::sleep(POLL_INTERVAL / 5);
         }
         let cutoffs = self.operator.take().map_or(Ok(Vec::new()), Operator::finish);
-        self.stage
+        self.testbed
             .failures
             .extend(cutoffs.as_ref().err().map(|error| format!("the operator: {error:#}")));
-        self.stage.look_now();
+        self.testbed.poll();
         self.probing.store(false, Relaxed);
-        let Self { mut stage, stream, marks, terms, epochs, paced, surge, floor, readers, .. } =
-            self;
-        let usage = stage.meter.as_ref().map(lab::Meter::usage);
+        let Self {
+            mut testbed, stream, marks, terms, epochs, paced, surge, floor, readers, ..
+        } = self;
+        let usage = testbed.meter.as_ref().map(lab::Meter::usage);
         let floor =
             floor.map(|floor| floor.join().expect("the probe does not panic")).transpose()?;
         let started = stream.start();
         let (span, mut timeline, generators) =
-            (stream.end(), stream.finish()?, stage.crew.share().of);
-        (stage.progress)("gathering the history");
-        std::mem::take(&mut stage.crew).finish(&mut timeline)?;
+            (stream.end(), stream.finish()?, testbed.other_generators.share().of);
+        (testbed.progress)("gathering the history");
+        std::mem::take(&mut testbed.other_generators).finish(&mut timeline)?;
 
         let mut missed: Vec<_> =
             paced.into_iter().filter_map(|span| shortfall(&timeline, span)).collect();
         let surge = surge.map(|surge| surge.judge(&timeline, span, &mut missed));
-        let audited = match timeline.unanswered {
-            0 => stage.audit(&timeline.put_off),
+        let checked = match timeline.unanswered {
+            0 => testbed.final_check(&timeline.put_off),
             count => Err(anyhow!("{count} requests were never answered")),
         };
         let read = readers.map_or(Ok(()), Readers::finish);
-        stage.failures.extend(
-            [audited, read].into_iter().filter_map(Result::err).map(|error| format!("{error:#}")),
+        testbed.failures.extend(
+            [checked, read].into_iter().filter_map(Result::err).map(|error| format!("{error:#}")),
         );
-        stage.look_now();
-        (stage.progress)("checking the history");
+        testbed.poll();
+        (testbed.progress)("checking the history");
         Ok(Figures::new(Observations {
-            settings: stage.settings,
+            settings: testbed.settings,
             generators,
-            load_time: stage.load_time,
+            load_time: testbed.load_time,
             span,
             cutoffs: CutoffFigures::new(&cutoffs.unwrap_or_default(), &timeline),
             timeline,
             floor: floor.unwrap_or_default().into_iter().collect(),
-            feed_lags: stage.load.feed_lags(started.elapsed()),
+            feed_lags: testbed.load.feed_lags(started.elapsed()),
             usage,
             elections: terms.values().map(|seen| seen.end - seen.start).sum(),
             grants: epochs.map_or(0, |seen| seen.end - seen.start),
             marks,
             surge,
             missed,
-            failures: stage.failures,
-            verdict: stage.load.verdict()?,
+            failures: testbed.failures,
+            verdict: testbed.load.verdict()?,
         }))
     }
 }

@@ -14,18 +14,18 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
 
-use crate::pump::Pump;
+use crate::forwarder::Forwarder;
 
 pub(crate) const HEAL_CHECK: Duration = Duration::from_millis(5);
 
 /// One direction between two machines.
 #[derive(Debug, Default)]
-pub(crate) struct Wire {
+pub(crate) struct OneWayLink {
     delay_ns: AtomicU64,
     cut: AtomicBool,
 }
 
-impl Wire {
+impl OneWayLink {
     pub fn set(&self, delay: Duration, cut: bool) {
         self.delay_ns.store(delay.as_nanos() as u64, SeqCst);
         self.cut.store(cut, SeqCst);
@@ -44,8 +44,8 @@ impl Wire {
 pub(crate) fn carry(
     listener: TcpListener,
     destination: impl Fn() -> SocketAddr + Send + 'static,
-    out: Arc<Wire>,
-    back: Arc<Wire>,
+    out: Arc<OneWayLink>,
+    back: Arc<OneWayLink>,
 ) {
     thread::spawn(move || {
         for near in listener.incoming() {
@@ -61,8 +61,8 @@ pub(crate) fn carry(
 fn join(
     near: TcpStream,
     destination: SocketAddr,
-    out: Arc<Wire>,
-    back: Arc<Wire>,
+    out: Arc<OneWayLink>,
+    back: Arc<OneWayLink>,
 ) -> io::Result<()> {
     // A handshake takes a round trip, and both directions.
     thread::sleep(out.delay() + back.delay());
@@ -77,8 +77,8 @@ fn join(
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
     }
-    Pump::start(near.clone(), far.clone(), out);
-    Pump::start(far, near, back);
+    Forwarder::start(near.clone(), far.clone(), out);
+    Forwarder::start(far, near, back);
     Ok(())
 }
 
@@ -93,15 +93,15 @@ mod tests {
     use std::time::Instant;
 
     use super::*;
-    use crate::pump::CHUNK_LEN;
+    use crate::forwarder::CHUNK_LEN;
 
     const A_WHILE: Duration = Duration::from_millis(200);
 
     struct Bench {
         entrance: SocketAddr,
         server: TcpListener,
-        out: Arc<Wire>,
-        back: Arc<Wire>,
+        out: Arc<OneWayLink>,
+        back: Arc<OneWayLink>,
     }
 
     impl Bench {

@@ -16,21 +16,21 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 
-use crate::wire::{HEAL_CHECK, Wire};
+use crate::tcp_link::{HEAL_CHECK, OneWayLink};
 
 pub(crate) const CHUNK_LEN: usize = 64 << 10;
 /// Beyond this the sender's socket fills, as it would on a real link.
 const HELD_BYTES_MAX: usize = 4 << 20;
-const NAP: Duration = Duration::from_micros(70);
+const POLL_SLEEP: Duration = Duration::from_micros(70);
 /// After this long with nothing to read, a thread waits on its sockets again.
-const LULL: Duration = Duration::from_micros(400);
+const IDLE_AFTER: Duration = Duration::from_micros(400);
 const CORES_A_THREAD: usize = 16;
 
 /// One direction of one connection. Both sockets are non-blocking.
-pub(crate) struct Pump {
+pub(crate) struct Forwarder {
     from: Arc<TcpStream>,
     to: Arc<TcpStream>,
-    wire: Arc<Wire>,
+    link: Arc<OneWayLink>,
     /// What is on its way, with the time at which each chunk is due. An empty chunk ends the
     /// stream.
     held: VecDeque<(Instant, Vec<u8>)>,
@@ -40,15 +40,15 @@ pub(crate) struct Pump {
     blocked: bool,
 }
 
-impl Pump {
+impl Forwarder {
     /// It runs until the stream has ended or `to` is gone.
-    pub fn start(from: Arc<TcpStream>, to: Arc<TcpStream>, wire: Arc<Wire>) {
-        static THREADS: LazyLock<Vec<Sender<Pump>>> = LazyLock::new(start_threads);
+    pub fn start(from: Arc<TcpStream>, to: Arc<TcpStream>, link: Arc<OneWayLink>) {
+        static THREADS: LazyLock<Vec<Sender<Forwarder>>> = LazyLock::new(start_threads);
         static STARTED: AtomicUsize = AtomicUsize::new(0);
-        let pump =
-            Self { from, to, wire, held: [].into(), held_bytes: 0, ended: false, blocked: false };
+        let forwarder =
+            Self { from, to, link, held: [].into(), held_bytes: 0, ended: false, blocked: false };
         THREADS[STARTED.fetch_add(1, Relaxed) % THREADS.len()]
-            .send(pump)
+            .send(forwarder)
             .expect("the threads never end");
     }
 
@@ -58,7 +58,7 @@ impl Pump {
 
     /// When it can next deliver, if that depends on nothing but time.
     fn due(&self) -> Option<Instant> {
-        self.held.front().map(|&(due, _)| due).filter(|_| !self.blocked && !self.wire.is_cut())
+        self.held.front().map(|&(due, _)| due).filter(|_| !self.blocked && !self.link.is_cut())
     }
 
     fn fill(&mut self, buffer: &mut [u8]) {
@@ -66,7 +66,7 @@ impl Pump {
             Err(error) if is_busy(&error) => return,
             read => read.unwrap_or(0),
         };
-        self.held.push_back((Instant::now() + self.wire.delay(), buffer[..len].to_vec()));
+        self.held.push_back((Instant::now() + self.link.delay(), buffer[..len].to_vec()));
         self.held_bytes += len;
         self.ended = len == 0;
     }
@@ -93,10 +93,10 @@ impl Pump {
     }
 }
 
-fn start_threads() -> Vec<Sender<Pump>> {
+fn start_threads() -> Vec<Sender<Forwarder>> {
     let start = |_| {
-        let (sender, newcomers) = mpsc::channel();
-        thread::spawn(move || work(&newcomers));
+        let (sender, new_forwarders) = mpsc::channel();
+        thread::spawn(move || work(&new_forwarders));
         sender
     };
     (0..thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_A_THREAD))
@@ -104,37 +104,42 @@ fn start_threads() -> Vec<Sender<Pump>> {
         .collect()
 }
 
-fn work(newcomers: &Receiver<Pump>) {
+fn work(new_forwarders: &Receiver<Forwarder>) {
     // Linux may otherwise add 50 µs to each wait.
     let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
-    let (mut pumps, mut buffer, mut last_read) = (Vec::new(), vec![0; CHUNK_LEN], Instant::now());
+    let (mut forwarders, mut buffer, mut last_read) =
+        (Vec::new(), vec![0; CHUNK_LEN], Instant::now());
     loop {
-        if pumps.is_empty() {
-            pumps.extend(newcomers.recv());
+        if forwarders.is_empty() {
+            forwarders.extend(new_forwarders.recv());
         }
-        pumps.extend(newcomers.try_iter());
+        forwarders.extend(new_forwarders.try_iter());
         let mut limit = Duration::ZERO;
-        if last_read.elapsed() < LULL {
-            thread::sleep(NAP);
+        if last_read.elapsed() < IDLE_AFTER {
+            thread::sleep(POLL_SLEEP);
         } else {
-            let waits = pumps.iter().filter_map(Pump::due).map(|due| due - Instant::now());
+            let waits =
+                forwarders.iter().filter_map(Forwarder::due).map(|due| due - Instant::now());
             limit = waits.fold(HEAL_CHECK, Duration::min);
         }
-        for place in readable(&pumps, limit) {
-            pumps[place].fill(&mut buffer);
+        for place in readable(&forwarders, limit) {
+            forwarders[place].fill(&mut buffer);
             last_read = Instant::now();
         }
-        pumps.retain_mut(Pump::deliver);
+        forwarders.retain_mut(Forwarder::deliver);
     }
 }
 
 /// The places of the pumps that have something to read, once any pump can move or `limit` has
 /// passed.
-fn readable(pumps: &[Pump], limit: Duration) -> Vec<usize> {
-    let places: Vec<_> = (0..pumps.len()).filter(|&place| pumps[place].has_room()).collect();
-    let reading = places.iter().map(|&place| PollFd::new(&pumps[place].from, PollFlags::IN));
-    let writing =
-        pumps.iter().filter(|pump| pump.blocked).map(|pump| PollFd::new(&pump.to, PollFlags::OUT));
+fn readable(forwarders: &[Forwarder], limit: Duration) -> Vec<usize> {
+    let places: Vec<_> =
+        (0..forwarders.len()).filter(|&place| forwarders[place].has_room()).collect();
+    let reading = places.iter().map(|&place| PollFd::new(&forwarders[place].from, PollFlags::IN));
+    let writing = forwarders
+        .iter()
+        .filter(|forwarder| forwarder.blocked)
+        .map(|forwarder| PollFd::new(&forwarder.to, PollFlags::OUT));
     let mut watched: Vec<_> = reading.chain(writing).collect();
     let _ = poll(&mut watched, limit.try_into().ok().as_ref());
     places

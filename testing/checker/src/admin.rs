@@ -18,7 +18,7 @@ pub struct AdminAttempt {
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum AdminRequest {
-    Order(AdminOpId, AdminAction),
+    Operation(AdminOpId, AdminAction),
     /// With no number, the latest.
     Fetch(Option<CutoffNumber>),
 }
@@ -46,7 +46,7 @@ impl AdminAttempt {
         reply: Option<(Time, &Reply)>,
     ) -> Option<Self> {
         let request = match call {
-            Call::AdminOp(order) => AdminRequest::Order(order.id, order.action),
+            Call::AdminOp(operation) => AdminRequest::Operation(operation.id, operation.action),
             Call::Cutoff(number) => AdminRequest::Fetch(*number),
             _ => return None,
         };
@@ -58,7 +58,7 @@ impl AdminAttempt {
 impl From<AdminRequest> for Call {
     fn from(request: AdminRequest) -> Self {
         match request {
-            AdminRequest::Order(id, action) => Self::AdminOp(AdminOp::new(id, action).into()),
+            AdminRequest::Operation(id, action) => Self::AdminOp(AdminOp::new(id, action).into()),
             AdminRequest::Fetch(number) => Self::Cutoff(number),
         }
     }

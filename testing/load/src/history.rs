@@ -16,14 +16,14 @@ use ledger::{AccountId, AdminAction, TransferId};
 
 use crate::population::scramble;
 use crate::recovery::Recoveries;
-use crate::rollback::Rollback;
+use crate::restore::RestoreWindow;
 use crate::{Job, Latencies, Population};
 
 /// One transfer in so many is submitted again at the end. A forgotten decline moves no money, so no
 /// balance would show it.
 const ASKED_AGAIN_ONE_IN: u64 = 32;
 
-pub(crate) struct Book {
+pub(crate) struct History {
     population: Population,
     checker: Checker,
     /// Keeps its first error for the end, since the run is worth finishing without it.
@@ -34,12 +34,12 @@ pub(crate) struct Book {
     /// For the same sample: each outcome told, and each credit seen in a feed.
     told: Vec<(TransferId, Time)>,
     fed: Vec<(TransferId, Time)>,
-    pub rollback: Rollback,
+    pub restore: RestoreWindow,
     /// If the run expects recoveries, its events wait here until the book is closed.
     pub recoveries: Option<Recoveries>,
 }
 
-impl Book {
+impl History {
     pub fn new(population: Population, file: Option<File>) -> Self {
         let named = vec![0; population.accounts().div_ceil(64) as usize];
         Self {
@@ -50,13 +50,13 @@ impl Book {
             to_ask_again: Vec::new(),
             told: Vec::new(),
             fed: Vec::new(),
-            rollback: Rollback::default(),
+            restore: RestoreWindow::default(),
             recoveries: None,
         }
     }
 
     pub fn record_attempt(&mut self, mut attempt: Attempt) {
-        self.rollback.review(&mut attempt);
+        self.restore.review(&mut attempt);
         let accounts = match attempt.request {
             Request::Transfer(transfer) => {
                 if let Some((at, Answer::Decided { .. })) = attempt.answer
@@ -73,11 +73,11 @@ impl Book {
         self.record(&Event::Attempt(attempt));
     }
 
-    pub fn record_office(&mut self, attempt: AdminAttempt) {
-        if let AdminRequest::Order(_, AdminAction::Change(change)) = attempt.request {
+    pub fn record_admin(&mut self, attempt: AdminAttempt) {
+        if let AdminRequest::Operation(_, AdminAction::Change(change)) = attempt.request {
             change.account().into_iter().for_each(|account| self.name(account));
         }
-        self.record(&Event::Office(attempt.into()));
+        self.record(&Event::Admin(attempt.into()));
     }
 
     fn name(&mut self, account: AccountId) {
@@ -96,11 +96,11 @@ impl Book {
         }
         match &mut self.recoveries {
             Some(recoveries) => recoveries.events.push(event.clone()),
-            None => self.hand_on(event),
+            None => self.check_and_write(event),
         }
     }
 
-    fn hand_on(&mut self, event: &Event) {
+    fn check_and_write(&mut self, event: &Event) {
         self.checker.record(event);
         if let Some(Ok(writer)) = &mut self.file
             && let Err(error) = writer.record(event)
@@ -115,7 +115,7 @@ impl Book {
     }
 
     /// A sample of the transfers, then a read of every account that was named. Also says how many.
-    pub fn audit(&self) -> (impl Iterator<Item = Job> + Clone + use<>, u64) {
+    pub fn final_check(&self) -> (impl Iterator<Item = Job> + Clone + use<>, u64) {
         let (again, named): (Arc<[_]>, Arc<[_]>) =
             (self.to_ask_again[..].into(), self.named[..].into());
         let len =
@@ -150,7 +150,7 @@ impl Book {
     pub fn close(mut self) -> Result<Verdict> {
         let recoveries = self.recoveries.take().unwrap_or_default();
         let of_old_ledgers = recoveries.judge_old_ledgers();
-        recoveries.into_whole_history().for_each(|event| self.hand_on(&event));
+        recoveries.into_whole_history().for_each(|event| self.check_and_write(&event));
         self.file.map(|writer| writer?.finish()).transpose().context("cannot write the history")?;
         let mut verdict = self.checker.verdict();
         for (promise, violations) in of_old_ledgers.into_iter().flat_map(|it| it.broken) {

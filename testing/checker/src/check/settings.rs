@@ -10,7 +10,7 @@ use std::fmt;
 use foldhash::HashMap;
 use ledger::{AccountId, AccountStatus, Change, MemberId, Opening, OverdraftLimit};
 
-use super::orders::Amendment;
+use super::admin::ChangeOutcome;
 use crate::Time;
 
 /// Something happened at an instant between these. If `to` is `Time::NEVER`, perhaps it never did.
@@ -27,14 +27,14 @@ impl fmt::Display for Span {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Terms {
+pub(super) struct AccountSettings {
     statuses: HashMap<AccountId, Vec<(Span, AccountStatus)>>,
     limits: HashMap<AccountId, Vec<(Span, OverdraftLimit)>>,
     suspensions: HashMap<MemberId, Vec<(Span, bool)>>,
 }
 
-impl Terms {
-    pub fn enter(&mut self, &Amendment { change, span, .. }: &Amendment) {
+impl AccountSettings {
+    pub fn enter(&mut self, &ChangeOutcome { change, span, .. }: &ChangeOutcome) {
         let mut set_status =
             |account, status| self.statuses.entry(account).or_default().push((span, status));
         match change {
@@ -74,7 +74,12 @@ impl Terms {
         }
     }
 
-    pub fn may_be_barred(&self, account: AccountId, member: MemberId, span: Span) -> bool {
+    pub fn may_be_blocked_or_suspended(
+        &self,
+        account: AccountId,
+        member: MemberId,
+        span: Span,
+    ) -> bool {
         [AccountStatus::Blocked, AccountStatus::Suspended]
             .iter()
             .any(|&it| self.may_be(account, member, it, span))

@@ -17,22 +17,22 @@ use ledger::TransferId;
 use service::{Call, Caller};
 use tokio::task::JoinSet;
 
-use crate::pace::OUTAGE_PATIENCE;
+use crate::pace::OUTAGE_TIMEOUT;
 use crate::{Job, Load};
 
 /// The last transfers before a backup are the likeliest to be in flight at its cut.
 pub(crate) const LATEST_KEPT: usize = 1 << 13;
-const LOOKUPS_IN_HAND: usize = 128;
+const LOOKUPS_IN_FLIGHT: usize = 128;
 
 #[derive(Default)]
-pub(crate) struct Rollback {
+pub(crate) struct RestoreWindow {
     void_from: Option<Time>,
     void_until: Option<Time>,
     voided: Vec<Request>,
     latest: VecDeque<TransferId>,
 }
 
-impl Rollback {
+impl RestoreWindow {
     pub fn review(&mut self, attempt: &mut Attempt) {
         let Some((at, answer)) =
             attempt.answer.filter(|&(at, _)| self.void_until.is_none_or(|end| at < end))
@@ -56,18 +56,19 @@ impl Rollback {
 impl Load {
     /// Call it before the backup begins that will be restored.
     pub fn void_answers(&self) {
-        self.with_book(|book| book.rollback.void_from = Some(self.clock.now()));
+        self.with_history(|history| history.restore.void_from = Some(self.clock.now()));
     }
 
     /// Call it once the old cluster is gone, and before the new one starts.
     pub fn trust_answers(&self) {
-        self.with_book(|book| book.rollback.void_until = Some(self.clock.now()));
+        self.with_history(|history| history.restore.void_until = Some(self.clock.now()));
     }
 
     /// The transfers whose answers are void, to be sent again.
     pub fn take_voided(&self) -> Vec<Job> {
-        let voided =
-            self.with_book(|book| std::mem::take(&mut book.rollback.voided)).unwrap_or_default();
+        let voided = self
+            .with_history(|history| std::mem::take(&mut history.restore.voided))
+            .unwrap_or_default();
         let job = |(place, request)| Job {
             due: Duration::ZERO,
             request,
@@ -80,8 +81,9 @@ impl Load {
     /// Looks up the last transfers before the backup and a sample of the rest, for the checker.
     /// Returns how many.
     pub fn look_up_acknowledged(&self, cluster: &Cluster) -> Result<usize> {
-        let ids = self
-            .with_book(|book| book.sample().chain(book.rollback.latest.iter().copied()).collect());
+        let ids = self.with_history(|history| {
+            history.sample().chain(history.restore.latest.iter().copied()).collect()
+        });
         let ids: Arc<[TransferId]> = ids.context("nothing was recorded")?;
         self.look_up_all(cluster, ids.clone()).map(|_| ids.len())
     }
@@ -95,12 +97,12 @@ impl Load {
         let client = self.client(
             cluster,
             Caller::Operator,
-            Options { site: None, deadline: OUTAGE_PATIENCE },
+            Options { site: None, deadline: OUTAGE_TIMEOUT },
         )?;
         let client = Arc::new(client);
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let share = |first| self.clone().look_up(client.clone(), ids.clone(), first);
-            let shares = JoinSet::from_iter((0..LOOKUPS_IN_HAND).map(share)).join_all().await;
+            let shares = JoinSet::from_iter((0..LOOKUPS_IN_FLIGHT).map(share)).join_all().await;
             Ok(shares.into_iter().collect::<Result<Vec<_>>>()?.concat())
         })
     }
@@ -112,7 +114,7 @@ impl Load {
         first: usize,
     ) -> Result<Vec<TransferId>> {
         let mut missing = Vec::new();
-        for &id in ids.iter().skip(first).step_by(LOOKUPS_IN_HAND) {
+        for &id in ids.iter().skip(first).step_by(LOOKUPS_IN_FLIGHT) {
             let sent = self.clock.now();
             let found =
                 Found::of(&client.call(Call::Lookup(id)).await?).context("a lookup was refused")?;

@@ -25,7 +25,7 @@ struct Number(#[serde_as(as = "DisplayFromStr")] u64);
 struct Sum(#[serde_as(as = "DisplayFromStr")] i128);
 
 #[derive(Deserialize, Serialize)]
-pub(crate) struct OfficeLine {
+pub(crate) struct AdminLine {
     caller: Option<MemberId>,
     #[serde(flatten)]
     asked: Asked,
@@ -78,7 +78,7 @@ struct PositionLine {
     opening_balance: Sum,
 }
 
-impl From<&AdminAttempt> for OfficeLine {
+impl From<&AdminAttempt> for AdminLine {
     fn from(&AdminAttempt { caller, request, sent, ref answer }: &AdminAttempt) -> Self {
         let caller = if let Caller::Member(member) = caller { Some(member) } else { None };
         let answer = answer.as_ref().map(|(at, answer)| Timed { at: *at, told: answer.into() });
@@ -86,10 +86,10 @@ impl From<&AdminAttempt> for OfficeLine {
     }
 }
 
-impl TryFrom<OfficeLine> for AdminAttempt {
+impl TryFrom<AdminLine> for AdminAttempt {
     type Error = Invalid;
 
-    fn try_from(OfficeLine { caller, asked, sent, answer }: OfficeLine) -> Result<Self, Invalid> {
+    fn try_from(AdminLine { caller, asked, sent, answer }: AdminLine) -> Result<Self, Invalid> {
         let (caller, request) =
             (caller.map_or(Caller::Operator, Caller::Member), asked.try_into()?);
         Ok(Self {
@@ -107,10 +107,12 @@ impl From<AdminRequest> for Asked {
             AdminRequest::Fetch(number) => {
                 return Self::Fetch { cutoff: number.map(|it| Number(it.0)) };
             }
-            AdminRequest::Order(id, AdminAction::CutOff) => {
+            AdminRequest::Operation(id, AdminAction::CutOff) => {
                 return Self::Cutoff { id: Uuid::from_u128(id.0) };
             }
-            AdminRequest::Order(id, AdminAction::Change(change)) => (Uuid::from_u128(id.0), change),
+            AdminRequest::Operation(id, AdminAction::Change(change)) => {
+                (Uuid::from_u128(id.0), change)
+            }
         };
         let account = Number(change.account().map_or(0, |account| account.get()));
         match change {
@@ -136,7 +138,7 @@ impl TryFrom<Asked> for AdminRequest {
                 return Ok(Self::Fetch(cutoff.map(|number| CutoffNumber(number.0))));
             }
             Asked::Cutoff { id } => {
-                return Ok(Self::Order(TransferId(id.as_u128()), AdminAction::CutOff));
+                return Ok(Self::Operation(TransferId(id.as_u128()), AdminAction::CutOff));
             }
             Asked::Block { id, account } => (id, Change::Block(account.0.try_into()?)),
             Asked::Unblock { id, account } => (id, Change::Unblock(account.0.try_into()?)),
@@ -150,7 +152,7 @@ impl TryFrom<Asked> for AdminRequest {
             Asked::Suspend { id, member } => (id, Change::Suspend(member)),
             Asked::Reinstate { id, member } => (id, Change::Reinstate(member)),
         };
-        Ok(Self::Order(TransferId(id.as_u128()), AdminAction::Change(change)))
+        Ok(Self::Operation(TransferId(id.as_u128()), AdminAction::Change(change)))
     }
 }
 

@@ -10,13 +10,13 @@ use rustix::time::{
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe::Receiver;
 
-pub(crate) struct Alarm {
+pub(crate) struct PreciseTimer {
     /// A timerfd reads like a pipe.
     timer: Receiver,
     set_for: Option<Instant>,
 }
 
-impl Alarm {
+impl PreciseTimer {
     pub fn new() -> io::Result<Self> {
         let timer = timerfd_create(
             TimerfdClockId::Monotonic,

@@ -22,7 +22,7 @@ impl Lab {
     /// nothing.
     pub fn restore_backup(&self, backup: Checked, progress: Progress) -> Result<()> {
         let mut predecessor = None;
-        if State::exists(&self.folder) {
+        if State::exists(&self.directory) {
             backup
                 .manifest
                 .ensure_is_of(&self.cluster()?)
@@ -30,9 +30,9 @@ impl Lab {
             self.down()?;
             predecessor = Some(self.retire_cluster()?);
         }
-        let _turn = self.lock()?;
+        let _lock = self.lock()?;
         let state = match predecessor {
-            Some(_) => State { replacements: [].into(), ..State::load(&self.folder)? },
+            Some(_) => State { replacements: [].into(), ..State::load(&self.directory)? },
             None => State::new(Roster::USUAL, Ports::find_free()?),
         };
         let (file, nodes) = (self.cluster_file(), node_plans(&state));
@@ -40,15 +40,15 @@ impl Lab {
             Destination { file: &file, nodes, predecessor: predecessor.as_ref(), fill: Vec::new() },
             progress,
         )?;
-        state.save(&self.folder)
+        state.save(&self.directory)
     }
 
     fn retire_cluster(&self) -> Result<Cluster> {
-        let mut places = (1..).map(|number| self.folder.join(format!("former/{number}")));
+        let mut places = (1..).map(|number| self.directory.join(format!("former/{number}")));
         let former = places.find(|place| !place.exists()).expect("the numbers never end");
         fs::create_dir_all(&former)?;
-        for name in CLUSTER_FILES.into_iter().filter(|name| self.folder.join(name).exists()) {
-            fs::rename(self.folder.join(name), former.join(name))?;
+        for name in CLUSTER_FILES.into_iter().filter(|name| self.directory.join(name).exists()) {
+            fs::rename(self.directory.join(name), former.join(name))?;
         }
         Ok(Cluster::load(&former.join(CLUSTER_FILE))?)
     }

@@ -28,17 +28,20 @@ const ACCOUNTS: &str = "
 ";
 
 #[track_caller]
-pub fn passes(story: &str) -> Verdict {
-    breaks(&[], story)
+pub fn passes(scenario: &str) -> Verdict {
+    breaks(&[], scenario)
 }
 
 /// The story breaks exactly these promises, in whichever order its events are recorded.
 #[track_caller]
-pub fn breaks(promises: &[Promise], story: &str) -> Verdict {
-    let events = events(story);
+pub fn breaks(promises: &[Promise], scenario: &str) -> Verdict {
+    let events = events(scenario);
     let verdicts = [judge(events.iter().rev()), judge(&events)];
     for verdict in &verdicts {
-        assert!(verdict.broken.keys().eq(promises), "expected {promises:?} of{story}\n{verdict}");
+        assert!(
+            verdict.broken.keys().eq(promises),
+            "expected {promises:?} of{scenario}\n{verdict}"
+        );
     }
     let [_, verdict] = verdicts;
     verdict
@@ -50,9 +53,9 @@ pub fn judge<'a>(events: impl IntoIterator<Item = &'a Event>) -> Verdict {
     checker.verdict()
 }
 
-pub fn events(story: &str) -> Vec<Event> {
+pub fn events(scenario: &str) -> Vec<Event> {
     let mut events = Vec::new();
-    for line in ACCOUNTS.lines().chain(story.lines()).map(str::trim) {
+    for line in ACCOUNTS.lines().chain(scenario.lines()).map(str::trim) {
         let words: Vec<_> = line.split_whitespace().collect();
         let event = match words[..] {
             [] | ["#", ..] => continue,
@@ -68,7 +71,7 @@ pub fn events(story: &str) -> Vec<Event> {
             [times, who, "finds", id, ref found @ ..] => lookup(times, who, id, found),
             [at, "feed", member, ref shown @ ..] => page(at, member, shown),
             ["whole", "ledger"] => Event::WholeLedger,
-            [_, who, _, _, _, ..] if !who.contains('@') => crate::office::event(&words),
+            [_, who, _, _, _, ..] if !who.contains('@') => crate::admin::event(&words),
             [at, "cut"] => Event::Fault(Time(number(at)), Fault::LinkCut),
             [at, "heal"] => Event::Fault(Time(number(at)), Fault::LinkHealed),
             [times, who, "read", account, "=>", ref told @ ..] => attempt(
@@ -203,6 +206,6 @@ pub fn number<T: TryFrom<u64>>(word: &str) -> T {
 }
 
 /// More credits to account 2 in flight, from 1 to 1000, than the checker will search through.
-pub fn crowd() -> String {
+pub fn many_credits_in_flight() -> String {
     (100..140).map(|id| format!("1-1000 7@a t{id} 3>2 10 => settled\n")).collect()
 }

@@ -24,24 +24,24 @@ use crate::{Population, Share};
 const SILENCE: Duration = Duration::from_millis(200);
 /// A node that is given no work is probed this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Handshakes run on the lane's own thread, so only a few may be under way.
 const OPENING_MAX: usize = 2;
-const LINES_PER_DESK: usize = 2;
+const CONNECTIONS_PER_CLIENT: usize = 2;
 
 /// Who can call which node. A caller is a bank's position in the population, or the operator, last.
-pub(crate) struct Directory {
+pub(crate) struct Endpoints {
     pub callers: Vec<Caller>,
     pub sites: Vec<Site>,
     /// All the clients of a run share it, so that none uses an old ledger once any has met a newer
     /// one.
     pub ledger: KnownLedger,
     /// By node, then by caller.
-    endpoints: Vec<Vec<Endpoint>>,
+    by_node: Vec<Vec<Endpoint>>,
     share: Share,
 }
 
-impl Directory {
+impl Endpoints {
     /// The operator stands in for a bank whose certificate is not in the cluster file.
     pub fn new(cluster: &Cluster, share: Share) -> Result<Self> {
         let caller = |bank| {
@@ -55,16 +55,16 @@ impl Directory {
         let site =
             |node: &config::Node| if node.site == config::Site::A { Site::A } else { Site::B };
         let sites: Vec<_> = cluster.data_nodes().map(site).collect();
-        let mut endpoints = vec![Vec::new(); sites.len()];
+        let mut by_node = vec![Vec::new(); sites.len()];
         let ledger = KnownLedger::new(cluster.id);
         for &caller in &callers {
             let of_caller = Endpoint::all_with_ledger(cluster, caller, &ledger)?;
-            endpoints
+            by_node
                 .iter_mut()
                 .zip(of_caller)
                 .for_each(|(of_node, endpoint)| of_node.push(endpoint));
         }
-        Ok(Self { callers, sites, ledger, endpoints, share })
+        Ok(Self { callers, sites, ledger, by_node, share })
     }
 
     pub fn operator(&self) -> usize {
@@ -80,8 +80,8 @@ impl Directory {
             // Each generator gives a bank another home, since one node may not carry the busiest
             // bank.
             let apart = usize::from(self.share.place) * nodes.len().div_ceil(self.share.of.into());
-            let home = (bank + side + apart) % nodes.len();
-            nodes.rotate_left(home);
+            let preferred = (bank + side + apart) % nodes.len();
+            nodes.rotate_left(preferred);
             ranked.extend(
                 nodes.into_iter().enumerate().map(|(rank, node)| (rank, side != site, node)),
             );
@@ -92,14 +92,14 @@ impl Directory {
 }
 
 /// What the tasks that read the lines tell the lane. `era` tells news of lines since closed.
-pub(crate) enum News {
-    Opened { node: usize, era: u64, caller: usize, calls: Calls },
+pub(crate) enum ConnectionEvent {
+    Opened { node: usize, generation: u64, caller: usize, calls: Calls },
     Replies(Instant, Vec<(u64, Reply)>),
-    Broken { node: usize, era: u64 },
+    Broken { node: usize, generation: u64 },
 }
 
 #[derive(Default)]
-enum Line {
+enum Connection {
     #[default]
     Closed,
     Opening,
@@ -108,53 +108,54 @@ enum Line {
 
 struct Node {
     /// By caller.
-    lines: Vec<Line>,
+    connections: Vec<Connection>,
     readers: JoinSet<()>,
-    era: u64,
+    generation: u64,
     opening: usize,
-    shunned: bool,
+    unhealthy: bool,
     was_silent: bool,
-    owed: usize,
+    outstanding: usize,
     /// Its last answer, or when it came to owe one after that.
     quiet_since: Instant,
 }
 
-pub(crate) struct Lines {
-    directory: Arc<Directory>,
+pub(crate) struct Connections {
+    endpoints: Arc<Endpoints>,
     /// By bank, then by site. Empty for the desks of other lanes.
-    desks: Vec<[Vec<usize>; 2]>,
+    clients: Vec<[Vec<usize>; 2]>,
     nodes: Vec<Node>,
     last_fresh_answer: Instant,
-    news: mpsc::Sender<News>,
+    events: mpsc::Sender<ConnectionEvent>,
 }
 
-impl Lines {
+impl Connections {
     pub fn new(
-        directory: Arc<Directory>,
+        endpoints: Arc<Endpoints>,
         is_ours: impl Fn(usize, usize) -> bool,
-        news: mpsc::Sender<News>,
+        events: mpsc::Sender<ConnectionEvent>,
     ) -> Self {
-        let desk = |bank, site| {
-            if is_ours(bank, site) { directory.preference(bank, site) } else { Vec::new() }
+        let client = |bank, site| {
+            if is_ours(bank, site) { endpoints.preference(bank, site) } else { Vec::new() }
         };
-        let desks = (0..directory.operator()).map(|bank| [desk(bank, 0), desk(bank, 1)]).collect();
+        let clients =
+            (0..endpoints.operator()).map(|bank| [client(bank, 0), client(bank, 1)]).collect();
         let nodes =
-            directory.sites.iter().map(|_| Node::new(directory.callers.len(), 0, false)).collect();
-        Self { directory, desks, nodes, last_fresh_answer: Instant::now(), news }
+            endpoints.sites.iter().map(|_| Node::new(endpoints.callers.len(), 0, false)).collect();
+        Self { endpoints, clients, nodes, last_fresh_answer: Instant::now(), events }
     }
 
-    pub fn has_desk(&self, bank: usize, site: usize) -> bool {
-        !self.desks[bank][site].is_empty()
+    pub fn has_client(&self, bank: usize, site: usize) -> bool {
+        !self.clients[bank][site].is_empty()
     }
 
-    pub fn all_shunned(&self) -> bool {
-        self.nodes.iter().all(|node| node.shunned)
+    pub fn all_unhealthy(&self) -> bool {
+        self.nodes.iter().all(|node| node.unhealthy)
     }
 
     /// The best node for this desk, other than `failed` if there is a choice.
     pub fn route(&self, bank: usize, site: usize, failed: Option<usize>) -> Option<usize> {
-        let usable = |&node: &usize| !self.nodes[node].shunned && self.is_open(node, bank);
-        self.desks[bank][site]
+        let usable = |&node: &usize| !self.nodes[node].unhealthy && self.is_open(node, bank);
+        self.clients[bank][site]
             .iter()
             .copied()
             .filter(usable)
@@ -164,36 +165,36 @@ impl Lines {
     /// If the line has broken, its reader will say so.
     pub fn send(&mut self, node: usize, caller: usize, tag: u64, call: Call, now: Instant) {
         let node = &mut self.nodes[node];
-        if let Line::Open(calls) = &node.lines[caller] {
+        if let Connection::Open(calls) = &node.connections[caller] {
             let _ = calls.send(tag, call);
         }
-        if node.owed == 0 {
+        if node.outstanding == 0 {
             node.quiet_since = now;
         }
-        node.owed += 1;
+        node.outstanding += 1;
     }
 
     /// A call is no longer owed, because it was answered at this time or given up.
-    pub fn settle(&mut self, node: usize, answered: Option<Instant>) {
+    pub fn finish_call(&mut self, node: usize, answered: Option<Instant>) {
         let node = &mut self.nodes[node];
-        node.owed -= 1;
+        node.outstanding -= 1;
         node.quiet_since = answered.unwrap_or(node.quiet_since);
     }
 
     /// The node has given an answer that it could not have given alone.
-    pub fn trust(&mut self, node: usize, at: Instant) {
-        self.nodes[node].shunned = false;
+    pub fn mark_healthy(&mut self, node: usize, at: Instant) {
+        self.nodes[node].unhealthy = false;
         self.last_fresh_answer = at;
     }
 
-    pub fn shun(&mut self, node: usize) {
-        self.nodes[node].shunned = true;
+    pub fn mark_unhealthy(&mut self, node: usize) {
+        self.nodes[node].unhealthy = true;
     }
 
     /// True once for each silence.
     pub fn has_fallen_silent(&mut self, node: usize) -> bool {
         let node = &mut self.nodes[node];
-        let is_silent = node.owed > 0 && node.quiet_since + SILENCE < self.last_fresh_answer;
+        let is_silent = node.outstanding > 0 && node.quiet_since + SILENCE < self.last_fresh_answer;
         !mem::replace(&mut node.was_silent, is_silent) && is_silent
     }
 
@@ -201,38 +202,40 @@ impl Lines {
         now.saturating_duration_since(self.nodes[node].quiet_since)
     }
 
-    pub fn is_current(&self, node: usize, era: u64) -> bool {
-        self.nodes[node].era == era
+    pub fn is_current(&self, node: usize, generation: u64) -> bool {
+        self.nodes[node].generation == generation
     }
 
     pub fn opened(&mut self, node: usize, caller: usize, calls: Calls) {
-        self.nodes[node].lines[caller] = Line::Open(calls);
+        self.nodes[node].connections[caller] = Connection::Open(calls);
         self.nodes[node].opening -= 1;
     }
 
     /// Closes every line to the node. It must owe nothing.
-    pub fn hang_up(&mut self, node: usize) {
-        self.nodes[node] = Node::new(self.directory.callers.len(), self.nodes[node].era + 1, true);
+    pub fn disconnect(&mut self, node: usize) {
+        self.nodes[node] =
+            Node::new(self.endpoints.callers.len(), self.nodes[node].generation + 1, true);
     }
 
     /// Whether a probe should be sent now. Opens the operator's line for it, if need be.
     pub fn wants_probe(&mut self, node: usize, now: Instant) -> bool {
-        let is_due = self.nodes[node].owed == 0 && self.quiet_for(node, now) >= PROBE_INTERVAL;
+        let is_due =
+            self.nodes[node].outstanding == 0 && self.quiet_for(node, now) >= PROBE_INTERVAL;
         if is_due {
-            self.open(node, self.directory.operator());
+            self.open(node, self.endpoints.operator());
         }
-        is_due && self.is_open(node, self.directory.operator())
+        is_due && self.is_open(node, self.endpoints.operator())
     }
 
     /// Opens some of the lines that the desks lack. Returns whether they lack none.
     pub fn open_wanted(&mut self) -> bool {
         let mut wanted = Vec::new();
-        for (bank, desks) in self.desks.iter().enumerate() {
-            for preference in desks {
+        for (bank, clients) in self.clients.iter().enumerate() {
+            for preference in clients {
                 let best = preference
                     .iter()
-                    .filter(|&&node| !self.nodes[node].shunned)
-                    .take(LINES_PER_DESK);
+                    .filter(|&&node| !self.nodes[node].unhealthy)
+                    .take(CONNECTIONS_PER_CLIENT);
                 let lacking = best.enumerate().filter(|&(_, &node)| !self.is_open(node, bank));
                 wanted.extend(lacking.map(|(rank, &node)| (rank, bank, node)));
             }
@@ -243,48 +246,54 @@ impl Lines {
     }
 
     fn is_open(&self, node: usize, caller: usize) -> bool {
-        matches!(self.nodes[node].lines[caller], Line::Open(_))
+        matches!(self.nodes[node].connections[caller], Connection::Open(_))
     }
 
     fn open(&mut self, index: usize, caller: usize) {
         let node = &mut self.nodes[index];
-        if matches!(node.lines[caller], Line::Closed) && node.opening < OPENING_MAX {
-            node.lines[caller] = Line::Opening;
+        if matches!(node.connections[caller], Connection::Closed) && node.opening < OPENING_MAX {
+            node.connections[caller] = Connection::Opening;
             node.opening += 1;
-            let endpoint = self.directory.endpoints[index][caller].clone();
-            node.readers.spawn(read_line(endpoint, index, node.era, caller, self.news.clone()));
+            let endpoint = self.endpoints.by_node[index][caller].clone();
+            node.readers.spawn(read_connection(
+                endpoint,
+                index,
+                node.generation,
+                caller,
+                self.events.clone(),
+            ));
         }
     }
 }
 
 impl Node {
-    fn new(callers: usize, era: u64, shunned: bool) -> Self {
-        let lines = (0..callers).map(|_| Line::Closed).collect();
+    fn new(callers: usize, generation: u64, unhealthy: bool) -> Self {
+        let connections = (0..callers).map(|_| Connection::Closed).collect();
         Self {
-            lines,
+            connections,
             readers: JoinSet::new(),
-            era,
+            generation,
             opening: 0,
-            shunned,
+            unhealthy,
             was_silent: false,
-            owed: 0,
+            outstanding: 0,
             quiet_since: Instant::now(),
         }
     }
 }
 
-async fn read_line(
+async fn read_connection(
     endpoint: Endpoint,
     node: usize,
-    era: u64,
+    generation: u64,
     caller: usize,
-    news: mpsc::Sender<News>,
+    events: mpsc::Sender<ConnectionEvent>,
 ) {
-    if let Ok(Ok((calls, mut replies))) = timeout(CONNECT_PATIENCE, endpoint.connect()).await {
-        let _ = news.send(News::Opened { node, era, caller, calls }).await;
+    if let Ok(Ok((calls, mut replies))) = timeout(CONNECT_TIMEOUT, endpoint.connect()).await {
+        let _ = events.send(ConnectionEvent::Opened { node, generation, caller, calls }).await;
         while let Ok(batch) = replies.next().await {
-            let _ = news.send(News::Replies(Instant::now(), batch)).await;
+            let _ = events.send(ConnectionEvent::Replies(Instant::now(), batch)).await;
         }
     }
-    let _ = news.send(News::Broken { node, era }).await;
+    let _ = events.send(ConnectionEvent::Broken { node, generation }).await;
 }

@@ -10,7 +10,7 @@ use checker::{Attempt, Time};
 
 /// One question and its answer.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Stamp {
+pub(crate) struct ClockSample {
     pub asked: Time,
     /// This one is on the first generator's clock.
     pub told: Time,
@@ -18,11 +18,11 @@ pub(crate) struct Stamp {
 }
 
 /// `stamps` are in order, and the last was asked for after every answer.
-pub(crate) fn translate(attempt: Attempt, stamps: &[Stamp]) -> Attempt {
-    let before = &stamps[..stamps.partition_point(|stamp| stamp.heard < attempt.sent)];
-    let after = |time| stamps[stamps.partition_point(|stamp| stamp.asked <= time)].told;
+pub(crate) fn translate(attempt: Attempt, samples: &[ClockSample]) -> Attempt {
+    let before = &samples[..samples.partition_point(|sample| sample.heard < attempt.sent)];
+    let after = |time| samples[samples.partition_point(|sample| sample.asked <= time)].told;
     Attempt {
-        sent: before.last().map_or(Time(0), |stamp| stamp.told),
+        sent: before.last().map_or(Time(0), |sample| sample.told),
         answer: attempt.answer.map(|(time, answer)| (after(time), answer)),
         ..attempt
     }
@@ -44,13 +44,17 @@ mod tests {
         let mut ours = vec![Time(1 << 40)];
         (0..10_000)
             .for_each(|tick| ours.push(Time(ours[tick].0 + (1 << random.random_range(0..20)))));
-        let (mut stamps, mut now) = (Vec::new(), 0);
+        let (mut samples, mut now) = (Vec::new(), 0);
         while now < 9_900 {
             let [asked, told, heard] = [(); 3].map(|()| {
                 now += random.random_range(1..=GAP_MAX);
                 now
             });
-            stamps.push(Stamp { asked: ours[asked], told: Time(told as u64), heard: ours[heard] });
+            samples.push(ClockSample {
+                asked: ours[asked],
+                told: Time(told as u64),
+                heard: ours[heard],
+            });
         }
         for sent in 0..9_000 {
             let answered = sent + random.random_range(0..50);
@@ -61,7 +65,7 @@ mod tests {
                 sent: ours[sent],
                 answer: Some((ours[answered], Answer::Forbidden)),
             };
-            let moved = translate(attempt, &stamps);
+            let moved = translate(attempt, &samples);
             assert!((sent.saturating_sub(4 * GAP_MAX)..=sent).contains(&(moved.sent.0 as usize)));
             assert!(
                 (answered..=answered + 4 * GAP_MAX).contains(&(moved.answer.unwrap().0.0 as usize))

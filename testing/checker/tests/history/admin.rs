@@ -6,14 +6,14 @@ use meridian_checker::Promise::{Answers, Changes, Cutoffs, P3, P4, P6};
 use meridian_checker::{Event, AdminAnswer, AdminAttempt, AdminRequest, Time, read_lines, write_line};
 use service::Caller;
 
-use crate::story::{breaks, events, number, passes};
+use crate::scenario::{breaks, events, number, passes};
 
 pub fn event(words: &[&str]) -> Event {
     let (asked, told) = words.split_at(words.iter().position(|&word| word == "=>").unwrap());
     let (sent, answered) = asked[0].split_once('-').unwrap();
     let caller = if asked[1] == "op" { Caller::Operator } else { Caller::Member(number(asked[1])) };
     let answer = answer(&told[1..], caller).map(|answer| (Time(number(answered)), answer));
-    Event::Office(AdminAttempt { caller, request: request(&asked[2..]), sent: Time(number(sent)), answer }.into())
+    Event::Admin(AdminAttempt { caller, request: request(&asked[2..]), sent: Time(number(sent)), answer }.into())
 }
 
 fn request(words: &[&str]) -> AdminRequest {
@@ -29,7 +29,7 @@ fn request(words: &[&str]) -> AdminRequest {
         [_, "reinstate", member] => AdminAction::Change(Change::Reinstate(number(member))),
         _ => panic!("not an order: {words:?}"),
     };
-    AdminRequest::Order(TransferId(number(&words[0][1..])), action)
+    AdminRequest::Operation(TransferId(number(&words[0][1..])), action)
 }
 
 fn answer(told: &[&str], caller: Caller) -> Option<AdminAnswer> {
@@ -59,8 +59,8 @@ fn gains(cutoff: CutoffNumber, gains: &[&str], caller: Caller) -> Cutoff {
 
 #[test]
 fn a_block_binds_what_is_sent_after_its_answer_and_nothing_answered_before_it_was_sent() {
-    for (order, status) in [("block 1", "blocked"), ("block 2", "blocked"), ("suspend 8", "blocked"), ("close 2", "closed")] {
-        let with = |transfer: &str| format!("20-30 op o1 {order} => done\n{transfer}");
+    for (operation, status) in [("block 1", "blocked"), ("block 2", "blocked"), ("suspend 8", "blocked"), ("close 2", "closed")] {
+        let with = |transfer: &str| format!("20-30 op o1 {operation} => done\n{transfer}");
         passes(&with("29-40 7@a t1 1>2 5 => settled"));
         passes(&with(&format!("10-21 7@a t1 1>2 5 => {status}")));
         breaks(&[Changes], &with("31-40 7@a t1 1>2 5 => settled"));
@@ -70,14 +70,14 @@ fn a_block_binds_what_is_sent_after_its_answer_and_nothing_answered_before_it_wa
 
 #[test]
 fn a_late_repeat_of_a_block_undoes_the_unblock() {
-    let story = "
+    let scenario = "
         10-15 op o1 block 1 => done
         20-25 op o2 unblock 1 => done
         30-35 op o1 block 1 => done again
     ";
-    passes(&format!("{story} 40-45 7@a t1 1>2 5 => settled"));
-    breaks(&[Answers], &format!("{story} 40-45 7@a t1 1>2 5 => blocked"));
-    breaks(&[Answers], &format!("{story} 40-45 7@a read 1 => 100 blocked"));
+    passes(&format!("{scenario} 40-45 7@a t1 1>2 5 => settled"));
+    breaks(&[Answers], &format!("{scenario} 40-45 7@a t1 1>2 5 => blocked"));
+    breaks(&[Answers], &format!("{scenario} 40-45 7@a read 1 => 100 blocked"));
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn a_change_that_nobody_heard_of_may_take_effect_at_any_time_or_never() {
 }
 
 #[test]
-fn an_order_has_one_outcome_and_only_an_operator_gives_it() {
+fn an_admin_operation_has_one_outcome_and_only_an_operator_may_send_it() {
     for second in ["block 1 => done", "block 2 => done again", "block 1 => conflict", "block 1 => account_closed again"] {
         breaks(&[Changes], &format!("10-15 op o1 block 1 => done\n20-25 op o1 {second}"));
     }
@@ -112,19 +112,19 @@ fn p3_the_limit_in_force_is_the_one_that_counts() {
 
 #[test]
 fn p6_a_decline_ignores_a_funding_or_a_higher_limit() {
-    for order in ["fund 1 30", "limit 1 50"] {
-        passes(&format!("10-21 op o1 {order} => done\n20-25 7@a t1 1>2 150 => no-funds"));
-        breaks(&[P6], &format!("10-15 op o1 {order} => done\n20-25 7@a t1 1>2 150 => no-funds"));
+    for operation in ["fund 1 30", "limit 1 50"] {
+        passes(&format!("10-21 op o1 {operation} => done\n20-25 7@a t1 1>2 150 => no-funds"));
+        breaks(&[P6], &format!("10-15 op o1 {operation} => done\n20-25 7@a t1 1>2 150 => no-funds"));
     }
     passes("10-15 7@a t1 1>2 110 => no-funds\n14-25 op o1 limit 1 0 => done");
 }
 
 #[test]
 fn p4_a_funding_is_lost_or_paid_twice() {
-    let story = "10-15 op o1 fund 2 30 => done\n20-25 op o1 fund 2 30 => done again\n30-35 8@a read 2 =>";
-    passes(&format!("{story} 30"));
-    breaks(&[P3, P4], &format!("{story} 0"));
-    breaks(&[P3, P4], &format!("{story} 60"));
+    let scenario = "10-15 op o1 fund 2 30 => done\n20-25 op o1 fund 2 30 => done again\n30-35 8@a read 2 =>";
+    passes(&format!("{scenario} 30"));
+    breaks(&[P3, P4], &format!("{scenario} 0"));
+    breaks(&[P3, P4], &format!("{scenario} 60"));
 }
 
 #[test]
@@ -167,21 +167,21 @@ fn a_members_feed_up_to_a_cutoff_adds_up_to_its_position() {
 
 #[test]
 fn a_cutoff_is_kept_as_it_was_and_a_member_sees_only_its_own_part() {
-    let story = format!("{AROUND_A_CUTOFF} 1 7:-1 8:1\n");
+    let scenario = format!("{AROUND_A_CUTOFF} 1 7:-1 8:1\n");
     for right in ["40-45 op fetch 1 => 1 7:-1 8:1", "40-45 8 fetch latest => 1 8:1", "29-45 8 fetch 1 => not-found", "40-45 op o2 cutoff => 2 7:-7 8:7"] {
-        passes(&format!("{story}{right}"));
+        passes(&format!("{scenario}{right}"));
     }
     for wrong in ["40-45 op fetch 1 => 1 7:-3 8:3", "40-45 8 fetch 1 => 1 7:-1 8:1", "40-45 8 fetch latest => not-found",
         "20-30 op o2 cutoff => 1 7:-1 8:1", "1-5 op o2 cutoff => 2 7:0 8:0"] {
-        breaks(&[Cutoffs], &format!("{story}{wrong}"));
+        breaks(&[Cutoffs], &format!("{scenario}{wrong}"));
     }
 }
 
 #[test]
-fn orders_and_cutoffs_are_read_back_from_json_lines() {
-    let orders = ["block 1 => done", "unblock 1 => silence", "close 1 => not_empty again", "limit 1 5 => conflict", "fund 1 5 => forbidden",
-        "suspend 7 => done", "reinstate 7 => done"].map(|order| format!("1-2 op o1 {order}\n")).concat();
-    let written = events(&format!("{orders}3-4 7 fetch latest => not-found\n3-4 7 fetch 1 => 1 7:0{AROUND_A_CUTOFF} 1 7:-1 8:1"));
+fn admin_operations_and_cutoffs_are_read_back_from_json_lines() {
+    let operations = ["block 1 => done", "unblock 1 => silence", "close 1 => not_empty again", "limit 1 5 => conflict", "fund 1 5 => forbidden",
+        "suspend 7 => done", "reinstate 7 => done"].map(|operation| format!("1-2 op o1 {operation}\n")).concat();
+    let written = events(&format!("{operations}3-4 7 fetch latest => not-found\n3-4 7 fetch 1 => 1 7:0{AROUND_A_CUTOFF} 1 7:-1 8:1"));
     let mut text = Vec::new();
     written.iter().for_each(|event| write_line(event, &mut text).unwrap());
     assert_eq!(read_lines(&text[..]).collect::<Result<Vec<_>, _>>().unwrap(), written);

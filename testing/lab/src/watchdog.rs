@@ -22,7 +22,7 @@ const ENDING_SIGNALS: [i32; 3] = [SIGHUP, SIGINT, SIGTERM];
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 /// An owner's last act after a signal. It returns the exit status.
-pub type Farewell = fn(signal: i32) -> i32;
+pub type ExitHandler = fn(signal: i32) -> i32;
 
 /// Exits as a shell expects of a program that was interrupted.
 pub fn interrupted(signal: i32) -> i32 {
@@ -39,19 +39,19 @@ pub struct Watchdog {
 impl Watchdog {
     /// A new, empty folder, which goes with the keeper.
     pub fn of_temporary_lab(program: &Path) -> Result<Self> {
-        let folder =
+        let directory =
             temporary_root().join(format!("meridian-lab-{:012x}", rand::random::<u64>() >> 16));
-        Self::start(&folder, program, &["--remove"])
+        Self::start(&directory, program, &["--remove"])
     }
 
     /// The folder is made if need be, and stays.
-    pub fn of_lab_in(folder: &Path, program: &Path) -> Result<Self> {
-        Self::start(folder, program, &[])
+    pub fn of_lab_in(directory: &Path, program: &Path) -> Result<Self> {
+        Self::start(directory, program, &[])
     }
 
-    fn start(folder: &Path, program: &Path, flags: &[&str]) -> Result<Self> {
-        let mut lab = Lab::at(folder, program)?;
-        let mut command = lab.helper_command("keeper");
+    fn start(directory: &Path, program: &Path, flags: &[&str]) -> Result<Self> {
+        let mut lab = Lab::at(directory, program)?;
+        let mut command = lab.helper_command("watchdog");
         let process = command
             .args(flags)
             .stdin(Stdio::piped())
@@ -69,7 +69,7 @@ impl Watchdog {
 
     /// Makes Ctrl-C and its kin wait for the cleaning, so that nothing is left when the prompt
     /// returns.
-    pub fn clean_up_on_signal(&self, farewell: Farewell) -> Result<()> {
+    pub fn clean_up_on_signal(&self, on_exit: ExitHandler) -> Result<()> {
         let mut signals = Signals::new(ENDING_SIGNALS)?;
         let process = self.process.clone();
         thread::spawn(move || {
@@ -77,7 +77,7 @@ impl Watchdog {
             // The lock is never given back: the owner must not go on to report a lab that vanished.
             let mut process = process.lock().expect("nothing panics under this lock");
             let _ = process.wait();
-            config::exit(farewell(signal));
+            config::exit(on_exit(signal));
         });
         Ok(())
     }
@@ -97,20 +97,20 @@ impl Drop for Watchdog {
 }
 
 /// The keeper's own process.
-pub fn run_watchdog(folder: &Path, remove: bool) -> Result<()> {
+pub fn run_watchdog(directory: &Path, remove: bool) -> Result<()> {
     let _ignored = Signals::new(ENDING_SIGNALS)?;
-    let mut last_words = Vec::new();
-    io::stdin().read_to_end(&mut last_words)?;
-    if !last_words.is_empty() {
+    let mut dismissal = Vec::new();
+    io::stdin().read_to_end(&mut dismissal)?;
+    if !dismissal.is_empty() {
         return Ok(());
     }
-    let lab = Lab { folder: folder.to_owned(), program: PathBuf::new(), group: 0 };
-    let stopped = if State::exists(folder) { lab.down() } else { Ok(()) };
+    let lab = Lab { directory: directory.to_owned(), program: PathBuf::new(), group: 0 };
+    let stopped = if State::exists(directory) { lab.down() } else { Ok(()) };
     // Holding the lock to the end keeps a living owner from starting anything more.
-    let _turn = lab.lock();
-    let removed = if remove { fs::remove_dir_all(folder) } else { Ok(()) };
+    let _lock = lab.lock();
+    let removed = if remove { fs::remove_dir_all(directory) } else { Ok(()) };
     if let Err(error) = stopped.and(removed.map_err(Into::into)) {
-        let _ = writeln!(io::stderr(), "cannot clean up {}: {error:#}", folder.display());
+        let _ = writeln!(io::stderr(), "cannot clean up {}: {error:#}", directory.display());
     }
     // The owner may have died between starting a process and writing it down. It is in our group.
     Ok(kill_current_process_group(Signal::KILL)?)

@@ -12,12 +12,14 @@ use client::{Client, Tally};
 use config::Cluster;
 use lab::{Lab, Machine, Meter, Roster, Target, Watch};
 use ledger::Opening;
-use load::{Brief, Crew, Job, Load, Pace, Population, Recording, Shape, Stream, Workload};
+use load::{
+    Generators, Job, Load, Pace, Population, Recording, Shape, SharedSettings, Stream, Workload,
+};
 use service::Caller;
 use tokio::runtime::Runtime;
 
 const METER_INTERVAL: Duration = Duration::from_secs(1);
-pub(crate) const GLANCE: Duration = Duration::from_millis(50);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Hears a line about what is going on, many times a second.
 pub type Progress = Box<dyn Fn(&str)>;
@@ -39,12 +41,12 @@ pub struct Settings {
     pub changes: bool,
 }
 
-pub struct Stage {
+pub struct Testbed {
     pub(crate) cluster: Cluster,
     pub(crate) settings: Settings,
     pub(crate) population: Population,
     pub(crate) load: Load,
-    pub(crate) crew: Crew,
+    pub(crate) other_generators: Generators,
     pub(crate) watch: Watch,
     /// `None` for a cluster on other machines.
     pub(crate) lab: Option<Lab>,
@@ -56,12 +58,12 @@ pub struct Stage {
     /// What has gone wrong, other than wrong answers and slow ones.
     pub(crate) failures: Vec<String>,
     last_metered: Instant,
-    brief: Brief,
+    shared_settings: SharedSettings,
 }
 
-impl Stage {
+impl Testbed {
     /// Opens accounts that nobody has used, so whatever the cluster did before cannot matter.
-    pub fn set(
+    pub fn prepare(
         cluster: &Cluster,
         lab: Option<Lab>,
         settings: Settings,
@@ -75,9 +77,17 @@ impl Stage {
         open_accounts(cluster, population.openings(), settings.accounts, &progress)?;
         let Settings { rate, span, accounts, shape, seed, .. } = settings;
         Ok(Self {
-            brief: Brief { cluster: cluster.id, accounts_seed, accounts, shape, seed, rate, span },
+            shared_settings: SharedSettings {
+                cluster: cluster.id,
+                accounts_seed,
+                accounts,
+                shape,
+                seed,
+                rate,
+                span,
+            },
             cluster: cluster.clone(),
-            crew: Crew::default(),
+            other_generators: Generators::default(),
             load_time: started.elapsed(),
             load: Load::new(cluster, population.clone(), Recording::On(history))?,
             watch: Watch::start(cluster)?,
@@ -93,30 +103,31 @@ impl Stage {
     }
 
     /// Shares the run with the generators that join at `port`, until they are this many in all.
-    pub fn gather_crew(&mut self, port: &TcpListener, generators: u16) -> Result<()> {
-        self.crew = Crew::gather(port, generators, self.brief, &self.progress)?;
+    pub fn gather_generators(&mut self, port: &TcpListener, generators: u16) -> Result<()> {
+        self.other_generators =
+            Generators::gather(port, generators, self.shared_settings, &self.progress)?;
         Ok(())
     }
 
     pub(crate) fn workload(&self) -> Workload {
         Workload::new(self.population.clone(), self.settings.seed, self.settings.rate)
-            .share(self.crew.share())
+            .share(self.other_generators.share())
     }
 
     /// Call it before killing `target`, so that its counters are read and its death is no crash.
     pub(crate) fn expect_gone(&mut self, target: Target) {
-        self.look_now();
+        self.poll();
         self.expected.retain(|&machine| !target.includes(machine));
     }
 
     /// Reads the meter and looks for crashes, unless that was done a moment ago.
-    pub(crate) fn look_around(&mut self) {
+    pub(crate) fn poll_if_due(&mut self) {
         if self.last_metered.elapsed() >= METER_INTERVAL {
-            self.look_now();
+            self.poll();
         }
     }
 
-    pub(crate) fn look_now(&mut self) {
+    pub(crate) fn poll(&mut self) {
         self.last_metered = Instant::now();
         self.meter.iter_mut().for_each(Meter::sample);
         let Some(lab) = &self.lab else { return };
@@ -129,10 +140,10 @@ impl Stage {
     }
 
     /// Sends what was put off, and then reads the accounts back.
-    pub(crate) fn audit(&mut self, put_off: &[Job]) -> Result<()> {
+    pub(crate) fn final_check(&mut self, put_off: &[Job]) -> Result<()> {
         self.send_at_once(put_off, "sending what was put off")?;
-        let (stream, len) = self.load.audit()?;
-        self.see_through(stream, len, "reading the accounts back")
+        let (stream, len) = self.load.final_check()?;
+        self.await_stream(stream, len, "reading the accounts back")
     }
 
     /// Sends these jobs as fast as the cluster answers, and waits for them.
@@ -143,16 +154,16 @@ impl Stage {
         let due: Arc<[_]> = jobs.iter().map(|&job| Job { due: Duration::ZERO, ..job }).collect();
         let stream =
             self.load.offer((0..due.len()).map(move |place| due[place]), Pace::closed_loop())?;
-        self.see_through(stream, jobs.len() as u64, task)
+        self.await_stream(stream, jobs.len() as u64, task)
     }
 
     /// Waits for a stream of `len` jobs to finish.
-    pub(crate) fn see_through(&mut self, stream: Stream, len: u64, task: &str) -> Result<()> {
+    pub(crate) fn await_stream(&mut self, stream: Stream, len: u64, task: &str) -> Result<()> {
         while !stream.is_finished() {
             let ended = stream.timeline().ended;
             (self.progress)(&format!("{task}: {ended} of {len}"));
-            self.look_around();
-            thread::sleep(GLANCE);
+            self.poll_if_due();
+            thread::sleep(POLL_INTERVAL);
         }
         let timeline = stream.finish()?;
         ensure!(

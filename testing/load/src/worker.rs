@@ -1,0 +1,346 @@
+//! One sending thread. It draws the whole stream of jobs, and sends those of its own desks.
+//!
+//! Invariants: every attempt is noted exactly once, answered or not; every job drawn is noted as
+//! ended or put off exactly once; and no more than `window` jobs are in hand. When that many are,
+//! the lane stops drawing. The jobs that it holds up are still timed from when they were due.
+
+use std::collections::VecDeque;
+use std::iter::Peekable;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use checker::{Answer, Attempt, Request};
+use service::{Reply, RetryReason};
+use tokio::sync::mpsc;
+
+use crate::Job;
+use crate::connections::{ConnectionEvent, Connections};
+use crate::retries::{PendingJob, Retries};
+use crate::stream::{Note, NoteSender, Shared};
+use crate::timer::PreciseTimer;
+
+const TICK: Duration = Duration::from_millis(5);
+/// As long as a member's client waits for one attempt.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Keeps a few retries going when no answer earns any.
+const RETRIES_PER_TICK: usize = 10;
+/// A lane that is behind sends this many, and then listens.
+const BURST_MAX: usize = 256;
+const EVENTS_MAX: usize = 1024;
+
+/// A call that a node owes an answer to.
+struct InFlight {
+    node: usize,
+    caller: usize,
+    request: Request,
+    sent: Instant,
+    /// `None` for a probe, and once the errand has been sent elsewhere.
+    pending: Option<PendingJob>,
+}
+
+pub(crate) struct Worker {
+    shared: Arc<Shared>,
+    connections: Connections,
+    events: mpsc::Receiver<ConnectionEvent>,
+    /// In the order sent. The first has the tag `first_tag`.
+    in_flight: VecDeque<Option<InFlight>>,
+    first_tag: u64,
+    retries: Retries,
+    pending_count: usize,
+    last_progress: Instant,
+    notes: Vec<Note>,
+    recorder: NoteSender,
+}
+
+impl Worker {
+    pub fn new(shared: Arc<Shared>, index: usize, recorder: NoteSender) -> Self {
+        let (sender, events) = mpsc::channel(EVENTS_MAX);
+        // The two largest banks' desks fall to different lanes, since one of them may be very busy.
+        let is_ours = |bank, site| (2 * bank + site) % shared.pace.workers == index;
+        Self {
+            connections: Connections::new(shared.endpoints.clone(), is_ours, sender),
+            events,
+            in_flight: VecDeque::with_capacity(2 * shared.pace.window),
+            first_tag: 0,
+            retries: Retries::new(shared.pace.window),
+            pending_count: 0,
+            last_progress: Instant::now(),
+            notes: Vec::new(),
+            recorder,
+            shared,
+        }
+    }
+
+    /// Opens every line that will open, before the clock starts.
+    pub async fn connect(&mut self) {
+        while !self.connections.open_wanted() {
+            let event = self.events.recv().await;
+            event.into_iter().for_each(|event| self.handle_event(event));
+        }
+    }
+
+    pub async fn run(mut self, jobs: impl Iterator<Item = Job>, start: Instant) -> io::Result<()> {
+        let mut timer = PreciseTimer::new()?;
+        let mut jobs = jobs.peekable();
+        let mut next_tick = start;
+        loop {
+            let now = Instant::now();
+            let has_work = self.pending_count > 0 || self.next_job(&mut jobs).is_some();
+            // A probe that is cut off by the end would count as one that met silence.
+            let is_done = !has_work && self.in_flight.iter().all(Option::is_none);
+            if now >= next_tick {
+                self.tick(now, has_work);
+                next_tick = now + TICK;
+            }
+            let next_retry = self.send_retries(now);
+            let next_due = self.send_due(&mut jobs, start, now);
+            if is_done
+                || self.pending_count > 0
+                    && now - self.last_progress > self.shared.pace.give_up_after
+            {
+                break;
+            }
+            let wake = [next_retry, next_due].into_iter().flatten().fold(next_tick, Instant::min);
+            tokio::select! {
+                biased;
+                Some(event) = self.events.recv() => self.handle_event(event),
+                fired = timer.wait_until(wake) => fired?,
+            }
+        }
+        self.give_up(jobs);
+        Ok(())
+    }
+
+    /// This lane's next job and its bank, unless the stream has ended.
+    fn next_job(&self, jobs: &mut Peekable<impl Iterator<Item = Job>>) -> Option<(Job, usize)> {
+        loop {
+            let job = *jobs.peek().filter(|job| job.due < self.shared.end())?;
+            let bank = self.shared.population.bank(self.shared.population.index(job.owner()));
+            if self.connections.has_client(bank, job.site) {
+                return Some((job, bank));
+            }
+            jobs.next();
+        }
+    }
+
+    /// Returns when to call again, unless that depends on an answer.
+    fn send_due(
+        &mut self,
+        jobs: &mut Peekable<impl Iterator<Item = Job>>,
+        start: Instant,
+        now: Instant,
+    ) -> Option<Instant> {
+        for _ in 0..BURST_MAX {
+            let (job, bank) =
+                self.next_job(jobs).filter(|_| self.pending_count < self.shared.pace.window)?;
+            if start + job.due > now {
+                return Some(start + job.due);
+            }
+            jobs.next();
+            if self.pending_count == 0 {
+                self.last_progress = now;
+            }
+            self.pending_count += 1;
+            self.notes.push(Note::Drawn(now - (start + job.due)));
+            self.send(PendingJob { job, bank, failures: 0, failed_at: None }, now);
+        }
+        Some(now)
+    }
+
+    fn send_retries(&mut self, now: Instant) -> Option<Instant> {
+        for _ in 0..BURST_MAX {
+            let time = self.retries.next_time().filter(|_| !self.connections.all_unhealthy())?;
+            if time > now {
+                return Some(time);
+            }
+            let pending = self.retries.pop()?;
+            self.send(pending, now);
+        }
+        Some(now)
+    }
+
+    fn send(&mut self, pending: PendingJob, now: Instant) {
+        let PendingJob { job, bank, failed_at, .. } = pending;
+        let Some(node) = self.connections.route(bank, job.site, failed_at) else {
+            return self.retries.push(pending, now + TICK);
+        };
+        if failed_at.is_some() {
+            self.retries.spend();
+        }
+        self.send_attempt(InFlight {
+            node,
+            caller: bank,
+            request: job.request,
+            sent: now,
+            pending: Some(pending),
+        });
+    }
+
+    fn send_attempt(&mut self, attempt: InFlight) {
+        let tag = self.first_tag + self.in_flight.len() as u64;
+        self.connections.send(
+            attempt.node,
+            attempt.caller,
+            tag,
+            attempt.request.into(),
+            attempt.sent,
+        );
+        self.in_flight.push_back(Some(attempt));
+    }
+
+    fn handle_event(&mut self, event: ConnectionEvent) {
+        match event {
+            ConnectionEvent::Replies(at, replies) => {
+                replies.iter().for_each(|(tag, reply)| self.handle_reply(*tag, reply, at))
+            }
+            ConnectionEvent::Opened { node, generation, caller, calls }
+                if self.connections.is_current(node, generation) =>
+            {
+                self.connections.opened(node, caller, calls);
+            }
+            ConnectionEvent::Broken { node, generation }
+                if self.connections.is_current(node, generation) =>
+            {
+                self.disconnect(node)
+            }
+            ConnectionEvent::Opened { .. } | ConnectionEvent::Broken { .. } => {}
+        }
+    }
+
+    fn handle_reply(&mut self, tag: u64, reply: &Reply, at: Instant) {
+        let place = tag
+            .checked_sub(self.first_tag)
+            .and_then(|place| self.in_flight.get_mut(place as usize));
+        let Some(attempt) = place.and_then(Option::take) else { return };
+        let answer = Answer::from(reply);
+        match answer {
+            Answer::Retry(
+                RetryReason::NoQuorum | RetryReason::OtherSiteServes | RetryReason::Draining,
+            ) => self.connections.mark_unhealthy(attempt.node),
+            Answer::Decided { replayed: false, .. } | Answer::Account(_) => {
+                self.connections.mark_healthy(attempt.node, at)
+            }
+            _ => {}
+        }
+        self.finish_attempt(attempt, Some((at, answer)));
+    }
+
+    fn finish_attempt(&mut self, attempt: InFlight, answer: Option<(Instant, Answer)>) {
+        let InFlight { node, caller, request, sent, pending } = attempt;
+        self.connections.finish_call(node, answer.map(|(at, _)| at));
+        self.notes.push(Note::Attempt(Attempt {
+            caller: self.shared.endpoints.callers[caller],
+            site: self.shared.endpoints.sites[node],
+            request,
+            sent: self.shared.clock.time(sent),
+            answer: answer.map(|(at, answer)| (self.shared.clock.time(at), answer)),
+        }));
+        match (pending, answer) {
+            (None, _) => {}
+            (
+                Some(pending),
+                Some((_, Answer::Retry(RetryReason::Overloaded | RetryReason::RateLimited))),
+            ) if self.shared.pace.surge.contains(&pending.job.due) => {
+                self.notes.push(Note::PutOff(pending.job));
+                self.pending_count -= 1;
+            }
+            (Some(pending), None | Some((_, Answer::Retry(_)))) => {
+                self.retries.push_failed(pending, node, Instant::now())
+            }
+            (Some(pending), Some((at, answer))) => {
+                self.notes.push(Note::Ended(pending.job, at, Some(answer)));
+                self.pending_count -= 1;
+                self.retries.earn(1);
+                self.last_progress = at;
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Instant, has_work: bool) {
+        self.retries.earn(RETRIES_PER_TICK);
+        self.time_out(now);
+        for node in 0..self.shared.endpoints.sites.len() {
+            if self.connections.has_fallen_silent(node) {
+                self.reroute_from(node, now);
+            }
+            if has_work && self.connections.wants_probe(node, now) {
+                self.probe(node, now);
+            }
+        }
+        self.connections.open_wanted();
+        self.flush_notes();
+    }
+
+    fn time_out(&mut self, now: Instant) {
+        let is_over = |attempt: &mut Option<InFlight>| {
+            attempt.as_ref().is_none_or(|attempt| attempt.sent + ATTEMPT_TIMEOUT < now)
+        };
+        while let Some(over) = self.in_flight.pop_front_if(is_over) {
+            self.first_tag += 1;
+            let Some(attempt) = over else { continue };
+            let node = attempt.node;
+            self.finish_attempt(attempt, None);
+            // A machine that loses power closes nothing, so its lines would stay dead after its
+            // return.
+            if self.connections.quiet_for(node, now) >= ATTEMPT_TIMEOUT {
+                self.disconnect(node);
+            }
+        }
+    }
+
+    /// Sends a silent node's errands elsewhere, and still listens for its answers.
+    fn reroute_from(&mut self, node: usize, now: Instant) {
+        self.connections.mark_unhealthy(node);
+        let in_flight = self.in_flight.iter_mut().flatten().filter(|attempt| attempt.node == node);
+        for pending in in_flight.filter_map(|attempt| attempt.pending.take()) {
+            self.retries.push_failed(pending, node, now);
+        }
+    }
+
+    fn disconnect(&mut self, node: usize) {
+        for place in 0..self.in_flight.len() {
+            if let Some(attempt) = self.in_flight[place].take_if(|attempt| attempt.node == node) {
+                self.finish_attempt(attempt, None);
+            }
+        }
+        self.connections.disconnect(node);
+    }
+
+    fn probe(&mut self, node: usize, now: Instant) {
+        let population = &self.shared.population;
+        let request =
+            Request::Balance(population.account(rand::random_range(0..population.accounts())));
+        self.send_attempt(InFlight {
+            node,
+            caller: self.shared.endpoints.operator(),
+            request,
+            sent: now,
+            pending: None,
+        });
+    }
+
+    fn flush_notes(&mut self) {
+        if !self.notes.is_empty() {
+            let next = Vec::with_capacity(self.notes.len() * 2);
+            let _ = self.recorder.send(mem::replace(&mut self.notes, next));
+        }
+    }
+
+    /// Notes whatever is unanswered, and whatever was due and never sent.
+    fn give_up(mut self, mut jobs: Peekable<impl Iterator<Item = Job>>) {
+        (0..self.shared.endpoints.sites.len()).for_each(|node| self.disconnect(node));
+        let now = Instant::now();
+        if self.pending_count > 0 {
+            self.shared.stop();
+        }
+        while let Some(pending) = self.retries.pop() {
+            self.notes.push(Note::Ended(pending.job, now, None));
+        }
+        while let Some((job, _)) = self.next_job(&mut jobs) {
+            jobs.next();
+            self.notes.push(Note::Ended(job, now, None));
+        }
+        self.flush_notes();
+    }
+}
