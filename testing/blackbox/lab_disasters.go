@@ -76,8 +76,11 @@ func (l *Lab) losePowerAnd(lost ...string) {
 	l.do("kill", "all")
 	oldDisk := fmt.Sprint(l.data(survivor), ".shelved-", now())
 	check(os.CopyFS(oldDisk, os.DirFS(l.data(survivor))))
+	if slices.Contains(lost, "witness") {
+		l.installAnEmptyWitness(lost)
+	}
 	before := l.fingerprint()
-	dryRun := l.command("recover", "--dry-run", "--lost", strings.Join(lost, ","))
+	dryRun := l.command("recover", "--dry-run", "--lost", strings.Join(withoutTheWitness(lost), ","))
 	l.require(dryRun.Status == 0 && maps.Equal(before, l.fingerprint()), "recovery: a dry run changes nothing", dryRun)
 
 	recovery := l.recoverWithout(lost)
@@ -105,7 +108,9 @@ func (l *Lab) loseAllButTwoOfTheHolder(node string) {
 	l.serveAlone(siteOf(node))
 	l.do("kill", "all")
 	l.do("heal")
-	recovery := l.recoverWithout(append(l.site(otherSite(node)), "witness", node))
+	lost := append(l.site(otherSite(node)), "witness", node)
+	l.installAnEmptyWitness(lost)
+	recovery := l.recoverWithout(lost)
 	l.require(recovery.Loss == "nothing", saysWhatTheTableSays, recovery)
 	l.carryOn(recovery)
 }
@@ -123,6 +128,23 @@ func (l *Lab) loseASiteAndTheWitness(node string) {
 	l.awaitTheMembers(recovery)
 }
 
+// installAnEmptyWitness does what the command demands when the witness is lost. The old witness's disk is kept.
+func (l *Lab) installAnEmptyWitness(lost []string) {
+	refusal := l.command("recover", "--yes", "--lost", strings.Join(lost, ","))
+	isTold := strings.Contains(refusal.Output+refusal.Complaint, "needs a witness")
+	l.require(refusal.Status == 1 && isTold, "recovery: it is refused without a witness", refusal)
+	check(os.CopyFS(l.lostWitnessDisk(), os.DirFS(l.data("witness"))))
+	l.do("wipe", "witness")
+}
+
+func (l *Lab) lostWitnessDisk() string {
+	return l.data("witness") + ".lost"
+}
+
+func withoutTheWitness(machines []string) []string {
+	return slices.DeleteFunc(slices.Clone(machines), func(name string) bool { return name == "witness" })
+}
+
 // fingerprint hashes the cluster file and every file of every disk.
 func (l *Lab) fingerprint() map[string][32]byte {
 	paths, hashes := []string{l.file()}, map[string][32]byte{}
@@ -136,10 +158,11 @@ func (l *Lab) fingerprint() map[string][32]byte {
 }
 
 // recoverWithout kills the command in up to three of its steps, one run after another, and then lets it finish.
-// Successive recoveries begin with different steps, so that a short run meets all of them.
+// Successive recoveries begin with different steps, so that a short run meets all of them. If the witness is among the
+// lost, an empty one must have taken its place.
 func (l *Lab) recoverWithout(lost []string) Recovery {
 	old, said := readClusterFile(l.file()).ID, ""
-	words := []string{"recover", "--yes", "--lost", strings.Join(lost, ",")}
+	words := []string{"recover", "--yes", "--lost", strings.Join(withoutTheWitness(lost), ",")}
 	steps := recoverySteps[l.recoveries%len(recoverySteps):]
 	l.recoveries++
 	for _, step := range steps[:min(len(steps), 1+l.dice.IntN(3))] {
@@ -189,6 +212,13 @@ func newRecovery(old, new string, lost []string, said string) Recovery {
 
 func (l *Lab) carryOn(recovery Recovery) {
 	recordRecovery(filepath.Dir(l.dir), recovery)
+	if slices.Contains(recovery.Lost, "witness") {
+		// A lab has one place for a witness, so the old one runs instead of the new one until it is wiped.
+		l.do("kill", "witness")
+		l.log("disk-of-the-old-ledger", "witness")
+		check(os.RemoveAll(l.data("witness")))
+		check(os.Rename(l.lostWitnessDisk(), l.data("witness")))
+	}
 	l.raiseAndRejoin(recovery, recovery.Lost)
 	l.awaitTheMembers(recovery)
 }
@@ -240,7 +270,7 @@ func questionOldMachines(clusterFile, dir string, recovery Recovery, machines []
 		time.Sleep(10 * time.Millisecond)
 		return d.send(call, node)
 	}
-	for _, node := range slices.DeleteFunc(slices.Clone(machines), func(name string) bool { return name == "witness" }) {
+	for _, node := range withoutTheWitness(machines) {
 		for range 4 {
 			d.pending.Go(func() {
 				for since := time.Now(); question(node).HTTP == 0; {

@@ -154,27 +154,10 @@ impl World<'_> {
         })
     }
 
-    /// The limits that follow from the times when a site serves alone, with three voters.
+    /// While a site serves alone, a commit or a term is on only two disks.
     fn site_may_lose(&self, site: Site, lost: Nodes) -> bool {
         let voters_lost = (lost & (Nodes::of_site(site) | W)).count();
-        if self.may_hold_grant(site) {
-            // A commit or a term is then on only two disks.
-            return voters_lost <= 1;
-        }
-        voters_lost <= 2 || !self.may_get_back_an_unwitnessed_grant(site)
-    }
-
-    /// Whether the site has volumes from when a recovery had left it without a witness. If it
-    /// starts on those and reaches no other node, it cannot tell that from a power failure at that
-    /// time.
-    fn may_get_back_an_unwitnessed_grant(&self, site: Site) -> bool {
-        let machines = self.machines.iter().filter(|machine| Nodes::of_site(site).has(machine.id));
-        machines.flat_map(|machine| &machine.volumes).any(|volume| {
-            let grant = volume.grant();
-            volume.metadata.ledger == Some(self.ledgers.active)
-                && !grant.witnessed
-                && grant.holder() == Some(site)
-        })
+        voters_lost <= 1 || !self.may_hold_grant(site)
     }
 
     /// The nodes that have yet to make up for a bad disk.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use replication::offline::{DiskSummary, Grant, GroupStart, LogSummary, NewStart, NodeSet};
-use replication::{GroupId, LogId, Machine, NODES_MAX, NodeId, Site, Topology};
+use replication::{GroupId, Location, LogId, Machine, NODES_MAX, NodeId, Site, Topology};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -65,6 +65,19 @@ pub enum Refusal {
          lost one, and do not name it as lost"
     )]
     TooFewMachines,
+    /// Every restart waits for the witness. If a site could start without one, it could also start
+    /// on old copies of its disks, and serve beside the other site.
+    #[error(
+        "the new ledger needs a witness, and {name} is named as lost. An empty one will do. If its machine still \
+         works, stop its node and empty its data directory. If not, run `meridian machines replace {name} --at HOST \
+         --for-recovery`, and install the new machine as that command says. Then run this command again, without \
+         {name} in --lost"
+    )]
+    NoWitness {
+        name: String,
+        /// The risk that the plan will have once there is an empty witness.
+        risk: Option<Risk>,
+    },
     #[error(
         "{name} was still catching up: it holds the effects of transfers that no surviving copy of partition \
          {partition} has, so money would not add up. {}",
@@ -99,7 +112,7 @@ impl Plan {
             let mut others = folders.clone();
             others.remove(name);
             match Self::new(roster, &others, ledger) {
-                Ok(_) => *give_up = vec![name.clone()],
+                Ok(_) | Err(Refusal::NoWitness { .. }) => *give_up = vec![name.clone()],
                 Err(Refusal::WouldNotAddUp { give_up: more, .. }) if !more.is_empty() => {
                     *give_up = [vec![name.clone()], more].concat();
                 }
@@ -125,7 +138,6 @@ impl Plan {
             released: holder.is_none(),
             site: holder.unwrap_or(Site::A),
             flaps: 0,
-            witnessed: survivors.has_witness(),
         };
         let term = 1 + logs().map(|log| log.term).fold(LogId::ORIGIN.term, u64::max);
         let version = logs().map(|log| log.topology).fold(survivors.topology.version(), u64::max);
@@ -138,6 +150,12 @@ impl Plan {
             (&*survivors.topology, survivors.machines.clone(), 1 + version.max(roster.version));
         let risks = [Risk::assess(&survivors, &kept), untold_risk(folders, old_ledger)];
         let risk = risks.into_iter().flatten().min_by_key(|risk| risk.since);
+        // This refusal comes last, so that nobody installs a witness only to be refused again.
+        let witness = survivors.topology.group_config(GroupId(0)).witness;
+        if !survivors.folders.contains_key(&witness) {
+            let name = survivors.topology.name(witness).to_owned();
+            return Err(Refusal::NoWitness { name, risk });
+        }
         Ok(Self {
             ledger,
             old_ledger,
@@ -243,10 +261,6 @@ impl<'a> Survivors<'a> {
         self.folders().map(|folder| folder.disk.grant).max().unwrap_or_default()
     }
 
-    fn has_witness(&self) -> bool {
-        self.folders.contains_key(&self.topology.group_config(GroupId(0)).witness)
-    }
-
     /// Raft's order of logs finds one with every committed entry only among a quorum. Among fewer,
     /// a deposed leader's tail can outrank a log with more commits, so a log must also hold what
     /// any survivor has committed.
@@ -285,11 +299,7 @@ impl<'a> Survivors<'a> {
             self.topology.groups().all(|group| test(left(group)))
         };
         let can_serve_alone = |&site: &Site| in_every_group(&|left| left[site as usize] >= 2);
-        // Without the witness, a majority of fewer than two voters in each site would be only two
-        // disks.
-        let both_can_serve = in_every_group(&|[a, b]| {
-            a.min(b) >= if self.has_witness() { 1 } else { 2 } && a + b >= 3
-        });
+        let both_can_serve = in_every_group(&|[a, b]| a.min(b) >= 1 && a + b >= 3);
         // The site without the grant may be hours behind, and service should not wait for it.
         match self.grant().holder().filter(can_serve_alone) {
             Some(holder) => Ok(Some(holder)),
@@ -327,7 +337,10 @@ fn reconcile(topology: &Topology, roster: &Roster) -> Result<BTreeMap<NodeId, Ma
             Some(_) => return Err(Refusal::StaleClusterFile(known.name)),
             None => Machine { leaving: true, ..known.clone() },
         };
-        differences.extend((machine != known).then_some(known.name));
+        // A witness that was replaced for this recovery is in the file alone. The file's version
+        // may still be the lower one, because moves and earlier recoveries do not rewrite it.
+        let is_new_witness = known.location == Location::Witness && machine.since > known.since;
+        differences.extend((machine != known && !is_new_witness).then_some(known.name));
         machines.insert(node, machine);
     }
     for added in roster.machines.iter().filter(|listed| topology.find(&listed.name).is_none()) {

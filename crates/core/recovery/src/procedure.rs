@@ -11,7 +11,7 @@
 //! Invariant: every survivor is sealed, and has the new ID in its cluster file, before any folder
 //! is converted. So no survivor serves the old ledger while the new one can serve.
 
-use replication::Location;
+use replication::{GroupId, Location, Machine};
 use uuid::Uuid;
 
 use crate::plan::check_ledgers;
@@ -69,7 +69,7 @@ pub fn recover<M: Machines>(
                 return Ok(Outcome::Declined(plan));
             }
             folders = complete(machines, &plan, &folders).map_err(Stop::Failed)?;
-            if can_serve(&plan, &folders) {
+            if can_serve(&plan, &roster, &folders) {
                 return start(machines, plan, survivors);
             }
         } else if plan.ledger > roster.ledger {
@@ -138,8 +138,8 @@ fn is_unfinished(plan: &Plan, roster: &Roster, folders: &Folders) -> bool {
     let awaits_conversion = |(name, folder): (&String, &Folder)| {
         plan.survivors.contains_key(name) && folder.sealed && folder.ledger != Some(plan.ledger)
     };
-    let awaits_start =
-        !has_run(plan, folders) && (roster.ledger < plan.ledger || can_serve(plan, folders));
+    let awaits_start = !has_run(plan, folders)
+        && (roster.ledger < plan.ledger || can_serve(plan, roster, folders));
     awaits_start || folders.iter().any(awaits_conversion)
 }
 
@@ -151,17 +151,21 @@ fn has_run(plan: &Plan, folders: &Folders) -> bool {
 
 /// Whether the plan's survivors are all converted, and one of them still has each log that it kept.
 ///
-/// A later grant shows that a witness has joined since. The survivors wait for that witness at
-/// every start, so starting them again would not bring service back if it is lost.
-fn can_serve(plan: &Plan, folders: &Folders) -> bool {
+/// A witness that has been replaced since the plan was made is not one of its survivors, although
+/// it has the same name. The plan's topology would shut it out, so only a second recovery helps.
+fn can_serve(plan: &Plan, roster: &Roster, folders: &Folders) -> bool {
     let topology = &plan.start.topology;
     let is_kept = |group| {
         let mut logs = folders.values().filter_map(|folder| folder.disk.logs.get(&group));
         logs.any(|log| log.committed >= topology.group_config(group).changed_at)
     };
+    let witness = topology.machine(topology.group_config(GroupId(0)).witness);
+    let is_later_witness = |listed: &Machine| {
+        witness.is_some_and(|planned| listed.name == planned.name && listed.since > planned.since)
+    };
     folders.keys().eq(plan.survivors.keys())
         && folders.values().all(|folder| folder.ledger == Some(plan.ledger) && !folder.sealed)
-        && folders.values().all(|folder| folder.disk.grant <= plan.start.grant)
+        && !roster.machines.iter().any(is_later_witness)
         && topology.groups().all(is_kept)
 }
 

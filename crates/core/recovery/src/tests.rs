@@ -57,7 +57,8 @@ fn noted(at: u64) -> Option<UpToDate> {
     Some(UpToDate { at, stored: [(GROUP, 11)].into() })
 }
 
-/// The survivors of a cluster in which `holder` served alone, or else both sites served.
+/// The survivors of a cluster in which `holder` served alone, or else both sites served. If the
+/// witness is not among them, an empty one takes its place.
 fn folders(survivors: NodeSet, holder: Option<Site>) -> Folders {
     let (topology, usual) = (Arc::new(topology()), Grant::default());
     let voters =
@@ -72,7 +73,8 @@ fn folders(survivors: NodeSet, holder: Option<Site>) -> Folders {
         ..Default::default()
     };
     let folder = Folder { ledger: Some(OLD), up_to_date: noted(100), disk, ..Folder::default() };
-    survivors.iter().map(|node| (topology.name(node).to_owned(), folder.clone())).collect()
+    let folders = survivors.iter().map(|node| (topology.name(node).to_owned(), folder.clone()));
+    [("witness".to_owned(), Folder::default())].into_iter().chain(folders).collect()
 }
 
 fn log_of<'a>(folders: &'a mut Folders, name: &str) -> &'a mut LogSummary {
@@ -104,8 +106,8 @@ fn whoever_survives_the_new_voters_commit_on_as_many_disks_as_p1_promises() {
             continue;
         };
         let voters = start.groups[0].voters;
-        assert!(survivors.covers(voters), "the group would wait for a lost voter among {voters:?}");
-        assert_eq!(start.grant.witnessed, survivors.has(members.witness));
+        let present = survivors.with(members.witness);
+        assert!(present.covers(voters), "the group would wait for a lost voter among {voters:?}");
         // The gate guards the majorities that include the witness.
         for majority in
             subsets(voters & members.data()).filter(|&it| Voters::simple(voters).is_quorum(it))
@@ -143,6 +145,42 @@ fn the_operator_is_warned_exactly_when_the_lost_machines_could_have_committed_by
             "{lost} are lost, and {holder:?} held the grant"
         );
     }
+}
+
+#[test]
+fn a_recovery_needs_a_witness_and_an_empty_one_does_not_change_the_verdict() {
+    let holders = [None, Some(Site::A), Some(Site::B)];
+    for (survivors, holder) in
+        subsets(everyone() - nodes("witness")).flat_map(|it| holders.map(|site| (it, site)))
+    {
+        let mut folders = folders(survivors, holder);
+        let with_empty = plan(&folders).map(|plan| plan.risk);
+        folders.remove("witness");
+        let refusal = |risk| Refusal::NoWitness { name: "witness".into(), risk };
+        assert_eq!(plan(&folders), Err(with_empty.map_or_else(|why| why, refusal)));
+    }
+}
+
+/// It was converted by an interrupted recovery, or started by hand, so it has a grant and an ID.
+#[test]
+fn a_new_witness_that_has_not_caught_up_is_no_evidence_that_a_lost_site_never_served_alone() {
+    let mut folders = folders(nodes("b1 b2 b3 witness"), None);
+    assert_eq!(plan(&folders).unwrap().risk, None);
+    let witness = folders.get_mut("witness").unwrap();
+    (witness.disk.bootstrap, witness.up_to_date) = (false, None);
+    assert_eq!(plan(&folders).unwrap().risk.unwrap().reason, Reason::MayHaveHeldTheGrant(Site::A));
+}
+
+#[test]
+fn a_witness_that_only_the_cluster_file_lists_is_taken_even_if_the_files_version_is_behind() {
+    let (mut folders, mut roster) = (folders(nodes("b1 b2 b3"), Some(Site::A)), roster());
+    let recovered_before = plan(&folders).unwrap().start.topology;
+    folders.get_mut("b1").unwrap().disk.topology = Some(recovered_before.clone());
+    (roster.version, roster.machines[6].since) = (1, 1);
+    assert_eq!(roster.version, recovered_before.version());
+
+    let topology = Plan::new(&roster, &folders, NEW).unwrap().start.topology;
+    assert!(topology.has(topology.find("witness").unwrap(), 1));
 }
 
 #[test]
@@ -222,7 +260,8 @@ fn a_log_that_is_shorter_than_its_node_noted_counts_as_lost_and_is_named() {
     folders.get_mut("a2").unwrap().up_to_date =
         Some(UpToDate { at: 900, stored: [(GROUP, 12)].into() });
     let plan = plan(&folders).unwrap();
-    assert_eq!((plan.risk.unwrap().since, plan.incomplete), (Some(100), vec!["a2".to_owned()]));
+    assert_eq!(plan.risk.unwrap().since, Some(100));
+    assert_eq!(plan.incomplete, ["a2", "witness"]);
 }
 
 #[test]

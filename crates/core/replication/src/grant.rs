@@ -31,14 +31,11 @@ pub struct Grant {
     pub site: Site,
     /// How many grants came shortly before this one. Each of them doubles the hold-down.
     pub flaps: u8,
-    /// Whether the witness has recorded it. Only a recovery in which the witness was lost makes one
-    /// that it has not.
-    pub witnessed: bool,
 }
 
 impl Default for Grant {
     fn default() -> Self {
-        Self { epoch: 0, released: true, site: Site::A, flaps: 0, witnessed: true }
+        Self { epoch: 0, released: true, site: Site::A, flaps: 0 }
     }
 }
 

@@ -43,7 +43,13 @@ enum Action {
     /// machine, whatever is on its disk. The new machine starts with an empty data directory, and
     /// catches up before it votes.
     #[command(after_help = EXAMPLE)]
-    Replace(NewMachine),
+    Replace {
+        #[command(flatten)]
+        new_machine: NewMachine,
+        /// Replace a lost witness in the cluster file alone, so that `meridian recover` can use it
+        #[arg(long)]
+        for_recovery: bool,
+    },
     /// Add a machine to a site. Once it is running, partitions move to it one at a time
     ///
     /// This needs the certificate authority's private key.
@@ -105,7 +111,8 @@ pub fn run(Args { action }: Args) -> Result<Report> {
 async fn act(action: Action) -> Result<Report, MachinesError> {
     match action {
         Action::List(QueryArgs { caller, cluster }) => list(cluster.load()?, &caller).await,
-        Action::Replace(NewMachine { name, at, cluster }) => {
+        Action::Replace { new_machine, for_recovery: true } => replace_for_recovery(new_machine),
+        Action::Replace { new_machine: NewMachine { name, at, cluster }, for_recovery: false } => {
             let mut cluster = cluster.load()?;
             machines::replace(&mut cluster, &name, at.api, at.peer).await?;
             Ok(next_steps(
@@ -168,6 +175,28 @@ async fn act(action: Action) -> Result<Report, MachinesError> {
             Ok(Report::new(&json, text))
         }
     }
+}
+
+fn replace_for_recovery(
+    NewMachine { name, at, cluster }: NewMachine,
+) -> Result<Report, MachinesError> {
+    let mut cluster = cluster.load()?;
+    let earlier = cluster.file_of_earlier_topology(cluster.topology_version);
+    let plan = NodePlan { name: name.clone(), site: Site::Witness, api: at.api, peer: at.peer };
+    cluster.replace_witness_offline(plan)?;
+    let node = cluster.node(&name)?;
+    let text = format!(
+        "\
+{file} now lists a new {name} at {}. No node knows of it yet. Next:
+  meridian pack {name}                 here; then move the bundle to the machine, and there:
+  meridian install {name}.tar && systemctl enable meridian
+Do not start it. Run `meridian recover` with this file, and leave {name} out of --lost.
+If you do not recover after all, put {} back as {file}.",
+        node.api,
+        earlier.display(),
+        file = cluster.file.display(),
+    );
+    Ok(Report::new(&json!({ "node": node, "topology_version": cluster.topology_version }), text))
 }
 
 fn next_steps(cluster: &Cluster, node: &Node, done: &str) -> Report {

@@ -483,9 +483,9 @@ fn mount_a_survivors_volume_late(partitions: u16) {
     });
     lab(&room, &["kill a", "kill witness", "kill b1"]);
     fs::rename(data, volume).unwrap();
-    lab(&room, &["heal", "start b1"]);
+    lab(&room, &["heal", "start b1", "wipe witness"]);
 
-    assert_eq!(recover(&room, "a,witness")["may_lose_transfers"], true);
+    assert_eq!(recover(&room, "a")["may_lose_transfers"], true);
     (1..=20).for_each(|id| assert!(!was_settled(&room, id)));
     let emptied = ACCOUNTS;
     assert_eq!(pay(&room, 200, [emptied, 3], OPENING_BALANCE)["outcome"], "settled");
@@ -522,10 +522,10 @@ fn a_replacement_that_only_the_lost_machines_knew_of_rejoins_the_recovered_ledge
     room.succeed("verify --cluster lab.json --wait 60");
     lab(&room, &["kill b"]);
     await_site_a_serving_alone(&room);
-    lab(&room, &["replace a3", "kill a", "kill witness", "start b"]);
+    lab(&room, &["replace a3", "kill a", "wipe witness", "start b"]);
     let replacement = room.cluster().node("a3").unwrap().api.clone();
 
-    recover(&room, "a,witness");
+    recover(&room, "a");
     rejoin(&room, &["a", "witness"]);
     room.succeed("machines refresh --cluster lab.json");
     assert_eq!(room.cluster().node("a3").unwrap().api, replacement);

@@ -61,6 +61,16 @@ struct Installation(Room);
 impl Installation {
     /// Account 1 has 1,000. Site A held the grant, and has been lost.
     fn after_the_loss_of_the_holder() -> Self {
+        let this = Self::serving();
+        this.systemctl("stop", &SITE_B);
+        until(|| this.run("status").1["grant"] == "a");
+        assert_eq!(this.pay(0)["outcome"], "settled");
+        this.systemctl("stop", &SITE_A);
+        this
+    }
+
+    /// Account 1 has 1,000, and both sites serve.
+    fn serving() -> Self {
         let this = Self(Room::new());
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
         let [a, b] = [1, 4]
@@ -68,16 +78,7 @@ impl Installation {
         this.0.succeed(&format!("init --dir prod --site-a {a} --site-b {b} --witness {network}.7"));
         this.succeed("pack");
         for name in SITE_A.into_iter().chain(SURVIVORS) {
-            this.0.succeed(&format!("install prod/bundles/{name}.tar --root {name}"));
-            for (file, script) in [("systemctl", SYSTEMCTL), ("ssh", SSH)] {
-                let (draft, file) = (this.path(name, "draft"), this.path(name, file));
-                fs::write(&draft, script.replace("PROGRAM", env!("CARGO_BIN_EXE_meridian")))
-                    .unwrap();
-                fs::set_permissions(&draft, Permissions::from_mode(0o755)).unwrap();
-                // A file that this process has had open for writing may be "busy" in a child of
-                // another test.
-                assert!(Command::new("cp").arg(draft).arg(file).status().unwrap().success());
-            }
+            this.install(name);
             this.systemctl("start", &[name]);
         }
         until(|| this.run("status").1["mode"] == "normal");
@@ -85,12 +86,49 @@ impl Installation {
         fs::write(this.path(".", "accounts.csv"), accounts).unwrap();
         this.succeed("accounts import accounts.csv");
         this.succeed("verify --wait 60");
-
-        this.systemctl("stop", &SITE_B);
-        until(|| this.run("status").1["grant"] == "a");
-        assert_eq!(this.pay(0)["outcome"], "settled");
-        this.systemctl("stop", &SITE_A);
         this
+    }
+
+    fn install(&self, name: &str) {
+        self.0.succeed(&format!("install prod/bundles/{name}.tar --root {name}"));
+        for (file, script) in [("systemctl", SYSTEMCTL), ("ssh", SSH)] {
+            let (draft, file) = (self.path(name, "draft"), self.path(name, file));
+            fs::write(&draft, script.replace("PROGRAM", env!("CARGO_BIN_EXE_meridian"))).unwrap();
+            fs::set_permissions(&draft, Permissions::from_mode(0o755)).unwrap();
+            // A file that this process has had open for writing may be "busy" in a child of
+            // another test.
+            assert!(Command::new("cp").arg(draft).arg(file).status().unwrap().success());
+        }
+    }
+
+    /// Does as the refusal says. The new machine has this last byte in its address, and the old one
+    /// is from now on in the folder `old`.
+    fn replace_the_witness(&self, host: u8) {
+        let api = self.operators_file().node("witness").unwrap().api.clone();
+        let (network, _) = api.rsplit_once('.').unwrap();
+        self.succeed(&format!("machines replace witness --at {network}.{host} --for-recovery"));
+        self.succeed("pack witness");
+        let _ = fs::remove_dir_all(self.path("old", ""));
+        fs::rename(self.path("witness", ""), self.path("old", "")).unwrap();
+        self.install("witness");
+    }
+
+    fn empty(&self, machine: &str) {
+        let data = self.path(machine, "var/lib/meridian");
+        fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
+    }
+
+    /// Gives lost machines an empty folder and the operator's cluster file, and waits for them.
+    fn rejoin(&self, machines: &[&str]) {
+        self.systemctl("stop", machines);
+        for machine in machines {
+            self.empty(machine);
+            let file = self.path(machine, "etc/meridian/cluster.json");
+            fs::copy(self.path("prod", "cluster.json"), file).unwrap();
+        }
+        self.systemctl("start", machines);
+        until(|| self.run("status").1["mode"] == "normal");
+        assert_eq!(self.succeed("verify --wait 60")["verdict"], "sound");
     }
 
     fn path(&self, machine: &str, file: &str) -> PathBuf {
@@ -182,7 +220,7 @@ impl Installation {
 
 impl Drop for Installation {
     fn drop(&mut self) {
-        for machine in SITE_A.into_iter().chain(SURVIVORS) {
+        for machine in SITE_A.into_iter().chain(SURVIVORS).chain(["old"]) {
             self.systemctl("stop", &[machine]);
             if std::thread::panicking() {
                 let log = fs::read_to_string(self.path(machine, "log")).unwrap_or_default();
@@ -253,6 +291,62 @@ fn an_interrupted_recovery_goes_on_with_other_survivors_only_when_the_operator_s
     let report = machines.succeed(&format!("recover --lost a,b3 --dry-run {shell}"));
     assert!(report["verdict"].as_str().unwrap().contains("a second one will follow"), "{report}");
     assert_eq!(folder(), before);
+}
+
+#[test]
+fn a_site_and_the_witness_are_lost_together_and_a_new_witness_at_another_address_restores_service()
+{
+    let machines = Installation::serving();
+    assert_eq!(machines.pay(0)["outcome"], "settled");
+    machines.systemctl("stop", &["witness", "a1", "a2", "a3"]);
+    let (status, refusal) = machines.run(&RECOVER.replace("--lost a", "--lost a,witness"));
+    let refusal = refusal["message"].as_str().unwrap();
+    assert!(status == Some(1) && refusal.contains("--for-recovery"), "{refusal}");
+
+    machines.replace_the_witness(8);
+    let (status, report) =
+        machines.run(&RECOVER.replace("{name}", "$(echo${IFS}{name}|sed${IFS}s/witness/old/)"));
+    let message = report["message"].as_str().unwrap();
+    assert!(status == Some(2) && message.contains("is not the witness"), "{report}");
+    let dry_run = machines.succeed(&RECOVER.replace("--yes", "--dry-run"));
+    let verdict = dry_run["verdict"].as_str().unwrap().trim_end_matches('.');
+    assert!(verdict.contains("may have served alone") && refusal.contains(verdict), "{verdict}");
+    assert_eq!(machines.succeed(RECOVER)["grant"], "b");
+    assert_eq!(machines.pay(0)["replayed"], true);
+    machines.succeed("certs revoke --node witness --superseded");
+
+    // The lost machines return as they were. Site B loses power, and the new witness its disk.
+    machines.systemctl("start", &["old", "a1", "a2", "a3"]);
+    machines.systemctl("stop", &SURVIVORS);
+    machines.empty("witness");
+    machines.systemctl("start", &SURVIVORS);
+    assert_eq!(machines.pay(1)["outcome"], "settled");
+    machines.rejoin(&SITE_A);
+
+    // The old witness is emptied and told the new ID, and it still cannot be a second witness.
+    machines.systemctl("stop", &["old"]);
+    machines.empty("old");
+    let file = Cluster::load(&machines.path("old", "etc/meridian/cluster.json")).unwrap();
+    Cluster { id: machines.operators_file().id, ..file }.save().unwrap();
+    machines.systemctl("start", &["old"]);
+    until(|| !machines.is_running("old"));
+
+    machines.systemctl("stop", &SITE_B);
+    assert_eq!(machines.pay(2)["outcome"], "settled");
+    assert_eq!(machines.succeed("balance 2 --timeout 60")["balance"], "3");
+}
+
+#[test]
+fn an_interrupted_recovery_whose_witness_is_then_lost_is_finished_with_a_new_one() {
+    let machines = Installation::after_the_loss_of_the_holder();
+    fs::write(machines.path("b2", "fail-before-Convert"), "").unwrap();
+    assert_eq!(machines.run(RECOVER).0, Some(2));
+
+    machines.replace_the_witness(8);
+    assert_eq!(machines.succeed(RECOVER)["may_lose_transfers"], true);
+    assert_eq!(machines.pay(0)["replayed"], false);
+    machines.rejoin(&SITE_A);
+    assert!(machines.is_running("witness"));
 }
 
 /// A rival has written a later ID to one machine, and may go on to convert it.

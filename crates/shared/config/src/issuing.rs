@@ -13,7 +13,7 @@ use crate::authority::{Authority, CERTIFICATE_DAYS, Issued};
 use crate::error::OfFile;
 use crate::files::{PUBLIC, SECRET, replace_unsynced};
 use crate::node::check_layout;
-use crate::{Certificate, Cluster, Credentials, Error, Identity, NodePlan, Serial};
+use crate::{Certificate, Cluster, Credentials, Error, Identity, NodePlan, Serial, Site};
 
 impl Cluster {
     /// Gives a certificate to each of `members` that has none, and saves the cluster file.
@@ -61,6 +61,31 @@ impl Cluster {
         next.nodes.retain(|node| node.name != plan.name);
         next.nodes.push(plan.clone().lay_out(&self.file));
         check_layout(&next.nodes, next.partitions).and_then(|()| Authority::load(self).map(drop))
+    }
+
+    /// Gives the witness's name to a new machine in this file alone, issues its certificate, and
+    /// saves the file. The cluster learns of the change from the next disaster recovery.
+    ///
+    /// The machine gets a new `since`, as any replacement does. The old witness could otherwise be
+    /// given the new ledger's ID one day, and two witnesses could each grant to a different site.
+    pub fn replace_witness_offline(&mut self, plan: NodePlan) -> Result<(), Error> {
+        if self.node(&plan.name)?.site != Site::Witness {
+            let why = format!("{} is not the witness; replace it after the recovery", plan.name);
+            return Err(Error::Layout(why));
+        }
+        self.check_newcomer(&plan)?;
+        Self { file: self.file_of_earlier_topology(self.topology_version), ..self.clone() }
+            .save()?;
+        self.topology_version += 1;
+        let NodePlan { name, api, peer, .. } = plan;
+        let witness = self.nodes.iter_mut().find(|node| node.name == name).expect("it was found");
+        (witness.since, witness.api, witness.peer) = (self.topology_version, api, peer);
+        self.issue(&BTreeSet::from([Identity::Node(name)]), CERTIFICATE_DAYS)
+    }
+
+    /// Where [`Self::replace_witness_offline`] keeps this file as it was.
+    pub fn file_of_earlier_topology(&self, version: u64) -> PathBuf {
+        self.file.with_extension(format!("version-{version}.json"))
     }
 
     fn enrol(&self, serial: Serial, cert: &str) -> Result<(), Error> {

@@ -8,7 +8,6 @@ use super::logs::group;
 use crate::coverage::Seen;
 use crate::failure::{check, fail};
 use crate::nodes::{DATA, Nodes, W};
-use crate::recovery::FIRST_LEDGER;
 use crate::triggers::Event;
 use crate::world::World;
 
@@ -74,8 +73,7 @@ impl World<'_> {
         let sites = [Site::A, Site::B];
         let in_both_sites = holders.count() >= 3 && sites.iter().all(|&site| within(site) > 0);
         check!(
-            in_both_sites
-                || sites.iter().any(|&site| within(site) >= 2 && self.is_granted(site, holders)),
+            in_both_sites || sites.iter().any(|&site| within(site) >= 2 && self.is_granted(site)),
             "P1: entry {index} of p{} is committed, but only on {holders}, and the witness has stored {:?}",
             partition.0,
             self.machine(W.id()).disk.contents.grant(),
@@ -83,14 +81,7 @@ impl World<'_> {
         in_both_sites
     }
 
-    /// Whether a grant for the site is on the witness's disk. A disaster recovery without the
-    /// witness issues the grant itself, and in that case the survivors' disks hold the record of
-    /// it.
-    fn is_granted(&self, site: Site, holders: Nodes) -> bool {
-        let recorders = if self.ledgers.active == FIRST_LEDGER { W } else { holders | W };
-        recorders.iter().any(|node| {
-            let mut grants = self.disks_of(node).map(|disk| disk.grant());
-            grants.any(|grant| grant.holder() == Some(site) && (W.has(node) || !grant.witnessed))
-        })
+    fn is_granted(&self, site: Site) -> bool {
+        self.disks_of(W.id()).any(|disk| disk.grant().holder() == Some(site))
     }
 }

@@ -3,14 +3,16 @@
 //! The real command also refuses while a survivor serves or a lost machine answers it. This one
 //! does not look, because the operator's desk may be cut off from them.
 
-use recovery::{Folders, Machines, Outcome, Plan, Refusal, Roster, Step, StepRefused, Stop};
+use recovery::{
+    Folder, Folders, Machines, Outcome, Plan, Refusal, Roster, Step, StepRefused, Stop,
+};
 use replication::{Machine, NodeId, Topology};
 use uuid::Uuid;
 
 use super::succession::SealedDisks;
 use crate::coverage::Seen;
 use crate::failure::check;
-use crate::nodes::{ALL, Nodes, name};
+use crate::nodes::{ALL, Nodes, W, name};
 use crate::trace::say;
 use crate::world::World;
 
@@ -31,7 +33,10 @@ pub enum Stage {
 
 #[derive(Clone, Debug, Default)]
 pub struct Attempt {
+    /// If the witness is among them, the operator first installs an empty one.
     pub lost: Nodes,
+    /// Whether the operator skips that, and names the witness as lost.
+    pub installs_no_witness: bool,
     /// The command is killed as it is about to begin this stage, when it has done that so many
     /// times already.
     pub killed_at: Option<(Stage, usize)>,
@@ -58,6 +63,7 @@ pub enum Failed {
 struct Command<'a, 'run> {
     world: &'a mut World<'run>,
     attempt: Attempt,
+    has_new_witness: bool,
     roster: Roster,
     /// What happens between any two steps.
     meanwhile: &'a mut dyn FnMut(&mut World),
@@ -101,7 +107,12 @@ impl World<'_> {
     ) -> Result<Box<Plan>, Failed> {
         let roster = attempt.file.take().unwrap_or_else(|| self.cluster_file());
         let names = roster.machines.iter().map(|machine| machine.name.clone());
-        let survivors: Vec<_> = names.filter(|name| !attempt.lost.has(node_named(name))).collect();
+        let has_new_witness = attempt.lost.has(W.id()) && !attempt.installs_no_witness;
+        let absent = if has_new_witness { attempt.lost - W } else { attempt.lost };
+        if has_new_witness {
+            self.install_new_witness(roster.ledger);
+        }
+        let survivors: Vec<_> = names.filter(|name| !absent.has(node_named(name))).collect();
         let (ledger, version) = (roster.ledger.as_u128(), roster.version);
         say!(
             self,
@@ -109,8 +120,15 @@ impl World<'_> {
             "RECOVER from {survivors:?}, with the file of ledger {ledger} at version {version}"
         );
         let (sealed, last_seen) = Default::default();
-        let mut command =
-            Command { world: self, attempt, roster: roster.clone(), meanwhile, sealed, last_seen };
+        let mut command = Command {
+            world: self,
+            attempt,
+            has_new_witness,
+            roster: roster.clone(),
+            meanwhile,
+            sealed,
+            last_seen,
+        };
         let result = match recovery::recover(&mut command, roster, &survivors) {
             Ok(Outcome::Recovered(plan)) => Ok(plan),
             Ok(Outcome::Declined(_)) => Err(Failed::Declined),
@@ -130,6 +148,7 @@ impl World<'_> {
         say!(self, Events, "RECOVERED as ledger {id}, with the risk {risk:?} and {grant:?}");
         check!(plan.ledger == self.ledgers.current, "the command goes back to ledger {id}");
         (self.ledgers.is_unfinished, self.ledgers.converting) = (false, Nodes::default());
+        self.ledgers.new_witness = None;
         self.trace.coverage.note(Seen::Recovered);
         self.trace.coverage.note_if(plan.risk.is_none(), Seen::RecoveredWithoutRisk);
         self.trace.coverage.note_if(!plan.old_ledger.is_nil(), Seen::RecoveredAgain);
@@ -147,6 +166,7 @@ impl World<'_> {
             }
             Failed::Refused(Refusal::NoCopy(_)) => Seen::RecoveryRefusedForNoCopy,
             Failed::Refused(Refusal::TooFewMachines) => Seen::RecoveryRefusedForTooFew,
+            Failed::Refused(Refusal::NoWitness { .. }) => Seen::RecoveryRefusedForNoWitness,
             &Failed::Refused(Refusal::WouldNotAddUp { partition, .. }) => {
                 self.check_refusal(ledger::PartitionId(partition), folders);
                 Seen::RecoveryRefusedForCatchingUp
@@ -179,21 +199,41 @@ impl Command<'_, '_> {
 
     fn reaches(&self, node: NodeId) -> bool {
         let listed = self.roster.machines.iter().find(|machine| machine.name == name(node));
+        let new_witness = self.world.ledgers.new_witness.as_ref().filter(|_| self.is_new(node));
         self.world.setup.nodes.has(node)
             && listed.map(|it| it.since) == self.world.machine(node).since()
+            && new_witness.is_none_or(|it| it.since() == self.world.machine(node).since())
+    }
+
+    /// Whether the name stands for a new witness that has not been started.
+    fn is_new(&self, node: NodeId) -> bool {
+        self.has_new_witness && W.has(node) && self.world.ledgers.new_witness.is_some()
     }
 
     /// The real command works on all machines at once, so each of the others may have got anywhere.
     fn leave_behind(&mut self, nodes: Vec<NodeId>, step: &Step) {
         for node in nodes {
             if !self.reaches(node) {
-            } else if self.world.rng.percent(25) {
+            } else if !self.is_new(node) && self.world.rng.percent(25) {
                 self.world.ledgers.late_steps.push((node, step.clone()));
             } else {
                 let mut parts = (0..self.world.rng.within(0..=4)).map(drop);
-                _ = self.world.perform_step(node, step, &mut |_| parts.next().is_some());
+                let is_new = self.is_new(node);
+                _ = perform_on(self.world, (node, is_new), step, &mut |_| parts.next().is_some());
             }
         }
+    }
+}
+
+fn perform_on(
+    world: &mut World,
+    (node, is_new_witness): (NodeId, bool),
+    step: &Step,
+    goes_on: &mut dyn FnMut(Stage) -> bool,
+) -> Result<Folder, Failed> {
+    match is_new_witness {
+        true => world.perform_step_on_new_witness(step, goes_on),
+        false => world.perform_step(node, step, goes_on),
     }
 }
 
@@ -202,7 +242,7 @@ impl Machines for Command<'_, '_> {
 
     fn perform(&mut self, names: &[String], step: &Step) -> Result<Folders, Failed> {
         if let Step::Adopt { plan, .. } = step
-            && !self.world.register_ledger(plan, &self.sealed)
+            && !self.world.register_ledger(plan, &self.sealed, self.has_new_witness)
         {
             return Err(Failed::Declined);
         }
@@ -211,10 +251,11 @@ impl Machines for Command<'_, '_> {
         while !waiting.is_empty() {
             let node = waiting.swap_remove(self.world.rng.within(0..waiting.len()));
             (self.meanwhile)(self.world);
+            let is_new = self.is_new(node);
             let result = match self.reaches(node) {
-                true => {
-                    self.world.perform_step(node, step, &mut |stage| self.attempt.goes_on(stage))
-                }
+                true => perform_on(self.world, (node, is_new), step, &mut |stage| {
+                    self.attempt.goes_on(stage)
+                }),
                 false => Err(Failed::Unreachable(node)),
             };
             match result {
@@ -226,7 +267,9 @@ impl Machines for Command<'_, '_> {
                 }
                 Err(failed) => failure = failure.or(Some(failed)),
             }
-            if let Step::Seal { .. } = step {
+            if let Step::Seal { .. } = step
+                && !is_new
+            {
                 self.sealed.note(self.world, node);
             }
         }

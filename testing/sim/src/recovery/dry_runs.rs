@@ -28,8 +28,9 @@ impl World<'_> {
             let survivors =
                 machines & self.rng.pick(&[some, most, site, site | W, most & (site | W)]);
             let chosen = folders.iter().filter(|(node, _)| survivors.has(*node));
-            let folders: Folders =
+            let mut folders: Folders =
                 chosen.map(|(node, it)| (name(*node).to_owned(), it.clone())).collect();
+            folders.entry(name(W.id()).to_owned()).or_default();
             if let Ok(plan) = Plan::new(&roster, &folders, Uuid::max()) {
                 self.check_dry_run(&plan, survivors);
             }

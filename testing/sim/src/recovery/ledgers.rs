@@ -44,6 +44,10 @@ pub struct Ledgers {
     pub(super) converting: Nodes,
     /// Steps that were on their way to a machine when the command was killed.
     pub(super) late_steps: Vec<(NodeId, Step)>,
+    /// It has been installed for a recovery, which has not started it yet.
+    pub(super) new_witness: Option<Machine>,
+    /// The machine whose place a new witness took last.
+    pub(super) lost_witness: Option<Machine>,
 }
 
 /// Each field stands in for the world's field of the same name.
@@ -71,6 +75,8 @@ impl Ledgers {
             is_unfinished: false,
             converting: Nodes::default(),
             late_steps: Vec::new(),
+            new_witness: None,
+            lost_witness: None,
         }
     }
 

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `folder` | what a data folder records for a recovery, and the steps on one machine |
 //! | `command` | one run of `meridian recover`, which may be killed anywhere |
+//! | `new_witness` | the empty witness that takes a lost one's place |
 //! | `ledgers` | the records that are kept for each ledger, and how a turn is given the right ones |
 //! | `succession` | what a new ledger inherits, and the promises that span two ledgers |
 //! | `dry_runs` | what a recovery would say at any moment, held against the truth |
@@ -17,6 +18,7 @@ mod command;
 mod directory;
 mod dry_runs;
 mod ledgers;
+mod new_witness;
 mod operator;
 mod succession;
 

@@ -23,18 +23,22 @@ enum Act {
     Rejoin,
     SwapOutsidersDisk,
     SwapSurvivorsDisk,
+    BringBackLostWitness,
 }
 
 impl World<'_> {
     /// One act that has to do with a recovery. `fault` makes one of the run's random faults.
     pub fn recover_at_random(&mut self, fault: &mut dyn FnMut(&mut World)) {
         let (outsiders, is_unfinished) = (self.outsiders(), self.ledgers.is_unfinished);
+        let witness_may_return =
+            self.ledgers.lost_witness.is_some() && !is_unfinished && self.may_lose_disk(W);
         let act = self.rng.weighted(&[
             (if is_unfinished { 12 } else { 3 }, Act::Recover),
             (4 * u32::from(!self.ledgers.late_steps.is_empty()), Act::DeliverLateStep),
             (3 * u32::from(!outsiders.is_empty() && !is_unfinished), Act::Rejoin),
             (2 * u32::from(!outsiders.is_empty()), Act::SwapOutsidersDisk),
             (3 * u32::from(is_unfinished), Act::SwapSurvivorsDisk),
+            (4 * u32::from(witness_may_return), Act::BringBackLostWitness),
         ]);
         match act {
             Act::Recover => self.run_command_at_random(fault),
@@ -49,6 +53,7 @@ impl World<'_> {
                 self.within(self.ledger_of(node), |world| world.restart_on_any_disk(node.into()));
             }
             Act::SwapSurvivorsDisk => self.swap_survivors_disk(),
+            Act::BringBackLostWitness => self.bring_back_lost_witness(),
         }
     }
 
@@ -96,7 +101,12 @@ impl World<'_> {
         let old_file = self.rng.within(0..self.ledgers.files.len());
         let file = self.rng.percent(15).then(|| self.ledgers.files[old_file].clone());
         let (fault_percent, longest) = (self.rng.pick(&[0, 3, 15]), self.rng.pick(&[1, 10, 30]));
-        let attempt = Attempt { lost, killed_at, file, leaves_steps_behind: true };
+        if self.rng.percent(20) {
+            self.ledgers.new_witness = None;
+        }
+        let installs_no_witness = self.rng.percent(10);
+        let attempt =
+            Attempt { lost, installs_no_witness, killed_at, file, leaves_steps_behind: true };
         let result = self.attempt_recovery_amid(attempt, &mut |world| {
             world.wait(0..=longest);
             if world.rng.percent(fault_percent) {

@@ -34,6 +34,8 @@ pub(super) struct Origin {
     void_from: Time,
     /// By partition.
     kept: Vec<LogSummary>,
+    /// Whether the old ledger's own witness was converted, and not a new one.
+    has_parents_witness: bool,
     /// Whether the old ledger has lost its witness to this one, and has had no process running at
     /// some time since.
     has_fenced_parent: bool,
@@ -59,14 +61,15 @@ impl World<'_> {
     ///
     /// Returns false if the plan gives up even the opening of the accounts, on which the clients'
     /// checker relies.
-    pub(super) fn register_ledger(&mut self, plan: &Plan, sealed: &SealedDisks) -> bool {
-        let survivors: Nodes = plan.survivors.keys().map(|name| node_named(name)).collect();
-        // The audit waives the witness's record of a grant, and the wait for the witness, if the
-        // grant says so.
-        check!(
-            plan.start.grant.witnessed || !survivors.has(W.id()),
-            "the witness survives, and the plan makes a grant that does without it"
-        );
+    pub(super) fn register_ledger(
+        &mut self,
+        plan: &Plan,
+        sealed: &SealedDisks,
+        has_new_witness: bool,
+    ) -> bool {
+        let named: Nodes = plan.survivors.keys().map(|name| node_named(name)).collect();
+        check!(named.has(W.id()), "the plan has no witness");
+        let survivors = if has_new_witness { named - W } else { named };
         if !self.ledgers.origins.contains_key(&plan.ledger) {
             let is_rolled_back =
                 sealed.any_is_rolled_back || survivors.iter().any(|it| self.is_rolled_back(it));
@@ -104,12 +107,8 @@ impl World<'_> {
         let (ledger, is_down) =
             (self.ledgers.active, self.running().iter().all(|it| !self.is_of_active(it)));
         let Some(successor) = self.successor_of(ledger) else { return };
-        // A site that a recovery has left to serve without a witness does not wait for one.
-        let needs_witness =
-            self.setup.nodes.iter().flat_map(|it| self.disks_of(it)).all(|it| it.grant().witnessed);
         let origin = self.ledgers.origins.get_mut(&successor).expect("it was found there");
-        let has_witness = origin.plan.survivors.contains_key(name(W.id()));
-        origin.has_fenced_parent |= has_witness && needs_witness && is_down;
+        origin.has_fenced_parent |= origin.has_parents_witness && is_down;
         let (origin, id) = (&self.ledgers.origins[&successor], ledger.as_u128());
         for (reference, kept) in self.invariants.references().iter().zip(&origin.kept) {
             let last = reference.last_committed_by(u64::MAX).unwrap_or_default();
@@ -263,7 +262,8 @@ impl World<'_> {
             }
             disk
         };
-        let lost = |node| survivors.has(node).then(|| placeholder(node)).into_iter().collect();
+        let lost =
+            |node| (survivors | W).has(node).then(|| placeholder(node)).into_iter().collect();
         let records = Records {
             invariants,
             nodes: topology.nodes().collect(),
@@ -276,7 +276,13 @@ impl World<'_> {
         self.ledgers.parked.insert(plan.ledger, records);
         self.ledgers.origins.insert(
             plan.ledger,
-            Origin { plan: plan.clone(), void_from, kept, has_fenced_parent: false },
+            Origin {
+                plan: plan.clone(),
+                void_from,
+                kept,
+                has_parents_witness: survivors.has(W.id()),
+                has_fenced_parent: false,
+            },
         );
         // During one cut, the old ledger may serve in one site and then the new ledger in the
         // other.

@@ -34,7 +34,7 @@ scripts![
     killed_recovery_neither_revokes_nor_hides_a_later_grant,
     sealed_machine_is_replaced_like_a_dead_one,
     loss_is_still_stated_when_a_second_recovery_follows_a_killed_one,
-    ledger_that_met_a_witness_before_it_served_can_be_recovered_again,
+    ledger_that_lost_its_new_witness_before_it_served_can_be_recovered_again,
 ];
 
 fn recovery_killed_at_any_stage_can_be_run_again(world: &mut World) {
@@ -128,7 +128,10 @@ fn plan_that_only_a_lost_machine_stored_never_takes_effect(world: &mut World) {
 fn sealed_volume_that_returns_later_takes_nothing_back(world: &mut World) {
     world.quiesce();
     lose_site_b(world);
-    kill_recovery(world, B | W, Stage::Stop, 1);
+    // The first machine to be sealed may be the new witness, which is not in the cluster yet.
+    while world.outsiders().is_empty() {
+        kill_recovery(world, B | W, Stage::Stop, 1);
+    }
     let sealed = world.outsiders();
     world.swap_disk(sealed.id(), BadDisk::Empty);
     let volume = world.machine(sealed.id()).volumes.len() - 1;
@@ -224,18 +227,13 @@ fn loss_is_still_stated_when_a_second_recovery_follows_a_killed_one(world: &mut 
     world.expect_service();
 }
 
-/// The survivors now wait for the witness at each start. To start them once more would change
-/// nothing.
-fn ledger_that_met_a_witness_before_it_served_can_be_recovered_again(world: &mut World) {
+/// The new witness is lost too, before any leader is elected.
+fn ledger_that_lost_its_new_witness_before_it_served_can_be_recovered_again(world: &mut World) {
     world.kill(B | W);
     world.wait_about_a_second();
     world.hold(|packet| raft(packet, ALL, ALL));
     recover(world, B | W);
-    world.rejoin(W);
-    world.start(W);
-    world.reach("a1 has stored that the witness knows the grant", |world| {
-        world.disk(A1).grant().witnessed
-    });
+    world.wait(200..=300);
     world.kill(A | W);
     world.repair_links();
     recover_every_commit(world, B | W);

@@ -31,6 +31,8 @@ scripts![
     recovery_without_a_site_and_another_machine_keeps_every_commit,
     recovery_without_a_site_and_the_witness_keeps_every_commit,
     recovery_without_two_machines_of_a_site_and_the_witness_keeps_every_commit,
+    recovery_is_refused_until_there_is_a_witness_and_an_empty_one_is_no_evidence,
+    new_witness_that_loses_its_disk_leaves_the_grant_with_the_survivors,
     recovery_without_a_holder_that_never_used_its_grant_keeps_every_commit,
     recovery_without_a_machine_of_the_only_site_loses_nothing,
     recovery_without_the_witness_as_an_epoch_opens_loses_nothing,
@@ -77,11 +79,48 @@ fn recovery_without_a_site_and_the_witness_keeps_every_commit(world: &mut World)
     recover_every_commit(world, A | W);
 }
 
-/// What is left of A is too little for three copies that span both sites in every majority.
+/// Site A is left with one voter, and every commit must still be on three disks.
 fn recovery_without_two_machines_of_a_site_and_the_witness_keeps_every_commit(world: &mut World) {
     world.kill(A1 | A2 | W);
     world.wait_about_a_second();
     recover_every_commit(world, A1 | A2 | W);
+}
+
+/// Site B never hears that site A was given the grant. Only the lost witness knew.
+fn recovery_is_refused_until_there_is_a_witness_and_an_empty_one_is_no_evidence(world: &mut World) {
+    world.cut(B, W);
+    cut_off_site_b(world);
+    world.pay_until_settled(A1);
+    world.kill(A | W);
+    world.repair_links();
+    let answer = world.attempt_recovery(Attempt {
+        lost: A | W,
+        installs_no_witness: true,
+        ..Attempt::default()
+    });
+    let Err(Failed::Refused(Refusal::NoWitness { risk, .. })) = answer else {
+        fail!(Unsafe, "it ends in {answer:?}")
+    };
+    check!(world.running() == B & world.setup.nodes, "a refusal has stopped a survivor");
+    let plan = recover(world, A | W);
+    world.require("some commits were on A alone", has_given_up_commits(world));
+    check!(risk.is_some() && plan.risk == risk, "{risk:?} has become {:?}", plan.risk);
+    world.expect_service();
+}
+
+/// The emptied site A reaches the emptied witness, which must not give it the grant.
+fn new_witness_that_loses_its_disk_leaves_the_grant_with_the_survivors(world: &mut World) {
+    world.kill(A | W);
+    world.wait_about_a_second();
+    recover_every_commit(world, A | W);
+    world.kill(B);
+    world.cut(A, B);
+    world.rejoin(A | W);
+    world.start(A | W);
+    world.expect_refusal_at(A);
+    world.start(B);
+    world.expect_service_at(B);
+    world.reach("the witness has the grant again", |world| world.holder() == Some(Site::B));
 }
 
 fn recovery_without_a_holder_that_never_used_its_grant_keeps_every_commit(world: &mut World) {
@@ -259,7 +298,8 @@ fn lost_site_that_returns_with_its_disks_serves_nothing(world: &mut World) {
     world.kill(A | W);
     world.wait_about_a_second();
     recover_every_commit(world, A | W);
-    world.start(A | W);
+    world.bring_back_lost_witness();
+    world.start(A);
     world.within(FIRST_LEDGER, |world| world.expect_refusal_at(A));
     world.expect_service_at(B);
 }
@@ -503,6 +543,7 @@ fn lose_b_and_the_witness(world: &mut World) {
     recover(world, B | W);
     world.repair_links();
     world.expect_service();
+    world.kill(W);
     [W, B1, B2, B3].into_iter().for_each(|node| replace(world, node));
     expect_removal(world);
 }

@@ -18,8 +18,9 @@ scripts![
     site_gets_back_its_old_disks_as_the_witness_restarts,
     site_gets_back_its_old_disks_while_the_other_site_holds_the_grant,
     site_gets_back_its_old_disks_as_it_is_given_the_grant_again,
-    site_gets_back_its_disks_from_a_recovery_without_the_witness,
+    site_gets_back_its_disks_from_a_recovery_with_a_new_witness,
     site_gets_back_those_disks_and_then_loses_the_witness,
+    site_gets_back_those_disks_and_reaches_nobody,
 ];
 
 fn site_gets_back_its_disks_from_when_it_served_alone(world: &mut World) {
@@ -61,10 +62,9 @@ fn site_gets_back_its_old_disks_as_it_is_given_the_grant_again(world: &mut World
     start_site_a_on_its_backups(world);
 }
 
-/// The old disks say that there is no witness to wait for. There is one now, and site A can reach
-/// it.
-fn site_gets_back_its_disks_from_a_recovery_without_the_witness(world: &mut World) {
-    back_up_site_a_before_the_witness_rejoins(world);
+/// The grant on the old disks was made by the recovery, and not by a witness.
+fn site_gets_back_its_disks_from_a_recovery_with_a_new_witness(world: &mut World) {
+    back_up_site_a_after_a_recovery_with_a_new_witness(world);
     if world.rng.percent(50) {
         world.kill(W);
     }
@@ -73,7 +73,7 @@ fn site_gets_back_its_disks_from_a_recovery_without_the_witness(world: &mut Worl
 
 /// Site A has met the witness since it started, and must go on waiting for it after it has died.
 fn site_gets_back_those_disks_and_then_loses_the_witness(world: &mut World) {
-    back_up_site_a_before_the_witness_rejoins(world);
+    back_up_site_a_after_a_recovery_with_a_new_witness(world);
     world.kill(ALL);
     start_site_a_on_its_backups(world);
     world.expect_refusal_at(A);
@@ -82,15 +82,24 @@ fn site_gets_back_those_disks_and_then_loses_the_witness(world: &mut World) {
     world.expect_refusal_at(A);
 }
 
-fn back_up_site_a_before_the_witness_rejoins(world: &mut World) {
+/// Site A cannot tell this from a power failure just after the recovery, so it must wait in both.
+fn site_gets_back_those_disks_and_reaches_nobody(world: &mut World) {
+    back_up_site_a_after_a_recovery_with_a_new_witness(world);
+    world.cut(A, W);
+    roll_back_site_a(world);
+    world.expect_refusal_at(A);
+    world.expect_service_at(B);
+}
+
+fn back_up_site_a_after_a_recovery_with_a_new_witness(world: &mut World) {
     world.kill(B | W);
     world.wait_about_a_second();
     recover(world, B | W);
     world.expect_service();
     world.back_up();
-    world.require("no witness has recorded the grant", !world.disk(A1).grant().witnessed);
-    world.rejoin(B | W);
-    world.start(B | W);
+    world.require("site A serves alone", world.disk(A1).grant().holder() == Some(Site::A));
+    world.rejoin(B);
+    world.start(B);
     commit_in_both_sites(world);
 }
 

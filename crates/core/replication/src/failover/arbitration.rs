@@ -40,13 +40,9 @@ pub fn use_in(cluster: &ClusterView, group: GroupId) -> Option<Use> {
 pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
     let is_holder = |it: &Use| grant.holder() == Some(it.site);
     match uses.max_by_key(|it| (it.votes_alone, is_holder(it))) {
-        Some(it) if !is_holder(&it) => Grant {
-            epoch: grant.epoch + 1,
-            released: false,
-            site: it.site,
-            witnessed: true,
-            ..grant
-        },
+        Some(it) if !is_holder(&it) => {
+            Grant { epoch: grant.epoch + 1, released: false, site: it.site, ..grant }
+        }
         _ => grant,
     }
 }
@@ -55,7 +51,7 @@ pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
 /// when some group cannot commit, and every group could under the new grant.
 pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
     let groups = || cluster.topology().groups();
-    let mut grant = Grant { witnessed: true, ..cluster.grant() };
+    let mut grant = cluster.grant();
     let closed =
         |group| cluster.data_statuses(group).any(|(_, status)| status.closed == grant.epoch);
     grant.released = grant.released || groups().all(closed);
@@ -75,8 +71,7 @@ pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
         None => working(*next) == all,
     };
     let flaps = if flapping { grant.flaps.saturating_add(1) } else { 0 };
-    let next =
-        |site| Grant { epoch: grant.epoch + 1, released: false, site, flaps, witnessed: true };
+    let next = |site| Grant { epoch: grant.epoch + 1, released: false, site, flaps };
     cluster.sites_by_preference().map(next).into_iter().find(helps).unwrap_or(grant)
 }
 
@@ -90,7 +85,7 @@ fn evict(cluster: &ClusterView, grant: Grant) -> Option<Grant> {
     let groups = || cluster.topology().groups();
     let is_closing =
         |group| cluster.data_statuses(group).any(|(_, status)| status.closing == grant.epoch);
-    let next = Grant { epoch: grant.epoch + 1, released: false, site, flaps: 0, witnessed: true };
+    let next = Grant { epoch: grant.epoch + 1, released: false, site, flaps: 0 };
     let works_alone = |group| {
         let evicted = cluster.group_config(group).site(site.other());
         cluster.data_statuses(group).any(|(node, status)| {

@@ -124,12 +124,6 @@ fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
 ///   answers.
 pub fn nodes_to_poll(cluster: &ClusterView, group: GroupId, newest: &ReplicaStatus) -> NodeSet {
     let witness = cluster.group_config(group).witness;
-    // After a recovery without the witness there may be none. The disks that say so may be earlier
-    // copies, though, so a witness gets the time to make contact. One that has made contact is
-    // awaited even after it has died, or its death would let those copies elect a leader.
-    let may_exist = cluster.grant().witnessed
-        || cluster.peers.get(witness).incarnation != 0
-        || cluster.now() < cluster.tuning().failure_timeout;
-    let needs_witness = may_exist && cluster.tuning().keeps(Rule::ReachWitness);
+    let needs_witness = cluster.tuning().keeps(Rule::ReachWitness);
     newest.possible_voters | needs_witness.then_some(witness).into_iter().collect()
 }

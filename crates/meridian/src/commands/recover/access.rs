@@ -35,6 +35,7 @@ struct Request {
     /// The machine that the step is meant for, and the authority of its cluster, which tells it
     /// from another's.
     name: String,
+    since: u64,
     authority: String,
     step: Step,
 }
@@ -113,7 +114,8 @@ fn through_shell(shell: &str, cluster: &Cluster, node: &Node, step: &Step) -> Re
     let line = shell.replace("{name}", &node.name).replace("{host}", host)
         + " meridian recover-step --json";
     let (name, release) = (node.name.clone(), service::RELEASE.to_owned());
-    let request = Request { release, name, authority: authority(cluster)?, step: step.clone() };
+    let (since, authority) = (node.since, authority(cluster)?);
+    let request = Request { release, name, since, authority, step: step.clone() };
     let mut command = Command::new("sh");
     command.args(["-c", &line]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().with_context(|| format!("cannot run `{line}`"))?;
@@ -168,6 +170,11 @@ pub fn run_step(args: StepArgs) -> Result<Report> {
     ensure!(
         cluster.node(name)?.key.exists(),
         "this machine is not {name}; check the --shell command"
+    );
+    ensure!(
+        cluster.node(name)?.since == request.since,
+        "this machine is not the {name} that your cluster file lists, because one has replaced the \
+         other; check the --shell command, and that the file is the current one"
     );
     let survivor =
         Survivor { cluster, owns_cluster_file: true, name, data: &args.data, service: &args };

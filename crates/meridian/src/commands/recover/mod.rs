@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use client::Endpoint;
 use config::{Cluster, Loss, Node, Predecessor, Site};
 use futures_util::future::join_all;
-use recovery::{Folders, Machines, Outcome, Plan, Refusal, Step, Stop};
+use recovery::{Folders, Machines, Outcome, Plan, Refusal, Risk, Step, Stop};
 use serde_json::{Value, json};
 use service::{Call, Caller, Mode, Reply, Status};
 use uuid::Uuid;
@@ -33,7 +33,7 @@ const POLL_EVERY: Duration = Duration::from_millis(200);
 const AFTER_HELP: &str = "\
 Examples:
   meridian recover --lost a --dry-run --cluster prod/cluster.json --shell 'ssh {name} sudo'
-  meridian recover --lost a,witness --cluster prod/cluster.json --shell 'ssh {name} sudo'
+  meridian recover --lost a,b3 --cluster prod/cluster.json --shell 'ssh {name} sudo'
   meridian recover --lost a1 --cluster my-lab/lab.json
 
 Exit status: 0 the ledger serves, or a dry run found a plan; 1 refused or not confirmed; 2 could not finish.
@@ -46,7 +46,8 @@ docs/recovery.md has the whole procedure.";
 /// absent nodes may know something that the others do not, and `meridian status` then names them.
 /// Bringing them back loses nothing. This command gives them up instead. It first says whether an
 /// acknowledged transfer can be lost, and asks. It then stops the survivors, converts their data
-/// folders to a new ledger ID, and starts them.
+/// folders to a new ledger ID, and starts them. The witness must be one of them, but it may be a new
+/// and empty machine.
 ///
 /// If it is interrupted, run it again. The lost machines can never rejoin with their present data.
 #[derive(clap::Args)]
@@ -95,7 +96,7 @@ pub fn run(args: Args) -> Result<Report> {
             Ok(operator.objection.take().unwrap_or_else(|| operator.declined(&plan)))
         }
         Err(Stop::Refused(why)) => {
-            Ok(operator.object()?.unwrap_or_else(|| operator.refused(&why.to_string())))
+            Ok(operator.object()?.unwrap_or_else(|| operator.refused_by_plan(&why)))
         }
         Err(Stop::Failed(error)) if operator.access.is_untouched() => {
             Err(error.context("nothing has changed"))
@@ -262,15 +263,7 @@ impl Operator<'_> {
 
     /// The one line that says what the plan may lose.
     fn verdict(&self, plan: &Plan) -> String {
-        let own = match (&plan.risk, resend_since(plan)) {
-            (None, _) => "No acknowledged transfer can be lost.".to_owned(),
-            (Some(risk), Some(time)) => {
-                format!("Transfers acknowledged since {time} may be LOST, because {}.", risk.reason)
-            }
-            (Some(risk), None) => {
-                format!("Acknowledged transfers of any age may be LOST, because {}.", risk.reason)
-            }
-        };
+        let own = verdict_on(plan.risk.as_ref());
         if !self.second_follows {
             return own;
         }
@@ -315,6 +308,10 @@ impl Operator<'_> {
             let lost = self.lost.join(", ");
             text += &format!("\nKeep {lost} switched off, or out of the members' reach.");
         }
+        let witness = self.cluster.nodes.iter().find(|node| node.site == Site::Witness);
+        if witness.is_some_and(|witness| plan.incomplete.contains(&witness.name)) {
+            text += "\nIf the witness is a new machine, keep the old one switched off.";
+        }
         text
     }
 
@@ -333,6 +330,20 @@ impl Operator<'_> {
         let json =
             json!({ "reason": "recovery_refused", "message": why, "sealed": self.any_sealed });
         Report::new(&json, format!("Refused: {why}.\n{}", self.state())).answer(false)
+    }
+
+    fn refused_by_plan(&self, why: &Refusal) -> Report {
+        match why {
+            // The operator may want to know what is at stake before looking for a machine.
+            Refusal::NoWitness { risk, .. } => {
+                let verdict = verdict_on(risk.as_ref());
+                let verdict = verdict.trim_end_matches('.');
+                self.refused(&format!(
+                    "{why}.\nWith an empty witness, the verdict will be: {verdict}"
+                ))
+            }
+            _ => self.refused(&why.to_string()),
+        }
     }
 
     fn state(&self) -> &'static str {
@@ -373,7 +384,7 @@ impl Operator<'_> {
             "survivors": plan.survivors.keys().collect::<Vec<_>>(),
             "may_lose_transfers": plan.risk.is_some() || self.second_follows,
             "incomplete": plan.incomplete,
-            "resend_since": resend_since(plan),
+            "resend_since": resend_since(plan.risk.as_ref()),
             "verdict": self.verdict(plan),
             "grant": plan.start.grant.holder().map(|site| site.to_string()),
         })
@@ -417,8 +428,20 @@ impl Operator<'_> {
     }
 }
 
-fn resend_since(plan: &Plan) -> Option<String> {
-    Loss::Since(plan.risk.as_ref()?.since?).resend_since()
+fn verdict_on(risk: Option<&Risk>) -> String {
+    match (risk, resend_since(risk)) {
+        (None, _) => "No acknowledged transfer can be lost.".to_owned(),
+        (Some(risk), Some(time)) => {
+            format!("Transfers acknowledged since {time} may be LOST, because {}.", risk.reason)
+        }
+        (Some(risk), None) => {
+            format!("Acknowledged transfers of any age may be LOST, because {}.", risk.reason)
+        }
+    }
+}
+
+fn resend_since(risk: Option<&Risk>) -> Option<String> {
+    Loss::Since(risk?.since?).resend_since()
 }
 
 fn asked_to_go_on() -> bool {
