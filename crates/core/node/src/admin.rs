@@ -6,73 +6,12 @@
 //! begins with a linearizable read at every partition's leader, which waits for such credits. Only
 //! then is it sent to the admin partition.
 
-use ledger::{
-    AdminOp, AdminOpId, AuditAction, AuditEntry, AuditLog, CallRef, Cutoff, CutoffNumber, MemberId,
-    Partition, PartitionId, Placement,
-};
-use serde::{Deserialize, Serialize};
+use ledger::{AdminOp, AuditAction, AuditLog, CallRef, CutoffNumber, PartitionId, Placement};
 use service::{AUDIT_PAGE_MAX, Caller, Reply};
 
 use crate::message::LeaderRequest;
 use crate::outbox::Outbox;
-
-/// A query that a leader answers once a quorum has confirmed that it still leads. `CaughtUp` goes
-/// to every partition, and the others go to the admin partition.
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-pub enum AdminQuery {
-    /// Asks to be told once the partition has applied every credit that it has acknowledged.
-    CaughtUp,
-    /// Asks for the cut-off with this number, or else the latest. If a member is given, the result
-    /// holds only what that member may see.
-    Cutoff(Option<CutoffNumber>, Option<MemberId>),
-    Audit {
-        after: u64,
-        limit: u32,
-    },
-}
-
-#[derive(Clone, Debug, Deserialize, Serialize)]
-pub enum AdminResult {
-    /// This partition has applied everything that it had acknowledged before the query was sent.
-    CaughtUp(PartitionId),
-    Cutoff(Option<Box<Cutoff>>),
-    Audit(Vec<AuditEntry>),
-    /// What was done under the operation's ID, the call that caused it, and the cut-off if it took
-    /// one.
-    Done(Box<AuditAction>, CallRef, Option<Box<Cutoff>>),
-}
-
-impl AdminQuery {
-    pub(crate) fn answer(self, ledger: &Partition) -> AdminResult {
-        let audit_log = ledger.audit_log();
-        match self {
-            Self::CaughtUp => AdminResult::CaughtUp(ledger.id()),
-            Self::Cutoff(number, member) => {
-                AdminResult::Cutoff(audit_log.cutoff(number).map(|cutoff| {
-                    Box::new(
-                        member.map_or_else(|| cutoff.clone(), |member| cutoff.as_shown_to(member)),
-                    )
-                }))
-            }
-            Self::Audit { after, limit } => {
-                AdminResult::Audit(audit_log.entries_after(after).take(limit as usize).collect())
-            }
-        }
-    }
-}
-
-impl AdminResult {
-    /// Returns the result of an admin operation, which must have finished.
-    pub(crate) fn on(id: AdminOpId, ledger: &Partition) -> Self {
-        let (action, first_call) =
-            ledger.audit_log().outcome(id).expect("a finished operation is in the audit log");
-        let cutoff = match action {
-            AuditAction::CutOff { cutoff, .. } => ledger.audit_log().cutoff(Some(cutoff)).cloned(),
-            _ => None,
-        };
-        Self::Done(action.into(), first_call, cutoff.map(Box::new))
-    }
-}
+use crate::query::{AdminQuery, AdminResult};
 
 /// The gateway's state for one admin call.
 pub(crate) enum AdminTask {

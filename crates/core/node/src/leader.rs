@@ -12,11 +12,11 @@ use ledger::{
 };
 use replication::{CommitDependency, Replicator};
 
-use crate::admin::AdminResult;
 use crate::channel_sender::ChannelSender;
 use crate::entry::Backlog;
 use crate::message::{LeaderRequest, Response};
 use crate::outbox::Outbox;
+use crate::query::AdminResult;
 use crate::read_index::{Queries, Query};
 use crate::resolver::Resolver;
 use crate::{Bounds, Config, Time, group};

@@ -20,12 +20,14 @@ mod channel_sender;
 mod config;
 pub mod disk;
 mod duplicate_waiters;
+mod effect;
 mod entry;
 mod gateway;
 mod leader;
 mod message;
 mod node;
 mod outbox;
+mod query;
 mod query_handler;
 mod read_index;
 mod replica;
@@ -35,9 +37,10 @@ mod tuning;
 
 pub use apply::ApplyTask;
 pub use config::Config;
+pub use effect::{CallId, Effect};
 pub use entry::commands;
 pub use message::{LeaderRequest, Message};
-pub use node::{CallId, Effect, Input, Node};
+pub use node::{Input, Node};
 pub use replication::Time;
 pub use tuning::{Bounds, Tuning};
 

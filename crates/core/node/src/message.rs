@@ -12,8 +12,7 @@ use replication::{CommitDependency, NodeId, Packet};
 use serde::{Deserialize, Serialize};
 use service::CatchUp;
 
-use crate::admin::{AdminQuery, AdminResult};
-use crate::query_handler::{LeaderQuery, QueryResult};
+use crate::query::{AdminQuery, AdminResult, LeaderQuery, QueryResult};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Message {

@@ -12,14 +12,14 @@
 use std::mem;
 
 use ledger::{
-    AccountId, ArchiveOffset, CallRef, Decision, FeedRequest, FeedScan, IdState, MemberId,
-    Partition, Scan, ScanResult, StatementRequest, TransferId,
+    ArchiveOffset, CallRef, FeedRequest, FeedScan, IdState, MemberId, Partition, Scan, ScanResult,
+    TransferId,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::disk::{ArchiveRead, LookupResult};
 use crate::message::{LeaderRequest, Response};
 use crate::outbox::Outbox;
+use crate::query::{LeaderQuery, QueryResult};
 use crate::{Map, Time};
 
 /// The most lookups that may wait for a claimed ID to be decided.
@@ -29,33 +29,6 @@ const CLAIMED_MAX: usize = 1 << 13;
 /// with its feed.
 const LIVE_SCANS_MAX: u8 = 2;
 const OTHER_SCANS_MAX: u8 = 16;
-
-#[derive(Clone, Debug, Deserialize, Serialize)]
-pub enum LeaderQuery {
-    Decision(TransferId),
-    Owner(AccountId),
-    Statement(Box<StatementRequest>),
-    /// A feed from a cursor that some replica had not reached. Only the leader can tell whether
-    /// that replica was behind or the cursor's history has been lost.
-    Feed(FeedRequest),
-}
-
-impl LeaderQuery {
-    /// Whether the query must wait for the credits that were acknowledged early and are not applied
-    /// yet.
-    pub(crate) fn needs_every_credit(&self) -> bool {
-        matches!(self, Self::Statement(_))
-    }
-}
-
-/// The answer to a query. A negative answer was true at some instant after the query was sent.
-#[derive(Clone, Debug, Deserialize, Serialize)]
-pub enum QueryResult {
-    Decision(Option<Decision>),
-    Owner(AccountId, Option<MemberId>),
-    Scan(ScanResult),
-    UnknownCutoff,
-}
 
 /// A lookup that the archive must answer. The dedup window has shown that the ID has no decision
 /// from the offset `since` onwards.
@@ -222,7 +195,7 @@ fn respond(origin: CallRef, result: QueryResult, outbox: &mut Outbox) {
 
 #[cfg(test)]
 mod tests {
-    use ledger::{Balance, Command, Opening, PartitionId, Period, Placement};
+    use ledger::{Balance, Command, Opening, PartitionId, Period, Placement, StatementRequest};
     use replication::NodeId;
 
     use super::*;

@@ -9,10 +9,9 @@ use std::collections::VecDeque;
 
 use ledger::{Account, AccountId, CallRef, EndedDebit, Foresight, Partition, Reads};
 
-use crate::admin::AdminQuery;
 use crate::message::Response;
 use crate::outbox::Outbox;
-use crate::query_handler::LeaderQuery;
+use crate::query::{AdminQuery, LeaderQuery};
 
 /// Any but a balance, which counts what is foreseen and so need not wait for it.
 #[derive(Debug)]

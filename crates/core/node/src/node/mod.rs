@@ -10,22 +10,18 @@ mod shutdown;
 
 use std::collections::BTreeMap;
 
-use ledger::{AuditLog, CutTag, Partition, PartitionId, VerifyId, VerifyImage};
+use ledger::{AuditLog, CutTag, Partition, PartitionId, VerifyId};
 use replication::{Maintenance, NodeId, Replicator, Topology};
-use service::{Call, Caller, Reply, Status};
+use service::{Call, Caller, Status};
 
 use self::shutdown::Shutdown;
-use crate::disk::{Checkpoint, Done, Job, Stored};
+use crate::disk::{Checkpoint, Done, Stored};
 use crate::gateway::Gateway;
 use crate::message::LeaderRequest;
 use crate::outbox::Outbox;
 use crate::replica::Replica;
 use crate::status::{self, StateTransfers};
-use crate::{ApplyTask, Config, Message, Time, Tuning, group};
-
-/// Identifies a call. Whoever submits the call chooses it, and uses it to match the reply.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub struct CallId(pub u64);
+use crate::{ApplyTask, CallId, Config, Effect, Message, Time, Tuning, group};
 
 #[derive(Debug)]
 pub enum Input {
@@ -45,20 +41,6 @@ pub enum Input {
     /// Asks every replica in the cluster to produce an [`Effect::VerifyImage`]. The request may be
     /// lost, and is idempotent.
     Verify(VerifyId),
-}
-
-#[derive(Debug)]
-pub enum Effect {
-    Reply(CallId, Reply),
-    Send(NodeId, Message),
-    Disk(Job),
-    /// Run the task on another thread, and return it with [`Input::Applied`].
-    Apply(ApplyTask),
-    /// A ledger state that is no longer needed. Drop it on another thread, because freeing it would
-    /// stall the event loop.
-    Discard(Box<Partition>),
-    /// An image for a verification. Check it or drop it on another thread.
-    VerifyImage(Box<VerifyImage>),
 }
 
 pub struct Node {

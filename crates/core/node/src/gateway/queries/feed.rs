@@ -16,7 +16,7 @@ use super::Query;
 use super::cursor::CursorCodec;
 use crate::message::{ReplicaRequest, Response};
 use crate::outbox::Outbox;
-use crate::query_handler::QueryResult;
+use crate::query::QueryResult;
 
 pub(in crate::gateway) struct Feed {
     member: MemberId,

@@ -7,7 +7,7 @@ use service::{Caller, Reply};
 use super::Query;
 use crate::message::{LeaderRequest, Response};
 use crate::outbox::Outbox;
-use crate::query_handler::{LeaderQuery, QueryResult};
+use crate::query::{LeaderQuery, QueryResult};
 
 pub(in crate::gateway) struct Lookup {
     id: TransferId,

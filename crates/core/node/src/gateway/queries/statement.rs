@@ -15,7 +15,7 @@ use super::cursor::CursorCodec;
 use crate::Config;
 use crate::message::{LeaderRequest, Response};
 use crate::outbox::Outbox;
-use crate::query_handler::{LeaderQuery, QueryResult};
+use crate::query::{LeaderQuery, QueryResult};
 
 pub(in crate::gateway) struct Statement {
     request: StatementRequest,
