@@ -7,10 +7,11 @@
 //!
 //! Read docs/design/replication.md first. [`Replicator`] is the entry point.
 //!
-//! A module imports only from its own row of this table and the rows below it.
+//! A module imports only those that come after it in this table, which `tests/layers.rs` checks.
 //!
 //! | Module | What it holds |
 //! |---|---|
+//! | `simulation` | The simulator's access to a node's state, under the feature of that name |
 //! | `replicator` | The public interface, the filtering of incoming packets, and the poll loop |
 //! | `offline` | What a disaster recovery reads from and writes to a stopped node's log |
 //! | `status` | Routing to leaders, and what operators are told |
@@ -24,7 +25,7 @@
 //! | `log` | The log in memory, and its control entries |
 //! | `grant` | The witness's permission for one site to commit alone |
 //! | `topology` | The machines, placement, quorums and drain states |
-//! | `rules`, `tuning` | The list of safety rules, and the timeouts and size limits |
+//! | `tuning`, `rules` | The timeouts and size limits, and the list of safety rules |
 //! | `log_id`, `codec` | Log positions, and the encoding of stored state |
 
 mod cluster_view;

@@ -8,12 +8,14 @@ use crate::codec::decode;
 use crate::disk::NodeState;
 use crate::failover::witness::WitnessState;
 pub use crate::grant::Grant;
-use crate::packet::{Body, Message};
+use crate::log_id::LogId;
+use crate::packet::{Body, Message, Packet};
 use crate::replica::GroupState;
 use crate::replica_status::Backlog;
+use crate::replicator::Replicator;
 pub use crate::rules::Rule;
 use crate::topology::voters::NodeSet;
-use crate::{GroupId, LogId, NodeId, Packet, Replicator};
+use crate::topology::{GroupId, NodeId};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum PacketKind {

@@ -129,9 +129,8 @@ impl ClusterView {
         replace(&mut self.announced_grant, self.grant) != self.grant
     }
 
-    /// The current grant, if outgoing packets carry it.
-    pub fn announced_grant(&self) -> Option<Grant> {
-        (self.grant == self.announced_grant).then_some(self.grant)
+    pub fn is_grant_announced(&self) -> bool {
+        self.grant == self.announced_grant
     }
 
     /// The number that the next ReadIndex round will have, in whichever group it begins.

@@ -47,54 +47,78 @@ pub fn reconcile(grant: Grant, uses: impl Iterator<Item = Use>) -> Grant {
     }
 }
 
-/// The grant that the replicas' statuses call for. Nobody asks for a grant. The witness issues one
-/// when some group cannot commit, and every group could under the new grant.
+/// The grant that the replicas' statuses call for.
 pub fn decide(cluster: &ClusterView, flapping: bool) -> Grant {
-    let groups = || cluster.topology().groups();
-    let mut grant = cluster.grant();
-    let closed =
-        |group| cluster.data_statuses(group).any(|(_, status)| status.closed == grant.epoch);
-    grant.released = grant.released || groups().all(closed);
+    let (grant, groups) = (cluster.grant(), || cluster.topology().groups());
+    let statuses = |group| cluster.data_statuses(group).map(|(_, status)| status);
+    let closed = |group| statuses(group).any(|status| status.closed == grant.epoch);
+    let evidence = Evidence {
+        groups: groups().count(),
+        closed: groups().filter(|&group| closed(group)).count(),
+        is_closing: groups().flat_map(statuses).any(|status| status.closing == grant.epoch),
+        working: &|grant| groups().filter(|&group| would_work(cluster, group, grant)).count(),
+        works_alone: &|grant| groups().all(|group| would_work_alone(cluster, group, grant)),
+        to_evict: cluster.site_to_evict(),
+        sites: cluster.sites_by_preference(),
+        flapping,
+    };
+    next_grant(grant, &evidence)
+}
 
-    if let Some(evicting) = evict(cluster, grant) {
-        return evicting;
+/// Everything that the next grant depends on, apart from the current one.
+struct Evidence<'a> {
+    groups: usize,
+    /// How many groups have committed the `Close` of the current epoch.
+    closed: usize,
+    /// Whether any replica has logged that `Close`.
+    is_closing: bool,
+    /// How many groups could commit under a given grant.
+    working: &'a dyn Fn(Grant) -> usize,
+    /// Whether they all could without any replica of the site that the grant excludes.
+    works_alone: &'a dyn Fn(Grant) -> bool,
+    to_evict: Option<Site>,
+    /// Both sites, in order of preference.
+    sites: [Site; 2],
+    flapping: bool,
+}
+
+/// The grant's transitions. Nobody asks for a grant. The witness issues one when some group cannot
+/// commit and every group could under the new grant, or when an operator evicts the other site.
+///
+/// Neither a failure nor an eviction takes the grant from its holder, which may have acknowledged
+/// transfers that the other site lacks. They wait until it is released.
+fn next_grant(mut grant: Grant, evidence: &Evidence) -> Grant {
+    let &Evidence { groups, closed, is_closing, working, works_alone, .. } = evidence;
+    grant.released = grant.released || closed == groups;
+    let next = |site, flaps| Grant { epoch: grant.epoch + 1, released: false, site, flaps };
+
+    if let Some(site) = evidence.to_evict.map(Site::other)
+        && grant.holder().is_none_or(|holder| holder == site && is_closing)
+        && works_alone(next(site, 0))
+    {
+        return next(site, 0);
     }
 
-    let working = |grant| groups().filter(|&group| would_work(cluster, group, grant)).count();
-    let (working_now, all) = (working(grant), groups().count());
-    if working_now == all {
+    let working_now = working(grant);
+    if working_now == groups {
         return grant;
     }
     let helps = |next: &Grant| match grant.holder() {
         // A group that has logged its closing needs a new epoch to commit alone again.
         Some(holder) => holder == next.site && working(*next) > working_now,
-        None => working(*next) == all,
+        None => working(*next) == groups,
     };
-    let flaps = if flapping { grant.flaps.saturating_add(1) } else { 0 };
-    let next = |site| Grant { epoch: grant.epoch + 1, released: false, site, flaps };
-    cluster.sites_by_preference().map(next).into_iter().find(helps).unwrap_or(grant)
+    let flaps = if evidence.flapping { grant.flaps.saturating_add(1) } else { 0 };
+    evidence.sites.map(|site| next(site, flaps)).into_iter().find(helps).unwrap_or(grant)
 }
 
-/// The grant that an operator's eviction of one site calls for, once the other site could serve
-/// alone under it.
-///
-/// It never takes the grant from its holder. If the evicted site holds it, the eviction waits until
-/// it is released.
-fn evict(cluster: &ClusterView, grant: Grant) -> Option<Grant> {
-    let site = cluster.site_to_evict()?.other();
-    let groups = || cluster.topology().groups();
-    let is_closing =
-        |group| cluster.data_statuses(group).any(|(_, status)| status.closing == grant.epoch);
-    let next = Grant { epoch: grant.epoch + 1, released: false, site, flaps: 0 };
-    let works_alone = |group| {
-        let evicted = cluster.group_config(group).site(site.other());
-        cluster.data_statuses(group).any(|(node, status)| {
-            let status = ReplicaStatus { up: status.without_stragglers().up - evicted, ..*status };
-            cluster.could_commit_under(next, group, node, &status)
-        })
-    };
-    let is_due = grant.holder().is_none_or(|holder| holder == site && groups().any(is_closing));
-    (is_due && groups().all(works_alone)).then_some(next)
+/// Whether some live replica could commit under `grant` without the site that it excludes.
+fn would_work_alone(cluster: &ClusterView, group: GroupId, grant: Grant) -> bool {
+    let evicted = cluster.group_config(group).site(grant.site.other());
+    cluster.data_statuses(group).any(|(node, status)| {
+        let status = ReplicaStatus { up: status.without_stragglers().up - evicted, ..*status };
+        cluster.could_commit_under(grant, group, node, &status)
+    })
 }
 
 /// Whether some live replica could lead the group and commit under `grant`.
@@ -137,6 +161,44 @@ mod tests {
         ];
         for (case, uses, expected) in cases {
             assert_eq!(reconcile(stored, uses.into_iter()), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn the_grant_passes_to_the_other_site_only_after_every_group_has_closed_it() {
+        use Site::{A, B};
+        let (a_holds, free) = (held(A, 3), Grant { released: true, ..held(A, 3) });
+        // There are two groups. The array says how many of them would work under the current epoch,
+        // under a new one for site A, and under a new one for site B.
+        let cases = [
+            ("every group works", free, 2, [2, 2, 2], None, free),
+            ("site A is down", free, 2, [0, 0, 2], None, held(B, 4)),
+            ("the link is cut", free, 2, [0, 2, 2], None, held(A, 4)),
+            ("neither site could run every group", free, 2, [0, 1, 1], None, free),
+            ("the holder is down", a_holds, 0, [0, 0, 2], None, a_holds),
+            ("it is down after one group closed", a_holds, 1, [0, 0, 2], None, a_holds),
+            ("it is down after both closed", a_holds, 2, [0, 0, 2], None, held(B, 4)),
+            ("both have closed", a_holds, 2, [2, 2, 2], None, free),
+            ("site B fails after one closed", a_holds, 1, [1, 2, 0], None, held(A, 4)),
+            ("site A is evicted", free, 2, [2, 2, 2], Some(A), held(B, 4)),
+            ("site B could not serve alone", free, 2, [2, 2, 1], Some(A), free),
+            ("the holder is evicted", a_holds, 1, [2, 2, 2], Some(A), a_holds),
+            ("the eviction is in effect", a_holds, 0, [2, 2, 2], Some(B), a_holds),
+            ("site B is evicted as it returns", a_holds, 1, [2, 2, 2], Some(B), held(A, 4)),
+        ];
+        for (case, grant, closed, works, to_evict, expected) in cases {
+            let working = |it: Grant| works[if it.epoch == 3 { 0 } else { 1 + it.site as usize }];
+            let evidence = Evidence {
+                groups: 2,
+                closed,
+                is_closing: closed > 0,
+                working: &working,
+                works_alone: &|it| working(it) == 2,
+                to_evict,
+                sites: Site::BOTH,
+                flapping: false,
+            };
+            assert_eq!(next_grant(grant, &evidence), expected, "{case}");
         }
     }
 }

@@ -18,8 +18,8 @@ use crate::cluster_view::ClusterView;
 use crate::log_id::LogId;
 use crate::replica_status::ReplicaStatus;
 use crate::rules::Rule;
-use crate::topology::GroupId;
 use crate::topology::voters::NodeSet;
+use crate::topology::{GroupId, NodeId};
 
 pub struct RestartRecovery {
     group: GroupId,
@@ -38,6 +38,12 @@ impl RestartRecovery {
 
     pub fn vote_floor(&self) -> LogId {
         self.vote_floor.unwrap_or_default()
+    }
+
+    /// Whether the replica may vote for a log that ends at `last`. A candidate votes for itself, so
+    /// this also says whether a replica with that log may campaign.
+    pub fn allows_vote_for(&self, last: LogId) -> bool {
+        self.vote_floor.is_some_and(|vote_floor| last >= vote_floor)
     }
 
     /// Rejoins if the peers' statuses now allow it. On the call that does so, it returns the
@@ -82,11 +88,6 @@ fn recovery_entry(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
     recovery_entries.map(|&(_, position)| position).find(is_fresh)
 }
 
-/// Returns the end of the longest log among all possible voters, once every one of them has
-/// reported.
-///
-/// Polling a majority would not be enough. A leader outside that majority could still count an
-/// acknowledgement that this node has forgotten, and commit an entry that is above the floor.
 fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
     let with_data = cluster
         .data_statuses(group)
@@ -94,17 +95,32 @@ fn poll_all_voters(cluster: &ClusterView, group: GroupId) -> Option<LogId> {
         .filter(|status| status.has_cluster_data);
     let newest = with_data.max_by_key(|status| (status.durable, status.committed))?;
     let awaited = nodes_to_poll(cluster, group, newest);
-    if !cluster.peers.alive().covers(awaited) {
+    let durable = |node| Some(cluster.status(node, group)?.durable);
+    let changed_at = cluster.group_config(group).changed_at;
+    floor_from_poll(awaited, cluster.peers.alive(), durable, newest, changed_at)
+}
+
+/// Returns the end of the longest log among all possible voters, once every one of them has
+/// reported.
+///
+/// Polling a majority would not be enough. A leader outside that majority could still count an
+/// acknowledgement that this node has forgotten, and commit an entry that is above the floor.
+fn floor_from_poll(
+    awaited: NodeSet,
+    alive: NodeSet,
+    durable: impl Fn(NodeId) -> Option<LogId>,
+    newest: &ReplicaStatus,
+    changed_at: LogId,
+) -> Option<LogId> {
+    if !alive.covers(awaited) {
         return None;
     }
-    let answers = || cluster.live_statuses(awaited, group);
-    let vote_floor = answers().map(|(_, status)| status.durable).max()?;
+    let answers = || (awaited & alive).iter().filter_map(&durable);
+    let vote_floor = answers().max()?;
     // After a restore or a disaster recovery, a learner may be the only replica that has the whole
     // log. The voters must not elect one of their own shorter logs, which would start a second
     // history.
-    let vote_floor = vote_floor
-        .max(newest.committed.min(LogId::RESTORED))
-        .max(cluster.group_config(group).changed_at);
+    let vote_floor = vote_floor.max(newest.committed.min(LogId::RESTORED)).max(changed_at);
     // If the witness is ahead of every replica that answered, a longer log exists somewhere else,
     // and this replica must wait for it.
     (answers().count() == awaited.len() as usize && vote_floor <= newest.durable)
@@ -126,4 +142,57 @@ pub fn nodes_to_poll(cluster: &ClusterView, group: GroupId, newest: &ReplicaStat
     let witness = cluster.group_config(group).witness;
     let needs_witness = cluster.tuning().keeps(Rule::ReachWitness);
     newest.possible_voters | needs_witness.then_some(witness).into_iter().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(index: u64) -> LogId {
+        LogId { term: 1, index }
+    }
+
+    #[test]
+    fn the_vote_floor_covers_every_voters_log_and_waits_until_all_have_reported() {
+        let set = |nodes: &[u8]| nodes.iter().copied().map(NodeId).collect::<NodeSet>();
+        let (awaited, all) = (set(&[1, 2, 3]), set(&[1, 2, 3, 4]));
+        // Nodes 1 and 2 are voters, 3 is the witness and 4 is a learner. The array says where each
+        // one's log ends, with 0 for no report. The next columns are the newest log's commit index,
+        // and the index at which the group was last changed.
+        let cases = [
+            ("all have reported", all, [7, 9, 5, 0], 7, 0, Some(9)),
+            ("a learner is down", awaited, [7, 9, 5, 0], 7, 0, Some(9)),
+            ("a voter reported and then died", set(&[2, 3]), [7, 9, 5, 0], 7, 0, None),
+            ("a live voter has not reported", all, [0, 9, 5, 0], 7, 0, None),
+            ("the witness is ahead of every replica", all, [7, 9, 10, 9], 7, 0, None),
+            ("a learner has what the witness knows of", all, [7, 9, 10, 12], 7, 0, Some(10)),
+            ("only a learner has the restored log", all, [1, 1, 1, 2], 2, 0, Some(2)),
+            ("only a learner has the last change", all, [7, 9, 5, 12], 11, 11, Some(11)),
+        ];
+        for (case, alive, ends, committed, changed_at, expected) in cases {
+            let durable =
+                |node: NodeId| Some(at(ends[usize::from(node.0) - 1])).filter(|it| it.index > 0);
+            let newest = ReplicaStatus {
+                durable: at(ends[0].max(ends[1]).max(ends[3])),
+                committed: at(committed),
+                ..ReplicaStatus::default()
+            };
+            let floor = floor_from_poll(awaited, alive, durable, &newest, at(changed_at));
+            assert_eq!(floor, expected.map(at), "{case}");
+        }
+    }
+
+    #[test]
+    fn a_replica_votes_and_campaigns_only_after_it_has_rejoined_and_never_below_its_floor() {
+        let cases = [
+            ("it has not rejoined", None, at(9), false),
+            ("the log ends below the floor", Some(at(9)), at(8), false),
+            ("the log ends at the floor", Some(at(9)), at(9), true),
+            ("the log is shorter, in a later term", Some(at(9)), LogId { term: 2, index: 5 }, true),
+        ];
+        for (case, vote_floor, last, allowed) in cases {
+            let recovery = RestartRecovery { group: GroupId(0), vote_floor };
+            assert_eq!(recovery.allows_vote_for(last), allowed, "{case}");
+        }
+    }
 }

@@ -23,7 +23,7 @@ use crate::log_id::LogId;
 use crate::packet::Message;
 use crate::replica_status::ReplicaStatus;
 use crate::rules::Rule;
-use crate::topology::{GroupId, NodeId};
+use crate::topology::{GroupId, NodeId, Site};
 use crate::writer::AfterSync;
 
 /// How many failure timeouts the witness waits after it has rejoined, before it issues a grant.
@@ -112,13 +112,12 @@ impl Witness {
     /// During restart recovery it adopts what it hears, with one exception. If this disk gave the
     /// same epoch to the other site, either grant may be the one in use, so it keeps its own until
     /// `arbitration::reconcile` decides.
-    pub fn on_unknown_grant(&self, cluster: &ClusterView, heard: Grant) -> Grant {
+    pub fn on_unknown_grant(&self, own: Grant, heard: Grant) -> Grant {
         let is_rival =
             heard.epoch == self.grant_at_start.epoch && heard.excludes(self.grant_at_start.site);
         match self.rejoined_at {
-            _ if !cluster.tuning().keeps(Rule::Outbid) => heard,
-            Some(_) => Grant { epoch: heard.epoch + 1, ..cluster.grant() },
-            None if is_rival => cluster.grant(),
+            Some(_) => Grant { epoch: heard.epoch + 1, ..own },
+            None if is_rival => own,
             None => heard,
         }
     }
@@ -246,22 +245,8 @@ impl WitnessReplica {
         }
     }
 
-    /// Whether the witness may act on a message. This filter is what rules out split brain.
-    ///
-    /// The witness ignores the site that lacks the grant, which then has only two of the five
-    /// votes, and can neither elect a leader nor commit. It also ignores a leader that relies on
-    /// any other grant than its own, or on one that it has not yet announced and may still replace.
     fn listens(cluster: &ClusterView, from: NodeId, message: &Message) -> bool {
-        let heard = match *message {
-            Message::WitnessAppend { under: Some(epoch), .. } => {
-                let is_announced = cluster.announced_grant().is_some();
-                is_announced
-                    && epoch == cluster.grant().epoch
-                    && cluster.grant().holder() == cluster.site_of(from)
-            }
-            _ => !cluster.is_excluded(from),
-        };
-        heard
+        may_act_on(message, cluster.site_of(from), cluster.grant(), cluster.is_grant_announced())
             || !cluster.tuning().keeps(Rule::WitnessFilter)
             || !cluster.tuning().keeps(Rule::Grant)
     }
@@ -314,6 +299,20 @@ impl WitnessReplica {
     }
 }
 
+/// Whether the witness may act on a message from `site`. This filter rules out split brain.
+///
+/// The witness ignores the site that lacks the grant, which then has only two of the five
+/// votes, and can neither elect a leader nor commit. It also ignores a leader that relies on
+/// any other grant than its own, or on one that it has not yet announced and may still replace.
+fn may_act_on(message: &Message, site: Option<Site>, grant: Grant, is_announced: bool) -> bool {
+    match *message {
+        Message::WitnessAppend { under: Some(epoch), .. } => {
+            is_announced && epoch == grant.epoch && grant.holder() == site
+        }
+        _ => !site.is_some_and(|site| grant.excludes(site)),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -338,6 +337,45 @@ mod tests {
         for (case, vote, term, last, vote_floor, granted) in cases {
             let state = WitnessState { term: 5, vote, position: at(4, 10) };
             assert_eq!(state.may_vote_for(candidate, term, last, vote_floor), granted, "{case}");
+        }
+    }
+
+    fn held(site: Site, epoch: u64) -> Grant {
+        Grant { epoch, released: false, site, flaps: 0 }
+    }
+
+    #[test]
+    fn the_witness_hears_neither_the_excluded_site_nor_a_leader_under_another_grant() {
+        use Site::{A, B};
+        let (a_holds, free) = (held(A, 3), Grant { released: true, ..held(A, 3) });
+        let cases = [
+            ("no site holds the grant", free, true, B, None, true),
+            ("the other site holds it", a_holds, true, B, None, false),
+            ("the holder relies on no grant", a_holds, false, A, None, true),
+            ("the holder relies on this grant", a_holds, true, A, Some(3), true),
+            ("the grant is not announced yet", a_holds, false, A, Some(3), false),
+            ("the holder relies on another epoch", a_holds, true, A, Some(2), false),
+            ("the other site relies on this epoch", a_holds, true, B, Some(3), false),
+            ("the grant has been released", free, true, A, Some(3), false),
+        ];
+        for (case, grant, is_announced, site, under, heard) in cases {
+            let message = Message::WitnessAppend { position: LogId::ORIGIN, under };
+            assert_eq!(may_act_on(&message, Some(site), grant, is_announced), heard, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_grant_that_the_witness_has_forgotten_never_displaces_one_that_may_be_in_use() {
+        let (own, rejoined) = (held(Site::A, 3), Some(Time::ZERO));
+        let cases = [
+            ("during restart recovery", None, held(Site::B, 5), held(Site::B, 5)),
+            ("the other site has the same epoch", None, held(Site::B, 3), own),
+            ("after restart recovery", rejoined, held(Site::B, 5), held(Site::A, 6)),
+        ];
+        for (case, rejoined_at, heard, expected) in cases {
+            let witness =
+                Witness { replicas: vec![], rejoined_at, last_held_at: None, grant_at_start: own };
+            assert_eq!(witness.on_unknown_grant(own, heard), expected, "{case}");
         }
     }
 }

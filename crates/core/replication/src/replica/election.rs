@@ -73,12 +73,8 @@ impl Replica {
 
     pub fn campaign(&mut self, cluster: &mut ClusterView) {
         assert!(
-            self.restart_recovery.has_rejoined(),
-            "a replica must not campaign during restart recovery"
-        );
-        assert!(
-            self.storage.durable >= self.restart_recovery.vote_floor(),
-            "a candidate must reach its own vote floor"
+            self.restart_recovery.allows_vote_for(self.storage.durable),
+            "a candidate must have finished restart recovery, and reach its own vote floor"
         );
         tracing::debug!(group = self.group.0, term = self.raft.term, "campaigning");
         self.step(
@@ -100,7 +96,7 @@ impl Replica {
             let followed = self.raft.leader_id == u64::from(node.0);
             if status.term < own.term { followed } else { status.leads }
         };
-        if able().any(leads) || own.durable < self.restart_recovery.vote_floor() {
+        if able().any(leads) || !self.restart_recovery.allows_vote_for(own.durable) {
             return None;
         }
         // Learners and replicas in the site without the grant come last. They are not left out,

@@ -60,7 +60,7 @@ impl Replica {
         };
         match message {
             Message::Append(append) => self.take_append(cluster, append, blank(MsgAppend)),
-            Message::RequestVote { last, .. } if last < self.restart_recovery.vote_floor() => {}
+            Message::RequestVote { last, .. } if !self.restart_recovery.allows_vote_for(last) => {}
             Message::RequestVote { pre_vote, last, committed } => {
                 let request =
                     voting(if pre_vote { MsgRequestPreVote } else { MsgRequestVote }, committed);
@@ -76,7 +76,7 @@ impl Replica {
                 );
                 self.step(cluster, eraftpb::Message { reject: !granted, ..answer });
             }
-            Message::TimeoutNow if self.storage.durable >= self.restart_recovery.vote_floor() => {
+            Message::TimeoutNow if self.restart_recovery.allows_vote_for(self.storage.durable) => {
                 self.step(cluster, blank(MsgTimeoutNow))
             }
             Message::ReadIndex { round } => cluster.send(

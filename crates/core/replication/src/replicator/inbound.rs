@@ -143,10 +143,9 @@ impl Replicator {
             let own = |site| Grant { epoch: 1, released: false, site, ..Grant::default() };
             cluster.adopt_grant(cluster.site_of(cluster.me()).map(own).unwrap_or_default());
         } else if heard > cluster.grant() {
+            let witness = self.witness.as_ref().filter(|_| cluster.tuning().keeps(Rule::Outbid));
             cluster.adopt_grant(
-                self.witness
-                    .as_ref()
-                    .map_or(heard, |witness| witness.on_unknown_grant(cluster, heard)),
+                witness.map_or(heard, |it| it.on_unknown_grant(cluster.grant(), heard)),
             );
             self.should_reconcile = true;
         }
