@@ -1,4 +1,4 @@
-//! Writes an honest history in the shape of the contract workload, to time the checker on.
+//! Writes a correct history that resembles the contract workload, for timing the checker.
 //!
 //!     cargo run --release -p meridian-checker --example synthesize -- 40000000 > big.history
 //!     time meridian check big.history
@@ -65,7 +65,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(writer.finish().map(drop)?)
 }
 
-/// The hot account for its share, and otherwise half Zipf-like and half uniform.
+/// Picks the hot account with the probability `share`. Otherwise picks from a Zipf-like or a
+/// uniform distribution, each half of the time.
 fn pick(random: &mut impl Rng, hot: usize, share: f64) -> usize {
     if random.random_bool(share) {
         hot

@@ -1,4 +1,4 @@
-//! The part of a history that is about operators' orders and cut-offs.
+//! The events of a history that concern admin operations and cut-offs.
 
 use ledger::{AdminAction, AdminOp, AdminOpId, Cutoff, CutoffNumber, Refusal};
 use serde::{Deserialize, Serialize};
@@ -6,20 +6,20 @@ use service::{Call, Caller, Reply};
 
 use crate::Time;
 
-/// One sending of one such request to one node.
+/// One admin request, sent once to one node.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct AdminAttempt {
     pub caller: Caller,
     pub request: AdminRequest,
     pub sent: Time,
-    /// `None` after `retry` or silence.
+    /// `None` if the reply was `retry`, or if there was no reply.
     pub answer: Option<(Time, AdminAnswer)>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum AdminRequest {
     Operation(AdminOpId, AdminAction),
-    /// With no number, the latest.
+    /// A request for a cut-off that has been taken. Without a number, it asks for the latest.
     Fetch(Option<CutoffNumber>),
 }
 
@@ -38,7 +38,7 @@ pub enum AdminAnswer {
 }
 
 impl AdminAttempt {
-    /// `None` for any other kind of call.
+    /// Returns `None` unless the call is an admin operation or a request for a cut-off.
     pub fn of(
         caller: Caller,
         call: &Call,

@@ -1,8 +1,8 @@
-//! Orders and cut-offs as JSON lines, in the words of the HTTP interface.
+//! Admin operations and cut-offs as JSON lines, with the field names of the HTTP interface.
 //! ```text
-//! {"event":"office","caller":null,"id":"…","action":"fund","account":"12","amount":"500","sent":10,"answer":{"at":25,"outcome":"done","replayed":false}}
-//! {"event":"office","caller":null,"id":"…","action":"cutoff","sent":30,"answer":{"at":55,"outcome":"cutoff","cutoff":"1","total":"0","issuer":"-500","positions":[…]}}
-//! {"event":"office","caller":7,"action":"fetch","cutoff":null,"sent":60,"answer":null}
+//! {"event":"admin","caller":null,"id":"…","action":"fund","account":"12","amount":"500","sent":10,"answer":{"at":25,"outcome":"done","replayed":false}}
+//! {"event":"admin","caller":null,"id":"…","action":"cutoff","sent":30,"answer":{"at":55,"outcome":"cutoff","cutoff":"1","total":"0","issuer":"-500","positions":[…]}}
+//! {"event":"admin","caller":7,"action":"fetch","cutoff":null,"sent":60,"answer":null}
 //! ```
 
 use ledger::{

@@ -1,7 +1,7 @@
-//! What a history is made of.
+//! The events that make up a history.
 //!
-//! The order of fields and variants is part of the file format: add at the end, or raise the
-//! version in `file`.
+//! The order of the fields and variants is part of the file format. Add new ones at the end, or
+//! raise the version in `file`.
 
 use std::fmt;
 use std::time::Duration;
@@ -15,19 +15,20 @@ use crate::{AdminAttempt, Lookup, Page};
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Event {
-    /// An account as it stood before the first attempt. Repeats cost only memory.
+    /// An account's state before the first attempt. Recording it more than once is harmless.
     Opening(Opening),
     Attempt(Attempt),
     Fault(Time, Fault),
     Admin(Box<AdminAttempt>),
-    /// No money has ever moved in this ledger but as the history records. So it explains each
-    /// cut-off.
+    /// States that the history records every movement of money in this ledger. Only then can the
+    /// positions in a cut-off be checked.
     WholeLedger,
     Lookup(Lookup),
     Page(Page),
 }
 
-/// Nanoseconds on the recorder's clock, from any origin. Equal times are taken as concurrent.
+/// Nanoseconds on the recorder's clock, from any origin. Events with equal times count as
+/// concurrent.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Time(pub u64);
 
@@ -104,7 +105,7 @@ impl From<Request> for Call {
     }
 }
 
-/// A [`Reply`] to a transfer or a read.
+/// The part of a [`Reply`] to a transfer or a balance read that the checker needs.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Answer {
     Decided {
@@ -115,7 +116,7 @@ pub enum Answer {
     Account(Account),
     UnknownAccount,
     Forbidden,
-    /// Whatever its reason, it promises nothing: the transfer may yet take effect.
+    /// A `retry` promises nothing, whatever its reason. The transfer may still take effect.
     Retry(RetryReason),
     /// A reply to some other kind of call.
     Unrelated,
@@ -137,10 +138,12 @@ impl From<&Reply> for Answer {
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Fault {
-    /// From now on nothing passes between the sites, either way. Note it once the cut is in force.
+    /// From now on nothing passes between the sites in either direction. Record it only after the
+    /// cut has taken effect.
     LinkCut,
-    /// Note it before any part of the cut is lifted.
+    /// Record it before any part of the cut is lifted.
     LinkHealed,
-    /// For people only, such as "killed a1". No other fault excuses a wrong answer.
+    /// A note for people, such as "killed a1". The checker ignores it, because no fault excuses a
+    /// wrong answer.
     Other(String),
 }

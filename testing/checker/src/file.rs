@@ -1,9 +1,10 @@
-//! A history on disk, written and read as a stream.
+//! The binary file format of a history, which is written and read as a stream.
 //!
-//! A file is `MAGIC`, a version byte, and blocks of `length (4 bytes), CRC-32 (4 bytes), events`.
-//! An empty block ends it. Each checksum continues the one before, so a block that is missing or
-//! out of place is found too. Part of a history must never pass for the whole: a missing transfer
-//! would look like money from nowhere, and a missing answer could hide a broken promise.
+//! A file has `MAGIC`, a version byte, and then blocks of
+//! `length (4 bytes), CRC-32 (4 bytes), events`. An empty block ends the file. Each checksum
+//! continues from the one before, so a missing or misplaced block is detected too. A partial
+//! history must never be accepted as complete: a missing transfer would look like money from
+//! nowhere, and a missing answer could hide a broken promise.
 
 use std::io::{self, Read, Write};
 
@@ -77,7 +78,8 @@ pub enum ReadError {
     Io(#[from] io::Error),
 }
 
-/// The events of a file, in the order written. It ends after the first error.
+/// An iterator over the events of a file, in the order in which they were written. It ends after
+/// the first error.
 #[derive(Debug)]
 pub struct Reader<R> {
     input: R,
@@ -165,7 +167,8 @@ fn fill(input: &mut impl Read, bytes: &mut [u8], if_short: ReadError) -> Result<
 
 fn continue_checksum(previous: u32, block: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(previous);
-    // With the length in it, a run of zeros cannot pass for the end of the file.
+    // The checksum covers the length, so that a run of zeros is not mistaken for the end of the
+    // file.
     hasher.update(&(block.len() as u32).to_le_bytes());
     hasher.update(block);
     hasher.finalize()

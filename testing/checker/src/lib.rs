@@ -1,19 +1,21 @@
-//! The record of what clients saw, and its checker.
+//! The history of what clients sent and received, and the checker that judges it against the
+//! promises in `docs/promises.md`.
 //!
-//! A recorder turns a run into [`Event`]s, and hands them to a [`Checker`], to a [`Writer`], or to
-//! both. Nothing here knows the inside of a node, so one checker serves the simulator, the local
-//! cluster and real machines, and shares no mistake with the code that it judges.
+//! A recorder turns a run into [`Event`]s, and gives them to a [`Checker`], to a [`Writer`], or to
+//! both. The checker treats the cluster as a black box, so the same checker serves the simulator, a
+//! lab and real machines.
 //!
-//! A verdict is sound if the recorder keeps four rules. Events may come in any order.
-//! 1. Record the terms of each existing account that an attempt names, as they stood before the
-//!    first attempt. An account without terms is taken not to exist.
-//! 2. Record every attempt, the unanswered ones too. Nobody else may use those accounts or IDs, or
-//!    suspend their members.
-//! 3. Use one clock. `sent` may be early and an answer's time late, never the reverse.
-//! 4. Note a cut only for the time in which nothing could cross the link, in either direction.
+//! Events may be recorded in any order. The verdict is sound if the recorder follows four rules:
+//! - Record the opening of each existing account that an attempt names, as it was before the first
+//!   attempt. An account without an opening is assumed not to exist.
+//! - Record every attempt, including those that were never answered. No other client may use those
+//!   accounts or IDs, or suspend their members.
+//! - Use one clock. The time of sending may be too early and the time of an answer too late, but
+//!   never the reverse.
+//! - Record a cut only for the time in which nothing could cross the link in either direction.
 //!
-//! It is strictest if the recorder ends by sending each transfer whose outcome is unknown until it
-//! is known, and then reading the accounts that were touched.
+//! The check is strictest if the recorder finishes by retrying each transfer until its outcome is
+//! known, and then reads every account that was used.
 
 mod admin;
 mod admin_lines;

@@ -1,8 +1,8 @@
 //! A history as JSON lines, for people, `grep` and recorders written in other languages.
 //!
-//! The words are those of the HTTP interface, and so is the habit of writing accounts and money as
-//! decimal strings. Times are in nanoseconds. A `caller` is a member's number, or null for the
-//! operator.
+//! The field names are those of the HTTP interface. As in that interface, account numbers and
+//! amounts are decimal strings. Times are in nanoseconds. A `caller` is a member's number, or null
+//! for the operator.
 //! ```text
 //! {"event":"opening","account":"12","member":7,"balance":"900","overdraft_limit":"0"}
 //! {"event":"transfer","caller":7,"site":"a","id":"…","debit":"12","credit":"34","amount":"500","sent":10,"answer":{"at":25,"outcome":"settled","replayed":false}}
@@ -104,7 +104,7 @@ struct ReadLine {
     answer: Option<Timed<Told>>,
 }
 
-/// An answer, with when it came.
+/// An answer, with the time at which it arrived.
 #[derive(Deserialize, Serialize)]
 pub(crate) struct Timed<Answer> {
     pub at: Time,

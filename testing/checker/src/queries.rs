@@ -1,4 +1,4 @@
-//! What clients were told of the past: lookups, and the pages of feeds.
+//! The events of a history that record queries of the past: lookups, and the pages of feeds.
 
 use ledger::{CutoffNumber, Decision, MemberId, Movement, TransferId};
 use serde::{Deserialize, Serialize};
@@ -6,7 +6,8 @@ use service::{Caller, Reply};
 
 use crate::Time;
 
-/// One without a final answer changes nothing, and need not be recorded.
+/// A lookup that was answered. One without a final answer changes nothing, so it need not be
+/// recorded.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Lookup {
     pub caller: Caller,
@@ -34,18 +35,18 @@ impl Found {
     }
 }
 
-/// A page of a member's feed. A history has one reader for each member, which starts at the
-/// beginning, goes on from each page's cursor, and leaves out the postings of accounts that are not
-/// the history's.
+/// A page of a member's feed. A history has one reader for each member. The reader starts at the
+/// beginning of the feed, continues from each page's cursor, and leaves out the postings of
+/// accounts that the history does not cover.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Page {
     pub member: MemberId,
-    /// Orders this member's pages.
+    /// The page's sequence number in this member's feed.
     pub number: u32,
     pub answered: Time,
     pub postings: Vec<Movement>,
     pub complete_through: CutoffNumber,
-    /// The cluster had long been at rest, and said that there was no more. So nothing may be
-    /// missing.
+    /// True if no transfer had been in flight for some time and the node said that the feed had no
+    /// more. No posting may then be missing.
     pub is_last: bool,
 }

@@ -56,7 +56,7 @@ pub(crate) struct PageLine {
     postings: Vec<PostingLine>,
 }
 
-/// As the HTTP interface gives it.
+/// A posting, with the same fields as in the HTTP interface.
 #[serde_as]
 #[derive(Deserialize, Serialize)]
 struct PostingLine {

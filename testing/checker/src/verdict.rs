@@ -1,4 +1,4 @@
-//! What the checker found, and how much it had to go on.
+//! The checker's result: the violations that it found, and how much it was able to check.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -9,7 +9,8 @@ const EXAMPLES_MAX: usize = 5;
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub enum Promise {
-    /// The recorder's own promise. If it is broken, the rest of the verdict means little.
+    /// The history is consistent with itself. If it is not, the recorder has a bug, and the rest of
+    /// the verdict means little.
     Recording,
     P2,
     P3,
@@ -50,11 +51,11 @@ impl Promise {
             Self::P5 => "P5 only one site accepts transfers during a cut",
             Self::P6 => "P6 no false decline",
             Self::Answers => "refusals are true, and only owners debit or read",
-            Self::Changes => "an operator's change binds once, and in order",
+            Self::Changes => "an operator's change applies once, and in order",
             Self::Cutoffs => "a cut-off is one instant, and adds up to zero",
-            Self::Lookups => "a lookup tells the truth, to the two members only",
+            Self::Lookups => "lookups are true, and only the parties see them",
             Self::Feeds => "a feed has its member's postings, each once",
-            Self::Recording => "the history agrees with itself",
+            Self::Recording => "the history is self-consistent",
         }
     }
 }
@@ -62,54 +63,57 @@ impl Promise {
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]
 pub struct Violations {
     pub count: u64,
-    /// The first few found, in words.
+    /// Descriptions of the first few violations.
     pub examples: Vec<String>,
 }
 
-/// What was really checked, so that a pass on nothing shows.
+/// Counts of what was checked, so that a reader can tell when a check passed because it had nothing
+/// to check.
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize)]
 pub struct Coverage {
     pub attempts: u64,
-    /// Attempts that met `retry` or silence.
+    /// Attempts that got `retry` or no answer.
     pub inconclusive: u64,
-    /// IDs, not attempts.
+    /// Counts IDs, not attempts.
     pub settled: u64,
-    /// IDs, not attempts.
+    /// Counts IDs, not attempts.
     pub declined: u64,
     pub declined_for_funds: u64,
-    /// IDs that may have taken effect, and whose outcome nobody was told.
+    /// IDs that may have taken effect, but whose outcome no client was given.
     pub unresolved: u64,
-    /// Outcomes told again, each compared with the first.
+    /// Outcomes that were given again, each of which was compared with the first.
     pub repeats: u64,
     pub conflicts: u64,
     pub forbidden: u64,
     /// Reads that returned a balance.
     pub reads: u64,
-    /// Those with so few transfers in flight that they were checked to the unit, not only bounded.
+    /// Reads with so few transfers in flight that they were checked exactly, and not only against
+    /// bounds.
     pub reads_exact: u64,
     /// Accounts in which money moved, or may have.
     pub accounts_moved: u64,
-    /// Those that were read after all their transfers were acknowledged.
+    /// Those of the accounts that were read after all their transfers had been acknowledged.
     pub accounts_reconciled: u64,
     pub lookups: u64,
     pub lookups_of_nothing: u64,
-    /// Seen in feeds.
+    /// Postings that were seen in feeds.
     pub postings: u64,
-    /// Feeds that were read to their end, and so checked for what is missing there.
+    /// Feeds that were read to their end, and could therefore be checked for missing postings.
     pub feeds_ended: u64,
     pub cuts: u64,
     /// Final answers to transfers that were first sent, and answered, within one cut.
     pub answers_in_cuts: u64,
-    /// IDs, not attempts.
+    /// Counts IDs, not attempts.
     pub changes: u64,
     pub changes_refused: u64,
     /// Transfers that were declined for a block, a suspension or a closed account.
     pub declined_for_status: u64,
     pub cutoffs: u64,
     pub cutoffs_fetched: u64,
-    /// Members' positions that were held against their transfers.
+    /// Members' positions that were compared with their transfers.
     pub positions: u64,
-    /// Those with a complete feed or with no transfer in flight, which were checked to the unit.
+    /// Those of the positions that were checked exactly, because the feed was complete or no
+    /// transfer was in flight.
     pub positions_exact: u64,
 }
 
@@ -127,7 +131,7 @@ impl Coverage {
                 )
             }
             Promise::P4 => {
-                format!("{} reads, {} of them to the unit", self.reads, self.reads_exact)
+                format!("{} reads, {} of them checked exactly", self.reads, self.reads_exact)
             }
             Promise::P5 => {
                 format!("{} cuts, {} final answers within them", self.cuts, self.answers_in_cuts)
@@ -141,11 +145,11 @@ impl Coverage {
                 )
             }
             Promise::Changes => format!(
-                "{} changes, {} refused; {} transfers barred",
+                "{} changes, {} refused; {} transfers declined for status",
                 self.changes, self.changes_refused, self.declined_for_status
             ),
             Promise::Cutoffs => format!(
-                "{} taken, {} fetched; {} positions, {} to the unit",
+                "{} taken, {} fetched; {} positions, {} checked exactly",
                 self.cutoffs, self.cutoffs_fetched, self.positions, self.positions_exact
             ),
             Promise::Lookups => {

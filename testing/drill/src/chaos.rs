@@ -1,8 +1,9 @@
-//! Faults drawn from a seed, in episodes.
+//! The drill `chaos`, which injects episodes of faults that are drawn from a seed.
 //!
-//! Kills, pauses and cuts may overlap in any way and may strike a cluster that is still recovering:
-//! they can cost time, and nothing else. A disk is spoiled only while all is well, and nothing more
-//! happens until it has caught up, because no design survives the loss of every copy.
+//! Kills, pauses and cuts may overlap in any way, and may hit a cluster that has not yet returned
+//! to normal, because they may cost time and nothing else. A disk is swapped only while the cluster
+//! is healthy, and nothing more happens until its node has caught up, because no design survives
+//! the loss of every copy.
 
 use std::time::Duration;
 
@@ -39,7 +40,8 @@ fn swap_a_disk(run: &mut Run, rng: &mut FaultRng) -> Result<()> {
     run.swap_disk(rng.machine(), rng.pick(&[BadDisk::Empty, BadDisk::Restored]))
 }
 
-/// Around the time that it takes to notice a cut, so that some are noticed and some just not.
+/// Cuts and heals a link repeatedly, for about as long as it takes to detect a cut, so that some
+/// cuts are detected and some are just too short.
 fn flap(run: &mut Run, rng: &mut FaultRng) -> Result<()> {
     let link = rng.link();
     for _ in 0..rng.0.random_range(2..6) {
@@ -61,7 +63,7 @@ fn overlap(run: &mut Run, rng: &mut FaultRng) -> Result<()> {
         }
         run.wait(rng.millis(50..2_500));
     }
-    run.heal_all("mended everything")
+    run.heal_all("healed every fault")
 }
 
 struct FaultRng(SmallRng, Roster);

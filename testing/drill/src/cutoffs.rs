@@ -1,4 +1,4 @@
-//! How long a run's cut-offs took, and what they did to the transfers around them.
+//! Measures how long a run's cut-offs took, and how they affected the transfers around them.
 
 use std::fmt;
 use std::ops::Range;
@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::figures::ms;
 
-/// What the contract allows a cut-off, while nothing fails.
+/// The longest that a cut-off may take while nothing fails.
 const LIMIT_MS: f64 = 5_000.0;
 
 #[derive(Debug, Serialize)]
@@ -17,7 +17,8 @@ pub struct CutoffFigures {
     pub cutoffs: u64,
     pub cutoff_p50_ms: f64,
     pub cutoff_max_ms: f64,
-    /// Of the transfers that were due in the same tenth of a second as some part of a cut-off.
+    /// The p99 of the transfers that were due in the same tenth of a second as any part of a
+    /// cut-off.
     pub p99_ms_near_cutoffs: Option<f64>,
 }
 
@@ -43,6 +44,6 @@ impl fmt::Display for CutoffFigures {
         let Self { cutoffs, cutoff_p50_ms: p50, cutoff_max_ms: max, p99_ms_near_cutoffs } = self;
         write!(out, "{cutoffs} taken, p50 {p50:.1} ms, max {max:.1} ms")?;
         p99_ms_near_cutoffs
-            .map_or(Ok(()), |p99| write!(out, "; p99 of the transfers beside them {p99:.1} ms"))
+            .map_or(Ok(()), |p99| write!(out, "; p99 of the transfers during them {p99:.1} ms"))
     }
 }

@@ -1,4 +1,5 @@
-//! The drills: what each does, how it makes sure that its fault happened, and what it must achieve.
+//! The drills: the fault that each injects, how it confirms that the fault took effect, and the
+//! targets that it must meet.
 
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use crate::{
 };
 
 const STORM: Duration = Duration::from_secs(5);
-/// By then a failover is over, and what is left of the cluster must carry the whole load.
+/// A failover must be over this long after the fault. From then on the remaining nodes must carry
+/// the whole load.
 const FAILOVER: Duration = Duration::from_secs(3);
 const EFFECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A backlog is built at up to this many times the run's rate.
@@ -38,16 +40,18 @@ pub enum Drill {
     LinkCut,
     /// Kill the witness. At most 100 ms without service
     WitnessLoss,
-    /// For 5 s, resubmit as many transfers as are new. Each gets its first outcome, and new ones
-    /// flow
+    /// For 5 s, resubmit as many transfers as are new. Each gets its first outcome, and new
+    /// transfers keep up
     RetryStorm,
-    /// For 5 s, offer twice --highest. Answers stay within 20% of it, and the rest get `retry`
+    /// For 5 s, offer twice the rate of --highest. At least 80% of that rate is answered, and the
+    /// rest gets `retry`
     Overload,
     /// Bring back a site that is far behind, under load. Normal service within 180 s
     Rejoin,
     /// Start nodes and the witness on old copies of their disks, and on empty ones
     OldDisk,
-    /// Kill every process at once, and start them again. Their unsynced writes do survive
+    /// Kill every process at once, and start them again. Unlike in a real power failure, unsynced
+    /// writes survive
     PowerLoss,
     /// Stop and start every process in turn. At most 50 ms without service, and p99 under 20 ms
     RollingRestart,
@@ -71,12 +75,12 @@ pub enum Drill {
 pub struct DrillOptions {
     /// The site that is lost, or that rejoins.
     pub site: Target,
-    /// How many transfers it misses before it rejoins.
+    /// How many transfers that site misses before it rejoins.
     pub behind: u64,
     /// The highest rate that the cluster carries, in transfers a second.
     pub highest: u64,
-    /// The only disaster to recover from. With `None`, a power loss is followed by the loss of a
-    /// holder.
+    /// The one disaster to recover from. With `None`, the drill does `PowerLoss` and then
+    /// `LostHolder`.
     pub disaster: Option<Disaster>,
 }
 
@@ -120,7 +124,7 @@ impl Drill {
         if let Err(error) = self.script(&mut run, options) {
             run.testbed.failures.push(format!("{error:#}"));
             if self.needs_lab() {
-                let _ = run.heal_all("gave up, and mended everything");
+                let _ = run.heal_all("gave up, and healed every fault");
             }
         }
         run_to_end(&mut run, fault_at);
@@ -142,7 +146,7 @@ impl Drill {
             Self::OldDisk => swap_disks(run),
             Self::PowerLoss => lose_power(run),
             Self::RollingRestart => rolling::run(run),
-            Self::Restore | Self::Recover => unreachable!("it runs a trial of its own"),
+            Self::Restore | Self::Recover => unreachable!("this drill starts its own run"),
             Self::ReplaceMachine => leader(run).and_then(|leader| machines::replace(run, leader)),
             Self::AddAndRemove => machines::add_and_remove(run, options.site),
             Self::Chaos => chaos::run(run),
@@ -210,7 +214,7 @@ fn cut_link(run: &mut Run) -> Result<()> {
     hold(run, "one site serving alone", is_degraded)?;
     ensure!(
         run.stream.timeline().sent_to_other_site > 0,
-        "the site without the grant never said so"
+        "the site without the grant never sent a caller to the other site"
     );
     heal_and_await_normal(run, "healed the link")
 }
@@ -226,7 +230,8 @@ fn lose_witness(run: &mut Run) -> Result<()> {
     heal_and_await_normal(run, "started the witness")
 }
 
-/// The storm is part of the stream of jobs, and begins by itself.
+/// Waits for the retry storm to pass. The storm is part of the stream of jobs, so it begins by
+/// itself.
 fn wait_out_storm(run: &mut Run) -> Result<()> {
     let storm = run.now()..run.now() + STORM;
     run.mark("the storm begins");
@@ -267,8 +272,8 @@ fn build_backlog(
     testbed.await_stream(stream, behind, &format!("leaving {site} behind"))
 }
 
-/// Waits for the fault's `effect` to show, and leaves the fault in place for the rest of the run's
-/// span.
+/// Waits until the status shows the fault's `effect`, and leaves the fault in place for the rest of
+/// the run's span.
 fn hold(run: &mut Run, effect: &str, shows: impl Fn(&Status) -> bool) -> Result<()> {
     let injected_at = run.now();
     await_status(run, effect, shows)?;
@@ -297,7 +302,7 @@ fn heal_and_await_normal(run: &mut Run, words: impl Into<String>) -> Result<()> 
     run.await_and_mark_normal()
 }
 
-/// Keeps the load on for the run's span, and for long enough that a recovery can show.
+/// Keeps the load running for the run's span, and for long enough to see latency return to normal.
 fn run_to_end(run: &mut Run, fault_at: Duration) {
     run.wait_until(run.testbed.settings.span.max(run.now() + DETECTION_TIME));
     if run
@@ -310,7 +315,7 @@ fn run_to_end(run: &mut Run, fault_at: Duration) {
     }
 }
 
-/// The leader of a partition that the seed picks.
+/// Returns the leader of a partition that the seed picks.
 pub(crate) fn leader(run: &Run) -> Result<Machine> {
     let leaders: Vec<_> =
         run.status()?.partitions.into_iter().filter_map(|each| each.leader).collect();

@@ -1,4 +1,5 @@
-//! What a script can do to its lab. Each act is marked on the timeline and noted in the history.
+//! The faults that a drill can inject into its lab. Each is marked on the timeline and recorded in
+//! the history.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use service::Status;
 
 use crate::run::Run;
 
-/// Long enough for every node to notice a fault, and for the watch to hear that it has.
+/// Long enough for every node to detect a fault, and for the `Watch` to see that in their status.
 pub(crate) const DETECTION_TIME: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -64,7 +65,7 @@ impl Run {
         }
     }
 
-    /// Heals, resumes and starts everything.
+    /// Heals every link, resumes every paused process, and starts every stopped one.
     pub fn heal_all(&mut self, words: impl Into<String>) -> Result<()> {
         self.testbed.poll();
         self.mark(words);
@@ -81,8 +82,9 @@ impl Run {
         Ok(())
     }
 
-    /// Brings a machine back with a disk that has forgotten something, and waits until it has
-    /// caught up. The cluster must be whole, since the design tolerates one such disk at a time.
+    /// Restarts a machine on an empty disk or an old copy of its disk, and waits until it has
+    /// caught up. The cluster must be healthy when this is called, so that only one disk is bad at
+    /// a time.
     pub fn swap_disk(&mut self, machine: Machine, disk: BadDisk) -> Result<()> {
         let (lab, target) = (self.lab()?, Target::One(machine));
         if disk == BadDisk::Restored {

@@ -1,4 +1,4 @@
-//! What a run measured. Serialised, this is `meridian bench --json` and `meridian drill --json`.
+//! The figures that a run measured. `meridian bench --json` and `meridian drill --json` print them.
 
 use std::time::Duration;
 
@@ -15,7 +15,8 @@ use crate::{CutoffFigures, LATENCY_LIMIT, Settings};
 
 const WINDOW: Duration = Duration::from_secs(10);
 
-/// Latencies are of new transfers unless named otherwise. What could not be measured is `None`.
+/// Latencies are those of new transfers, unless the field's name says otherwise. A figure that
+/// could not be measured is `None`.
 #[derive(Debug, Serialize)]
 pub struct Figures {
     pub seed: u64,
@@ -27,8 +28,8 @@ pub struct Figures {
     pub offered_per_s: u64,
     pub final_per_s: u64,
     pub declined_share: f64,
-    /// What the busiest account of the moment took, from a sample of the transfers that were
-    /// decided.
+    /// The share of debits, and of credits, that went to the busiest account at the time. They are
+    /// measured on a sample of the decided transfers.
     pub hot_debit_share: Option<f64>,
     pub hot_credit_share: Option<f64>,
     pub p50_ms: Option<f64>,
@@ -36,19 +37,19 @@ pub struct Figures {
     pub p999_ms: Option<f64>,
     pub max_ms: Option<f64>,
     pub worst_10s_p99_ms: Option<f64>,
-    /// One for each ten seconds in turn, to show a drift.
+    /// One value for each ten seconds of the run, to show a drift.
     pub p50_ms_by_10s: Vec<Option<f64>>,
     pub p99_ms_by_10s: Vec<Option<f64>>,
     pub read_p50_ms: Option<f64>,
     pub read_p99_ms: Option<f64>,
     pub read_p999_ms: Option<f64>,
-    /// With feeds followed: from a transfer's acknowledgement until its credit is in the paid
-    /// member's feed.
+    /// The time from a transfer's acknowledgement until its credit appears in the payee's feed. It
+    /// is measured only if feeds are followed.
     pub feed_p50_ms: Option<f64>,
     pub feed_p99_ms: Option<f64>,
     pub resubmissions: u64,
     pub resubmission_p99_ms: Option<f64>,
-    /// Attempts at a transfer that met `retry` or silence.
+    /// Attempts at a transfer that got `retry` or no answer.
     pub retries: u64,
     pub unanswered: u64,
     pub cpu_us_per_transfer: Option<f64>,
@@ -57,15 +58,16 @@ pub struct Figures {
     pub lab_disk_bytes_max: Option<u64>,
     pub floor_p50_ms: Option<f64>,
     pub floor_p999_ms: Option<f64>,
-    /// How long after their time requests left. It is part of every latency, and is the generator's
-    /// fault unless an outage has filled its window.
+    /// How long after they were due requests were sent. This delay is part of every latency. It is
+    /// caused by the generator, unless an outage has filled the generator's window.
     pub sent_late_p99_ms: Option<f64>,
     pub sent_late_p999_ms: Option<f64>,
-    /// How much longer other generators' attempts look to the checker, for want of one clock. It
-    /// may miss an answer that is stale by less. Latencies are not affected.
+    /// How much longer the other generators' attempts appear to the checker than they were, because
+    /// the generators have no common clock. The checker may miss an answer that is stale by less
+    /// than this. Latencies are not affected.
     pub widened_p50_ms: Option<f64>,
     pub widened_p99_ms: Option<f64>,
-    /// Planned changes of leader count too.
+    /// Includes planned leadership transfers.
     pub elections: u64,
     pub grants: u64,
     #[serde(flatten)]
@@ -83,7 +85,8 @@ pub struct Figures {
     pub violations: u64,
     /// Targets of speed or size that were not met.
     pub missed: Vec<String>,
-    /// Whatever else went wrong: a crash, a request never answered, no return to normal.
+    /// Anything else that went wrong, such as a crash, a request that was never answered, or a
+    /// cluster that did not return to normal.
     pub failures: Vec<String>,
     pub verdict: Verdict,
     #[serde(skip)]
@@ -92,7 +95,8 @@ pub struct Figures {
 
 #[derive(Debug, Serialize)]
 pub struct FaultFigures {
-    /// The longest, from the fault to the end of the run. The way back counts too.
+    /// The longest outage between the fault and the end of the run, including any while the fault
+    /// is being healed.
     pub outage_ms: u64,
     pub outage_began_s: f64,
     pub recovered_ms: Option<u64>,

@@ -1,7 +1,9 @@
-//! Benchmarks and drills: load from `load`, faults from `lab`, and a verdict from `history`.
+//! Benchmarks and failure drills. They combine load from the `load` crate, faults from `lab`, and a
+//! verdict from `checker`.
 //!
-//! Both are a `Trial`. A benchmark only watches it, and a drill is a short script that strikes it.
-//! A run passes if no promise was broken, every request was answered, and no target was missed.
+//! Each prepares a [`Testbed`] and starts a `Run` on it. A benchmark only observes the run, and a
+//! drill injects faults into it. A run passes if no promise was broken, every request was answered,
+//! and no target was missed.
 
 mod chaos;
 mod cutoffs;
@@ -29,11 +31,11 @@ pub use figures::Figures;
 pub use recover::Disaster;
 pub use testbed::{Progress, Settings, Testbed, open_accounts};
 
-/// What the contract allows the slowest transfers.
+/// The limit on the slowest transfers under the contract workload.
 const LATENCY_LIMIT: Duration = Duration::from_millis(20);
 
-/// Offers the contract workload, and does nothing to the cluster. With `flood`, one member sends
-/// that many lookups a second on top.
+/// Sends the contract workload, and injects no fault. With `flood`, one member also sends that many
+/// lookups a second.
 pub fn bench(testbed: Testbed, flood: Option<u64>) -> Result<Figures> {
     let (workload, span) = (testbed.workload(), testbed.settings.span);
     let flood = flood

@@ -6,8 +6,8 @@ use lab::{Machine, Target, Watch};
 use crate::faults::DETECTION_TIME;
 use crate::run::Run;
 
-/// A node that leads, and then the witness. Each old machine is then started again, and must be
-/// refused.
+/// Replaces a node that leads a partition, and then the witness. Each old machine is then started
+/// again, and the cluster must refuse it.
 pub(crate) fn replace(run: &mut Run, leader: Machine) -> Result<()> {
     for machine in [leader, Machine::WITNESS] {
         let (lab, address) =
@@ -31,7 +31,8 @@ pub(crate) fn replace(run: &mut Run, leader: Machine) -> Result<()> {
     Ok(())
 }
 
-/// The newcomer first gets its share, and then what the site's first machine had.
+/// Adds a machine to the site and waits until replicas have moved to it. Then removes the site's
+/// first machine.
 pub(crate) fn add_and_remove(run: &mut Run, site: Target) -> Result<()> {
     let (lab, began) = (run.lab()?, run.now());
     let machines: Vec<_> = lab.roster()?.of(site).collect();
@@ -59,8 +60,8 @@ pub(crate) fn add_and_remove(run: &mut Run, site: Target) -> Result<()> {
     Ok(())
 }
 
-/// Watches the machines that the lab has now. The load keeps its old addresses, as a member's
-/// might.
+/// Watches the machines that the lab has now. The load keeps using the old addresses, as a member's
+/// client might.
 fn follow(run: &mut Run) -> Result<()> {
     let lab = run.lab()?;
     run.testbed.cluster = lab.cluster()?;

@@ -1,8 +1,9 @@
-//! A surge of twice what the cluster can carry.
+//! The drill `overload`, which offers a surge of twice the rate that the cluster can carry.
 //!
-//! The cluster must go on answering near its highest rate, refuse the rest with `retry`, and be
-//! quick again soon after. A member that is told `overloaded` during the surge puts that transfer
-//! off until the run is over; if it kept sending it, the surge would not end when its span does.
+//! The cluster must keep answering at close to its highest rate, refuse the rest with `retry`, and
+//! return to low latency soon after the surge. A transfer that is refused as `overloaded` during
+//! the surge is put off until the run is over. If it were retried at once, the surge would last
+//! longer than intended.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -21,7 +22,7 @@ const CALM_AFTER_MAX: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub(crate) struct Surge {
     pub span: Range<Duration>,
-    /// The highest rate that the cluster is said to carry.
+    /// The highest rate that the cluster can carry, according to the user.
     highest: u64,
 }
 
@@ -29,7 +30,7 @@ pub(crate) struct Surge {
 pub struct SurgeFigures {
     pub surge_offered_per_s: u64,
     pub surge_final_per_s: u64,
-    /// Transfers that got `retry`, and were sent again after the run. They have no part in any
+    /// Transfers that got `retry`, and were sent again after the run. They are not counted in any
     /// latency.
     pub surge_put_off: u64,
     /// Attempts that got no answer at all.
@@ -81,7 +82,7 @@ impl Surge {
                 format!("final answers fell below {CARRIED_PERCENT_MIN}% of {}/s", self.highest)
             }),
             (figures.surge_silences > 0)
-                .then(|| "some attempts met silence instead of `retry`".to_owned()),
+                .then(|| "some attempts got no answer instead of `retry`".to_owned()),
             is_late.then(|| {
                 format!("p99 was not back under 20 ms within {CALM_AFTER_MAX:?} of the surge's end")
             }),
@@ -91,12 +92,12 @@ impl Surge {
     }
 }
 
-/// The surge is part of the stream of jobs, and begins by itself.
+/// Waits for the surge to pass. The surge is part of the stream of jobs, so it begins by itself.
 pub(crate) fn wait_out_surge(run: &mut Run) -> Result<()> {
     run.mark("the surge begins");
     run.wait(SURGE);
     run.mark("the surge ends");
-    // A calm must last five seconds to count, and the last second is not complete.
+    // Latency must stay low for five seconds to count as calm, and the last second is incomplete.
     run.wait(CALM_AFTER_MAX + Duration::from_secs(6));
     run.await_normal()
 }

@@ -1,8 +1,8 @@
-//! The drill `recover`: disasters under load that the cluster cannot survive by itself, and
-//! `meridian recover`.
+//! The drill `recover`. It causes disasters that the cluster cannot survive by itself, under load,
+//! and then runs `meridian recover`.
 //!
-//! The load never stops, and `load::recovery` says how its history is judged. The feeds are read
-//! from their beginning once the last recovery is over.
+//! The load never stops, and `load::recovery` explains how its history is judged. The feeds are
+//! read from their beginning after the last recovery.
 
 use std::fmt::{self, Display, Formatter};
 use std::process::Stdio;
@@ -28,14 +28,15 @@ use crate::{Figures, Testbed};
 
 /// The longest time from the command until every partition has settled a new transfer.
 const SERVICE_BACK_MAX: Duration = Duration::from_secs(60);
-/// The calm before a disaster, and the time for which site A serves alone, are each this fraction
-/// of the span.
+/// The run's span is divided by this to get the length of a pause. There is one before each
+/// disaster, and another while site A serves alone.
 const PAUSES: u32 = 12;
-/// The old machines are asked in so many rounds, each of so many calls, with a pause of
-/// `NOTICE / 3` between.
+/// The old machines are called in this many rounds, with a pause of `DETECTION_TIME / 3` after
+/// each.
 const OLD_MACHINE_ROUNDS: usize = 10;
 const CALLS_PER_ROUND: usize = 100;
-/// For an old machine to read its disk, and for the load to drain after a recovery.
+/// How long to wait for an old machine to read its disk, or for the load to catch up after a
+/// recovery.
 const TIMEOUT: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, clap::ValueEnum)]
@@ -50,7 +51,7 @@ pub enum Disaster {
     Evicted,
 }
 
-/// The first three sum up `recoveries`, of which they take the longest time and the total numbers.
+/// The first three fields summarise `recoveries`, with the longest time and the total counts.
 #[derive(Debug, Serialize)]
 pub struct RecoverFigures {
     pub command_to_service_s: Option<f64>,
@@ -64,16 +65,16 @@ pub struct Recovery {
     pub disaster: Disaster,
     /// What the command said could be lost.
     pub verdict: String,
-    /// From the start of the command until it ended, and until every partition had settled a new
-    /// transfer.
+    /// The time from the start of the command until it ended. The next field runs until every
+    /// partition had settled a new transfer.
     pub command_s: f64,
     pub command_to_service_s: f64,
     /// The transfers that the command told the members to send again.
     pub sent_again: usize,
     /// Those of them that a lookup did not find in the new ledger.
     pub transfers_lost: usize,
-    /// The lost transfers that have an outcome again, and those of them whose outcome is not the
-    /// first one.
+    /// The lost transfers that have an outcome again. The next field counts those whose outcome
+    /// differs from the first.
     pub transfers_repaired: usize,
     pub outcomes_changed: usize,
     /// The calls that the old machines answered with `retry`. Any other answer fails the drill.
@@ -88,7 +89,7 @@ pub(crate) fn run(mut testbed: Testbed, only: Option<Disaster>) -> Result<Figure
     let settings = &mut testbed.settings;
     ensure!(
         !settings.changes && settings.cutoff_every.is_none(),
-        "this drill takes no operator's orders"
+        "this drill cannot be combined with cut-offs or account changes"
     );
     settings.feeds = false;
     testbed.load.expect_recoveries();
@@ -97,7 +98,7 @@ pub(crate) fn run(mut testbed: Testbed, only: Option<Disaster>) -> Result<Figure
     let mut run = Run::start(testbed, workload)?;
     if let Err(error) = script(&mut run, &disasters, &mut recoveries) {
         run.testbed.failures.push(format!("{error:#}"));
-        let _ = run.heal_all("gave up, and mended everything");
+        let _ = run.heal_all("gave up, and healed every fault");
     }
     let mut figures = run.finish()?;
     let slowest = recoveries.iter().map(|it| it.command_to_service_s).reduce(f64::max);
@@ -151,7 +152,8 @@ fn script(run: &mut Run, disasters: &[Disaster], recoveries: &mut Vec<Recovery>)
     run.follow_feeds()
 }
 
-/// Returns the machines that are lost, once every survivor says that it cannot serve.
+/// Causes the disaster. Returns the lost machines, once every survivor reports that it cannot
+/// serve.
 fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> {
     let (lab, site_a) = (run.lab()?, "a".parse()?);
     let lost = if disaster == Disaster::PowerLoss { Target::One(leader(run)?) } else { site_a };
@@ -176,7 +178,7 @@ fn inject(run: &mut Run, disaster: Disaster, pause: Duration) -> Result<Target> 
     }
     let is_waiting = |run: &Run| {
         let views = run.testbed.watch.views();
-        // The witness has no view.
+        // The `Watch` does not poll the witness.
         views.len() + 1 == survivors.len()
             && views.iter().all(|view| view.mode == Mode::Unavailable)
     };
@@ -194,7 +196,7 @@ fn recover(run: &mut Run, disaster: Disaster, lost: Target) -> Result<Recovery> 
     let new = run.lab()?.cluster()?;
     let predecessor = new.predecessor.filter(|it| it.ledger == run.testbed.cluster.id);
     let loss =
-        predecessor.with_context(|| format!("the command founded no new ledger: {report}"))?.loss;
+        predecessor.with_context(|| format!("the command created no new ledger: {report}"))?.loss;
     ensure!(
         report["may_lose_transfers"] == (loss != Loss::Nothing)
             && report["resend_since"].as_str() == loss.resend_since().as_deref(),
@@ -203,7 +205,7 @@ fn recover(run: &mut Run, disaster: Disaster, lost: Target) -> Result<Recovery> 
     let acknowledged = run.testbed.load.follow_recovery(new.id, loss)?;
     run.testbed.expected = run.lab()?.roster()?.all().filter(|&it| !lost.includes(it)).collect();
     run.testbed.cluster = new;
-    run.mark("the members go on in the new ledger");
+    run.mark("the members continue in the new ledger");
 
     let outage_end = |run: &Run| run.stream.timeline().longest_outage(began..run.now()).end;
     wait_for(run, "service in every partition", |run| {
@@ -225,8 +227,9 @@ fn recover(run: &mut Run, disaster: Disaster, lost: Target) -> Result<Recovery> 
     Ok(recovery)
 }
 
-/// The lookups come first, because a transfer that is sent again is no longer missing. The checker
-/// judges them.
+/// Finds out which transfers were lost, and sends again all that may have been. The lookups come
+/// first, because a transfer that has been sent again is no longer missing. The checker judges the
+/// lookups.
 fn repair(run: &mut Run, acknowledged: &Acknowledged, recovery: &mut Recovery) -> Result<()> {
     let Testbed { load, cluster, progress, .. } = &run.testbed;
     progress("looking up what the old ledger had acknowledged");
@@ -245,11 +248,11 @@ fn repair(run: &mut Run, acknowledged: &Acknowledged, recovery: &mut Recovery) -
     Ok(())
 }
 
-/// Calls the lost machines as a member would that has not heard of the recovery. Returns how many
+/// Calls the lost machines, as a member that has not heard of the recovery would. Returns how many
 /// calls they refused.
 ///
-/// Half of the calls repeat the beginning of the run, which the old disks could answer alone. The
-/// rest are new.
+/// Half of the calls repeat the beginning of the run, which the old disks could answer without a
+/// quorum. The rest are new.
 fn call_old_machines(run: &mut Run, old: &Cluster, lost: Target) -> Result<usize> {
     let Testbed { population, settings, .. } = &run.testbed;
     let new_jobs = load::Workload::new(population.clone(), !settings.seed, settings.rate);
@@ -295,7 +298,7 @@ async fn refuses(endpoint: &Endpoint, jobs: &[Job]) -> Result<()> {
     Ok(())
 }
 
-/// Runs `meridian` with these words, as the operator would, and returns its report.
+/// Runs `meridian` with these arguments, as an operator would, and returns its JSON report.
 fn run_command(run: &mut Run, words: &[&str]) -> Result<Value> {
     let line = format!("meridian {}", words.join(" "));
     run.mark(format!("ran {line}"));
@@ -326,7 +329,7 @@ fn await_backlog(run: &mut Run) -> Result<()> {
 fn wait_for(run: &mut Run, what: &str, has_come: impl Fn(&Run) -> bool) -> Result<()> {
     let deadline = run.now() + TIMEOUT;
     while !has_come(run) {
-        ensure!(run.now() < deadline && !run.stream.is_finished(), "waited in vain for {what}");
+        ensure!(run.now() < deadline && !run.stream.is_finished(), "timed out waiting for {what}");
         run.wait(POLL_INTERVAL);
     }
     Ok(())

@@ -1,8 +1,8 @@
-//! The drill `restore`: two backups under load, the loss of every disk, and a new cluster from the
-//! second backup.
+//! The drill `restore`. It takes two backups under load, destroys every disk, and restores a new
+//! cluster from the second backup.
 //!
-//! The load never stops, and `load::rollback` says how its history is judged. The feeds are read
-//! from their beginning only after the restore, so they too must have kept theirs.
+//! The load never stops, and `load::restore` explains how its history is judged. The feeds are read
+//! from their beginning after the restore, which checks that the backup kept them too.
 
 use std::fmt::{self, Display, Formatter};
 use std::ops::Range;
@@ -20,7 +20,8 @@ use crate::run::Run;
 use crate::testbed::POLL_INTERVAL;
 use crate::{Figures, LATENCY_LIMIT, Testbed};
 
-/// Of the run's span: before each backup, after the second, and once the new cluster has caught up.
+/// The run's span is divided by this to get the length of a pause. There is one before each backup,
+/// one after the second, and one once the new cluster has caught up.
 const PAUSES: u32 = 4;
 
 #[derive(Debug, Default, Serialize)]
@@ -29,7 +30,8 @@ pub struct RestoreFigures {
     pub full_backup_bytes: u64,
     pub incremental_backup_s: f64,
     pub incremental_backup_bytes: u64,
-    /// Of the transfers that were due while a backup ran, and of the others before the loss.
+    /// The p99 of the transfers that were due during a backup. The next field is for the other
+    /// transfers before the disks were destroyed.
     pub backup_p99_ms: Option<f64>,
     pub no_backup_p99_ms: Option<f64>,
     /// From the loss until the new cluster reports normal service. It includes the check of the
@@ -46,14 +48,14 @@ pub(crate) fn run(mut testbed: Testbed) -> Result<Figures> {
     let settings = &mut testbed.settings;
     ensure!(
         !settings.changes && settings.cutoff_every.is_none(),
-        "this drill takes no operator's orders"
+        "this drill cannot be combined with cut-offs or account changes"
     );
     settings.feeds = false;
     let (workload, mut restore) = (testbed.workload(), RestoreFigures::default());
     let mut run = Run::start(testbed, workload)?;
     if let Err(error) = script(&mut run, &mut restore) {
         run.testbed.failures.push(format!("{error:#}"));
-        let _ = run.heal_all("gave up, and mended everything");
+        let _ = run.heal_all("gave up, and healed every fault");
     }
     let mut figures = run.finish()?;
     let was_slow = restore.backup_p99_ms > Some(ms(LATENCY_LIMIT));
@@ -62,15 +64,15 @@ pub(crate) fn run(mut testbed: Testbed) -> Result<Figures> {
 }
 
 fn script(run: &mut Run, figures: &mut RestoreFigures) -> Result<()> {
-    let (folder, pause) = (
+    let (directory, pause) = (
         BackupDirectory::new(&run.lab()?.directory().join("backups")),
         run.testbed.settings.span / PAUSES,
     );
     run.wait(pause);
-    let (full, first) = back_up(run, &folder)?;
+    let (full, first) = back_up(run, &directory)?;
     run.wait(pause);
     run.testbed.load.void_answers();
-    let (incremental, second) = back_up(run, &folder)?;
+    let (incremental, second) = back_up(run, &directory)?;
     ensure!(
         incremental.builds_on().contains(&full.number),
         "the second backup did not build on the first"
@@ -87,15 +89,15 @@ fn script(run: &mut Run, figures: &mut RestoreFigures) -> Result<()> {
     figures.incremental_backup_s = seconds(second.end - second.start);
     figures.incremental_backup_bytes = incremental.new_bytes();
 
-    destroy_and_restore(run, &folder, incremental.number, figures)?;
+    destroy_and_restore(run, &directory, incremental.number, figures)?;
     continue_after_restore(run, pause, figures)
 }
 
-/// Also returns when it ran.
-fn back_up(run: &mut Run, folder: &BackupDirectory) -> Result<(Manifest, Range<Duration>)> {
+/// Takes a backup, and returns its manifest and the time in which it ran.
+fn back_up(run: &mut Run, directory: &BackupDirectory) -> Result<(Manifest, Range<Duration>)> {
     let (cluster, began) = (run.testbed.cluster.clone(), run.now());
     let taken = thread::scope(|scope| {
-        let backup = scope.spawn(|| backup::take(&cluster, folder, Options::default(), &|_| ()));
+        let backup = scope.spawn(|| backup::take(&cluster, directory, Options::default(), &|_| ()));
         while !backup.is_finished() {
             run.wait(POLL_INTERVAL);
         }
@@ -106,14 +108,14 @@ fn back_up(run: &mut Run, folder: &BackupDirectory) -> Result<(Manifest, Range<D
 
 fn destroy_and_restore(
     run: &mut Run,
-    folder: &BackupDirectory,
+    directory: &BackupDirectory,
     number: u32,
     figures: &mut RestoreFigures,
 ) -> Result<()> {
     let (lab, lost_at) = (run.lab()?, run.now());
     run.kill(Target::All)?;
     lab.wipe(Target::All)?;
-    let checked = folder.check(number, &run.testbed.progress)?;
+    let checked = directory.check(number, &run.testbed.progress)?;
     figures.in_flight_at_the_cut = checked.contents.finished_after_the_cut;
     lab.restore_backup(checked, &run.testbed.progress)?;
     run.testbed.load.trust_answers();
@@ -126,7 +128,8 @@ fn destroy_and_restore(
     Ok(())
 }
 
-/// First the load that has waited drains. The lookups come before anything is sent again.
+/// Waits for the load to catch up, and looks up the acknowledged transfers before any is sent
+/// again.
 fn continue_after_restore(
     run: &mut Run,
     pause: Duration,

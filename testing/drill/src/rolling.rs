@@ -1,4 +1,4 @@
-//! The rolling restart: every process in turn is told to stop, and started again.
+//! The drill `rolling-restart`, which stops and starts every process, one at a time.
 
 use anyhow::{Result, ensure};
 use lab::Target;
@@ -8,14 +8,15 @@ use crate::faults::DETECTION_TIME;
 use crate::run::Run;
 use crate::testbed::POLL_INTERVAL;
 
-/// As an operator would: the next goes as soon as every node is ready, and no later.
+/// Stops the next process as soon as every node is ready again, as an operator would.
 pub(crate) fn run(run: &mut Run) -> Result<()> {
     let lab = run.lab()?;
     for machine in lab.roster()?.all() {
         run.testbed.expect_gone(Target::One(machine));
         run.mark(format!("stopped {machine}"));
         lab.stop(Target::One(machine))?;
-        // Until every view shows this, an old one could pass for normal service.
+        // Until every node's status shows the stop, an outdated status could be mistaken for normal
+        // service.
         let has_heard = |view: &Status| {
             view.nodes
                 .iter()
@@ -23,7 +24,7 @@ pub(crate) fn run(run: &mut Run) -> Result<()> {
         };
         let end = run.now() + 20 * DETECTION_TIME;
         while !run.testbed.watch.views().iter().all(has_heard) {
-            ensure!(run.now() < end, "{machine} left without saying so");
+            ensure!(run.now() < end, "{machine} stopped, but not every node reports it as stopped");
             run.wait(POLL_INTERVAL);
         }
         run.heal_all(format!("started {machine}"))?;

@@ -1,4 +1,5 @@
-//! A run under way: the load is flowing, and a script may wait, strike and look.
+//! A run in progress. The load is flowing, and a drill can wait, inject faults and observe the
+//! cluster.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,18 +17,21 @@ use crate::figures::{Figures, Mark, Observations};
 use crate::overload::Surge;
 use crate::testbed::{POLL_INTERVAL, Settings, Testbed};
 
-/// A cluster keeps up if it answers this share of what is due, in the same span.
+/// A cluster keeps up during a span if it answers this percentage of the transfers that are due in
+/// it.
 const KEEPING_UP_PERCENT: u64 = 97;
-/// So many may straddle the end of a span that has only a handful.
+/// A further allowance for the transfers that are in flight as a span ends. It matters only if the
+/// span has few transfers.
 const STRAGGLERS: u64 = 10;
 
 pub(crate) struct Run {
     pub testbed: Testbed,
     pub stream: Stream,
-    /// What the script did, in order. The first is the fault.
+    /// What the drill did, in order. The first mark is the fault.
     pub marks: Vec<Mark>,
     pub sites_are_cut: bool,
-    /// The lowest and highest term seen in each partition, and likewise the grant's epoch.
+    /// The first and the highest term seen in each partition. `epochs` is the same for the grant's
+    /// epoch.
     terms: BTreeMap<u16, Range<u64>>,
     epochs: Option<Range<u64>>,
     /// Spans in which the cluster must keep up, judged at the end.
@@ -97,7 +101,7 @@ impl Run {
         })
     }
 
-    /// Has every bank read its feed from the beginning, from now on.
+    /// Makes every bank start reading its feed from the beginning.
     pub fn follow_feeds(&mut self) -> Result<()> {
         (self.testbed.progress)("reading the feeds");
         self.readers = Some(Readers::connect(&self.testbed.cluster, &self.testbed.load)?);
@@ -167,7 +171,7 @@ impl Run {
         format!("{:>4} s {}   {state}", self.now().as_secs(), self.stream.progress_line())
     }
 
-    /// Ends the load, waits for every answer, reads the accounts back, and judges it all.
+    /// Ends the load, waits for every answer, reads the accounts, and has the history judged.
     pub fn finish(mut self) -> Result<Figures> {
         self.stream.stop();
         while !self.stream.is_finished() {
@@ -226,7 +230,7 @@ impl Run {
     }
 }
 
-/// Says so if the cluster did not keep up during `span`.
+/// Returns a description of the shortfall if the cluster did not keep up during `span`.
 fn shortfall(timeline: &Timeline, span: Range<Duration>) -> Option<String> {
     let [from, to] = [span.start, span.end].map(|time| time.as_secs_f64());
     let (due, answered) = (timeline.transfers(span.clone()).count(), timeline.answers(span));

@@ -1,4 +1,4 @@
-//! A run's figures, for people.
+//! Formats a run's figures as text.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -13,10 +13,7 @@ impl Display for Figures {
         }
         writeln!(out, "\n{}", self.verdict)?;
         if self.violations > 0 {
-            writeln!(
-                out,
-                "A run that breaks a promise has no speed: disregard the figures above."
-            )?;
+            writeln!(out, "This run broke a promise, so its figures for speed are not valid.")?;
         }
         self.missed.iter().try_for_each(|words| writeln!(out, "MISSED   {words}"))?;
         self.failures.iter().try_for_each(|words| writeln!(out, "FAILED   {words}"))?;
@@ -78,7 +75,7 @@ impl Figures {
                 ),
             ),
             (
-                "Unrest",
+                "Stability",
                 format!("elections {elections}, grants {grants}, attempts retried {retries}"),
             ),
         ];
@@ -93,7 +90,7 @@ impl Figures {
             let (generators, blur) = (self.generators, millis(self.widened_p99_ms));
             rows.push((
                 "Generators",
-                format!("{generators}, whose clocks blur the checker's view by {blur} (p99)"),
+                format!("{generators}, whose separate clocks widen each attempt for the checker by {blur} (p99)"),
             ));
         }
         if let Some(load::FloodFigures { sent_per_s, answered_per_s, rate_limited_per_s }) =
@@ -138,7 +135,7 @@ impl Figures {
         rows
     }
 
-    /// Known only in a lab.
+    /// Returns the rows about resource usage, which is measured only in a lab.
     fn costs(&self) -> Option<[(&str, String); 3]> {
         let (cpu, written) = (self.cpu_us_per_transfer?, self.disk_bytes_written_per_transfer?);
         let (memory, disk) =

@@ -1,4 +1,4 @@
-//! Everything that is made ready before the clock starts: a cluster, its accounts, and their
+//! Everything that is prepared before a run's clock starts: the cluster, its accounts, and the
 //! clients.
 
 use std::fs::File;
@@ -21,7 +21,7 @@ use tokio::runtime::Runtime;
 const METER_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Hears a line about what is going on, many times a second.
+/// A callback that is given a line of progress many times a second.
 pub type Progress = Box<dyn Fn(&str)>;
 
 #[derive(Clone, Copy, Debug)]
@@ -34,7 +34,8 @@ pub struct Settings {
     pub seed: u64,
     /// Whether every bank follows its feed, and some look transfers up.
     pub feeds: bool,
-    /// Whether the lab was made for this run, so that nobody else uses it or does things to it.
+    /// Whether the lab was made for this run, so that no other client uses it and nobody else
+    /// injects faults into it.
     pub owns_lab: bool,
     pub cutoff_every: Option<Duration>,
     /// Whether an operator keeps changing the busiest accounts.
@@ -53,7 +54,7 @@ pub struct Testbed {
     pub(crate) meter: Option<Meter>,
     pub(crate) load_time: Duration,
     pub(crate) progress: Progress,
-    /// The machines that should be running, as far as this run is responsible for them.
+    /// The machines that should be running. If one of them stops, the run reports a crash.
     pub(crate) expected: Vec<Machine>,
     /// What has gone wrong, other than wrong answers and slow ones.
     pub(crate) failures: Vec<String>,
@@ -62,7 +63,8 @@ pub struct Testbed {
 }
 
 impl Testbed {
-    /// Opens accounts that nobody has used, so whatever the cluster did before cannot matter.
+    /// Opens accounts that have never been used, so that the cluster's earlier history cannot
+    /// affect the check.
     pub fn prepare(
         cluster: &Cluster,
         lab: Option<Lab>,
@@ -102,7 +104,8 @@ impl Testbed {
         })
     }
 
-    /// Shares the run with the generators that join at `port`, until they are this many in all.
+    /// Waits for other generators to connect to `port`, until there are `generators` in all, and
+    /// shares the load with them.
     pub fn gather_generators(&mut self, port: &TcpListener, generators: u16) -> Result<()> {
         self.other_generators =
             Generators::gather(port, generators, self.shared_settings, &self.progress)?;
@@ -114,13 +117,14 @@ impl Testbed {
             .share(self.other_generators.share())
     }
 
-    /// Call it before killing `target`, so that its counters are read and its death is no crash.
+    /// Call this before killing `target`, so that its resource usage is read and its exit is not
+    /// reported as a crash.
     pub(crate) fn expect_gone(&mut self, target: Target) {
         self.poll();
         self.expected.retain(|&machine| !target.includes(machine));
     }
 
-    /// Reads the meter and looks for crashes, unless that was done a moment ago.
+    /// Samples resource usage and checks for crashes, unless that was done in the last second.
     pub(crate) fn poll_if_due(&mut self) {
         if self.last_metered.elapsed() >= METER_INTERVAL {
             self.poll();
@@ -133,13 +137,17 @@ impl Testbed {
         let Some(lab) = &self.lab else { return };
         self.expected.retain(|&machine| {
             let crash = lab.ensure_running(Target::One(machine)).err();
-            self.failures
-                .extend(crash.as_ref().map(|crash| format!("nobody killed it, but {crash:#}")));
+            self.failures.extend(
+                crash
+                    .as_ref()
+                    .map(|crash| format!("a process that was not killed has ended: {crash:#}")),
+            );
             crash.is_none()
         });
     }
 
-    /// Sends what was put off, and then reads the accounts back.
+    /// Sends the transfers that were put off. Then repeats a sample of the transfers and reads the
+    /// accounts, for the checker.
     pub(crate) fn final_check(&mut self, put_off: &[Job]) -> Result<()> {
         self.send_at_once(put_off, "sending what was put off")?;
         let (stream, len) = self.load.final_check()?;
@@ -175,7 +183,7 @@ impl Testbed {
     }
 }
 
-/// Opens `len` accounts as the operator. It is safe to do again.
+/// Opens `len` accounts as the operator. It is idempotent.
 pub fn open_accounts(
     cluster: &Cluster,
     openings: impl Iterator<Item = Opening>,
@@ -187,7 +195,7 @@ pub fn open_accounts(
     let tally = Runtime::new()?.block_on(client::import(&client, openings, show))?;
     if let Some(first) = tally.conflicting.first() {
         bail!(
-            "{} of the accounts, such as {first}, are already open on other terms",
+            "{} of the accounts, such as {first}, are already open with a different member, balance or limit",
             tally.conflicts
         );
     }

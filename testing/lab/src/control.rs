@@ -1,7 +1,7 @@
-//! What can be done to a lab: start, kill and pause its processes, and cut its links.
+//! The actions on a lab: starting, killing and pausing its processes, and cutting its links.
 //!
-//! Invariant: an action has taken effect when it returns, and doing it twice is harmless. Actions
-//! hold a lock on the folder, so commands from several terminals take turns.
+//! Invariant: an action has taken effect when it returns, and repeating it is harmless. Each action
+//! locks the lab's directory, so commands from several terminals run one at a time.
 
 use std::fs::{self, File};
 use std::net::TcpStream;
@@ -20,7 +20,7 @@ use crate::state::State;
 use crate::{Delays, Link, Machine, Roster, Target, relay};
 
 pub(crate) const CLUSTER_FILE: &str = "lab.json";
-/// A process that is going to refuse its port or its folder does so sooner than this.
+/// A process that cannot use its port or its data directory exits within this time.
 const START_WATCH: Duration = Duration::from_millis(500);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(20);
 const LOG_LINES_SHOWN: usize = 5;
@@ -30,7 +30,8 @@ pub struct Lab {
     pub(crate) directory: PathBuf,
     /// The `meridian` program.
     pub(crate) program: PathBuf,
-    /// The process group that new processes join. With 0, each has its own. Neither hears Ctrl-C.
+    /// The process group that new processes join. With 0, each gets a group of its own. In both
+    /// cases they do not receive the terminal's Ctrl-C.
     pub(crate) group: i32,
 }
 
@@ -44,10 +45,11 @@ impl Lab {
         Self::at(directory, program)
     }
 
-    /// The folder is made if need be, and may have no lab yet.
+    /// Returns a handle for a directory that need not hold a lab yet. Creates the directory if it
+    /// is missing.
     pub fn at(directory: &Path, program: &Path) -> Result<Self> {
         fs::create_dir_all(directory)
-            .with_context(|| format!("cannot make the folder {}", directory.display()))?;
+            .with_context(|| format!("cannot create the directory {}", directory.display()))?;
         Ok(Self { directory: directory.canonicalize()?, program: program.to_owned(), group: 0 })
     }
 
@@ -85,7 +87,7 @@ impl Lab {
             .collect())
     }
 
-    /// Fails, with the last words of its log, if a process of `target` has ended.
+    /// Fails, with the last lines of its log, if a process of `target` has ended.
     pub fn ensure_running(&self, target: Target) -> Result<()> {
         let running = self.running()?;
         self.roster()?
@@ -94,7 +96,7 @@ impl Lab {
             .map_or(Ok(()), |machine| Err(self.exit_error(&machine.name())))
     }
 
-    /// Does not wait for the processes to catch up.
+    /// Starts the processes of `target` that are not running. Does not wait for them to catch up.
     pub fn start(&self, target: Target) -> Result<()> {
         let state = self.change(|state| {
             self.tell_relay(state)?;
@@ -125,7 +127,8 @@ impl Lab {
         self.ensure_running(target)
     }
 
-    /// Returns once they have exited. One that is paused is woken, or it could not hear.
+    /// Sends SIGTERM, and returns once the processes have exited. A paused process is resumed so
+    /// that it can handle the signal.
     pub fn stop(&self, target: Target) -> Result<()> {
         self.signal(target, Signal::TERM).and_then(|()| self.resume(target))?;
         State::load(&self.directory)?.processes_of(target).iter().try_for_each(Process::await_exit)
@@ -138,8 +141,8 @@ impl Lab {
     pub fn pause(&self, target: Target) -> Result<()> {
         self.signal(target, Signal::STOP)?;
         let processes = State::load(&self.directory)?.processes_of(target);
-        // One that is slower than this is waiting for the disk, and stops before it does anything
-        // else.
+        // A process that takes longer than this is blocked on the disk, and will stop before it
+        // does anything else.
         wait_until(START_WATCH, || {
             processes.iter().all(|process| process.is_paused() || !process.is_running())
         });
@@ -190,7 +193,8 @@ impl Lab {
         })
     }
 
-    /// Starts the relay if need be, and returns once it follows `state`.
+    /// Saves `state`, starts the relay if it is not running, and returns once the relay has applied
+    /// the state.
     fn tell_relay(&self, state: &mut State) -> Result<()> {
         state.save(&self.directory)?;
         let relay = match state.relay.take().filter(Process::is_running) {
@@ -207,7 +211,8 @@ impl Lab {
         if relay.is_running() { Ok(()) } else { Err(self.exit_error("relay")) }
     }
 
-    /// Saves the state even if `edit` fails, since it may have started something by then.
+    /// Edits the lab's state under its lock. The state is saved even if `edit` fails, because it
+    /// may have started a process by then.
     pub(crate) fn change<T>(&self, edit: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
         let _lock = self.lock()?;
         let mut state = State::load(&self.directory)?;
@@ -225,7 +230,8 @@ impl Lab {
         locked.with_context(|| format!("cannot lock {}", self.directory.display()))
     }
 
-    /// It is told the way to every machine that may ever be added.
+    /// Returns the command that runs a node. It gives the node a relay address for every machine
+    /// that could ever be added.
     pub(crate) fn node_command(
         &self,
         machine: Machine,
@@ -243,8 +249,8 @@ impl Lab {
         command
     }
 
-    /// `meridian` with these words, for the lab's cluster. It ends with the lab's keeper, if there
-    /// is one.
+    /// Returns a `meridian` command with these arguments, for the lab's cluster. If the lab has a
+    /// watchdog, the watchdog ends this command too.
     pub fn operator_command(&self, words: &[&str]) -> Command {
         let mut command = Command::new(&self.program);
         command.args(words).arg("--cluster").arg(self.cluster_file());
@@ -275,15 +281,15 @@ impl Lab {
 
     fn exit_error(&self, name: &str) -> anyhow::Error {
         let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
-        // Indented lines are a backtrace, which would crowd out its cause.
+        // Indented lines are a backtrace, which would hide the error itself.
         let lines: Vec<_> = log.lines().filter(|line| !line.starts_with(' ')).collect();
         let log_tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
         anyhow!("{name} has stopped. {} ends:\n    {log_tail}", self.log_file(name).display())
     }
 }
 
-/// A real machine that a recovery gave up still has the cluster file of the old ledger, and starts
-/// with that.
+/// Returns the cluster file that a node starts with. A real machine that a disaster recovery has
+/// given up still has the old ledger's file, so the lab's machine uses that too.
 fn own_cluster_file(cluster: &Cluster, node: &config::Node) -> PathBuf {
     let identity = fs::read_to_string(node.data.join("identity")).unwrap_or_default();
     let ledger = identity.lines().find_map(|line| line.strip_prefix("cluster ")?.parse().ok());
@@ -291,7 +297,7 @@ fn own_cluster_file(cluster: &Cluster, node: &config::Node) -> PathBuf {
     earlier.filter(|file| file.exists()).unwrap_or_else(|| cluster.file.clone())
 }
 
-/// Stops them all before any dies, so that none outlives another long enough to react.
+/// Kills the processes. It freezes them all first, so that none can react to the death of another.
 pub(crate) fn end(processes: &[Process]) -> Result<()> {
     for signal in [Signal::STOP, Signal::KILL] {
         processes.iter().try_for_each(|process| process.signal(signal))?;

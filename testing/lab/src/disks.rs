@@ -1,4 +1,4 @@
-//! Empty disks and old ones. A disk is only touched once its machine is dead.
+//! Wipes, copies and restores a lab's disks. A machine is killed before its disk is touched.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};

@@ -1,6 +1,7 @@
-//! The least that a commit in two sites can cost here and now: one round trip, with one small sync.
+//! Measures the floor, which is the least that a commit in two sites can cost on this machine at
+//! this moment: one round trip between the sites and one small fsync.
 //!
-//! No ledger is involved, only the lab's wire and its disk. When this is slow, the machine is
+//! No ledger is involved, only the lab's link and its disk. If the floor is slow, the machine is
 //! noisy.
 
 use std::io::{self, Read, Write};
@@ -18,8 +19,8 @@ use crate::tcp_link::{self, OneWayLink};
 const INTERVAL: Duration = Duration::from_millis(10);
 const PAGE: [u8; 4096] = [1; 4096];
 
-/// Probes a hundred times a second while `goes_on`. Like a transfer, a probe is timed from when it
-/// should have left, and those that a stall has held up share the next trip.
+/// Probes a hundred times a second for as long as `goes_on` returns true. Like a transfer, a probe
+/// is timed from when it was due. Probes that a stall has delayed share the next round trip.
 pub fn probe_floor(lab: &Lab, goes_on: impl Fn() -> bool) -> Result<Vec<Duration>> {
     let mut near = far_side(lab)?;
     let mut times = Vec::new();

@@ -1,8 +1,9 @@
-//! Moves the bytes of every connection in the process, on a few threads.
+//! Forwards the bytes of every relayed connection, on a few threads.
 //!
-//! Waking a thread costs the waker more than its write does, and a real link asks no such thing of
-//! a sender. So while bytes flow, a thread naps between rounds and watches no socket. That can only
-//! make bytes late, by up to a nap on the way in and another on the way out.
+//! Waking a thread costs the sender more than its write does, and a real link has no such cost. So
+//! while bytes are flowing, a thread sleeps briefly between rounds instead of blocking on its
+//! sockets. That can only make bytes late, by up to one sleep on the way in and another on the way
+//! out.
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
@@ -19,7 +20,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use crate::tcp_link::{HEAL_CHECK, OneWayLink};
 
 pub(crate) const CHUNK_LEN: usize = 64 << 10;
-/// Beyond this the sender's socket fills, as it would on a real link.
+/// Once this many bytes are held, the forwarder stops reading. The sender's socket then fills, as
+/// it would on a real link.
 const HELD_BYTES_MAX: usize = 4 << 20;
 const POLL_SLEEP: Duration = Duration::from_micros(70);
 /// After this long with nothing to read, a thread waits on its sockets again.
@@ -41,7 +43,7 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    /// It runs until the stream has ended or `to` is gone.
+    /// Starts a forwarder, which runs until the stream has ended or `to` is closed.
     pub fn start(from: Arc<TcpStream>, to: Arc<TcpStream>, link: Arc<OneWayLink>) {
         static THREADS: LazyLock<Vec<Sender<Forwarder>>> = LazyLock::new(start_threads);
         static STARTED: AtomicUsize = AtomicUsize::new(0);
@@ -56,7 +58,7 @@ impl Forwarder {
         !self.ended && self.held_bytes < HELD_BYTES_MAX
     }
 
-    /// When it can next deliver, if that depends on nothing but time.
+    /// Returns when the next chunk is due, unless the link is cut or the receiver is blocked.
     fn due(&self) -> Option<Instant> {
         self.held.front().map(|&(due, _)| due).filter(|_| !self.blocked && !self.link.is_cut())
     }
@@ -71,7 +73,7 @@ impl Forwarder {
         self.ended = len == 0;
     }
 
-    /// Returns whether the pump goes on.
+    /// Writes the chunks that are due. Returns false once the forwarder has finished.
     fn deliver(&mut self) -> bool {
         self.blocked = false;
         while self.due().is_some_and(|due| due <= Instant::now()) {
@@ -130,8 +132,8 @@ fn work(new_forwarders: &Receiver<Forwarder>) {
     }
 }
 
-/// The places of the pumps that have something to read, once any pump can move or `limit` has
-/// passed.
+/// Waits until any forwarder can make progress or `limit` has passed. Returns the indexes of those
+/// that have something to read.
 fn readable(forwarders: &[Forwarder], limit: Duration) -> Vec<usize> {
     let places: Vec<_> =
         (0..forwarders.len()).filter(|&place| forwarders[place].has_room()).collect();

@@ -1,14 +1,14 @@
-//! A whole cluster on one machine, and the faults that can be done to it.
+//! A lab: a whole cluster of real processes on one machine, into which faults can be injected.
 //!
 //! A lab runs the same `meridian node` and `meridian witness` as production, and they do not know
-//! that it is a lab. Faults come from outside: signals, emptied folders, and a relay that every
-//! connection between them passes through. A lab is a folder:
+//! that they are in a lab. Faults come from outside them: signals, wiped data directories, and a
+//! relay through which every connection between them passes. A lab lives in one directory:
 //!
 //! ```text
 //! lab.json          the cluster file, with its certificates and keys beside it
-//! nodes/NAME/data   all that a machine keeps
-//! replaced/NAME/    the files and the disk of the last machine that had that name
-//! logs/NAME.log     what it printed
+//! nodes/NAME/data   a machine's data directory
+//! replaced/NAME/    the files and the disk of the previous machine with that name
+//! logs/NAME.log     a machine's output
 //! state.json        the ports, the delays, the cuts and the processes
 //! ```
 

@@ -1,4 +1,4 @@
-//! The machines of a lab, and the words that pick some of them.
+//! The machines of a lab, and the names with which a command picks machines and links.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 /// The fewest and the most machines in a site.
 const SIZES: (u8, u8) = (3, 31);
 
-/// The machines of each site of a lab: bit n stands for the one numbered n + 1. The witness comes
-/// on top.
+/// Which machines each site of a lab has. Bit n stands for the machine numbered n + 1. Every lab
+/// also has the witness.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Roster([u32; 2]);
 
@@ -50,7 +50,7 @@ impl Roster {
         self.all().filter(move |&machine| target.includes(machine))
     }
 
-    /// Each sender and receiver, in this direction only.
+    /// Returns each pair of a sender and a receiver on the link, in the link's direction only.
     pub(crate) fn pairs(self, link: Link) -> impl Iterator<Item = (Machine, Machine)> {
         let receivers =
             move |from| self.of(link.1).filter(move |&to| to != from).map(move |to| (from, to));
@@ -86,7 +86,7 @@ impl fmt::Display for Roster {
 #[serde(into = "String", try_from = "String")]
 pub struct Machine {
     site: Site,
-    /// Within its site, from 1.
+    /// The machine's number within its site, counting from 1.
     pub(crate) number: u8,
 }
 
@@ -101,7 +101,7 @@ impl Machine {
         }
     }
 
-    /// The one with the next number in its site.
+    /// Returns the machine with the next number in the same site.
     pub fn next(self) -> Result<Self, BadTarget> {
         format!("{}{}", self.site, self.number + 1).parse()
     }

@@ -58,14 +58,15 @@ impl Lab {
         self.change(|state| {
             state.roster = state.roster.without(machine);
             let process = state.processes.remove(&machine).filter(Process::is_running);
-            // One that is paused or cut off would not hear of it.
+            // A machine that is paused or cut off would not learn that it was removed, so it is
+            // killed after a while.
             wait_until(EXIT_TIMEOUT, || !process.as_ref().is_some_and(Process::is_running));
             end(process.as_slice())
         })
     }
 
-    /// Starts the machine that was last replaced, as it was: its address, its files and its disk.
-    /// Returns its last words, and fails if it runs on.
+    /// Starts the machine that this one last replaced, with its old address, files and disk.
+    /// Returns the last line of its log, or fails if it keeps running.
     pub fn start_replaced(&self, machine: Machine) -> Result<String> {
         let (replaced_dir, state) = (self.replaced_dir(machine), State::load(&self.directory)?);
         let (mut command, log) = (
@@ -74,7 +75,7 @@ impl Lab {
         );
         let process = Process::spawn(command.process_group(self.group), &log)?;
         let ended = process.await_exit();
-        end(&[process]).and(ended).with_context(|| format!("the old {machine} runs on"))?;
+        end(&[process]).and(ended).with_context(|| format!("the old {machine} keeps running"))?;
         Ok(fs::read_to_string(log)?
             .lines()
             .rfind(|line| !line.starts_with(' '))

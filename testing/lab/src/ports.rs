@@ -1,9 +1,9 @@
-//! A lab's addresses: one block of loopback ports, chosen once.
+//! A lab's addresses, which use one block of loopback ports that is chosen when the lab is created.
 //!
-//! A port that the kernel picks would not do: while a node is down, any outgoing connection could
-//! take it. So the block lies outside the range that the kernel picks from. The relay listens in
-//! the block for as long as the lab is up, which keeps other labs out even while every node is
-//! dead.
+//! Ports that the kernel picks are not suitable, because any outgoing connection could take a
+//! node's port while the node is down. The block therefore lies outside the kernel's ephemeral
+//! range. The relay listens in the block for as long as the lab is up, which stops other labs from
+//! choosing it even while every node is down.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
@@ -28,8 +28,8 @@ impl Ports {
         let ephemeral = ephemeral_range().unwrap_or(32_768..=60_999);
         let mut blocks: Vec<_> = CANDIDATES.step_by(BLOCK_LEN.into()).map(Self).collect();
         blocks.shuffle(&mut rand::rng());
-        // Some machines give the kernel nearly every port; a block that it may use is better than
-        // none.
+        // On some machines the ephemeral range covers nearly every port. A block inside that range
+        // is then better than none.
         blocks.sort_by_key(|block| block.ports().any(|port| ephemeral.contains(&port)));
         blocks
             .into_iter()
@@ -45,7 +45,8 @@ impl Ports {
         self.address(address_group(machine), 1, 9 + slot(machine))
     }
 
-    /// Where `from` dials `to`. All of 127/8 is loopback, so the address names the caller.
+    /// Returns the relay's address at which `from` reaches `to`. All of 127.0.0.0/8 is loopback, so
+    /// the IP address can identify the caller.
     pub fn relayed(self, from: Machine, to: Machine) -> SocketAddr {
         self.address(address_group(to), 11 + 8 * address_group(from) + slot(from), 9 + slot(to))
     }
@@ -63,8 +64,8 @@ impl Ports {
         self.0..self.0 + BLOCK_LEN
     }
 
-    /// Keeps other labs out until the relay listens. The kernel lets go of the name when this
-    /// process ends.
+    /// Reserves the block until the relay listens in it, by binding an abstract Unix socket. The
+    /// kernel releases that when this process ends.
     fn claim(self) -> bool {
         let name = unix::SocketAddr::from_abstract_name(format!("meridian-lab-{}", self.0));
         name.and_then(|name| UnixDatagram::bind_addr(&name)).map(mem::forget).is_ok()
@@ -75,8 +76,8 @@ impl Ports {
     }
 }
 
-/// A block has ports for three machines a site. Each further three use them again, at another
-/// address.
+/// A block has ports for three machines in each site. Each further group of three reuses those
+/// ports at another IP address. Returns the machine's group.
 fn address_group(machine: Machine) -> u8 {
     (machine.number - 1) / 3
 }

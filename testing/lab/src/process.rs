@@ -1,8 +1,8 @@
 //! A process that outlives the command that started it.
 //!
-//! Linux hands a dead process's number to another, so a number in a file proves nothing. A process
-//! is known here by its number, its starting time and the boot, and is signalled only through a
-//! pidfd that was opened before those were compared.
+//! Linux reuses process IDs, so an ID in a file may now belong to another process. A process is
+//! therefore identified by its ID, its start time and the kernel's boot ID. It is signalled only
+//! through a pidfd that was opened before those were compared.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -19,7 +19,7 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use serde::{Deserialize, Serialize};
 
-/// A killed process may first have to finish a sync, and to give back gigabytes.
+/// A killed process may first have to finish an fsync and free gigabytes of memory.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]

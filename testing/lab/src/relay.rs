@@ -1,7 +1,9 @@
-//! The process that is the lab's network: a [`Wire`] from each machine to each other.
+//! The relay, which is the process that acts as the lab's network. It has a [`OneWayLink`] from
+//! each machine to every other.
 //!
-//! Delays and cuts are written in the lab's state. A command changes that file and rings the bell,
-//! and the relay answers once the change is in force. So the bell itself carries no authority.
+//! Delays and cuts are stored in the lab's state file. A command edits that file and connects to
+//! the relay's control port, and the relay answers once it has applied the file. Nothing is read
+//! from the control port, so it needs no authentication.
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
@@ -22,7 +24,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Links = BTreeMap<(Machine, Machine), Arc<OneWayLink>>;
 
-/// Runs the relay of the lab in `folder`, until it is killed.
+/// Runs the relay of the lab in `directory`, until it is killed.
 pub fn run_relay(directory: &Path) -> Result<()> {
     // Each pair of machines has several sockets, which in a large lab is more than the usual soft
     // limit.
@@ -40,7 +42,7 @@ pub fn run_relay(directory: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Returns once the relay with this `pid` follows the state as last saved.
+/// Makes the relay with this `pid` read the saved state, and returns once it has applied it.
 pub(crate) fn reload(ports: Ports, pid: u32) -> Result<()> {
     let mut control = TcpStream::connect(ports.relay_control())?;
     control.set_read_timeout(Some(ANSWER_TIMEOUT))?;
@@ -54,7 +56,7 @@ pub(crate) fn reload(ports: Ports, pid: u32) -> Result<()> {
     Ok(())
 }
 
-/// Lays the wires that a new machine needs, and sets them all.
+/// Creates the links that any new machine needs, and sets the delay and the cut of every link.
 fn follow_state(shared: &Arc<RwLock<State>>, links: &mut Links) -> Result<()> {
     let state = shared.read().unwrap_or_else(PoisonError::into_inner).clone();
     let new: Vec<_> =

@@ -1,4 +1,4 @@
-//! Makes a lab a new cluster, restored from a backup.
+//! Restores a backup into a lab, as a new cluster.
 
 use std::fs;
 
@@ -12,21 +12,21 @@ use crate::setup::node_plans;
 use crate::state::State;
 use crate::{Lab, Roster};
 
-/// All that is the cluster's, and not the lab's.
+/// The files that belong to the cluster, as opposed to the lab.
 const CLUSTER_FILES: [&str; 8] =
     [CLUSTER_FILE, "ca.pem", "authority", "issued", "members", "nodes", "operator", "sites"];
 
 impl Lab {
-    /// If there is a lab, it must be the one that was backed up. It keeps its addresses and its
-    /// members' certificates, and its old cluster is stopped and moved to `former/N`. Starts
-    /// nothing.
+    /// Restores the backup, and starts nothing. If the directory already has a lab, it must be the
+    /// one that was backed up. That lab keeps its addresses and its members' certificates, and its
+    /// old cluster is stopped and moved to `former/N`.
     pub fn restore_backup(&self, backup: Checked, progress: Progress) -> Result<()> {
         let mut predecessor = None;
         if State::exists(&self.directory) {
             backup
                 .manifest
                 .ensure_is_of(&self.cluster()?)
-                .context("restore it into a new folder")?;
+                .context("restore it into a new directory")?;
             self.down()?;
             predecessor = Some(self.retire_cluster()?);
         }

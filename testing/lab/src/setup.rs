@@ -1,4 +1,4 @@
-//! Brings a lab up: founds its cluster the first time, starts it, and waits until it serves.
+//! Brings a lab up: bootstraps its cluster the first time, starts it, and waits until it serves.
 
 use std::num::NonZeroU16;
 use std::time::Duration;
@@ -11,26 +11,28 @@ use crate::ports::Ports;
 use crate::state::State;
 use crate::{Lab, Machine, Roster, Target, Watch};
 
-/// What is not given keeps the value it had, or takes the usual one in a new lab.
+/// The settings for a lab. One that is not given keeps its present value, or has the default in a
+/// new lab.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     pub roster: Option<Roster>,
     pub partitions: Option<NonZeroU16>,
     pub link_delay: Option<Duration>,
     pub witness_delay: Option<Duration>,
-    /// Who gets a certificate, besides those who have one.
+    /// The members to issue certificates to, if they have none yet.
     pub members: Vec<MemberId>,
 }
 
 impl Lab {
-    /// Founds the cluster if the folder has none, and checks that `plan` fits it. Starts nothing.
+    /// Bootstraps the cluster if the directory has none, and checks that `plan` is compatible with
+    /// it. Starts nothing.
     pub fn prepare(&self, plan: &Plan) -> Result<()> {
         self.bootstrap_once(plan)?;
         self.change(|state| {
             let mut cluster = self.cluster()?;
             ensure!(
                 plan.partitions.is_none_or(|wanted| wanted == cluster.partitions),
-                "this lab was founded with {} partitions, and that cannot change; choose another folder",
+                "this lab was created with {} partitions, and that cannot change; choose another directory",
                 cluster.partitions
             );
             ensure!(
@@ -44,8 +46,8 @@ impl Lab {
         })
     }
 
-    /// Undoes every fault, and returns once all machines serve. `progress` hears what they wait
-    /// for.
+    /// Heals every fault, and returns once all machines serve. `progress` is told what they are
+    /// waiting for.
     pub fn up(&self, mut progress: impl FnMut(&str)) -> Result<()> {
         self.heal_all()?;
         Watch::start(&self.cluster()?)?.await_normal(|waiting_for| {
@@ -54,7 +56,7 @@ impl Lab {
         })
     }
 
-    /// Undoes every fault, and does not wait.
+    /// Heals every fault, and does not wait for the machines to serve.
     pub fn heal_all(&self) -> Result<()> {
         self.change(|state| {
             state.cuts.clear();
@@ -64,7 +66,8 @@ impl Lab {
         self.start(Target::All)
     }
 
-    /// The state is written last, so a folder that has one is a whole lab.
+    /// Bootstraps the cluster, unless the lab exists. The state file is written last, so a
+    /// directory that has one holds a complete lab.
     fn bootstrap_once(&self, plan: &Plan) -> Result<()> {
         let _lock = self.lock()?;
         if State::exists(&self.directory) {

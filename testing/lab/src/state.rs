@@ -1,7 +1,7 @@
 //! What a lab remembers between commands, in `state.json`.
 //!
-//! Each command is a process of its own, so this file is the lab's only memory. It is replaced
-//! whole, so a reader needs no lock.
+//! Each command is a separate process, so this file is all the state that a lab has. It is replaced
+//! atomically, so a reader needs no lock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -18,7 +18,7 @@ use crate::{Link, Machine, Roster, Target};
 
 const FILE: &str = "state.json";
 
-/// One way, between locations. Machines in one site have none.
+/// The one-way delays between locations. There is no delay within a site.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Delays {
     pub link: Duration,
@@ -79,7 +79,8 @@ impl State {
         self.moved(machine, self.ports.peer(machine))
     }
 
-    /// Each replacement has the same ports, in a loopback network of its own.
+    /// Returns a machine's present address. Each replacement has the same ports at another loopback
+    /// address.
     fn moved(&self, machine: Machine, first: SocketAddr) -> SocketAddr {
         let IpAddr::V4(host) = first.ip() else { return first };
         let [net, _, address_group, host] = host.octets();

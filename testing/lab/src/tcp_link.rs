@@ -1,9 +1,10 @@
-//! TCP connections carried over a link that is long, and that can be cut without a sound.
+//! Carries TCP connections over a link that has a delay, and that can be cut silently.
 //!
-//! A cut holds bytes, and the end of the stream, until it heals. That is what TCP makes of a dead
-//! link; dropping bytes would corrupt the stream instead.
+//! A cut holds back the bytes, and the end of the stream, until it is healed. That is how a dead
+//! link appears through TCP, whereas dropping bytes would corrupt the stream.
+//!
 //! Invariant: nothing reaches the other end early, or while its direction is cut. That includes the
-//! news that someone dialled, hung up, or is not listening.
+//! opening, closing and refusal of a connection.
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -18,7 +19,7 @@ use crate::forwarder::Forwarder;
 
 pub(crate) const HEAL_CHECK: Duration = Duration::from_millis(5);
 
-/// One direction between two machines.
+/// The delay and the cut of the link from one machine to another, in that direction only.
 #[derive(Debug, Default)]
 pub(crate) struct OneWayLink {
     delay_ns: AtomicU64,
@@ -40,7 +41,7 @@ impl OneWayLink {
     }
 }
 
-/// Carries each connection that reaches `listener` to `destination`, on threads of its own.
+/// Forwards each connection that reaches `listener` to `destination`, on background threads.
 pub(crate) fn carry(
     listener: TcpListener,
     destination: impl Fn() -> SocketAddr + Send + 'static,

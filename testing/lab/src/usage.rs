@@ -1,4 +1,5 @@
-//! What a lab's processes cost, as the operating system counts it.
+//! Measures the CPU, memory and disk that a lab's processes use, as the operating system counts
+//! them.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -13,13 +14,13 @@ use crate::state::State;
 pub struct Usage {
     pub cpu: Duration,
     pub disk_bytes_written: u64,
-    /// Of the largest process.
+    /// The peak resident memory of the largest process.
     pub rss_bytes_max: u64,
-    /// Of the whole lab's folder.
+    /// The peak size of the lab's whole directory.
     pub disk_bytes_held_max: u64,
 }
 
-/// A process's counters die with it, so sample often.
+/// A process's counters are lost when it exits, so call `sample` often.
 #[derive(Debug)]
 pub struct Meter {
     lab: Lab,
@@ -46,7 +47,7 @@ impl Meter {
         }
     }
 
-    /// Counts CPU and writes from now on. The peaks stay.
+    /// Counts CPU time and writes from now on. The peaks are kept.
     pub fn restart(&mut self) {
         self.sample();
         self.at_start = self.latest.clone();
@@ -83,7 +84,8 @@ impl Meter {
     }
 }
 
-/// Files that come and go while it looks are skipped.
+/// Returns the disk space that a directory uses. Files that are deleted during the scan are
+/// skipped.
 fn bytes_held(directory: &Path) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => bytes_held(&entry.path()),

@@ -1,4 +1,4 @@
-//! Follows what each node says of the cluster, over connections that stay open.
+//! Polls each node's status, over connections that stay open.
 
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -12,10 +12,9 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
 
 const INTERVAL: Duration = Duration::from_millis(100);
-/// A node that takes longer to answer has no view, until it answers again.
+/// A node that takes longer than this to answer has no status until it answers again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a cluster may stay as it is before we stop waiting for it. Catching up counts as
-/// change.
+/// How long to wait for a cluster that makes no progress. Catching up counts as progress.
 const NO_PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 
 type View = Arc<Mutex<Option<Status>>>;
@@ -39,12 +38,12 @@ impl Watch {
         Ok(Self { views, _runtime: runtime.into() })
     }
 
-    /// From each node that answers.
+    /// Returns the status from each node that answers.
     pub fn views(&self) -> Vec<Status> {
         self.views.iter().filter_map(|view| view.lock().ok()?.clone()).collect()
     }
 
-    /// The best informed view: from a node that serves, if any does.
+    /// Returns the best informed status, which is from a node that serves if any does.
     pub fn status(&self) -> Option<Status> {
         self.views().into_iter().max_by_key(|view| {
             let nodes_up = view.nodes.iter().filter(|node| node.up).count();
@@ -52,7 +51,7 @@ impl Watch {
         })
     }
 
-    /// What stands between the cluster and every node saying that all is well, if anything.
+    /// Returns what the cluster is waiting for, or `None` if every node reports normal service.
     pub fn problem(&self) -> Option<String> {
         let views = self.views();
         let silent = self.views.len() - views.len();
@@ -66,8 +65,8 @@ impl Watch {
             .or_else(silence)
     }
 
-    /// Waits for as long as the cluster makes progress. `meanwhile` hears the trouble, and may give
-    /// up.
+    /// Waits for normal service, for as long as the cluster makes progress. `meanwhile` is told
+    /// what the cluster is waiting for, and can end the wait by returning an error.
     pub fn await_normal(&self, mut meanwhile: impl FnMut(&str) -> Result<()>) -> Result<()> {
         let mut progress_seen = Vec::new();
         let mut last_progress = Instant::now();
@@ -102,7 +101,7 @@ fn problem(view: &Status) -> Option<String> {
     }
 }
 
-/// Takes few enough values that a cluster going in circles soon repeats itself.
+/// Summarises a status so coarsely that a cluster which is going in circles soon repeats a value.
 fn progress(status: &Status) -> (Mode, u64, Vec<(bool, Option<u8>)>) {
     let nodes = status
         .nodes
@@ -124,8 +123,8 @@ async fn follow(endpoint: Endpoint, view: View) {
             }
         }
         show(None);
-        // The watch holds nothing that a recovery could lose, so it follows the newest ledger by
-        // itself.
+        // The watch has no answers that a disaster recovery could invalidate, so it accepts a newer
+        // ledger automatically.
         if let Some(change) = endpoint.ledger.change() {
             endpoint.ledger.accept(change.new);
         }

@@ -1,7 +1,8 @@
-//! Takes a lab down when its owner goes, however the owner goes.
+//! The watchdog, which takes a lab down when the process that owns the lab ends, however it ends.
 //!
-//! A process that is killed outright cannot clean up, so another does it: the keeper, which reads a
-//! pipe from the owner. The kernel closes that pipe whether the owner returns, panics or is killed.
+//! A process that is killed with SIGKILL cannot clean up, so the watchdog is a separate process,
+//! which reads a pipe from the owner. The kernel closes that pipe whether the owner returns, panics
+//! or is killed.
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
@@ -21,15 +22,15 @@ use crate::state::State;
 const ENDING_SIGNALS: [i32; 3] = [SIGHUP, SIGINT, SIGTERM];
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
-/// An owner's last act after a signal. It returns the exit status.
+/// What the owner does last after a signal. It returns the exit status.
 pub type ExitHandler = fn(signal: i32) -> i32;
 
-/// Exits as a shell expects of a program that was interrupted.
+/// Returns the exit status that a shell expects from a program that a signal has ended.
 pub fn interrupted(signal: i32) -> i32 {
     128 + signal
 }
 
-/// Dropping it returns once the lab is down.
+/// The owner's handle on a watchdog. Dropping it blocks until the lab is down.
 #[derive(Debug)]
 pub struct Watchdog {
     lab: Lab,
@@ -37,14 +38,14 @@ pub struct Watchdog {
 }
 
 impl Watchdog {
-    /// A new, empty folder, which goes with the keeper.
+    /// Starts a watchdog for a new, empty directory, which the watchdog deletes at the end.
     pub fn of_temporary_lab(program: &Path) -> Result<Self> {
         let directory =
             temporary_root().join(format!("meridian-lab-{:012x}", rand::random::<u64>() >> 16));
         Self::start(&directory, program, &["--remove"])
     }
 
-    /// The folder is made if need be, and stays.
+    /// Starts a watchdog for a directory, which is created if it is missing and is kept at the end.
     pub fn of_lab_in(directory: &Path, program: &Path) -> Result<Self> {
         Self::start(directory, program, &[])
     }
@@ -67,14 +68,15 @@ impl Watchdog {
         &self.lab
     }
 
-    /// Makes Ctrl-C and its kin wait for the cleaning, so that nothing is left when the prompt
-    /// returns.
+    /// Makes SIGINT, SIGTERM and SIGHUP wait for the cleanup, so that nothing is left when the
+    /// shell's prompt returns.
     pub fn clean_up_on_signal(&self, on_exit: ExitHandler) -> Result<()> {
         let mut signals = Signals::new(ENDING_SIGNALS)?;
         let process = self.process.clone();
         thread::spawn(move || {
             let signal = signals.forever().next().unwrap_or(SIGTERM);
-            // The lock is never given back: the owner must not go on to report a lab that vanished.
+            // The lock is never released, so that the owner cannot go on to report that its lab has
+            // vanished.
             let mut process = process.lock().expect("nothing panics under this lock");
             let _ = process.wait();
             config::exit(on_exit(signal));
@@ -82,10 +84,10 @@ impl Watchdog {
         Ok(())
     }
 
-    /// Leaves the lab running.
+    /// Ends the watchdog, and leaves the lab running.
     pub fn dismiss(self) -> Result<()> {
         let mut process = self.process.lock().expect("nothing panics under this lock");
-        Ok(process.stdin.as_mut().context("the keeper has gone")?.write_all(b"dismissed")?)
+        Ok(process.stdin.as_mut().context("the watchdog has exited")?.write_all(b"dismissed")?)
     }
 }
 
@@ -96,7 +98,7 @@ impl Drop for Watchdog {
     }
 }
 
-/// The keeper's own process.
+/// The main function of the watchdog's process.
 pub fn run_watchdog(directory: &Path, remove: bool) -> Result<()> {
     let _ignored = Signals::new(ENDING_SIGNALS)?;
     let mut dismissal = Vec::new();
@@ -106,17 +108,20 @@ pub fn run_watchdog(directory: &Path, remove: bool) -> Result<()> {
     }
     let lab = Lab { directory: directory.to_owned(), program: PathBuf::new(), group: 0 };
     let stopped = if State::exists(directory) { lab.down() } else { Ok(()) };
-    // Holding the lock to the end keeps a living owner from starting anything more.
+    // Holding the lock until the end stops an owner that is still alive from starting more
+    // processes.
     let _lock = lab.lock();
     let removed = if remove { fs::remove_dir_all(directory) } else { Ok(()) };
     if let Err(error) = stopped.and(removed.map_err(Into::into)) {
         let _ = writeln!(io::stderr(), "cannot clean up {}: {error:#}", directory.display());
     }
-    // The owner may have died between starting a process and writing it down. It is in our group.
+    // The owner may have died between starting a process and recording it. Such a process is in our
+    // process group.
     Ok(kill_current_process_group(Signal::KILL)?)
 }
 
-/// A sync in memory costs nothing and would flatter every figure, so a disk is preferred.
+/// Returns the directory for temporary labs. An fsync on tmpfs costs nothing and would make every
+/// figure look too good, so a real disk is preferred.
 fn temporary_root() -> PathBuf {
     let is_in_memory =
         rustix::fs::statfs(env::temp_dir()).is_ok_and(|info| info.f_type as u32 == TMPFS_MAGIC);

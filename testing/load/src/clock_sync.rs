@@ -1,23 +1,27 @@
-//! Puts one generator's times on another's clock, assuming nothing of either but that it never runs
-//! back.
+//! Converts one generator's times to the first generator's clock. It assumes only that neither
+//! clock runs backwards.
 //!
-//! A generator keeps asking the first for the time. What it sent after hearing an answer was sent
-//! after the time in that answer, and what it heard before asking was heard before it.
-//! Invariant: an attempt only ever gets wider, so the checker raises no false alarm. The price is
-//! that it takes two events for concurrent unless a stamp lies between them.
+//! A generator keeps asking the first one for the time. Whatever it sent after receiving an answer
+//! was sent after the time in that answer. Whatever it received before asking was received before
+//! that time.
+//!
+//! Invariant: converting an attempt only widens it, so the checker never reports a false violation.
+//! The cost is that the checker treats two events as concurrent unless a sample lies between them.
 
 use checker::{Attempt, Time};
 
-/// One question and its answer.
+/// One request for the first generator's time: when it was sent, the answer, and when the answer
+/// arrived.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ClockSample {
     pub asked: Time,
-    /// This one is on the first generator's clock.
+    /// This time is on the first generator's clock, and the other two are on ours.
     pub told: Time,
     pub heard: Time,
 }
 
-/// `stamps` are in order, and the last was asked for after every answer.
+/// Converts an attempt's times. `samples` must be in order, and the last must have been requested
+/// after every answer arrived.
 pub(crate) fn translate(attempt: Attempt, samples: &[ClockSample]) -> Attempt {
     let before = &samples[..samples.partition_point(|sample| sample.heard < attempt.sent)];
     let after = |time| samples[samples.partition_point(|sample| sample.asked <= time)].told;

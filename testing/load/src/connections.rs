@@ -1,8 +1,9 @@
-//! One lane's connections, and its opinion of each node.
+//! One worker's connections, and which nodes it considers healthy.
 //!
-//! A bank has a desk at each site. A desk sends on the line to its home node, and keeps a second
-//! line open to the other site, so that a failover does not start with hundreds of handshakes.
-//! A node that refuses, falls silent or drops a line is shunned until it gives a fresh answer.
+//! Each bank has a client at each site. A client sends to its preferred node, and keeps a second
+//! connection open to the other site, so that a failover does not begin with hundreds of TLS
+//! handshakes. A node that refuses calls, goes silent or drops a connection is marked unhealthy
+//! until it gives a fresh answer.
 
 use std::mem;
 use std::sync::Arc;
@@ -19,30 +20,32 @@ use tokio::time::timeout;
 
 use crate::{Population, Share};
 
-/// A node is silent if it has owed an answer for this long, and another node has answered since.
-/// When all stall together, sending everything twice would help nobody.
+/// A node counts as silent if it has had a call outstanding for this long without answering, and
+/// another node has answered since. If all nodes stall together, sending everything twice would not
+/// help.
 const SILENCE: Duration = Duration::from_millis(200);
 /// A node that is given no work is probed this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Handshakes run on the lane's own thread, so only a few may be under way.
+/// TLS handshakes run on the worker's own thread, so only this many may be in progress to one node.
 const OPENING_MAX: usize = 2;
 const CONNECTIONS_PER_CLIENT: usize = 2;
 
-/// Who can call which node. A caller is a bank's position in the population, or the operator, last.
+/// The endpoint through which each caller reaches each node. A caller is identified by its bank's
+/// index in the population, and the operator comes last.
 pub(crate) struct Endpoints {
     pub callers: Vec<Caller>,
     pub sites: Vec<Site>,
     /// All the clients of a run share it, so that none uses an old ledger once any has met a newer
     /// one.
     pub ledger: KnownLedger,
-    /// By node, then by caller.
+    /// Indexed by node, and then by caller.
     by_node: Vec<Vec<Endpoint>>,
     share: Share,
 }
 
 impl Endpoints {
-    /// The operator stands in for a bank whose certificate is not in the cluster file.
+    /// A bank whose certificate is not in the cluster file calls as the operator.
     pub fn new(cluster: &Cluster, share: Share) -> Result<Self> {
         let caller = |bank| {
             if cluster.members.contains_key(&bank) {
@@ -71,14 +74,15 @@ impl Endpoints {
         self.callers.len() - 1
     }
 
-    /// The nodes in the order that this desk tries them: its home first, then the sites in turn.
+    /// Returns the nodes in the order in which a client tries them: its preferred node first, and
+    /// then alternating between the sites.
     fn preference(&self, bank: usize, site: usize) -> Vec<usize> {
         let mut ranked = Vec::new();
         for (side, &name) in [Site::A, Site::B].iter().enumerate() {
             let mut nodes: Vec<_> =
                 (0..self.sites.len()).filter(|&node| self.sites[node] == name).collect();
-            // Each generator gives a bank another home, since one node may not carry the busiest
-            // bank.
+            // Each generator gives a bank a different preferred node, because one node may not be
+            // able to carry the busiest bank.
             let apart = usize::from(self.share.place) * nodes.len().div_ceil(self.share.of.into());
             let preferred = (bank + side + apart) % nodes.len();
             nodes.rotate_left(preferred);
@@ -91,7 +95,8 @@ impl Endpoints {
     }
 }
 
-/// What the tasks that read the lines tell the lane. `era` tells news of lines since closed.
+/// What the tasks that read the connections tell the worker. `generation` identifies events from
+/// connections that have since been closed.
 pub(crate) enum ConnectionEvent {
     Opened { node: usize, generation: u64, caller: usize, calls: Calls },
     Replies(Instant, Vec<(u64, Reply)>),
@@ -107,7 +112,7 @@ enum Connection {
 }
 
 struct Node {
-    /// By caller.
+    /// Indexed by caller.
     connections: Vec<Connection>,
     readers: JoinSet<()>,
     generation: u64,
@@ -115,13 +120,15 @@ struct Node {
     unhealthy: bool,
     was_silent: bool,
     outstanding: usize,
-    /// Its last answer, or when it came to owe one after that.
+    /// When the node last answered, or when it was next sent a call if it then had none
+    /// outstanding.
     quiet_since: Instant,
 }
 
 pub(crate) struct Connections {
     endpoints: Arc<Endpoints>,
-    /// By bank, then by site. Empty for the desks of other lanes.
+    /// Each client's nodes in order of preference, indexed by bank and then by site. The list is
+    /// empty for other workers' clients.
     clients: Vec<[Vec<usize>; 2]>,
     nodes: Vec<Node>,
     last_fresh_answer: Instant,
@@ -152,7 +159,7 @@ impl Connections {
         self.nodes.iter().all(|node| node.unhealthy)
     }
 
-    /// The best node for this desk, other than `failed` if there is a choice.
+    /// Returns the best node for this client, avoiding `failed` if there is another.
     pub fn route(&self, bank: usize, site: usize, failed: Option<usize>) -> Option<usize> {
         let usable = |&node: &usize| !self.nodes[node].unhealthy && self.is_open(node, bank);
         self.clients[bank][site]
@@ -162,7 +169,7 @@ impl Connections {
             .min_by_key(|&node| Some(node) == failed)
     }
 
-    /// If the line has broken, its reader will say so.
+    /// Sends a call. If the connection has broken, its reading task reports that.
     pub fn send(&mut self, node: usize, caller: usize, tag: u64, call: Call, now: Instant) {
         let node = &mut self.nodes[node];
         if let Connection::Open(calls) = &node.connections[caller] {
@@ -174,14 +181,16 @@ impl Connections {
         node.outstanding += 1;
     }
 
-    /// A call is no longer owed, because it was answered at this time or given up.
+    /// Records that a call is no longer outstanding, because it was answered at this time or given
+    /// up.
     pub fn finish_call(&mut self, node: usize, answered: Option<Instant>) {
         let node = &mut self.nodes[node];
         node.outstanding -= 1;
         node.quiet_since = answered.unwrap_or(node.quiet_since);
     }
 
-    /// The node has given an answer that it could not have given alone.
+    /// Records that the node has given a fresh answer, which it could not have given without a
+    /// quorum.
     pub fn mark_healthy(&mut self, node: usize, at: Instant) {
         self.nodes[node].unhealthy = false;
         self.last_fresh_answer = at;
@@ -191,7 +200,7 @@ impl Connections {
         self.nodes[node].unhealthy = true;
     }
 
-    /// True once for each silence.
+    /// Returns true once each time that the node goes silent.
     pub fn has_fallen_silent(&mut self, node: usize) -> bool {
         let node = &mut self.nodes[node];
         let is_silent = node.outstanding > 0 && node.quiet_since + SILENCE < self.last_fresh_answer;
@@ -211,13 +220,13 @@ impl Connections {
         self.nodes[node].opening -= 1;
     }
 
-    /// Closes every line to the node. It must owe nothing.
+    /// Closes every connection to the node, which must have no call outstanding.
     pub fn disconnect(&mut self, node: usize) {
         self.nodes[node] =
             Node::new(self.endpoints.callers.len(), self.nodes[node].generation + 1, true);
     }
 
-    /// Whether a probe should be sent now. Opens the operator's line for it, if need be.
+    /// Whether a probe should be sent now. Opens the operator's connection for it if necessary.
     pub fn wants_probe(&mut self, node: usize, now: Instant) -> bool {
         let is_due =
             self.nodes[node].outstanding == 0 && self.quiet_for(node, now) >= PROBE_INTERVAL;
@@ -227,7 +236,8 @@ impl Connections {
         is_due && self.is_open(node, self.endpoints.operator())
     }
 
-    /// Opens some of the lines that the desks lack. Returns whether they lack none.
+    /// Begins to open some of the connections that the clients lack. Returns true if they lack
+    /// none.
     pub fn open_wanted(&mut self) -> bool {
         let mut wanted = Vec::new();
         for (bank, clients) in self.clients.iter().enumerate() {

@@ -1,9 +1,12 @@
-//! Several generators that offer one workload, for a cluster that one machine cannot keep busy.
+//! Distributed load: several generators share one workload, for a cluster that one machine cannot
+//! keep busy.
 //!
-//! The first opens the accounts, briefs the others and starts them all together. Each sends its
-//! share of the rate to the same accounts, the hot ones included. At the end the others hand in
-//! what they saw, on the first's clock (`stamps`), and it is checked as one history.
-//! Invariant: a run has no verdict unless every generator has handed in all of its attempts.
+//! The first generator opens the accounts, sends the settings to the others, and starts them all
+//! together. Each sends its share of the rate to the same accounts, including the hot ones. At the
+//! end the others convert their attempts to the first generator's clock (see `clock_sync`) and send
+//! them to it, and it checks them as one history.
+//!
+//! Invariant: a run has no verdict unless every generator has reported all of its attempts.
 
 use std::io::ErrorKind::ConnectionRefused;
 use std::io::{Read, Write};
@@ -21,14 +24,15 @@ use crate::clock_sync::{self, ClockSample};
 use crate::run::Clock;
 use crate::{Load, Pace, Population, Recording, Shape, Stream, Timeline, Workload};
 
-/// About what is added to an attempt's span, besides a round trip between the generators.
+/// Converting an attempt to the first generator's clock widens it by about this much, plus a round
+/// trip between the generators.
 const SAMPLE_CLOCK_EVERY: Duration = Duration::from_millis(1);
 const ATTEMPTS_A_FRAME: usize = 4096;
 const DIAL_EVERY: Duration = Duration::from_millis(200);
-/// A generator under way is never silent for this long, unless it is gone.
+/// A generator that is silent for this long is assumed to have died.
 const SILENCE_MAX: Duration = Duration::from_secs(120);
 
-/// Which of how many generators this is. The first has the place 0.
+/// A generator's index, and the number of generators. The first generator has the index 0.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct Share {
     pub place: u16,
@@ -39,7 +43,7 @@ impl Share {
     pub const WHOLE: Self = Self { place: 0, of: 1 };
 }
 
-/// All that the generators must agree on.
+/// The settings that all the generators must agree on.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct SharedSettings {
     pub cluster: Uuid,
@@ -47,7 +51,7 @@ pub struct SharedSettings {
     pub accounts: u64,
     pub shape: Shape,
     pub seed: u64,
-    /// Of them all together.
+    /// The total rate of all the generators.
     pub rate: u64,
     pub span: Duration,
 }
@@ -90,7 +94,7 @@ impl Generators {
         for connection in &mut waiting {
             ensure!(
                 matches!(connection.receive()?, Message::Ready),
-                "a generator spoke out of turn"
+                "a generator sent an unexpected message"
             );
         }
         Ok(Self { waiting, running: Vec::new() })
@@ -100,7 +104,7 @@ impl Generators {
         Share { place: 0, of: 1 + (self.waiting.len() + self.running.len()) as u16 }
     }
 
-    /// Call it as the first's own stream starts.
+    /// Starts the other generators. Call it as the first generator's own stream starts.
     pub fn start(&mut self, load: &Load) {
         let follow = |connection| {
             let load = load.clone();
@@ -113,7 +117,7 @@ impl Generators {
     pub fn finish(self, timeline: &mut Timeline) -> Result<()> {
         for generator in self.running {
             let reported = generator.join().expect("following a generator does not panic");
-            timeline.merge(reported.context("the history is not whole, so it cannot be judged")?);
+            timeline.merge(reported.context("the history is incomplete, so it cannot be judged")?);
         }
         Ok(())
     }
@@ -126,13 +130,13 @@ fn follow(mut connection: Connection, load: &Load) -> Result<Timeline> {
             Message::WhatTime => connection.send(&Message::Time(load.clock.now()))?,
             Message::Attempts(attempts) => load.record(attempts),
             Message::Finished(timeline) => return Ok(*timeline),
-            _ => bail!("a generator spoke out of turn"),
+            _ => bail!("a generator sent an unexpected message"),
         }
     }
 }
 
-/// Sends a share of the run that the generator at `first` leads, and returns how many attempts it
-/// handed in.
+/// Joins the run that the generator at `first` leads, and sends a share of its load. Returns how
+/// many attempts it reported.
 pub fn join(cluster: &Cluster, first: &str, progress: &dyn Fn(&str)) -> Result<usize> {
     let mut connection = Connection::dial(first, progress)?;
     progress("waiting for the first generator to open the accounts");
@@ -151,7 +155,7 @@ pub fn join(cluster: &Cluster, first: &str, progress: &dyn Fn(&str)) -> Result<u
             connection.send(&Message::Ready)?;
             ensure!(
                 matches!(connection.receive()?, Message::Go),
-                "the first generator spoke out of turn"
+                "the first generator sent an unexpected message"
             );
             Ok(())
         },
@@ -161,7 +165,7 @@ pub fn join(cluster: &Cluster, first: &str, progress: &dyn Fn(&str)) -> Result<u
         .inspect_err(|_| stream.stop())?;
     let (mut timeline, attempts) = (stream.finish()?, load.take_attempts());
 
-    progress("handing in the history");
+    progress("sending the history to the first generator");
     for attempts in attempts.chunks(ATTEMPTS_A_FRAME) {
         let translated: Vec<_> =
             attempts.iter().map(|&attempt| clock_sync::translate(attempt, &samples)).collect();
@@ -172,7 +176,7 @@ pub fn join(cluster: &Cluster, first: &str, progress: &dyn Fn(&str)) -> Result<u
     Ok(attempts.len())
 }
 
-/// Asks for the time until the stream has finished, and once more.
+/// Samples the first generator's clock until the stream has finished, and once more after that.
 fn sample_clock(
     connection: &mut Connection,
     clock: Clock,
@@ -184,7 +188,7 @@ fn sample_clock(
         let (is_last, asked) = (stream.is_finished(), clock.now());
         connection.send(&Message::WhatTime)?;
         let Message::Time(told) = connection.receive()? else {
-            bail!("the first generator spoke out of turn")
+            bail!("the first generator sent an unexpected message")
         };
         samples.push(ClockSample { asked, told, heard: clock.now() });
         if is_last {
@@ -204,7 +208,7 @@ fn span(attempt: &Attempt) -> Duration {
     )
 }
 
-/// A connection between two generators. A frame is a length and a word.
+/// A connection between two generators. Each frame is a length followed by a `Message`.
 struct Connection(TcpStream);
 
 impl Connection {
@@ -213,7 +217,8 @@ impl Connection {
         Ok(Self(socket))
     }
 
-    /// Generators may be started in any order.
+    /// Connects to the first generator. It retries, so that the generators can be started in any
+    /// order.
     fn dial(first: &str, progress: &dyn Fn(&str)) -> Result<Self> {
         let start = Instant::now();
         loop {

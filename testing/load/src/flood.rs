@@ -1,9 +1,8 @@
-//! One member gone wrong: it sends lookups at a fixed rate, and takes no notice of being told to
-//! wait.
+//! A misbehaving member, which sends lookups at a fixed rate and ignores being rate limited.
 //!
-//! Half are for transfers of its own, which a node must fetch from the archive, and half for IDs
-//! that were never used, which a node must confirm with a quorum. The answers are counted, not
-//! recorded.
+//! Half of the lookups are for its own transfers, which a node must fetch from the archive. The
+//! other half are for IDs that were never used, which a node must confirm with a quorum. The
+//! answers are counted, but are not recorded in the history.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -26,7 +25,7 @@ const TICK: Duration = Duration::from_millis(1);
 /// How many of the workload's first jobs are searched for the member's own transfers.
 const JOBS_SEARCHED: usize = 2_000_000;
 
-/// It runs until it is stopped or dropped.
+/// A flood in progress. It runs until it is stopped or dropped.
 pub struct Flood {
     counts: Arc<Counts>,
     started: Instant,
@@ -48,8 +47,9 @@ pub struct FloodFigures {
 }
 
 impl Flood {
-    /// It floods every node alike. The member is the workload's smallest, so that the run's
-    /// latencies are those of the others, but for about one request in 800.
+    /// Starts flooding every node equally. The flooding member is the workload's smallest, and
+    /// sends only about one in 800 of the run's requests, so the run's latencies are essentially
+    /// those of the other members.
     pub fn start(
         cluster: &Cluster,
         population: &Population,

@@ -1,7 +1,7 @@
-//! The history of a run, as it is handed to the checker and to a file.
+//! Records the history of a run, for the checker and for a file.
 //!
-//! An account's terms are recorded when it is first named, so a history's size follows the work
-//! done and not the number of accounts.
+//! An account's opening is recorded when a request first names the account. The size of a history
+//! therefore depends on the work done, and not on the number of accounts.
 
 use std::fs::File;
 use std::io;
@@ -19,23 +19,25 @@ use crate::recovery::Recoveries;
 use crate::restore::RestoreWindow;
 use crate::{Job, Latencies, Population};
 
-/// One transfer in so many is submitted again at the end. A forgotten decline moves no money, so no
-/// balance would show it.
+/// One transfer in this many is submitted again at the end. That detects a forgotten decline, which
+/// moves no money and so would not show in any balance.
 const ASKED_AGAIN_ONE_IN: u64 = 32;
 
 pub(crate) struct History {
     population: Population,
     checker: Checker,
-    /// Keeps its first error for the end, since the run is worth finishing without it.
+    /// Holds its first error until the end, because the run is worth finishing even if the file
+    /// cannot be written.
     file: Option<io::Result<Writer<File>>>,
-    /// One bit for each account.
+    /// One bit for each account, which is set once its opening has been recorded.
     named: Vec<u64>,
     to_ask_again: Vec<Request>,
-    /// For the same sample: each outcome told, and each credit seen in a feed.
+    /// For the sampled transfers, when each outcome was given. `fed` has when each credit was seen
+    /// in a feed.
     told: Vec<(TransferId, Time)>,
     fed: Vec<(TransferId, Time)>,
     pub restore: RestoreWindow,
-    /// If the run expects recoveries, its events wait here until the book is closed.
+    /// If the run expects disaster recoveries, its events are kept here until `close`.
     pub recoveries: Option<Recoveries>,
 }
 
@@ -109,12 +111,13 @@ impl History {
         }
     }
 
-    /// Of the transfers that have been answered.
+    /// Returns a sample of the transfers that have been answered.
     pub fn sample(&self) -> impl Iterator<Item = TransferId> {
         self.told.iter().map(|&(id, _)| id)
     }
 
-    /// A sample of the transfers, then a read of every account that was named. Also says how many.
+    /// Returns the jobs for the final check, and their number: a sample of the transfers, and then
+    /// a read of every account that was named.
     pub fn final_check(&self) -> (impl Iterator<Item = Job> + Clone + use<>, u64) {
         let (again, named): (Arc<[_]>, Arc<[_]>) =
             (self.to_ask_again[..].into(), self.named[..].into());
@@ -134,7 +137,8 @@ impl History {
         (requests.enumerate().map(job), len)
     }
 
-    /// A credit that is in its feed before the payer has heard counts as no lag.
+    /// Returns the times from acknowledgement to feed. A credit that appears in its feed before the
+    /// payer has its answer has a lag of zero.
     pub fn feed_lags(&self, since: Time) -> Latencies {
         let mut told = self.told.clone();
         told.sort_unstable();
@@ -154,15 +158,15 @@ impl History {
         self.file.map(|writer| writer?.finish()).transpose().context("cannot write the history")?;
         let mut verdict = self.checker.verdict();
         for (promise, violations) in of_old_ledgers.into_iter().flat_map(|it| it.broken) {
-            // Much of an old ledger's history is in the whole one too, and a violation must not
-            // count twice.
+            // Much of an old ledger's history is also in the whole history, and a violation must
+            // not be counted twice.
             verdict.broken.entry(promise).or_insert(violations);
         }
         Ok(verdict)
     }
 }
 
-/// Whatever an ID's structure.
+/// Whether a transfer is in the sample. The ID is hashed, because IDs may be structured.
 fn is_asked_again(TransferId(id): TransferId) -> bool {
     scramble((id >> 64) as u64, id as u64).is_multiple_of(ASKED_AGAIN_ONE_IN)
 }

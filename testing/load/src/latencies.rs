@@ -1,10 +1,10 @@
-//! Every latency is kept, at four bytes each, so that percentiles are exact.
+//! A set of latencies. Every one is kept, in four bytes, so that percentiles are exact.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// In µs, in no order.
+/// The latencies in microseconds, unsorted.
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Latencies(Vec<u32>);
 

@@ -1,12 +1,15 @@
-//! The contract workload, sent open loop to any cluster, recorded for the checker, and timed.
+//! The load generator. It sends the contract workload to any cluster, records a history for the
+//! checker, and measures the latencies.
 //!
 //! ```text
-//!  Population -> Workload -> lanes -> the cluster
-//!                              |
-//!                              +--> Book (the history)  and  Timeline (the latencies)
+//!  Population -> Workload -> workers -> the cluster
+//!                               |
+//!                               +--> History (for the checker)  and  Timeline (the latencies)
 //! ```
-//! A request leaves when the schedule says, whatever the answers do, and is timed from that instant
-//! until its final answer. So a stall counts against every request that it held up.
+//!
+//! The load is open loop: a request is sent when the schedule says, whatever has happened to the
+//! earlier ones. It is timed from that instant until its final answer, so a stall counts against
+//! every request that it delays. This avoids coordinated omission.
 
 mod clock_sync;
 mod connections;

@@ -1,8 +1,7 @@
-//! An operator at work beside the load: it takes cut-offs, and changes the accounts that are
-//! busiest.
+//! An operator who works during the load. It takes cut-offs, and changes the busiest accounts.
 //!
-//! Its calls go in the history like any others. At the end it looks for each of its orders in the
-//! audit log.
+//! Its calls are recorded in the history like any others. At the end it checks that each of its
+//! operations is in the audit log exactly once.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -35,8 +34,8 @@ const PAUSE_MS_MAX: u64 = 100;
 pub struct OperatorTasks {
     pub cutoff_every: Option<Duration>,
     pub changes: bool,
-    /// Nobody else has ever used the ledger. Only then may members be suspended, and positions be
-    /// judged.
+    /// True if no other client has ever used the ledger. Only then may members be suspended, and
+    /// the positions in cut-offs be checked.
     pub is_alone: bool,
 }
 
@@ -54,12 +53,13 @@ struct OperatorState {
     /// When the stream began.
     start: Instant,
     stop: watch::Receiver<bool>,
-    /// Every order that was answered, with its refusal if any.
+    /// Every operation that was answered, with its refusal if it was refused.
     operations: RefCell<Vec<(AdminOpId, AdminAction, Option<Refusal>)>>,
 }
 
 impl Operator {
-    /// `None` if it has nothing to do. `workload` is what `stream` offers.
+    /// Starts the operator, or returns `None` if it has nothing to do. `workload` must be the one
+    /// that `stream` sends.
     pub fn start(
         cluster: &Cluster,
         load: &Load,
@@ -95,8 +95,8 @@ impl Operator {
         Ok(Some(Self { stop, thread }))
     }
 
-    /// Lets it finish what it is doing. Returns when each cut-off was under way, on the stream's
-    /// clock.
+    /// Stops the operator after its present operation. Returns the time in which each cut-off was
+    /// in progress, on the stream's clock.
     pub fn finish(self) -> Result<Vec<Range<Duration>>> {
         self.stop.send_replace(true);
         self.thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause))
@@ -137,7 +137,7 @@ impl OperatorState {
                 self.send_operation(AdminAction::Change(change)).await?;
                 sleep(pause(&mut random)).await;
             }
-            // However old an order is, repeating it must change nothing.
+            // Repeating an operation must change nothing, however old it is.
             let (id, action, _) =
                 self.operations.borrow()[random.random_range(0..self.operations.borrow().len())];
             self.call(Caller::Operator, &self.operator, AdminRequest::Operation(id, action).into())
@@ -146,7 +146,7 @@ impl OperatorState {
         Ok(())
     }
 
-    /// A change, and for some the one that lifts it again.
+    /// Draws a change. A block or a suspension is followed by the change that lifts it.
     fn draw_changes(&self, random: &mut SmallRng) -> Vec<Change> {
         let population = &self.workload.population;
         let Opening { account, member, .. } = population.opening(self.busy_account(random));
@@ -169,7 +169,7 @@ impl OperatorState {
         if random.random_ratio(1, 3) { debtor } else { creditor }
     }
 
-    /// Some thin account that may still be empty.
+    /// Looks for a thin account that was opened with a balance of zero, and so may still be empty.
     fn opened_empty(&self, random: &mut SmallRng) -> Option<AccountId> {
         let population = &self.workload.population;
         let thin = (0..THIN_BALANCE)
@@ -213,7 +213,8 @@ impl OperatorState {
         Ok(reply)
     }
 
-    /// The client's retries are recorded as one long attempt, which claims less and so is sound.
+    /// Makes a call and records it. The client's retries are recorded as one long attempt. That
+    /// tells the checker less than the separate attempts would, so it is sound.
     async fn call(&self, caller: Caller, client: &Client, call: Call) -> Result<Reply> {
         let sent = self.load.clock.now();
         let mut reply = client.call(call.clone()).await;
@@ -224,7 +225,7 @@ impl OperatorState {
         }
         let answer = reply.as_ref().ok().map(|reply| (self.load.clock.now(), reply));
         self.load.record_admin(
-            AdminAttempt::of(caller, &call, sent, answer).expect("it is the office's"),
+            AdminAttempt::of(caller, &call, sent, answer).expect("it is an admin call"),
         );
         Ok(reply?)
     }

@@ -1,27 +1,28 @@
-//! How many lanes send a stream, how much each may have in hand, and how long they wait for a
-//! cluster.
+//! How many workers send a stream, how many jobs each may have pending, and how long they wait for
+//! a cluster that does not answer.
 
 use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
-/// Leaves a lane idle most of the time.
+/// Transfers a second for each worker. At this rate a worker is idle most of the time.
 const TRANSFERS_PER_WORKER: u64 = 10_000;
 pub(crate) const OUTAGE_TIMEOUT: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug)]
 pub struct Pace {
     pub(crate) workers: usize,
-    /// The most jobs that one lane has in hand.
+    /// The most jobs that one worker may have pending.
     pub(crate) window: usize,
-    /// With no job ending for this long, the cluster is taken to be down for good.
+    /// If no job ends for this long, the cluster is assumed to be down for good.
     pub(crate) give_up_after: Duration,
-    /// A job that is due in this span, and is refused for want of room, is put off.
+    /// A job that is due in this span, and is refused as overloaded or rate limited, is put off.
     pub(crate) surge: Range<Duration>,
 }
 
 impl Pace {
-    /// Keeps to the schedule through a stall as long as a client's timeout.
+    /// Sends on schedule. The window is sized to keep doing that through a stall as long as a
+    /// client's timeout.
     pub fn open_loop(rate: u64) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let workers = (rate.div_ceil(TRANSFERS_PER_WORKER) as usize).min(cores / 4).max(1);
@@ -33,7 +34,7 @@ impl Pace {
         Self { surge, ..self }
     }
 
-    /// The same, where no node needs the cores.
+    /// Like `open_loop`, but uses more cores, for a machine that runs no node.
     pub fn on_own_machine(rate: u64) -> Self {
         let (usual, cores) =
             (Self::open_loop(rate), thread::available_parallelism().map_or(1, usize::from));
@@ -42,12 +43,12 @@ impl Pace {
         Self { workers, ..usual }
     }
 
-    /// Outlasts any outage.
+    /// Never gives up on the cluster.
     pub fn for_ever(self) -> Self {
         Self { give_up_after: Duration::MAX, ..self }
     }
 
-    /// As fast as the cluster answers, without flooding it.
+    /// Sends as fast as the cluster answers, with a small window so as not to overload it.
     pub fn closed_loop() -> Self {
         Self { window: 1 << 10, ..Self::open_loop(8 * TRANSFERS_PER_WORKER) }
     }

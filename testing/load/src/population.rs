@@ -1,7 +1,7 @@
-//! Made-up accounts, each a pure function of a seed and its index.
+//! Synthetic accounts, each of which is a pure function of a seed and its index.
 //!
-//! Thirty million of them need no table: the generator, the importer and the checker each work an
-//! account out when they need it.
+//! Even thirty million accounts need no table, because the generator, the importer and the recorder
+//! each compute an account when they need it.
 
 use std::sync::Arc;
 
@@ -9,18 +9,21 @@ use ledger::{AccountId, Balance, MemberId, Opening, OverdraftLimit};
 
 use crate::Shape;
 
-/// How many member banks Meridian has.
+/// The number of member banks in the contract workload.
 const BANKS: u64 = 140;
 /// Two ordinary accounts and a thin one make the smallest workload.
 pub const ACCOUNTS_MIN: u64 = 3;
 
-/// An ordinary account opens with between one and two times this, so its funds do not run out.
+/// An ordinary account opens with between one and two times this balance, so that its funds do not
+/// run out.
 const ORDINARY_BALANCE: u64 = 100_000_000_000;
 const ORDINARY_LIMIT: u64 = 1_000_000;
-/// The last account in so many is thin: it can pay little more than it is paid, so its limit binds.
+/// One account in this many is *thin*, and those come last. A thin account can pay little more than
+/// it receives, so it reaches its limit.
 const THIN_ONE_IN: u64 = 64;
 pub(crate) const THIN_BALANCE: u64 = 2_000;
-/// Structured numbers are multiples of this, and so of most numbers that one might divide them by.
+/// Structured account numbers are multiples of this, and therefore of most numbers that a naive
+/// hash would divide by.
 const ROUND_NUMBER: u64 = 3 * 4096 * 625;
 
 #[derive(Clone, Debug)]
@@ -30,7 +33,8 @@ pub struct Population {
     first_number: u64,
     stride: u64,
     len: u64,
-    /// Each bank, with the share of accounts held by it and those before it, out of 2^64.
+    /// Each bank, with the cumulative share of the accounts that it and the banks before it hold,
+    /// out of 2^64.
     banks: Arc<[(MemberId, u64)]>,
 }
 
@@ -41,8 +45,8 @@ impl Population {
         Self { first_number: 1, ..Self::new(0, 1 << 62) }.openings()
     }
 
-    /// A run of consecutive numbers far from those of any other seed. The nth bank is 1/n the size
-    /// of the first.
+    /// Returns `len` accounts with consecutive numbers, far from those of any other seed. The nth
+    /// bank holds 1/n as many accounts as the first.
     pub fn new(seed: u64, len: u64) -> Self {
         let weights = (1..=BANKS).map(|rank| 1.0 / rank as f64);
         let total: f64 = weights.clone().sum();
@@ -55,7 +59,7 @@ impl Population {
         Self { seed, shape: Shape::CONTRACT, first_number, stride: 1, len, banks }
     }
 
-    /// These accounts, and any workload on them, in another shape.
+    /// Returns the same population with another shape, which also applies to any workload on it.
     pub fn shaped(self, shape: Shape) -> Self {
         let stride = if shape.structured { ROUND_NUMBER } else { 1 };
         Self { shape, stride, first_number: self.first_number.next_multiple_of(stride), ..self }
@@ -94,7 +98,7 @@ impl Population {
         })
     }
 
-    /// The position in [`Self::members`] of the bank that holds this account.
+    /// Returns the index in [`Self::members`] of the bank that holds this account.
     pub(crate) fn bank(&self, index: u64) -> usize {
         if self.shape.near_limits {
             return (index % BANKS) as usize;
@@ -121,7 +125,7 @@ impl Population {
     }
 }
 
-/// The `index`th output of SplitMix64, which can be had without those before it.
+/// Returns the `index`th output of SplitMix64, which can be computed without those before it.
 pub(crate) fn scramble(seed: u64, index: u64) -> u64 {
     let mut bits = seed.wrapping_add(index.wrapping_add(2).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -1,7 +1,8 @@
-//! Banks that read while the load runs: each follows its feed live, and some look transfers up.
+//! Banks that read during the load. Each follows its live feed, and some look transfers up.
 //!
-//! They use the real client, so its change of node and site is tested too. The lookups are aimed at
-//! transfers that are just then being decided, which is where a false "unknown" would come from.
+//! They use the real Rust client, so its failover between nodes and sites is tested too. The
+//! lookups are aimed at transfers that are just being decided, which is when a false "unknown" is
+//! most likely.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,7 +23,8 @@ use crate::run::{Clock, await_acceptance};
 use crate::{Job, Load, Population, Stream};
 
 const LOOKUP_GAP: Duration = Duration::from_millis(5);
-/// Mostly as the transfer is decided, and sometimes once only the archive has it.
+/// How long after a transfer is due it is looked up. Most delays fall while it is being decided,
+/// and the longest when only the archive still has it.
 const LOOKUP_DELAYS_MS: [u64; 10] = [0, 1, 2, 3, 4, 6, 8, 12, 100, 10_000];
 const LOOKUPS_IN_FLIGHT_MAX: usize = 1024;
 const EVENTS_MAX: usize = 1 << 16;
@@ -37,7 +39,7 @@ pub struct Readers {
 
 #[derive(Clone)]
 struct ReaderState {
-    /// For each bank, in the population's order.
+    /// One for each bank, in the population's order.
     clients: Arc<[(Caller, Client)]>,
     population: Population,
     clock: Clock,
@@ -60,7 +62,7 @@ impl Readers {
         let state = ReaderState { clients, population, clock, events, at_rest: Arc::default() };
         let recorder = std::thread::spawn(move || {
             let mut events = Vec::new();
-            // It rests between rounds, so that no page has to wake it.
+            // It sleeps between batches, so that the readers do not have to wake it for every page.
             while to_record.blocking_recv_many(&mut events, EVENTS_MAX) > 0 {
                 load.record_events(events.drain(..));
                 std::thread::sleep(Duration::from_millis(20));
@@ -82,7 +84,7 @@ impl Readers {
         Ok(Self { runtime, state, followers, recorder })
     }
 
-    /// `jobs` are those of the stream.
+    /// Starts looking up some of the `jobs`, which must be those that the stream sends.
     pub fn look_up(&self, jobs: impl Iterator<Item = Job> + Send + 'static, stream: &Stream) {
         self.runtime.spawn(self.state.clone().look_up_some(jobs, stream.start()));
     }
@@ -99,7 +101,8 @@ impl Readers {
 }
 
 impl ReaderState {
-    /// It holds on to `behind` until it has caught up.
+    /// Follows one member's feed. It drops `behind` once it has caught up, which is what `connect`
+    /// waits for.
     async fn follow(
         self,
         member: MemberId,
@@ -125,8 +128,8 @@ impl ReaderState {
             };
             cursor.clone_from(&page.next);
             behind.take_if(|_| !page.more);
-            // An empty page follows a second of quiet, but the first may have begun before the rest
-            // did.
+            // A node sends an empty page after a second without postings. The first such second may
+            // have begun while transfers were still in flight, so wait for two.
             quiet_pages = if was_at_rest && page.postings.is_empty() { quiet_pages + 1 } else { 0 };
             page.postings.retain(|posting| self.population.has(posting.account));
             let (postings, complete_through, is_last) =
@@ -167,7 +170,7 @@ impl ReaderState {
         }
     }
 
-    /// As the payer, the payee, or anyone.
+    /// Looks a transfer up as its payer, its payee, or a random caller.
     async fn look_up(&self, Transfer { id, debit, credit, .. }: Transfer) {
         let [payer, payee] =
             [debit, credit].map(|account| self.population.bank(self.population.index(account)));

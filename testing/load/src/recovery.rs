@@ -1,11 +1,11 @@
-//! The history of a run in which the ledger is recovered from a disaster.
+//! Judges the history of a run that includes disaster recoveries.
 //!
-//! Only the recovery can say from what time answers may be lost. So the events are kept as they
-//! happened, and are judged at the end, in two ways:
+//! Only the recovery can say from what time answers may have been lost. The events are therefore
+//! kept as they happened, and are judged at the end in two ways:
 //! - The history up to each recovery must keep every promise, with all its answers.
-//! - The whole history must keep them too, as if one ledger had served it, once the answers that a
-//!   recovery has called into doubt are taken as never given. Those transfers are sent again, as
-//!   their banks would have to.
+//! - The whole history must keep them too, as if one ledger had served it, after the answers that a
+//!   recovery may have lost are treated as never given. Those transfers are sent again, as their
+//!   banks would have to send them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,12 +28,12 @@ pub(crate) struct Recoveries {
     in_doubt: Vec<Range<Time>>,
 }
 
-/// What the members had been told by the ledger that a recovery has ended.
+/// The answers that the members had from a ledger that a disaster recovery has replaced.
 pub struct Acknowledged {
-    /// The last transfers that must have been kept. If any is missing, it is likely to be one of
-    /// these.
+    /// The most recent transfers that the recovery must have kept. If any transfer is missing, it
+    /// is likely to be one of these.
     pub latest_kept: Vec<TransferId>,
-    /// Those that may have been lost.
+    /// The transfers that may have been lost.
     pub in_doubt: BTreeMap<TransferId, (Transfer, Outcome)>,
     recovered_at: Time,
 }
@@ -67,8 +67,8 @@ impl Recoveries {
         })
     }
 
-    /// The verdict on each ledger that ended with answers in doubt. The whole history has all the
-    /// others' answers.
+    /// Returns the verdict on each ledger that ended with answers in doubt. The other ledgers'
+    /// answers are all in the whole history.
     pub fn judge_old_ledgers(&self) -> Vec<Verdict> {
         let judge = |(place, span): (usize, &Range<Time>)| {
             let mut checker = Checker::default();
@@ -85,7 +85,8 @@ impl Recoveries {
     }
 }
 
-/// Feeds are read only after the last recovery, and such a run has no operator's orders.
+/// Whether an event began before `end`. Feeds are read only after the last recovery, and such a run
+/// has no admin operations.
 fn began_before(event: &Event, end: Time) -> bool {
     match event {
         Event::Opening(_) => true,
@@ -123,7 +124,7 @@ impl Load {
         self.with_history(|history| history.recoveries = Some(Recoveries::default()));
     }
 
-    /// Goes on in the recovered ledger, which has announced this `loss`. The old ledger must have
+    /// Continues in the recovered ledger, which has announced this `loss`. The old ledger must have
     /// stopped.
     pub fn follow_recovery(&self, ledger: Uuid, loss: Loss) -> Result<Acknowledged> {
         let acknowledged = self.with_history(|history| {

@@ -1,9 +1,9 @@
-//! The history of a run in which the ledger is restored from a backup.
+//! Records the history of a run in which the ledger is restored from a backup.
 //!
-//! A backup owes all that was acknowledged before it began, and nothing later. So the answers from
-//! then until the restore are recorded as never given, and those transfers are sent again, as their
-//! banks would have to. With that, the whole history must keep every promise, as if one cluster had
-//! served it.
+//! A backup must hold everything that was acknowledged before it began, and need hold nothing
+//! later. The answers from then until the restore are therefore recorded as never given, and those
+//! transfers are sent again, as their banks would have to send them. With that change, the whole
+//! history must keep every promise, as if one cluster had served it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,7 +20,8 @@ use tokio::task::JoinSet;
 use crate::pace::OUTAGE_TIMEOUT;
 use crate::{Job, Load};
 
-/// The last transfers before a backup are the likeliest to be in flight at its cut.
+/// How many of the last transfers before a backup are looked up. They are the most likely to have
+/// been in flight at its cut.
 pub(crate) const LATEST_KEPT: usize = 1 << 13;
 const LOOKUPS_IN_FLIGHT: usize = 128;
 
@@ -54,17 +55,20 @@ impl RestoreWindow {
 }
 
 impl Load {
-    /// Call it before the backup begins that will be restored.
+    /// Starts recording answers as never given. Call it before the beginning of the backup that
+    /// will be restored.
     pub fn void_answers(&self) {
         self.with_history(|history| history.restore.void_from = Some(self.clock.now()));
     }
 
-    /// Call it once the old cluster is gone, and before the new one starts.
+    /// Goes back to recording answers. Call it after the old cluster has gone, and before the new
+    /// one starts.
     pub fn trust_answers(&self) {
         self.with_history(|history| history.restore.void_until = Some(self.clock.now()));
     }
 
-    /// The transfers whose answers are void, to be sent again.
+    /// Returns the transfers whose answers were recorded as never given, so that they can be sent
+    /// again.
     pub fn take_voided(&self) -> Vec<Job> {
         let voided = self
             .with_history(|history| std::mem::take(&mut history.restore.voided))

@@ -1,9 +1,9 @@
-//! Jobs that wait to be sent again.
+//! The jobs that are waiting to be retried.
 //!
-//! Backing off is not enough. A million waiting jobs that each retry four times a second bury an
-//! overloaded cluster, and the history grows as fast. So retries also draw on a budget, which is
-//! refilled by final answers: a failover can spend it all at once, and an overload cannot keep it
-//! up.
+//! Backoff alone is not enough. A million waiting jobs that each retry four times a second would
+//! bury an overloaded cluster, and the history would grow just as fast. Retries therefore also draw
+//! on a budget, which final answers refill. A failover can spend the whole budget at once, but an
+//! overload cannot sustain a high rate of retries.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -17,12 +17,12 @@ pub(crate) struct PendingJob {
     pub job: Job,
     pub bank: usize,
     pub failures: u32,
-    /// The node that failed it last.
+    /// The node at which the last attempt failed.
     pub failed_at: Option<usize>,
 }
 
 pub(crate) struct Retries {
-    /// By when each may go, and a serial number.
+    /// Keyed by the earliest time at which each may be sent, and a serial number.
     waiting: BTreeMap<(Instant, u64), PendingJob>,
     serial: u64,
     budget: usize,
@@ -34,7 +34,8 @@ impl Retries {
         Self { waiting: BTreeMap::new(), serial: 0, budget, budget_max: budget }
     }
 
-    /// The first retry may go at once, and later ones wait longer and longer.
+    /// Queues a job whose attempt has failed. The first retry may be sent at once, and later ones
+    /// back off exponentially.
     pub fn push_failed(&mut self, pending: PendingJob, node: usize, now: Instant) {
         let backoff = Duration::from_millis((2 << pending.failures.min(10)) - 2).min(BACKOFF_MAX);
         self.push(
@@ -48,7 +49,7 @@ impl Retries {
         self.waiting.insert((not_before, self.serial), pending);
     }
 
-    /// When the next may go, unless there is none or the budget is spent.
+    /// Returns when the next retry may be sent, or `None` if there is none or the budget is spent.
     pub fn next_time(&self) -> Option<Instant> {
         self.waiting.first_key_value().filter(|_| self.budget > 0).map(|(&(time, _), _)| time)
     }

@@ -1,5 +1,5 @@
-//! One run of load: its clients, its clock, and the record of all that they see, over any number of
-//! streams.
+//! One run of load: its clients, its clock, and the history of everything that they see. A run can
+//! have any number of streams.
 
 use std::fs::File;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -19,7 +19,7 @@ use crate::history::History;
 use crate::pace::OUTAGE_TIMEOUT;
 use crate::{Latencies, Pace, Population, Share, Stream};
 
-/// The one clock of a history.
+/// The clock on which all the times in a history are measured.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock(Instant);
 
@@ -34,11 +34,11 @@ impl Clock {
 }
 
 pub enum Recording {
-    /// For load that runs for ever.
+    /// Nothing is recorded, which suits a load that runs for ever.
     Off,
-    /// For the checker, and for this file if there is one.
+    /// The history is given to the checker, and is written to this file if there is one.
     On(Option<File>),
-    /// For the first generator's checker.
+    /// The attempts are kept, to be sent to the first generator.
     ForFirstGenerator,
 }
 
@@ -84,12 +84,12 @@ impl Load {
         })
     }
 
-    /// Goes on in the ledger that a recovery or a restore has made.
+    /// Continues in the ledger that a disaster recovery or a restore has created.
     ///
-    /// From now on no answer is taken from an older ledger, even on a connection that is open, and
-    /// whatever has no final answer is sent to the new one. Without this call, the load stops
-    /// taking answers as soon as it meets a newer ledger. It is for the caller to send again the
-    /// transfers that may have been lost.
+    /// From now on no answer is accepted from an older ledger, even on a connection that is already
+    /// open, and every job without a final answer is sent to the new one. Without this call, the
+    /// load stops accepting answers as soon as it meets a newer ledger. The caller is responsible
+    /// for sending again the transfers that may have been lost.
     pub fn accept_ledger(&self, id: Uuid) {
         self.endpoints.ledger.accept(id);
     }
@@ -117,8 +117,8 @@ impl Load {
         }
     }
 
-    /// For a sample of the credits of the last `span`: the time from their acknowledgement to their
-    /// feed.
+    /// Returns the time from acknowledgement to feed, for a sample of the credits in the last
+    /// `span`.
     pub fn feed_lags(&self, span: Duration) -> Latencies {
         let since = Time::from(self.clock.0.elapsed().saturating_sub(span));
         lock(&self.history).as_ref().map(|history| history.feed_lags(since)).unwrap_or_default()
@@ -149,8 +149,8 @@ impl Load {
         lock(&self.history).iter_mut().for_each(|history| history.record(&event));
     }
 
-    /// Asks again for a sample of the outcomes, and reads every account that was touched. Call it
-    /// once every stream has finished. Also returns how many jobs that is.
+    /// Submits a sample of the transfers again, and reads every account that was used. Call it once
+    /// every stream has finished. Returns the stream that does this, and its number of jobs.
     pub fn final_check(&self) -> Result<(Stream, u64)> {
         let (jobs, len) =
             lock(&self.history).as_ref().context("nothing was recorded")?.final_check();
@@ -162,8 +162,8 @@ impl Load {
     }
 }
 
-/// Waits for [`Load::accept_ledger`], and fails if the change is not one that the run was going to
-/// make.
+/// Waits until [`Load::accept_ledger`] has accepted the ledger that a client has met. Fails after a
+/// timeout, which means that the run did not expect the change.
 pub(crate) async fn await_acceptance(ledger: &KnownLedger) -> Result<()> {
     let deadline = Instant::now() + OUTAGE_TIMEOUT;
     while let Some(change) = ledger.change() {

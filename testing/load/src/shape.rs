@@ -1,4 +1,4 @@
-//! The ways in which traffic may differ from the contract's, so that nothing is tuned to one
+//! The ways in which traffic may differ from the contract workload, so that nothing is tuned to one
 //! workload.
 
 use std::num::NonZeroU32;
@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 pub struct Shape {
     pub hot_debit_percent: u8,
     pub hot_credit_percent: u8,
-    /// So many transfers leave at one instant, with the reads and resubmissions among them.
+    /// Sends transfers in bursts of this many at the same instant, together with the reads and
+    /// resubmissions among them.
     pub burst: Option<NonZeroU32>,
-    /// Every account is thin and equally busy, and the banks have equally many. None is hotter than
-    /// the rest.
+    /// Makes every account thin and equally busy, with no hot account, and gives every bank equally
+    /// many.
     pub near_limits: bool,
     /// IDs are a prefix and a counter, and account numbers are multiples of a round number.
     pub structured: bool,

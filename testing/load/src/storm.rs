@@ -1,4 +1,4 @@
-//! A retry storm: for a while, every new transfer brings a resubmission with it.
+//! A retry storm. For a while, every new transfer is accompanied by a resubmission.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use crate::Job;
 
 /// How many earlier transfers, settled and declined, the storm draws from.
 const REMEMBERED: usize = 1 << 16;
-/// The share that repeat a transfer at the other site while it is still in flight.
+/// The share of resubmissions that repeat a transfer at the other site while it is still in flight.
 const IN_FLIGHT_SHARE: f64 = 0.25;
 
 pub fn with_retry_storm(

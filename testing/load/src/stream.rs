@@ -1,7 +1,7 @@
-//! Starts and stops the threads that send a stream of jobs and take note of what happens.
+//! Starts and stops the threads that send a stream of jobs and record what happens.
 //!
-//! Lanes only send and listen. All bookkeeping is done on another thread, so that no growing table
-//! can hold up a request or the timing of its answer.
+//! The workers only send and receive. All bookkeeping is done on another thread, so that a growing
+//! table cannot delay a request or distort the timing of its answer.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -18,14 +18,15 @@ use crate::run::{Clock, lock};
 use crate::worker::Worker;
 use crate::{Job, Load, Pace, Population, Timeline};
 
-/// Several seconds' worth.
+/// Enough to buffer several seconds of notes.
 const NOTE_BATCHES_MAX: usize = 16_384;
-/// A lane that runs out of work rests this long where nobody need wake it. That counts in every
-/// latency.
+/// A worker with nothing to do sleeps this long first, so that other threads need not wake it. The
+/// sleep counts in every latency.
 const IDLE_SLEEP: Duration = Duration::from_micros(50);
-/// Lets every lane wake before its first job is due.
+/// The stream's clock starts after this delay, so that every worker is awake before its first job
+/// is due.
 const START_DELAY: Duration = Duration::from_millis(20);
-/// The latest transfers have no latency yet, so live figures look this far back.
+/// The latest transfers have no latency yet, so the live figures end this long before the present.
 const LIVE_LAG: Duration = Duration::from_millis(200);
 
 pub(crate) enum Note {
@@ -40,7 +41,7 @@ pub(crate) enum Note {
 
 pub(crate) type NoteSender = SyncSender<Vec<Note>>;
 
-/// What the lanes of one stream have in common.
+/// What the workers of one stream share.
 pub(crate) struct Shared {
     pub population: Population,
     pub endpoints: Arc<Endpoints>,
@@ -50,7 +51,7 @@ pub(crate) struct Shared {
     end_ns: AtomicU64,
 }
 
-/// Jobs being sent.
+/// A stream of jobs that is being sent.
 pub struct Stream {
     shared: Arc<Shared>,
     timeline: Arc<Mutex<Timeline>>,
@@ -89,7 +90,7 @@ impl Load {
                 .build()?;
             let mut worker = Worker::new(shared.clone(), index, notes.clone());
             let (shared, connected, jobs) = (shared.clone(), connected.clone(), jobs.clone());
-            workers.push(thread::Builder::new().name(format!("lane-{index}")).spawn(
+            workers.push(thread::Builder::new().name(format!("load-{index}")).spawn(
                 move || {
                     runtime.block_on(worker.connect());
                     connected.wait();
@@ -113,7 +114,7 @@ impl Shared {
         *self.start.wait()
     }
 
-    /// No job that is due from here on is sent.
+    /// Returns the end of the stream. No job that is due at or after this time is sent.
     pub fn end(&self) -> Duration {
         Duration::from_nanos(self.end_ns.load(Relaxed))
     }
@@ -136,7 +137,7 @@ impl Stream {
         self.shared.start().elapsed()
     }
 
-    /// The end can be brought forward, never put back.
+    /// Sets the end of the stream. The end can only be moved earlier.
     pub fn end_at(&self, end: Duration) {
         self.shared.end_at(end);
     }
@@ -154,7 +155,7 @@ impl Stream {
         self.recorder.is_finished()
     }
 
-    /// The last second in a line, for people.
+    /// Returns a line of text with the rate and the latency of the last second.
     pub fn progress_line(&self) -> String {
         let end = self.elapsed().saturating_sub(LIVE_LAG);
         let span = end.saturating_sub(Duration::from_secs(1))..end;
@@ -168,7 +169,8 @@ impl Stream {
         format!("{rate:>6.0} transfers/s   p50 {p50:>5} ms   p99 {p99:>5} ms")
     }
 
-    /// As it stands. Do not hold it for long.
+    /// Locks the timeline so far. Recording waits while the lock is held, so do not hold it for
+    /// long.
     pub fn timeline(&self) -> MutexGuard<'_, Timeline> {
         lock(&self.timeline)
     }
@@ -179,7 +181,7 @@ impl Stream {
             worker
                 .join()
                 .unwrap_or_else(|cause| panic::resume_unwind(cause))
-                .context("a lane has no timer")?;
+                .context("a worker's timer has failed")?;
         }
         self.recorder.join().unwrap_or_else(|cause| panic::resume_unwind(cause));
         Ok(std::mem::take(&mut lock(&self.timeline)))

@@ -1,6 +1,6 @@
-//! When each job of a stream ended, and the figures that follow from that.
+//! Records when each job of a stream ended, and computes the figures that follow from that.
 //!
-//! Every latency is kept, in slices of time, so any span can be asked about.
+//! Every latency is kept, grouped in slices of time, so the figures can be computed for any span.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,31 +15,32 @@ use crate::{Job, Latencies};
 
 const SLICE: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
-/// The accounts of one decided transfer in so many are kept.
+/// The accounts of one decided transfer in this many are kept, to measure the hot accounts' shares.
 const SAMPLED_ONE_IN: u64 = 16;
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Timeline {
-    /// Without it, all partitions count as one.
+    /// If this is `None`, all partitions count as one.
     placement: Option<Placement>,
     slices: Vec<Slice>,
     /// For each partition, whether it committed a transfer in each millisecond.
     commits: Vec<Vec<bool>>,
-    /// How long after it was due each job left: the generator's own part in every latency.
+    /// How long after it was due each job was sent. This is the generator's own part of every
+    /// latency.
     pub lateness: Latencies,
-    /// For a sample of other generators' attempts, how much longer they look to the checker than
-    /// they were.
+    /// For a sample of the other generators' attempts, how much longer they appear to the checker
+    /// than they were.
     pub widening: Latencies,
-    /// Jobs of every kind.
+    /// The number of jobs of any kind that have ended.
     pub ended: u64,
-    /// Jobs that were given up. Each counts as having taken until then.
+    /// Jobs that were given up. The latency of each runs until the time at which it was given up.
     pub unanswered: u64,
     pub declined: u64,
-    /// Attempts that met `retry` or silence.
+    /// Attempts at a transfer that got `retry` or no answer.
     pub retries: u64,
-    /// Attempts of any kind that met silence.
+    /// Attempts of any kind that got no answer.
     pub silences: u64,
-    /// Refused in a surge. They have not ended, and have no latency.
+    /// Jobs that were refused during a surge. They have not ended, and have no latency.
     #[serde(skip)]
     pub put_off: Vec<Job>,
     /// Attempts that a site turned away because the other holds the grant.
@@ -48,7 +49,7 @@ pub struct Timeline {
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 struct Slice {
-    /// Of the jobs that were due in this slice.
+    /// The latencies of the jobs that were due in this slice.
     transfers: Latencies,
     reads: Latencies,
     repeats: Latencies,
@@ -123,8 +124,8 @@ impl Timeline {
             grown_to(&mut self.slices, slice_of(at)).answers += 1;
             self.declined += u64::from(outcome != Outcome::Settled);
         }
-        // A replay can come from any replica, so only the first answer shows that a partition
-        // works.
+        // Any replica can replay an outcome, so only a first answer shows that a partition is
+        // working.
         if outcome == Outcome::Settled && !replayed {
             let partition =
                 self.placement.map_or(0, |placement| placement.of_account(transfer.credit).index());
@@ -132,12 +133,12 @@ impl Timeline {
         }
     }
 
-    /// Of the new transfers that were due in `span`.
+    /// Returns the latencies of the new transfers that were due in `span`.
     pub fn transfers(&self, span: Range<Duration>) -> Latencies {
         self.gather(span, |slice| &slice.transfers)
     }
 
-    /// Those of every slice that one of the spans touches.
+    /// Returns the latencies of the new transfers in every slice that overlaps one of the spans.
     pub fn transfers_near(&self, spans: &[Range<Duration>]) -> Latencies {
         let mut slices: Vec<_> =
             spans.iter().flat_map(|span| slice_of(span.start)..=slice_of(span.end)).collect();
@@ -159,7 +160,7 @@ impl Timeline {
         self.within(&span).map(|slice| slice.answers).sum()
     }
 
-    /// The same, by the second.
+    /// Like `answers`, but as a rate per second.
     pub fn final_rate(&self, span: Range<Duration>) -> f64 {
         let slices = slice_of(span.end).saturating_sub(slice_of(span.start)).max(1);
         self.answers(span) as f64 / (slices as f64 * SLICE.as_secs_f64())
@@ -207,8 +208,8 @@ impl Timeline {
         Duration::from_millis(longest.start as u64)..Duration::from_millis(longest.end as u64)
     }
 
-    /// From the start of `span` to the first of five seconds in a row that each have a p99 under
-    /// `limit`.
+    /// Returns the time from the start of `span` to the first of five consecutive seconds that each
+    /// have a p99 under `limit`.
     pub fn recovery(&self, span: Range<Duration>, limit: Duration) -> Option<Duration> {
         let is_good = |second: u32| {
             let start = span.start + SECOND * second;
@@ -226,7 +227,7 @@ impl Timeline {
         Latencies::joined(self.within(&span).map(kind))
     }
 
-    /// Both ends are rounded down to a slice.
+    /// Returns the slices in `span`. Both ends are rounded down to a slice.
     fn within(&self, span: &Range<Duration>) -> impl Iterator<Item = &Slice> {
         self.slices.iter().take(slice_of(span.end)).skip(slice_of(span.start))
     }

@@ -1,4 +1,5 @@
-//! A timer finer than tokio's, which rounds up to a millisecond and would send in bunches.
+//! A timer with a finer resolution than tokio's, which rounds up to a millisecond and would send
+//! requests in bunches.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -25,7 +26,7 @@ impl PreciseTimer {
         Ok(Self { timer: Receiver::from_owned_fd_unchecked(timer)?, set_for: None })
     }
 
-    /// Always lets other tasks run first. Safe to cancel.
+    /// Waits until the deadline, and always lets other tasks run first. It is safe to cancel.
     pub async fn wait_until(&mut self, deadline: Instant) -> io::Result<()> {
         let left = deadline.saturating_duration_since(Instant::now());
         if left == Duration::ZERO {
@@ -37,7 +38,8 @@ impl PreciseTimer {
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
         }
-        // A read that does not fill its buffer tells tokio that there is no more, and saves a call.
+        // A read that does not fill its buffer tells tokio that nothing more is ready, which saves
+        // a system call.
         let _expirations = self.timer.read(&mut [0; 16]).await?;
         self.set_for = None;
         Ok(())

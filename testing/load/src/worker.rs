@@ -1,8 +1,10 @@
-//! One sending thread. It draws the whole stream of jobs, and sends those of its own desks.
+//! One worker thread of the load. It draws the whole stream of jobs, and sends those that belong to
+//! its own clients. A client is one bank at one site.
 //!
-//! Invariants: every attempt is noted exactly once, answered or not; every job drawn is noted as
-//! ended or put off exactly once; and no more than `window` jobs are in hand. When that many are,
-//! the lane stops drawing. The jobs that it holds up are still timed from when they were due.
+//! Invariants: every attempt is reported exactly once, whether or not it is answered. Every job
+//! that is drawn is reported exactly once, as ended or as put off. At most `window` jobs are
+//! pending, and the worker stops drawing when it has that many. The jobs that it delays are still
+//! timed from when they were due.
 
 use std::collections::VecDeque;
 use std::iter::Peekable;
@@ -21,21 +23,22 @@ use crate::stream::{Note, NoteSender, Shared};
 use crate::timer::PreciseTimer;
 
 const TICK: Duration = Duration::from_millis(5);
-/// As long as a member's client waits for one attempt.
+/// How long a member's client waits for the answer to one attempt.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Keeps a few retries going when no answer earns any.
+/// Added to the retry budget at each tick, so that a few retries continue when no answer refills
+/// it.
 const RETRIES_PER_TICK: usize = 10;
-/// A lane that is behind sends this many, and then listens.
+/// A worker that is behind sends at most this many requests before it handles replies.
 const BURST_MAX: usize = 256;
 const EVENTS_MAX: usize = 1024;
 
-/// A call that a node owes an answer to.
+/// An attempt that a node has not answered yet.
 struct InFlight {
     node: usize,
     caller: usize,
     request: Request,
     sent: Instant,
-    /// `None` for a probe, and once the errand has been sent elsewhere.
+    /// `None` for a probe, and once the job has been sent to another node.
     pending: Option<PendingJob>,
 }
 
@@ -43,7 +46,7 @@ pub(crate) struct Worker {
     shared: Arc<Shared>,
     connections: Connections,
     events: mpsc::Receiver<ConnectionEvent>,
-    /// In the order sent. The first has the tag `first_tag`.
+    /// In the order in which they were sent. The first has the tag `first_tag`.
     in_flight: VecDeque<Option<InFlight>>,
     first_tag: u64,
     retries: Retries,
@@ -56,7 +59,8 @@ pub(crate) struct Worker {
 impl Worker {
     pub fn new(shared: Arc<Shared>, index: usize, recorder: NoteSender) -> Self {
         let (sender, events) = mpsc::channel(EVENTS_MAX);
-        // The two largest banks' desks fall to different lanes, since one of them may be very busy.
+        // The clients of the two largest banks go to different workers, because one of those banks
+        // may be very busy.
         let is_ours = |bank, site| (2 * bank + site) % shared.pace.workers == index;
         Self {
             connections: Connections::new(shared.endpoints.clone(), is_ours, sender),
@@ -72,7 +76,7 @@ impl Worker {
         }
     }
 
-    /// Opens every line that will open, before the clock starts.
+    /// Opens all the connections that can be opened, before the clock starts.
     pub async fn connect(&mut self) {
         while !self.connections.open_wanted() {
             let event = self.events.recv().await;
@@ -87,7 +91,8 @@ impl Worker {
         loop {
             let now = Instant::now();
             let has_work = self.pending_count > 0 || self.next_job(&mut jobs).is_some();
-            // A probe that is cut off by the end would count as one that met silence.
+            // Wait for the probes too, because one that is abandoned at the end would count as
+            // unanswered.
             let is_done = !has_work && self.in_flight.iter().all(Option::is_none);
             if now >= next_tick {
                 self.tick(now, has_work);
@@ -112,7 +117,7 @@ impl Worker {
         Ok(())
     }
 
-    /// This lane's next job and its bank, unless the stream has ended.
+    /// This worker's next job and its bank, unless the stream has ended.
     fn next_job(&self, jobs: &mut Peekable<impl Iterator<Item = Job>>) -> Option<(Job, usize)> {
         loop {
             let job = *jobs.peek().filter(|job| job.due < self.shared.end())?;
@@ -124,7 +129,8 @@ impl Worker {
         }
     }
 
-    /// Returns when to call again, unless that depends on an answer.
+    /// Sends the jobs that are due. Returns when to call it again, or `None` if the window is full
+    /// or no jobs are left.
     fn send_due(
         &mut self,
         jobs: &mut Peekable<impl Iterator<Item = Job>>,
@@ -281,15 +287,15 @@ impl Worker {
             let Some(attempt) = over else { continue };
             let node = attempt.node;
             self.finish_attempt(attempt, None);
-            // A machine that loses power closes nothing, so its lines would stay dead after its
-            // return.
+            // A machine that loses power does not close its connections, so they would stay dead
+            // after it returns.
             if self.connections.quiet_for(node, now) >= ATTEMPT_TIMEOUT {
                 self.disconnect(node);
             }
         }
     }
 
-    /// Sends a silent node's errands elsewhere, and still listens for its answers.
+    /// Sends a silent node's jobs to other nodes, and keeps listening for its answers.
     fn reroute_from(&mut self, node: usize, now: Instant) {
         self.connections.mark_unhealthy(node);
         let in_flight = self.in_flight.iter_mut().flatten().filter(|attempt| attempt.node == node);
@@ -327,7 +333,7 @@ impl Worker {
         }
     }
 
-    /// Notes whatever is unanswered, and whatever was due and never sent.
+    /// Reports every job that is unanswered, and every job that was due but never sent.
     fn give_up(mut self, mut jobs: Peekable<impl Iterator<Item = Job>>) {
         (0..self.shared.endpoints.sites.len()).for_each(|node| self.disconnect(node));
         let now = Instant::now();

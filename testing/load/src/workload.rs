@@ -1,7 +1,8 @@
 //! The contract workload: who pays whom, how much, and when.
 //!
-//! It is one endless stream that follows from a seed, whatever the answers are and however many
-//! threads send it. So a backlog takes no memory: it is the part of the stream not yet drawn.
+//! It is one endless stream that is determined by a seed, whatever the answers are and however many
+//! threads send it. A backlog therefore takes no memory, because it is just the part of the stream
+//! that has not been drawn yet.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -22,19 +23,22 @@ const JOBS_PER_TRANSFER: f64 = 1.0 + RESUBMISSIONS_PER_TRANSFER + READS_PER_TRAN
 
 /// How long an account stays hot.
 pub(crate) const HOT_PERIOD: Duration = Duration::from_secs(8);
-/// The hot creditor spends a credit between one and two of these after it was sent. A slow credit
-/// is then overtaken by the debit that needs it, which is the ledger's hardest case.
+/// The hot creditor spends a credit between one and two of these intervals after the credit was
+/// sent. A slow credit is then overtaken by the debit that needs it, which is the ledger's hardest
+/// case.
 const SPENDING_LAG: Duration = Duration::from_millis(20);
 const AMOUNT_MAX: f64 = 100_000.0;
-/// More than any account can hold.
+/// More than any account in the population holds, so a transfer of this amount is declined.
 const UNAFFORDABLE_AMOUNT: u64 = 1 << 56;
-/// Reads and resubmissions are about recent transfers, where a stale answer would show.
+/// Reads and resubmissions are drawn from this many recent transfers, where a stale answer would
+/// show.
 const RECENT: usize = 1024;
 
-/// One thing to ask, until it has a final answer.
+/// One request, which is retried until it has a final answer.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct Job {
-    /// When it should leave, from the start of the stream. Its latency is counted from here.
+    /// When it should be sent, counted from the start of the stream. Its latency is measured from
+    /// then.
     pub due: Duration,
     pub request: Request,
     /// Its ID has been submitted by an earlier job.
@@ -48,7 +52,7 @@ impl Job {
         matches!(self.request, Request::Transfer(_)) && !self.is_repeat
     }
 
-    /// The account whose bank asks.
+    /// Returns the account whose bank sends the request.
     pub(crate) fn owner(&self) -> AccountId {
         match self.request {
             Request::Transfer(transfer) => transfer.debit,
@@ -61,10 +65,10 @@ impl Job {
 pub struct Workload {
     pub(crate) population: Population,
     pub(crate) seed: u64,
-    /// Differs between generators that share the seed, and with it the hot accounts.
+    /// Differs between generators. They have the same `seed`, and therefore the same hot accounts.
     own_seed: u64,
     rate: f64,
-    /// A span that has another rate.
+    /// A span of time with a different rate, and that rate.
     surge: (Range<Duration>, f64),
     random: SmallRng,
     now: Duration,
@@ -75,7 +79,8 @@ pub struct Workload {
     unspent: HotCredits,
 }
 
-/// What the hot creditor has been sent and has not spent.
+/// What has been paid to the hot creditor and not yet spent. An amount moves from `fresh` through
+/// `delayed` to `spendable`, one step in each `SPENDING_LAG`.
 #[derive(Clone, Debug, Default)]
 struct HotCredits {
     account: u64,
@@ -86,7 +91,8 @@ struct HotCredits {
 }
 
 impl Workload {
-    /// `rate` new transfers a second. Reads and resubmissions come on top.
+    /// Returns a workload of `rate` new transfers a second. Reads and resubmissions are in addition
+    /// to that.
     pub fn new(population: Population, seed: u64, rate: u64) -> Self {
         Self {
             population,
@@ -103,7 +109,8 @@ impl Workload {
         }
     }
 
-    /// One generator's part of it. Poisson streams add up to a Poisson stream.
+    /// Returns one generator's share of the workload. The sum of Poisson streams is a Poisson
+    /// stream, so the total keeps its distribution.
     pub fn share(self, Share { place, of }: Share) -> Self {
         let own_seed = self.seed ^ u64::from(place) << 48;
         Self {
@@ -130,7 +137,8 @@ impl Workload {
         Transfer::new(id, debit, credit, amount).expect("the accounts differ")
     }
 
-    /// With the accounts in it, a seed used twice on one cluster does not repeat an ID.
+    /// Draws a transfer ID. It depends on the account numbers too, so that a seed which is used
+    /// twice on one cluster does not repeat an ID.
     fn id(&mut self, debit: u64) -> TransferId {
         let accounts = self.population.account(0).get();
         if !self.population.shape.structured {
@@ -142,7 +150,8 @@ impl Workload {
         TransferId(if bank % 2 == 0 { id } else { id.rotate_left(80) })
     }
 
-    /// The amounts are as large as the balances, so any debit's fate may hang on those in flight.
+    /// Draws a payment whose amount is as large as the balances, so that any debit's outcome may
+    /// depend on the transfers in flight.
     fn payment_near_limits(&mut self) -> (u64, u64, u64) {
         let len = self.population.accounts();
         let debit = self.random.random_range(0..len);
@@ -150,7 +159,7 @@ impl Workload {
         (debit, credit, (THIN_BALANCE as f64).powf(self.random.random()) as u64)
     }
 
-    /// The two accounts' indexes, and the amount.
+    /// Draws a payment: the indexes of the debit and credit accounts, and the amount.
     fn payment(&mut self) -> (u64, u64, u64) {
         let Shape { hot_debit_percent, hot_credit_percent, .. } = self.population.shape;
         let [hot_debits, hot_credits] =
@@ -182,7 +191,8 @@ impl Workload {
         }
     }
 
-    /// An ordinary account to take the debits, and a thin one to take the credits.
+    /// Returns the hot accounts at this time: an ordinary account for the debits, and a thin one
+    /// for the credits.
     pub(crate) fn hot_accounts_at(&self, time: Duration) -> (u64, u64) {
         let draw = scramble(self.seed, time.as_secs() / HOT_PERIOD.as_secs());
         let first_thin = self.population.first_thin();

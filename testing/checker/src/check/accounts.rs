@@ -1,5 +1,6 @@
-//! Everything that happened to one account: its limit and the total (P3), and its declines (P6).
-//! No money may move while it is blocked, closed or suspended.
+//! Checks everything that happened to one account: that it stayed within its limit and that the
+//! total is conserved (P3), and that no decline was false (P6). It also checks that no money moved
+//! while the account was blocked, closed or suspended.
 
 use ledger::{AccountId, AccountStatus, Change, MemberId, Opening, OverdraftLimit, Transfer};
 
@@ -13,7 +14,7 @@ use super::take_while;
 use super::timeline::{Leg, Timeline};
 use crate::{Promise, Request, Time, Verdict};
 
-/// A decline whose reason is a claim about the balance of `account`.
+/// A decline whose reason says something about the balance of `account`.
 #[derive(Clone, Copy, Debug)]
 struct Decline {
     account: AccountId,
@@ -22,12 +23,12 @@ struct Decline {
     answered: Time,
 }
 
-/// What the first pass hands to the second.
+/// What the first pass, over the IDs, hands to the second pass, over the accounts.
 #[derive(Debug, Default)]
 pub(super) struct Accounts {
     shards: Shards<AccountShard>,
     pub settings: AccountSettings,
-    /// What has come from the issuer since the openings.
+    /// The sum of the acknowledged fundings.
     funded: i128,
 }
 
@@ -55,7 +56,8 @@ impl Accounts {
         self.shards.iter().map(|shard| &*shard.openings)
     }
 
-    /// Enters a transfer that settled; or, if it was never acknowledged, one that may have.
+    /// Records a transfer that settled. If `acknowledged` is `Time::NEVER`, it only may have
+    /// settled.
     pub fn enter(&mut self, transfer: Transfer, sent: Time, acknowledged: Time) {
         let amount = transfer.amount.get().cast_signed();
         for (account, change) in [(transfer.debit, -amount), (transfer.credit, amount)] {
@@ -63,7 +65,8 @@ impl Accounts {
         }
     }
 
-    /// `account` is the debit for a lack of funds, and the credit for an overflow.
+    /// Records a decline. `account` is the debit account if the reason was insufficient funds, and
+    /// the credit account if it was an overflow.
     pub fn enter_decline(
         &mut self,
         account: AccountId,
@@ -121,7 +124,8 @@ impl Accounts {
 }
 
 impl AccountShard {
-    /// Returns how far the accounts that were read at the end have moved in all.
+    /// Checks each account in this shard. Returns the total change in the balances of those that
+    /// were read at the end.
     fn judge(
         mut self,
         settings: &AccountSettings,
@@ -175,7 +179,7 @@ impl AccountShard {
             if one.account == next.account && one != next {
                 verdict.report(
                     Promise::Recording,
-                    format_args!("account {} opens on two sets of terms", one.account),
+                    format_args!("account {} has two different openings", one.account),
                 );
             }
         }
@@ -198,7 +202,7 @@ fn next_account(
 
 pub(super) struct Account<'a> {
     pub opening: &'a Opening,
-    /// In the order of their sending.
+    /// Sorted by the time at which they were sent.
     pub legs: &'a [Leg],
     pub timeline: &'a Timeline,
     pub settings: &'a AccountSettings,
@@ -206,9 +210,11 @@ pub(super) struct Account<'a> {
 }
 
 impl Account<'_> {
-    /// What the account could spend at the start, under this limit.
+    /// Returns what the account could have spent at the start, with this overdraft limit.
     fn funds(&self, limit: Option<OverdraftLimit>) -> i128 {
-        self.opening.balance.spendable(limit.expect("some limit always stands"))
+        self.opening
+            .balance
+            .spendable(limit.expect("an account always has at least one possible limit"))
     }
 
     pub fn may_be(&self, status: AccountStatus, span: Span) -> bool {
@@ -228,7 +234,8 @@ impl Account<'_> {
         }
     }
 
-    /// At each acknowledgement, even the kindest order must leave the balance in range.
+    /// Checks that the balance can have been in range at each acknowledgement, in the order of
+    /// events that is most favourable to the ledger.
     fn judge_limit(&self, verdict: &mut Verdict) {
         let account = self.opening.account;
         for &Leg { acknowledged, .. } in
@@ -276,15 +283,16 @@ impl Account<'_> {
                 verdict.report(Promise::P6, explanation);
             }
         } else if !self.overflows(possible.credits + amount) {
-            // No debit counted here: one that is acknowledged may still be reserved, and take up
-            // room.
+            // No debit is subtracted here. Even an acknowledged debit may not have been posted yet,
+            // so its amount may still count towards an overflow.
             let explanation =
                 format_args!("{request} was declined for overflow at {answered}, though it fits");
             verdict.report(Promise::Answers, explanation);
         }
     }
 
-    /// How far the account has moved in all, if a read began after every leg was acknowledged.
+    /// Returns the account's total change, if a read began after every leg had been acknowledged.
+    /// Otherwise returns zero.
     fn reconcile(&self, reads: &[Read], verdict: &mut Verdict) -> i128 {
         let last = reads.iter().rev().find_map(|read| Some((read.sent, read.balance()?)));
         let closing =

@@ -1,9 +1,9 @@
-//! Everything that was said about one order's ID: it has one outcome, and only operators give
-//! orders.
+//! Checks all the answers under one admin operation's ID. The ID must have one outcome, and only
+//! operators may send admin operations.
 //!
-//! As with a transfer, an order can take effect from its first sending, and has done so by its
-//! first answer. So a late repeat that took effect again shows as an account that does not behave
-//! as it should.
+//! Like a transfer, an operation can take effect from the first time that it is sent, and has taken
+//! effect by its first answer. If a late retry took effect again, the checks of the account would
+//! report it.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,7 +16,8 @@ use super::cutoffs::Cutoffs;
 use super::settings::Span;
 use crate::{AdminAnswer, AdminAttempt, AdminRequest, Promise, Time, Verdict};
 
-/// A change that was made or refused; or, if its span never ends, one that may have been made.
+/// A change that was made or refused. If its span ends at `Time::NEVER`, it only may have been
+/// made.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ChangeOutcome {
     pub change: Change,
@@ -27,7 +28,7 @@ pub(super) struct ChangeOutcome {
 impl fmt::Display for ChangeOutcome {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let outcome = self.refusal.map_or("done".into(), |reason| format!("refused as {reason:?}"));
-        write!(formatter, "the order to {} was {outcome} {}", self.change, self.span)
+        write!(formatter, "the operation to {} was {outcome} {}", self.change, self.span)
     }
 }
 
@@ -78,7 +79,8 @@ pub(super) fn judge(
     change_outcomes
 }
 
-/// Whether this caller can be given this kind of answer to this request. If not, that is reported.
+/// Whether this caller may be given this kind of answer to this request. Reports a violation if
+/// not.
 fn fits(attempt: &AdminAttempt, at: Time, answer: &AdminAnswer, verdict: &mut Verdict) -> bool {
     use AdminAnswer::*;
     let &AdminAttempt { caller, request, sent, .. } = attempt;
@@ -105,14 +107,18 @@ fn fits(attempt: &AdminAttempt, at: Time, answer: &AdminAnswer, verdict: &mut Ve
     fits && at >= sent
 }
 
-/// What was done under the ID and when. If nobody was told, then each thing that may have been.
+/// Returns the action that was taken under this ID, and when. If no caller was given an outcome,
+/// returns every action that may have been taken.
 fn outcomes<'a>(
     id: AdminOpId,
     same_id: &[AdminSubmission<'a>],
     verdict: &mut Verdict,
 ) -> Vec<(AdminAction, Span, Option<&'a AdminAnswer>)> {
     let mut report = |what: &str| {
-        verdict.report(Promise::Changes, format_args!("order {} {what}", Uuid::from_u128(id.0)));
+        verdict.report(
+            Promise::Changes,
+            format_args!("admin operation {} {what}", Uuid::from_u128(id.0)),
+        );
     };
     let first_sent =
         |action| same_id.iter().filter(|it| it.action == action).map(|it| it.sent).min();

@@ -1,5 +1,5 @@
-//! Whether a change could be made to its account, or else whether the reason for refusing it was
-//! true.
+//! Checks an operator's change against its account. If the change was made, the account must have
+//! allowed it. If it was refused, the reason must have been true.
 
 use ledger::{AccountStatus, Change, Refusal};
 
@@ -8,7 +8,7 @@ use super::admin::ChangeOutcome;
 use super::settings::Span;
 use crate::{Promise, Time, Verdict};
 
-/// `account` is `None` if it does not exist.
+/// `account` is `None` if the account does not exist.
 pub(super) fn judge(
     change_outcome: &ChangeOutcome,
     account: Option<&Account<'_>>,

@@ -1,8 +1,10 @@
-//! A cut-off adds up to zero, never changes, and is of an instant between its order and its answer.
+//! Checks cut-offs. Each must add up to zero, never change, and describe one instant between its
+//! request and its answer.
 //!
-//! For the last, each member's position must hold all its legs that were acknowledged before the
-//! order, and none that was first sent after the answer; and it must be the very sum of its feed up
-//! to that cut-off. Both can be judged only if the history has all of the member's legs.
+//! To check the instant, each member's position must include all its legs that were acknowledged
+//! before the request, and none that was first sent after the answer. The position must also equal
+//! the sum of the member's feed up to that cut-off. Both checks need a history that has all of the
+//! member's legs.
 
 use std::collections::BTreeMap;
 
@@ -20,11 +22,13 @@ pub(super) struct Cutoffs(BTreeMap<CutoffNumber, (Cutoff, Span)>);
 #[derive(Debug)]
 pub(super) struct Gains {
     cutoffs: Vec<(Cutoff, Span)>,
-    /// How the two bounds move from one cut-off to the next, with a last place for what is in none.
+    /// For each member, how its lower and upper bounds change at each cut-off. The last element is
+    /// for the legs that are in no cut-off.
     steps: BTreeMap<MemberId, Vec<(i128, i128)>>,
 }
 
-/// What each member's feed adds up to in each epoch, and through which cut-off it is complete.
+/// For each member, the sum of its feed in each cut-off period, and the last cut-off through which
+/// the feed is complete.
 #[derive(Debug, Default)]
 pub(super) struct FeedSums(BTreeMap<MemberId, (BTreeMap<CutoffNumber, i128>, CutoffNumber)>);
 
@@ -58,12 +62,15 @@ impl Cutoffs {
             verdict.report(Promise::Cutoffs, explanation);
         }
         if self.0.insert(number, (cutoff.clone(), span)).is_some() {
-            verdict
-                .report(Promise::Cutoffs, format_args!("two orders were given cut-off {number}"));
+            verdict.report(
+                Promise::Cutoffs,
+                format_args!("two operations were given cut-off {number}"),
+            );
         }
     }
 
-    /// Call it once all are taken.
+    /// Checks the answer to a request for a cut-off. Call it after `taken` has been called for
+    /// every cut-off.
     pub fn judge_fetch(&self, attempt: &AdminAttempt, verdict: &mut Verdict) {
         let (AdminRequest::Fetch(asked), Some((at, answer))) = (attempt.request, &attempt.answer)
         else {
@@ -97,8 +104,8 @@ impl Cutoffs {
         }
     }
 
-    /// A cut-off comes after all those with lower numbers, which narrows the spans and puts them in
-    /// order.
+    /// Checks the order of the cut-offs, and returns empty bounds for them. Each cut-off happens
+    /// after all those with lower numbers, which narrows the time in which it can have happened.
     pub fn into_gains(self, is_whole_ledger: bool, verdict: &mut Verdict) -> Gains {
         let mut cutoffs: Vec<_> = self.0.into_values().collect();
         let (mut from, mut to) = (Time(0), Time::NEVER);

@@ -1,12 +1,13 @@
-//! P5: while the link is cut, at most one site accepts transfers.
+//! Checks P5: while the link between the sites is cut, at most one site accepts transfers.
 //!
-//! Only an ID that nobody had sent before the cut counts. An older one may have been decided in
-//! time for both sites to know, and either may then repeat its outcome.
+//! Only an ID that was first sent during the cut counts. An older one may have been decided early
+//! enough for both sites to know, and either site may then replay its outcome.
 
 use super::ids::Submission;
 use crate::{Fault, Promise, Time, Verdict};
 
-/// Ordered so that of two changes at one instant the healing prevails, which favours the ledger.
+/// If the link is cut and healed at the same instant, this type's order puts the healing last. That
+/// is the interpretation that favours the ledger.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(super) struct LinkChange {
     at: Time,
@@ -31,7 +32,7 @@ struct Cut {
     examples: [Option<Submission>; 2],
 }
 
-/// In order, and disjoint.
+/// The cuts in order of time. They do not overlap.
 pub(super) struct Cuts(Vec<Cut>);
 
 impl Cuts {
@@ -50,7 +51,8 @@ impl Cuts {
         Self(cuts)
     }
 
-    /// Takes all the attempts under one ID, in the order of their sending.
+    /// Records all the attempts under one ID, which must be sorted by the time at which they were
+    /// sent.
     pub fn observe(&mut self, same_id: &[Submission]) {
         let begun = self.0.partition_point(|cut| cut.from < same_id[0].sent);
         let Some(cut) = self.0[..begun].last_mut() else { return };

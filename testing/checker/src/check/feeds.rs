@@ -1,8 +1,9 @@
-//! A feed has each of its member's postings once, each account's in order, and nothing else.
+//! Checks feeds. A feed must have each of its member's postings exactly once, each account's
+//! postings in order, and nothing else.
 //!
-//! Account by account, each balance must follow from the one before, which finds a gap or a repeat
-//! at once. ID by ID, each posting must be a leg of a settled transfer, and at the end no leg may
-//! be missing.
+//! For each account, every running balance must follow from the one before, which detects a gap or
+//! a duplicate at once. For each ID, every posting must be a leg of a settled transfer, and no leg
+//! may be missing from a feed that was read to its end.
 
 use std::fmt;
 
@@ -14,7 +15,7 @@ use super::queries::IdHistory;
 use super::shards::Shards;
 use crate::{Page, Promise, Request, Time, Verdict};
 
-/// A posting, and where in whose feed it was seen.
+/// A posting, with the feed in which it was seen and its place there.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SeenPosting {
     pub posting: Movement,
@@ -49,8 +50,8 @@ impl Feeds {
         self.pages.push(Summary { member, number, earliest_cutoff, complete_through, is_last });
     }
 
-    /// Returns the transfers' postings by ID, and the members whose feeds were read to the end,
-    /// sorted.
+    /// Checks the feeds account by account. Returns the transfers' postings, sharded by ID, and a
+    /// sorted list of the members whose feeds were read to the end.
     pub fn judge(
         mut self,
         accounts: &Accounts,
@@ -99,8 +100,10 @@ fn judge_account(seen_postings: &[SeenPosting], opening: Option<&Opening>, verdi
     verdict.checked.postings += seen_postings.len() as u64;
     for seen_posting @ SeenPosting { posting, member, .. } in seen_postings {
         if opening.is_none_or(|opening| opening.member != *member) {
-            verdict
-                .report(Promise::Feeds, format_args!("{seen_posting}, whose account that is not"));
+            verdict.report(
+                Promise::Feeds,
+                format_args!("{seen_posting}, but that member does not own the account"),
+            );
             continue;
         }
         if before.checked_add(posting.change) != Some(posting.balance.0) {
@@ -113,7 +116,8 @@ fn judge_account(seen_postings: &[SeenPosting], opening: Option<&Opening>, verdi
     }
 }
 
-/// The story's sightings are in the order of their amounts, so the debit is first.
+/// Checks the postings that were seen under one ID. They are sorted by amount, so the debit is
+/// first.
 pub(super) fn judge_legs(history: &IdHistory, ended: &[MemberId], verdict: &mut Verdict) {
     let decision = history.decision();
     let explains = |transfer: Transfer| {

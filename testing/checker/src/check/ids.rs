@@ -1,7 +1,9 @@
-//! Everything that was said about one ID: P2, who may debit, and the reasons that need no balance.
+//! Checks all the answers under one ID: that it has one outcome (P2), that only an entitled caller
+//! could debit, and that a decline's reason is true if that does not depend on a balance.
 //!
-//! A transfer can take effect from its *first* sending by someone entitled to send it, and has done
-//! so by its *first* answer. Those two times are all that the accounts are told about its retries.
+//! A transfer can take effect from the *first* time that an entitled caller sends it, and has taken
+//! effect by its *first* answer. However often it is retried, the checks of the accounts are given
+//! only those two times.
 
 use std::fmt;
 
@@ -12,7 +14,7 @@ use super::accounts::Accounts;
 use super::settings::Span;
 use crate::{Answer, Promise, Request, Site, Time, Verdict};
 
-/// An attempt at a transfer, packed for tens of millions.
+/// An attempt at a transfer. It is kept small, because a history has tens of millions.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Submission {
     pub transfer: Transfer,
@@ -21,7 +23,7 @@ pub(super) struct Submission {
     pub sent: Time,
     pub answered: Time,
     pub told: Told,
-    /// These two are looked up once the whole history is in.
+    /// The two owners are filled in once the whole history has been recorded.
     pub debit_owner: Option<MemberId>,
     pub credit_owner: Option<MemberId>,
 }
@@ -53,7 +55,7 @@ impl Submission {
         Self { transfer, caller, site, sent, answered, told, debit_owner: None, credit_owner: None }
     }
 
-    /// Whether its answer could come only from a decision that the cluster had saved.
+    /// Whether the answer shows that the cluster had durably decided this ID.
     pub fn proves_a_decision(&self) -> bool {
         matches!(self.told, Told::Decided { .. } | Told::Conflict)
     }
@@ -62,6 +64,7 @@ impl Submission {
         if let Told::Decided { outcome, .. } = self.told { Some(outcome) } else { None }
     }
 
+    /// Whether the caller may debit the account.
     pub fn is_entitled(&self) -> bool {
         self.debit_owner
             .map_or(self.caller == Caller::Operator, |owner| self.caller.acts_for(owner))
@@ -89,7 +92,7 @@ impl fmt::Display for Submission {
     }
 }
 
-/// `same_id` holds all the attempts under one ID, in the order of their sending.
+/// Checks one ID. `same_id` holds all its attempts, sorted by the time at which they were sent.
 pub(super) fn judge(same_id: &[Submission], accounts: &mut Accounts, verdict: &mut Verdict) {
     for submission in same_id {
         judge_entitlement(submission, verdict);
@@ -113,7 +116,8 @@ pub(super) fn judge(same_id: &[Submission], accounts: &mut Accounts, verdict: &m
     judge_outcome(first, outcome, sent, accounts, verdict);
 }
 
-/// A stranger may be told of a true conflict as well, since that reveals nothing of any account.
+/// Checks that a caller is forbidden exactly when it may not debit. Such a caller may also be told
+/// of a true conflict, because that reveals nothing about any account.
 fn judge_entitlement(submission: &Submission, verdict: &mut Verdict) {
     verdict.checked.forbidden += u64::from(submission.told == Told::Forbidden);
     verdict.checked.conflicts += u64::from(submission.told == Told::Conflict);
@@ -143,7 +147,10 @@ fn judge_repeats(same_id: &[Submission], first: &Submission, verdict: &mut Verdi
             && let Some(other) =
                 original.replace(submission).or((first.answered < submission.sent).then_some(first))
         {
-            verdict.report(Promise::P2, format_args!("carried out twice: {other}; {submission}"));
+            verdict.report(
+                Promise::P2,
+                format_args!("answered twice as new, not as replayed: {other}; {submission}"),
+            );
         }
     }
 }
@@ -196,7 +203,8 @@ fn judge_outcome(
     }
 }
 
-/// Nobody was told an outcome, so each content that no conflict rules out may have settled.
+/// Handles an ID for which no client was given an outcome. Each transfer that was sent under it may
+/// have settled, unless it was answered with a conflict.
 fn judge_undecided(same_id: &[Submission], accounts: &mut Accounts, verdict: &mut Verdict) {
     let first_conflict = conflicts(same_id).min_by_key(|conflict| conflict.answered);
     let decided_by = first_conflict.map_or(Time::NEVER, |conflict| conflict.answered);

@@ -1,4 +1,5 @@
-//! A lookup tells the truth, to the two members and operators only, and brings nothing about.
+//! Checks lookups. A lookup must return the true decision, only to the transfer's two members and
+//! to operators, and must never cause a transfer.
 
 use service::Caller;
 use uuid::Uuid;
@@ -25,7 +26,7 @@ fn discrepancy(
     history: &IdHistory,
 ) -> Option<String> {
     let decision = history.decision();
-    // If nobody learnt the decision, any content that was sent in time may hold the ID.
+    // If no client learnt the decision, any transfer that was sent in time may hold the ID.
     let mut holders = history
         .causes(answered)
         .filter(|it| decision.is_none_or(|known| known.transfer == it.transfer));
@@ -35,15 +36,15 @@ fn discrepancy(
             (taken < sent).then(|| format!("though the ID was known at {taken} to be taken"))
         }
         Found::Forbidden => holders.all(|holder| is_party(caller, holder)).then(|| {
-            "though no transfer that is not the caller's business can have held the ID".into()
+            "though the caller is a party to every transfer that can have held the ID".into()
         }),
         Found::Decision(told) if Some(told) != decision => {
             Some(format!("though another was told {decision:?}"))
         }
         Found::Decision(_) => match holders.next() {
-            None => Some("though nobody who may had sent that transfer".into()),
+            None => Some("though no entitled caller had sent that transfer".into()),
             Some(holder) => {
-                (!is_party(caller, holder)).then(|| "which is not the caller's business".into())
+                (!is_party(caller, holder)).then(|| "though the caller is not a party to it".into())
             }
         },
     }

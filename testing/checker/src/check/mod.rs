@@ -1,13 +1,15 @@
-//! Judges a history in two passes, each a sort and a scan.
+//! Judges a history in two passes, each of which is a sort and a scan.
 //!
-//! The first goes ID by ID (`ids`, `cuts`, `past`), and boils each one's attempts down to what it
-//! did to two accounts, and between which times. The second goes account by account (`accounts`,
-//! `reads`). Operators' `orders` are few, and are judged before both: they say what each account's
-//! `terms` can have been. Nothing searches for one order of everything: no promise asks for one,
-//! and there may be none.
+//! The first pass goes through the transfer IDs (`ids`, `cuts`, `queries`). It reduces each ID's
+//! attempts to an effect on two accounts, and the times between which that effect happened. The
+//! second pass goes through the accounts (`accounts`, `reads`). Admin operations are few, and are
+//! judged before both passes (`admin`), because they determine what status and limit each account
+//! can have had (`settings`). The checker does not search for one total order of all events. No
+//! promise requires one, and there may be none.
 //!
-//! Invariant: every doubt favours the ledger. A transfer whose outcome nobody learnt may take
-//! effect at any time after its sending, or never. So a violation is a proof, never a suspicion.
+//! Invariant: every doubt is resolved in the ledger's favour. For example, a transfer whose outcome
+//! no client learnt may take effect at any time after it was sent, or never. A reported violation
+//! is therefore certain.
 
 mod accounts;
 mod admin;
@@ -34,7 +36,7 @@ use crate::{AdminAttempt, Answer, Attempt, Event, Promise, Request, Time, Verdic
 
 type Submissions = Shards<Vec<Submission>>;
 
-/// Takes a history's events in any order, cheaply, and judges them at the end.
+/// Accepts a history's events in any order, doing little work for each, and judges them at the end.
 #[derive(Debug, Default)]
 pub struct Checker {
     by_debit: Submissions,
@@ -117,7 +119,7 @@ impl Checker {
         }
     }
 
-    /// Whether an answer says anything about its request. One that makes no sense is reported here.
+    /// Whether an answer says anything about its request. An impossible answer is reported here.
     fn is_conclusive(&mut self, attempt: &Attempt, answered: Time, answer: Answer) -> bool {
         let Attempt { request, sent, .. } = attempt;
         if answered < *sent {
@@ -142,7 +144,8 @@ impl Checker {
     }
 }
 
-/// Passes each submission through the shards of its two accounts, and leaves it in that of its ID.
+/// Fills in the owners of each submission's two accounts, and returns the submissions sharded by
+/// ID. It works one shard of accounts at a time, to stay in the cache.
 fn look_up_accounts(by_debit: Submissions, accounts: &Accounts) -> Submissions {
     let (mut by_credit, mut by_id) = (Submissions::default(), Submissions::default());
     for (shard, owners) in by_debit.into_iter().zip(accounts.owners_by_shard()) {

@@ -1,4 +1,4 @@
-//! Holds what lookups and feeds said of an ID against what was submitted under it.
+//! Compares what lookups and feeds showed under each ID with what was submitted under it.
 
 use ledger::{Decision, MemberId, Outcome};
 
@@ -15,17 +15,17 @@ pub(super) struct Queries {
     pub feeds: Feeds,
 }
 
-/// All that a history has under one ID.
+/// Everything in a history that concerns one transfer ID.
 pub(super) struct IdHistory<'a> {
-    /// In the order of their sending.
+    /// Sorted by the time at which they were sent.
     pub submissions: &'a [Submission],
     pub lookups: &'a [Lookup],
     pub seen_postings: &'a [SeenPosting],
 }
 
 impl Queries {
-    /// Judges the feeds by themselves, and returns a judge for each shard of submissions, sorted by
-    /// ID.
+    /// Checks the feeds on their own, and returns one function for each shard. Each checks that
+    /// shard's lookups and postings against its submissions, which must be sorted by ID.
     pub fn judges(
         self,
         accounts: &Accounts,
@@ -41,7 +41,7 @@ impl Queries {
     }
 }
 
-/// `ended` is the members whose feeds were read to the end, sorted.
+/// `ended` is a sorted list of the members whose feeds were read to the end.
 fn judge_shard(
     mut submissions: &[Submission],
     mut lookups: Vec<Lookup>,
@@ -70,8 +70,8 @@ fn judge_shard(
 }
 
 impl IdHistory<'_> {
-    /// What anyone was told of the ID's decision. If they were told different things, that is
-    /// reported.
+    /// Returns the decision that some caller was given. Callers that were given different decisions
+    /// are reported by other checks.
     pub fn decision(&self) -> Option<Decision> {
         let told =
             |it: &Submission| Some(Decision { transfer: it.transfer, outcome: it.outcome()? });
@@ -81,7 +81,7 @@ impl IdHistory<'_> {
         self.submissions.iter().find_map(told).or_else(|| self.lookups.iter().find_map(found))
     }
 
-    /// The submissions that could have brought a decision about by `time`.
+    /// Returns the submissions that could have caused a decision by `time`.
     pub fn causes(&self, time: Time) -> impl Iterator<Item = &Submission> {
         self.submissions.iter().filter(move |it| it.sent <= time && it.is_entitled())
     }

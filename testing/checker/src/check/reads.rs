@@ -1,9 +1,9 @@
-//! P4: a balance is the opening, every leg acknowledged before the read, and some of those in
-//! flight.
+//! Checks P4. A balance must equal the opening balance, plus every leg that was acknowledged before
+//! the read, plus some of the legs that were in flight.
 //!
-//! Every read is held to bounds. Where few legs are in flight, some subset of them must also
-//! explain it to the unit. What a read proves to have happened binds every read that begins after
-//! its answer.
+//! Every read is checked against a lower and an upper bound. If few legs are in flight, some subset
+//! of them must also give the balance exactly. Whatever a read shows to have happened must also be
+//! shown by every read that begins after its answer.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -17,11 +17,11 @@ use super::settings::{AccountSettings, Span};
 use super::timeline::Turnover;
 use crate::{Answer, Promise, Time, Verdict};
 
-/// Each one more doubles the search, and makes it likelier that a wrong balance is explained by
-/// luck.
+/// The most legs in flight for which a read is checked exactly. Each further leg doubles the
+/// search, and makes it more likely that a wrong balance matches some subset by chance.
 const IN_FLIGHT_MAX: usize = 12;
 
-/// An answered attempt at a balance, packed for tens of millions.
+/// A balance read that was answered. It is kept small, because a history has tens of millions.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Read {
     pub account: AccountId,
@@ -59,7 +59,7 @@ impl Read {
         if let Told::Account { balance, .. } = self.told { Some(balance) } else { None }
     }
 
-    /// Judges all that it was told, bar the balance.
+    /// Checks everything in the answer except the balance.
     pub fn judge_settings(
         &self,
         opening: Option<&Opening>,
@@ -101,7 +101,7 @@ impl fmt::Display for Read {
     }
 }
 
-/// `reads` are in the order of their sending.
+/// Checks one account's reads, which must be sorted by the time at which they were sent.
 pub(super) fn judge_balances(account: &Account<'_>, reads: &[Read], verdict: &mut Verdict) {
     let mut scan = ReadScan::default();
     for read in reads {
@@ -142,16 +142,19 @@ enum Discrepancy {
     Unexplained(usize),
 }
 
-/// What is known of one account as its reads go by.
+/// What the earlier reads of one account have shown, as its reads are checked in order.
 #[derive(Default)]
 struct ReadScan {
-    /// The least turnover that the reads already answered have proved.
+    /// The least credits and debits that must have happened, given the reads that have been
+    /// answered.
     proved: Turnover,
-    /// The same for each read that is not answered yet, by the time of its answer.
+    /// The same bounds from each read that was not yet answered when the present one was sent,
+    /// ordered by the time of its answer.
     proofs: BinaryHeap<Reverse<(Time, Turnover)>>,
     /// How many legs have been put in `open`.
     opened: usize,
-    /// Legs that may be in flight, each with the first answer of a read that must have seen it.
+    /// The legs that may be in flight. Each has the earliest time at which a read that must have
+    /// included it was answered.
     open: Vec<(usize, Time)>,
 }
 
@@ -214,8 +217,8 @@ impl ReadScan {
         self.proved.debits = self.proved.debits.max(proof.debits);
     }
 
-    /// Whether some of the legs in flight sum to `target`. Any that every such choice needs has
-    /// been seen, and no later read may leave it out.
+    /// Whether some subset of the legs in flight adds up to `target`. A leg that is in every such
+    /// subset is marked as seen, and no later read may leave it out.
     fn find_subset(
         &mut self,
         account: &Account<'_>,
@@ -249,7 +252,7 @@ impl ReadScan {
     }
 }
 
-/// As bit masks. It walks a Gray code, so each subset costs one addition.
+/// Returns the subsets as bit masks. It follows a Gray code, so each subset costs one addition.
 fn subsets_summing_to(target: i128, changes: &[i128]) -> impl Iterator<Item = u32> {
     let (mut subset, mut sum) = (0, 0);
     (0..1_u32 << changes.len()).filter_map(move |step| {

@@ -1,9 +1,9 @@
-//! What an account's status and limit can have been at some time, given the changes that operators
-//! made.
+//! Works out which statuses and limits an account can have had at a given time, from the changes
+//! that operators made.
 //!
-//! Each is a register. A value is ruled out only if its change was not sent yet, or if another
-//! change had surely come after it and was surely done. Changes are few, so they are simply
-//! searched.
+//! Each setting is treated as a linearizable register. A value is ruled out only if its change had
+//! not been sent yet, or if another change certainly came after it and had certainly completed.
+//! Changes are few, so a linear search is enough.
 
 use std::fmt;
 
@@ -13,7 +13,8 @@ use ledger::{AccountId, AccountStatus, Change, MemberId, Opening, OverdraftLimit
 use super::admin::ChangeOutcome;
 use crate::Time;
 
-/// Something happened at an instant between these. If `to` is `Time::NEVER`, perhaps it never did.
+/// An interval in which something happened. If `to` is `Time::NEVER`, it may not have happened at
+/// all.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Span {
     pub from: Time,

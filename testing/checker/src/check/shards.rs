@@ -1,7 +1,7 @@
-//! Splits tens of millions of records by a key, so that they can be handled a cache-full at a time.
+//! Splits tens of millions of records into shards by a key, so that each shard fits in the cache.
 //!
-//! One table of 30 million accounts misses the cache at every lookup, and one list is copied whole
-//! each time it grows. A shard is also freed as soon as it has been used.
+//! A single table of 30 million accounts would miss the cache at every lookup, and a single list
+//! would be copied whole each time it grew. A shard can also be freed as soon as it has been used.
 
 const SHARD_BITS: u32 = 8;
 
@@ -15,7 +15,8 @@ impl<T: Default> Default for Shards<T> {
 }
 
 impl<T> Shards<T> {
-    /// A key has the same place in every `Shards`, and in every run.
+    /// Returns the shard for a key. A key maps to the same shard in every `Shards` and in every
+    /// run.
     pub fn of(&mut self, key: impl Into<u128>) -> &mut T {
         let key = key.into();
         let mixed = (key as u64 ^ (key >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);

@@ -1,14 +1,14 @@
-//! How much can have moved through one account by a given time, and how much must have.
+//! Computes how much can have moved through one account by a given time, and how much must have.
 //!
-//! Credits and debits are summed apart, because each sum only ever grows. That gives bounds on a
-//! balance in logarithmic time, however many transfers are in flight.
+//! Credits and debits are summed separately, so that each sum only grows with time. That gives
+//! bounds on a balance in logarithmic time, however many transfers are in flight.
 
 use ledger::AccountId;
 
 use crate::Time;
 
-/// One side of a transfer. It took effect between `sent` and `acknowledged`; or, if `acknowledged`
-/// is `Time::NEVER`, perhaps not at all.
+/// One side of a transfer. It took effect between `sent` and `acknowledged`. If `acknowledged` is
+/// `Time::NEVER`, it may not have taken effect at all.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Leg {
     pub account: AccountId,
@@ -18,7 +18,7 @@ pub(super) struct Leg {
     pub acknowledged: Time,
 }
 
-/// Sums of legs, both positive.
+/// The sum of some credits and the sum of some debits. Neither is negative.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
 pub(super) struct Turnover {
     pub credits: i128,
@@ -31,7 +31,8 @@ impl Turnover {
     }
 }
 
-/// Reused from account to account, since most have only a leg or two.
+/// One account's legs, indexed by time. One value is reused for all accounts to save allocations,
+/// since most accounts have only a leg or two.
 #[derive(Default)]
 pub(super) struct Timeline {
     sent: RunningSum,
@@ -58,7 +59,8 @@ impl Timeline {
 #[derive(Default)]
 struct RunningSum {
     changes: Vec<(Time, i64)>,
-    /// Of every `STRIDE`th prefix of `changes`. To keep them all would treble the memory.
+    /// The sum of every `STRIDE`th prefix of `changes`. Keeping every prefix's sum would treble the
+    /// memory.
     sums: Vec<Turnover>,
 }
 

@@ -1,5 +1,5 @@
-//! Operators' changes and cut-offs: each broken promise planted, beside the legal history that is
-//! most like it.
+//! Tests the checks of operators' changes and cut-offs. Each violation is paired with the most
+//! similar legal history.
 
 use ledger::{AdminAction, Change, Cutoff, CutoffNumber, Position, TransferId};
 use meridian_checker::Promise::{Answers, Changes, Cutoffs, P3, P4, P6};
@@ -27,7 +27,7 @@ fn request(words: &[&str]) -> AdminRequest {
         [_, "fund", account, amount] => AdminAction::Change(Change::Fund(number(account), number(amount))),
         [_, "suspend", member] => AdminAction::Change(Change::Suspend(number(member))),
         [_, "reinstate", member] => AdminAction::Change(Change::Reinstate(number(member))),
-        _ => panic!("not an order: {words:?}"),
+        _ => panic!("not an admin operation: {words:?}"),
     };
     AdminRequest::Operation(TransferId(number(&words[0][1..])), action)
 }
@@ -154,7 +154,7 @@ fn a_cutoff_has_all_that_came_before_it_nothing_that_came_after_and_no_half_of_a
     for wrong in ["7:0 8:0", "7:-7 8:7", "7:-1 8:3"] {
         breaks(&[Cutoffs], &format!("{AROUND_A_CUTOFF} 1 {wrong}"));
     }
-    // With others at work in the ledger, the positions prove nothing.
+    // If other clients may be using the ledger, the positions prove nothing.
     passes("20-30 op o1 cutoff => 1 7:-7 8:7");
 }
 

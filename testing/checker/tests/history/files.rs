@@ -1,4 +1,4 @@
-//! A history comes back from a file whole, or not at all.
+//! Tests that a history is either read back from its file complete, or rejected.
 
 use meridian_checker::{Event, Fault, ReadError, Reader, Time, Writer, read_lines, write_line};
 
@@ -38,7 +38,7 @@ fn both_forms_keep_every_event() {
     assert_eq!(read_lines(&*text).collect::<Result<Vec<_>, _>>().unwrap(), events);
 }
 
-/// The encoding follows from types in other crates. If this fails, raise the format's version.
+/// The encoding depends on types in other crates. If this test fails, raise the format's version.
 #[test]
 fn the_format_does_not_drift() {
     let file = write(&scenario::events(SCENARIO));

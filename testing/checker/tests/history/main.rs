@@ -1,9 +1,10 @@
-//! A checker must catch every kind of broken promise, and never accuse an honest ledger.
+//! Tests that the checker detects every kind of broken promise, and reports nothing for a correct
+//! ledger.
 
 mod files;
 #[rustfmt::skip]
 mod admin;
-#[rustfmt::skip] // It would double the length of each story.
+#[rustfmt::skip] // It would double the length of each scenario.
 mod queries;
 mod planted;
 mod reference;

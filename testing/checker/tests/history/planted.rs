@@ -1,4 +1,5 @@
-//! Each kind of violation, planted and caught. `unusual` has the legal histories next to them.
+//! Tests that the checker detects each kind of violation. `unusual` has similar histories that are
+//! legal.
 
 use meridian_checker::Promise::{Answers, P2, P3, P4, P5, P6, Recording};
 use meridian_checker::{Answer, Event};

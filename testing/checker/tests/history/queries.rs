@@ -1,4 +1,4 @@
-//! Each way in which a lookup or a feed can go wrong is planted, and must be found.
+//! Tests that the checker detects each way in which a lookup or a feed can be wrong.
 
 use meridian_checker::Promise::{Feeds, Lookups};
 use meridian_checker::{Event, read_lines, write_line};

@@ -1,5 +1,6 @@
-//! Random histories from a plain one-machine ledger behind a slow and lossy network. Honest, it
-//! must never be accused. Given a bug, it must be caught.
+//! Tests the checker on random histories from a simple single-machine ledger behind a slow and
+//! lossy network. The checker must report nothing while that ledger is correct, and must detect
+//! each bug that is put into it.
 
 use std::collections::BTreeMap;
 
@@ -125,7 +126,7 @@ fn attempts(random: &mut impl Rng) -> Vec<Attempt> {
     (0..150).map(attempt).collect()
 }
 
-/// Ends as a recorder should: it learns every outcome, and then reads every account.
+/// Ends the history as a recorder should: learns every outcome, and then reads every account.
 fn close(attempts: &mut Vec<Attempt>, openings: &[Opening], ledger: &mut Ledger) {
     let transfers = attempts
         .iter()

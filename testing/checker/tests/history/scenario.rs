@@ -1,10 +1,10 @@
-//! Histories written as stories, one event a line.
+//! A text notation for the histories in these tests, with one event on each line.
 //! ```text
 //! account 1 of 7 has 100 limit 20
 //! 10-15 7@a t1 1>2 60 => settled     sent at 10 by member 7 to site A, and answered at 15
 //! 20-25 op@b read 1 => 40            the operator reads account 1
 //! 30 cut
-//! 40-45 op o1 block 1 => done        an order, with the ID 1
+//! 40-45 op o1 block 1 => done        an admin operation, with the ID 1
 //! 50-55 op o2 cutoff => 1 7:-60 8:60 cut-off 1, by which member 7 has lost 60 and member 8 has gained it
 //! 40-45 8 finds t1 1>2 60 settled    member 8 looks t1 up
 //! 50 feed 8 t1 2<1 60 = 60 in 3      its feed shows 60 for account 2 from account 1, in cut-off 3
@@ -20,7 +20,7 @@ use meridian_checker::{
 };
 use service::{Caller, RetryReason};
 
-/// Every story starts from these.
+/// The accounts that every scenario starts with.
 const ACCOUNTS: &str = "
     account 1 of 7 has 100 limit 20
     account 2 of 8 has 0 limit 0
@@ -32,7 +32,8 @@ pub fn passes(scenario: &str) -> Verdict {
     breaks(&[], scenario)
 }
 
-/// The story breaks exactly these promises, in whichever order its events are recorded.
+/// Asserts that the scenario breaks exactly these promises, whether its events are recorded
+/// forwards or backwards.
 #[track_caller]
 pub fn breaks(promises: &[Promise], scenario: &str) -> Verdict {
     let events = events(scenario);
@@ -123,7 +124,7 @@ fn lookup(times: &str, who: &str, id: &str, found: &[&str]) -> Event {
     })
 }
 
-/// Pages are in the order of their times.
+/// A page's time is also its sequence number.
 fn page(at: &str, member: &str, shown: &[&str]) -> Event {
     let (mut postings, mut complete_through) = (Vec::new(), CutoffNumber(0));
     match *shown {
@@ -176,8 +177,8 @@ fn answer(told: &[&str]) -> Option<Answer> {
     })
 }
 
-/// A balance comes with the account's own terms, unless it is followed by `as` and another account,
-/// by `limit` and a limit, or by `blocked`.
+/// Parses the answer to a read. A balance is given the account's own member and limit, unless it is
+/// followed by `as` and another account, by `limit` and a limit, or by `blocked`.
 fn read_answer(account: &str, told: &[&str], events: &[Event]) -> Option<Answer> {
     let Ok(balance) = told[0].parse().map(Balance) else { return answer(told) };
     let after = |word| told.iter().position(|&it| it == word).map(|place| told[place + 1]);
@@ -205,7 +206,8 @@ pub fn number<T: TryFrom<u64>>(word: &str) -> T {
         .unwrap_or_else(|| panic!("bad number {word}"))
 }
 
-/// More credits to account 2 in flight, from 1 to 1000, than the checker will search through.
+/// Returns more credits to account 2 than the checker searches exactly. All are in flight from time
+/// 1 to time 1000.
 pub fn many_credits_in_flight() -> String {
     (100..140).map(|id| format!("1-1000 7@a t{id} 3>2 10 => settled\n")).collect()
 }

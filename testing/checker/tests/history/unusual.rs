@@ -1,4 +1,4 @@
-//! Histories that look wrong and are not.
+//! Tests histories that look wrong but are legal.
 
 use meridian_checker::Coverage;
 

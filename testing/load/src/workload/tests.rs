@@ -52,7 +52,7 @@ fn one_in_twenty_is_declined_and_the_hot_creditor_spends_its_takings() {
     let population = Population::new(2, 10_000);
     let transfers = new_transfers(&jobs(2, 10_000, HOT_PERIOD));
     let mut accounts: BTreeMap<_, _> =
-        population.openings().map(|terms| (terms.account, terms)).collect();
+        population.openings().map(|opening| (opening.account, opening)).collect();
     let (hot, _) = commonest(transfers.iter().map(|transfer| transfer.credit));
     let (mut declined, mut taken) = (0, 0);
     for Transfer { debit, credit, amount, .. } in transfers.iter().copied() {
@@ -121,8 +121,9 @@ fn bursts_leave_at_one_instant_and_keep_the_rate() {
 #[test]
 fn near_their_limits_every_bank_has_an_account_and_every_account_runs_short() {
     let (population, jobs) = shaped(140, Shape { near_limits: true, ..Shape::CONTRACT });
-    assert!(population.openings().map(|terms| terms.member).eq(Population::members()));
-    let spendable = |terms: ledger::Opening| (terms.account, terms.balance.spendable(terms.limit));
+    assert!(population.openings().map(|opening| opening.member).eq(Population::members()));
+    let spendable =
+        |opening: ledger::Opening| (opening.account, opening.balance.spendable(opening.limit));
     let mut funds: BTreeMap<_, _> = population.openings().map(spendable).collect();
     let mut ran_short = BTreeSet::new();
     for Transfer { debit, credit, amount, .. } in new_transfers(&jobs) {
