@@ -1,9 +1,9 @@
-//! The disks that a machine has had, any of which may return, and the limit of what the system
-//! survives.
+//! Bad disks. Any disk that a machine has had may come back, within the limits of what the system
+//! promises to survive.
 //!
-//! A volume stays with its machine. The real store refuses a folder that another machine wrote,
-//! even the machine that this one replaced, so a successor starts with no volumes of its
-//! predecessor's.
+//! A volume stays with its machine. The real store refuses a data directory that another machine
+//! wrote, even the machine that this one replaced, so a replacement has none of its predecessor's
+//! volumes.
 
 use std::mem;
 
@@ -23,9 +23,10 @@ pub enum BadDisk {
     Empty,
     /// The last backup.
     Old,
-    /// The same volume with a damaged checkpoint. The store sets the log and all checkpoints aside.
+    /// The same volume with a corrupt checkpoint. The store then sets the log and all checkpoints
+    /// aside.
     Damaged,
-    /// The volume or snapshot at this place in [`crate::machine::Machine::volumes`].
+    /// The volume or snapshot with this index in [`crate::machine::Machine::volumes`].
     Earlier(usize),
 }
 
@@ -43,7 +44,7 @@ impl World<'_> {
         say!(self, Events, "the disk of {} is copied to its volume {volume}", name(node));
     }
 
-    /// Kills a node and swaps its disk. The disk that it had becomes the last of its volumes.
+    /// Kills a node and swaps its disk. The disk that it had is added to its volumes.
     pub fn swap_disk(&mut self, node: NodeId, bad: BadDisk) {
         self.kill(node.into());
         let volume = self.keep_volume(node);
@@ -74,7 +75,7 @@ impl World<'_> {
         coverage.note_if(bad_disks > 2, Seen::ThreeBadDisks);
     }
 
-    /// Starts nodes again with an empty disk or the last backup.
+    /// Restarts nodes, each on an empty disk or on its last backup.
     pub fn restart_on_bad_disk(&mut self, nodes: Nodes) {
         for node in nodes.iter() {
             let bad = self.rng.pick(&[BadDisk::Empty, BadDisk::Old]);
@@ -83,8 +84,8 @@ impl World<'_> {
         self.start(nodes);
     }
 
-    /// Starts nodes again, each with any disk that it could have, unless no system could survive
-    /// that.
+    /// Restarts nodes, each on any disk that it could have. Does nothing if that is beyond what the
+    /// system promises to survive.
     pub fn restart_on_any_disk(&mut self, nodes: Nodes) {
         let nodes = nodes & self.setup.nodes;
         if !self.may_lose_disk(nodes) {
@@ -130,37 +131,38 @@ impl World<'_> {
         self.start(nodes);
     }
 
-    /// Whether the system promises to survive if these nodes lose their disks now, on top of the
-    /// nodes that have not yet made up for a bad disk and those that may yet be replaced.
+    /// Whether the system promises to survive if these nodes lose their disks now. The nodes that
+    /// have not caught up after a bad disk, and those that may still be replaced, count as having
+    /// lost theirs too.
     ///
-    /// This is "How an acknowledged transfer can be lost" in `docs/failures.md`, for each partition
-    /// in turn.
+    /// This applies "How an acknowledged transfer can be lost" in `docs/failures.md` to each
+    /// partition.
     pub fn may_lose_disk(&self, nodes: Nodes) -> bool {
         if !(nodes & self.protected_disks()).is_empty() {
             return false;
         }
         let bad = self.bad_disks() | self.being_replaced | nodes;
         self.partitions().all(|partition| {
-            // A commit may still rest on a replica that has moved away since.
+            // A commit may still depend on the disk of a replica that has since moved away.
             let topologies = self.invariants.topologies.values();
             let replicas: Nodes = topologies.flat_map(|it| it.replicas(group(partition))).collect();
             let lost = bad & (replicas | W);
-            // While both sites serve, a commit is on three disks, at least one in each site, and a
-            // term is on the disks of three voters. The witness may be one of those, and a site has
-            // only two.
+            // While both sites serve, a commit is on three disks, with at least one in each site. A
+            // term is on the disks of three voters. The witness may be one of those three, and each
+            // site has only two voters.
             let is_in_one_site = (lost - A).is_empty() || (lost - B).is_empty();
             (lost.count() <= 2 || is_in_one_site)
                 && Site::BOTH.into_iter().all(|site| self.site_may_lose(site, lost))
         })
     }
 
-    /// While a site serves alone, a commit or a term is on only two disks.
+    /// While a site serves alone, a commit or a term is on only two disks, so only one may be lost.
     fn site_may_lose(&self, site: Site, lost: Nodes) -> bool {
         let voters_lost = (lost & (Nodes::of_site(site) | W)).count();
         voters_lost <= 1 || !self.may_hold_grant(site)
     }
 
-    /// The nodes that have yet to make up for a bad disk.
+    /// Returns the nodes that have not yet caught up after a bad disk.
     pub fn bad_disks(&self) -> Nodes {
         self.setup.nodes.those(|node| !self.machine(node).lost.is_empty())
     }

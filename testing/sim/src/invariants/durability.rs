@@ -81,6 +81,7 @@ impl World<'_> {
         in_both_sites
     }
 
+    /// Whether a grant for the site is on the witness's disk.
     fn is_granted(&self, site: Site) -> bool {
         self.disks_of(W.id()).any(|disk| disk.grant().holder() == Some(site))
     }

@@ -1,7 +1,8 @@
-//! One run of `meridian recover`: the real procedure, with the simulator as its [`Machines`].
+//! One run of `meridian recover`. It is the real procedure, with the simulator as its [`Machines`].
 //!
-//! The real command also refuses while a survivor serves or a lost machine answers it. This one
-//! does not look, because the operator's desk may be cut off from them.
+//! The real command also refuses to run while a survivor is serving or a lost machine answers it.
+//! This one does not make those checks, because the operator's admin host may be cut off from the
+//! machines.
 
 use recovery::{
     Folder, Folders, Machines, Outcome, Plan, Refusal, Roster, Step, StepRefused, Stop,
@@ -16,7 +17,7 @@ use crate::nodes::{ALL, Nodes, W, name};
 use crate::trace::say;
 use crate::world::World;
 
-/// The smallest parts of a recovery, in their order.
+/// The smallest steps of a disaster recovery, in the order in which they happen.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, strum::EnumIter)]
 pub enum Stage {
     Inspect,
@@ -31,17 +32,19 @@ pub enum Stage {
     Start,
 }
 
+/// How to run the command once.
 #[derive(Clone, Debug, Default)]
 pub struct Attempt {
-    /// If the witness is among them, the operator first installs an empty one.
+    /// The machines to give up. If the witness is among them, the operator first installs an empty
+    /// one.
     pub lost: Nodes,
-    /// Whether the operator skips that, and names the witness as lost.
+    /// Whether the operator installs no new witness, and just names the old one as lost.
     pub installs_no_witness: bool,
-    /// The command is killed as it is about to begin this stage, when it has done that so many
-    /// times already.
+    /// A stage and a count. The command is killed just before that stage, once it has completed the
+    /// stage that many times.
     pub killed_at: Option<(Stage, usize)>,
-    /// Whether the machines go on with the step that they have been sent, in part or later, after
-    /// the kill.
+    /// Whether, after the kill, the other machines still carry out the step that they were sent,
+    /// partly or later.
     pub leaves_steps_behind: bool,
     /// An old copy of the cluster file, to use in place of the current one.
     pub file: Option<Roster>,
@@ -65,7 +68,7 @@ struct Command<'a, 'run> {
     attempt: Attempt,
     has_new_witness: bool,
     roster: Roster,
-    /// What happens between any two steps.
+    /// Called between any two steps, to let time pass and faults happen.
     meanwhile: &'a mut dyn FnMut(&mut World),
     sealed: SealedDisks,
     last_seen: Folders,
@@ -85,7 +88,7 @@ pub(super) fn node_named(wanted: &str) -> NodeId {
 }
 
 impl World<'_> {
-    /// The operator's cluster file, after `meridian machines refresh`.
+    /// Returns the operator's cluster file, as it is after `meridian machines refresh`.
     pub fn cluster_file(&mut self) -> Roster {
         let last = self.ledgers.files.last().expect("there is a first");
         let file = roster(last.ledger, &self.topology);
@@ -95,7 +98,7 @@ impl World<'_> {
         file
     }
 
-    /// Runs the command with nothing but a little time between its steps.
+    /// Runs the command. No faults happen between its steps, and up to a millisecond passes.
     pub fn attempt_recovery(&mut self, attempt: Attempt) -> Result<Box<Plan>, Failed> {
         self.attempt_recovery_amid(attempt, &mut |world| world.wait(0..=1))
     }
@@ -210,7 +213,8 @@ impl Command<'_, '_> {
         self.has_new_witness && W.has(node) && self.world.ledgers.new_witness.is_some()
     }
 
-    /// The real command works on all machines at once, so each of the others may have got anywhere.
+    /// Lets the remaining machines go on with a step after the command has been killed. The real
+    /// command works on all machines at once, so each may have completed any part of the step.
     fn leave_behind(&mut self, nodes: Vec<NodeId>, step: &Step) {
         for node in nodes {
             if !self.reaches(node) {
@@ -277,24 +281,24 @@ impl Machines for Command<'_, '_> {
         failure.map_or(Ok(folders), Err)
     }
 
-    /// Real IDs begin with the time, so a new one is also greater than those that the survivors do
-    /// not know of.
+    /// Real ledger IDs begin with the time, so a new one is greater than all earlier ones,
+    /// including those that the survivors do not know of.
     fn new_ledger_id(&mut self, after: Uuid) -> Uuid {
         let last = &mut self.world.ledgers.last_id;
         *last = Uuid::from_u128(after.max(*last).as_u128() + 1);
         *last
     }
 
-    /// A machine's name and site follow from its ID here, so a plan that numbers them otherwise
-    /// cannot be played.
+    /// In the simulator a machine's name and site follow from its node ID, so a plan that numbers
+    /// the machines differently is declined.
     fn confirm(&mut self, plan: &Plan) -> Result<bool, Failed> {
         self.begin(Stage::Confirm)?;
         Ok(plan.start.topology.nodes().all(|node| plan.start.topology.name(node) == name(node)))
     }
 
-    /// The survivors of an earlier recovery may know nothing of a later one, which named them all
-    /// as lost. No protocol can stop an operator who also has an old cluster file from completing
-    /// the earlier one.
+    /// The survivors of an earlier recovery may know nothing of a later one that named them all as
+    /// lost. No protocol can stop an operator who also has an old cluster file from completing the
+    /// earlier recovery, so the simulated operator declines to.
     fn confirm_resuming(&mut self, plan: &Plan, _: &[String]) -> Result<bool, Failed> {
         self.begin(Stage::Confirm)?;
         self.world.trace.coverage.note(Seen::RecoveryResumed);

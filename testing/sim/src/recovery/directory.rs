@@ -1,5 +1,5 @@
-//! One machine's part in a recovery. It mirrors `server::Survivor` and the server's `up_to_date` on
-//! a fake disk.
+//! One machine's part in a disaster recovery. It does on a simulated disk what `server::Survivor`
+//! and the server's `up_to_date` module do on a real one.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,50 +17,52 @@ use crate::nodes::{self, W, name};
 use crate::trace::say;
 use crate::world::World;
 
-/// These two are the server's.
+/// `INTERVAL` and `STALL` have the same values as in the server.
 const INTERVAL: Duration = ms(1000);
 const STALL: Duration = ms(100);
 
-/// The small files of a data folder.
+/// The small files in a data directory that a disaster recovery uses.
 #[derive(Clone, Default)]
 pub struct Metadata {
-    /// `None` until a node has started on the folder.
+    /// `None` until a node has started on the directory.
     pub ledger: Option<Uuid>,
     pub sealed: bool,
     pub plan: Option<Rc<Plan>>,
     pub up_to_date: Option<replication::offline::UpToDate>,
-    /// Whether this is a backup or a volume that was put back. Only the audit can know that.
+    /// Whether this disk is a backup or an earlier volume that was put back. A real node cannot
+    /// know that, so only the checks use it.
     pub is_earlier_copy: bool,
 }
 
 /// A process's timer for [`Metadata::up_to_date`].
 #[derive(Default)]
 pub struct UpToDate {
-    /// On the machine's clock.
+    /// The time of the last iteration, on the machine's clock.
     last_iteration: Option<Time>,
-    /// When the present interval began, on the machine's clock and on the true one.
+    /// When the present interval began, on the machine's clock and in the simulation's time.
     began: (Time, Time),
-    /// The true time of the first turn.
+    /// The simulation's time at the process's first iteration.
     started: Option<Time>,
     has_noted: bool,
 }
 
 impl Machine {
-    /// The store refuses a folder that is sealed, or that is of another ledger than the cluster
-    /// file.
+    /// Whether a node could start on this disk. The store refuses a data directory that is sealed,
+    /// or that belongs to a different ledger from the cluster file.
     pub fn can_start(&self) -> bool {
         let Metadata { ledger, sealed, .. } = self.disk.contents.metadata;
         !sealed && ledger.is_none_or(|ledger| ledger == self.ledger)
     }
 
-    /// The version of the topology that brought it in.
+    /// Returns the version of the topology that added this machine.
     pub fn since(&self) -> Option<u64> {
         self.topology.machine(self.id).map(|machine| machine.since)
     }
 }
 
 impl World<'_> {
-    /// Call it before each turn.
+    /// Updates the node's stored record of when it was last up to date. Call it before each
+    /// iteration.
     pub fn note_if_up_to_date(&mut self, node: NodeId) {
         let Machine { process, clock, disk, .. } = &mut self.machines[nodes::index(node)];
         let (process, reading) = (process.as_mut().expect("it takes a turn"), clock.read(self.now));
@@ -82,8 +84,8 @@ impl World<'_> {
         }
     }
 
-    /// `goes_on` is asked before each part of the step, and says whether the command is still
-    /// alive.
+    /// Performs one step of a recovery on one machine. `goes_on` is called before each stage, and
+    /// returns false if the command has been killed.
     pub(super) fn perform_step(
         &mut self,
         node: NodeId,
@@ -123,8 +125,8 @@ impl World<'_> {
                 begin(self, Stage::Adopt)?;
                 let machine = self.machine_mut(node);
                 machine.ledger = plan.ledger;
-                // On an empty folder, a founder starts with the founders' topology, and any other
-                // asks a peer.
+                // On an empty directory, one of the cluster's initial nodes starts with the initial
+                // topology. Any other node asks a peer for the topology.
                 if machine.topology.version() > 0 {
                     machine.topology = (*plan.start.topology).clone();
                 }

@@ -1,7 +1,8 @@
-//! Holds what a recovery would say against the truth, for many lists of lost machines at once.
+//! Checks what dry runs of a disaster recovery say could be lost, by comparing it with what has
+//! really been committed.
 //!
-//! A dry run changes nothing, so a run can afford hundreds of these where it makes only a few
-//! recoveries.
+//! A dry run changes nothing, so one simulation can afford hundreds of them, each with a different
+//! list of lost machines, whereas it makes only a few real recoveries.
 
 use node::Time;
 use recovery::{Folders, Plan};

@@ -1,8 +1,8 @@
 //! The records that the simulator keeps for each ledger.
 //!
-//! The world's own fields hold the records of one ledger, which is normally the current one. For
-//! each turn of a node of another ledger, that ledger's records are swapped in. Every check
-//! therefore applies to every ledger.
+//! The world's own fields hold the records of one ledger, called the *active* one, which is
+//! normally the current ledger. For each iteration of a node that belongs to another ledger, that
+//! ledger's records are swapped in. Every check therefore applies to every ledger.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -26,10 +26,9 @@ use crate::world::World;
 pub const FIRST_LEDGER: Uuid = Uuid::nil();
 
 pub struct Ledgers {
-    /// The newest ledger whose plan a folder has stored. A machine of any other ledger is a
-    /// stranger.
+    /// The newest ledger whose recovery plan has been stored on some machine.
     pub current: Uuid,
-    /// The ledger whose records are in the world's fields just now.
+    /// The ledger whose records are in the world's fields at this moment.
     pub active: Uuid,
     pub(super) parked: BTreeMap<Uuid, Records>,
     pub(super) origins: BTreeMap<Uuid, Origin>,
@@ -38,19 +37,19 @@ pub struct Ledgers {
     pub(super) planned: Uuid,
     /// Every version of the operator's cluster file, the newest last.
     pub(super) files: Vec<Roster>,
-    /// Whether a machine has been changed since a recovery last finished.
+    /// True if the command has changed some machine since a recovery last finished.
     pub(super) is_unfinished: bool,
     /// The survivors of unfinished recoveries. They may have the only copy of a log.
     pub(super) converting: Nodes,
     /// Steps that were on their way to a machine when the command was killed.
     pub(super) late_steps: Vec<(NodeId, Step)>,
-    /// It has been installed for a recovery, which has not started it yet.
+    /// A witness that has been installed for a recovery, and has not been started yet.
     pub(super) new_witness: Option<Machine>,
-    /// The machine whose place a new witness took last.
+    /// The witness that a new one most recently replaced.
     pub(super) lost_witness: Option<Machine>,
 }
 
-/// Each field stands in for the world's field of the same name.
+/// The records of a ledger that is not active. `activate` swaps each field with the world's.
 pub(super) struct Records {
     pub invariants: Invariants,
     pub topology: Topology,
@@ -58,7 +57,7 @@ pub(super) struct Records {
     pub being_replaced: Nodes,
     pub calls: Vec<Sent>,
     pub readers: Readers,
-    /// By machine.
+    /// Indexed by machine.
     pub lost: Vec<Vec<Contents>>,
 }
 
@@ -80,14 +79,15 @@ impl Ledgers {
         }
     }
 
-    /// Nobody installs or removes a machine for a ledger that is being given up.
+    /// Whether machines may be installed or removed. No operator does that for a ledger that is
+    /// being given up.
     pub fn machines_may_change(&self) -> bool {
         self.active == self.current && self.planned <= self.current
     }
 }
 
 impl World<'_> {
-    /// Does something with the records of this ledger.
+    /// Makes this ledger the active one for the duration of `act`.
     pub fn within<T>(&mut self, ledger: Uuid, act: impl FnOnce(&mut Self) -> T) -> T {
         let before = self.ledgers.active;
         if ledger == before {
@@ -115,21 +115,24 @@ impl World<'_> {
         machine.disk.contents.metadata.ledger.unwrap_or(machine.ledger)
     }
 
-    /// The machines whose folder or cluster file is of another ledger, or whose folder is sealed.
+    /// Returns the machines whose data directory or cluster file belongs to a ledger other than the
+    /// active one, or whose directory is sealed.
     pub fn outsiders(&self) -> Nodes {
         let belongs =
             |machine: &Machine| machine.ledger == self.ledgers.active && machine.can_start();
         self.setup.nodes.those(|node| !belongs(self.machine(node)))
     }
 
-    /// The machines whose disks the limits in `volumes` say nothing about.
+    /// Returns the machines whose disks `may_lose_disk` does not allow to be lost, because its
+    /// limits do not cover them.
     pub fn protected_disks(&self) -> Nodes {
         self.outsiders() | self.ledgers.converting
     }
 
-    /// A recovery may leave a site with one voter. Such a group survives the loss of the other site
-    /// only when its replicas have heard that a second voter has joined, which is a heartbeat after
-    /// its leader knows it.
+    /// Whether every replica of a recovered ledger knows its group's present voters. A recovery may
+    /// leave a site with one voter. Such a group survives the loss of the other site only once its
+    /// replicas have heard that a second voter has joined, which is one heartbeat after the leader
+    /// knows.
     pub fn every_replica_knows_the_voters(&self) -> bool {
         let knows = |node, partition| {
             self.replica(node, partition)
@@ -141,8 +144,8 @@ impl World<'_> {
             })
     }
 
-    /// Stops these machines, empties their folders, and gives them the current ledger's cluster
-    /// file.
+    /// Stops these machines, empties their data directories, and gives them the current ledger's
+    /// cluster file.
     pub fn rejoin(&mut self, nodes: Nodes) {
         for node in (nodes & self.topology.nodes().collect()).iter() {
             self.swap_disk(node, BadDisk::Empty);
@@ -170,8 +173,8 @@ impl World<'_> {
         self.install_listed_machines();
     }
 
-    /// A recovery may give up a change of machines. The operator then installs those that its
-    /// topology lists.
+    /// Installs the machines that the topology lists, and stops any others. They can differ from
+    /// the present machines, because a recovery may lose a change of machines.
     pub(super) fn install_listed_machines(&mut self) {
         let topology = self.topology.clone();
         let listed = topology.nodes().collect();
@@ -189,7 +192,8 @@ impl World<'_> {
     }
 
     fn activate(&mut self, ledger: Uuid) {
-        let mut records = self.ledgers.parked.remove(&ledger).expect("the ledger has been founded");
+        let mut records =
+            self.ledgers.parked.remove(&ledger).expect("the ledger has been registered");
         mem::swap(&mut records.invariants, &mut self.invariants);
         mem::swap(&mut records.topology, &mut self.topology);
         mem::swap(&mut records.nodes, &mut self.setup.nodes);

@@ -1,18 +1,18 @@
-//! Disaster recovery, through the real [`recovery::recover`].
+//! Disaster recovery, using the real [`recovery::recover`].
 //!
-//! A recovery founds a new ledger, and the machines that it leaves out may go on serving the old
-//! one. So a run can have several ledgers at once. Each has its own audit and its own history, and
-//! none of the checks is relaxed.
+//! A recovery creates a new ledger, and the machines that it leaves out may keep serving the old
+//! one. A run can therefore have several ledgers at once. Each has its own invariant checks and its
+//! own history, and none of the checks is relaxed.
 //!
 //! | Module | Subject |
 //! |---|---|
-//! | `folder` | what a data folder records for a recovery, and the steps on one machine |
-//! | `command` | one run of `meridian recover`, which may be killed anywhere |
-//! | `new_witness` | the empty witness that takes a lost one's place |
-//! | `ledgers` | the records that are kept for each ledger, and how a turn is given the right ones |
-//! | `succession` | what a new ledger inherits, and the promises that span two ledgers |
-//! | `dry_runs` | what a recovery would say at any moment, held against the truth |
-//! | `operator` | the random operator, and the careful one who puts everything right at the end |
+//! | `directory` | What a data directory records for a recovery, and the steps on one machine |
+//! | `command` | One run of `meridian recover`, which may be killed at any point |
+//! | `new_witness` | The empty witness that replaces a lost one |
+//! | `ledgers` | The records for each ledger, and how each node is checked against the right ones |
+//! | `succession` | What a new ledger inherits, and the promises that span two ledgers |
+//! | `dry_runs` | Checks of what a recovery would report at any moment |
+//! | `operator` | The operators who run the command during the faults, and at the end |
 
 mod command;
 mod directory;

@@ -1,8 +1,8 @@
 //! The empty witness that an operator installs for a recovery in which the witness is lost.
 //!
-//! The world has one place for a witness. The lost one keeps that place until the command starts the
-//! new one, so it can go on serving the old ledger through any number of interrupted runs. Later it
-//! may take the place back, with its old disk and its old cluster file.
+//! The world has one slot for a witness. The lost witness keeps that slot until the command starts
+//! the new one, so it can keep serving the old ledger through any number of interrupted runs. Later
+//! it may take the slot back, with its old disk and its old cluster file.
 
 use std::mem;
 
@@ -68,7 +68,7 @@ impl World<'_> {
         other
     }
 
-    /// The checks' record of lost disks stays with the place, and not with the machine.
+    /// Swaps the machine in the witness's slot. The record of lost disks stays with the slot.
     fn swap_witness_with(&mut self, other: &mut Machine) {
         let present = self.machine_mut(W.id());
         mem::swap(present, other);

@@ -1,5 +1,5 @@
-//! The operators who recover a ledger: a careless one amid the random faults, and a careful one at
-//! the end.
+//! The simulated operators who recover a ledger. A careless one acts during the random faults, and
+//! a careful one finishes any interrupted recovery at the end.
 
 use recovery::{Plan, Refusal};
 use replication::NodeId;
@@ -27,7 +27,8 @@ enum Act {
 }
 
 impl World<'_> {
-    /// One act that has to do with a recovery. `fault` makes one of the run's random faults.
+    /// Takes one random action that concerns a disaster recovery. `fault` injects one of the run's
+    /// random faults.
     pub fn recover_at_random(&mut self, fault: &mut dyn FnMut(&mut World)) {
         let (outsiders, is_unfinished) = (self.outsiders(), self.ledgers.is_unfinished);
         let witness_may_return =
@@ -57,8 +58,8 @@ impl World<'_> {
         }
     }
 
-    /// Finishes an interrupted recovery, doing as each refusal says, and then empties the
-    /// strangers.
+    /// Finishes any interrupted recovery, following the advice in each refusal. Then empties the
+    /// machines that are outside the ledger, and lets them rejoin it.
     pub fn finish_recoveries(&mut self) {
         self.ledgers.late_steps.clear();
         let mut failures = Vec::new();
@@ -85,8 +86,7 @@ impl World<'_> {
 
     fn run_command_at_random(&mut self, fault: &mut dyn FnMut(&mut World)) {
         let lost = self.choose_lost();
-        // The machines that are named as lost may be dead, asleep, cut off, or serving beside the
-        // others.
+        // The machines that are named as lost may be dead, paused, cut off, or still serving.
         match self.rng.within(0..6) {
             0..=2 => self.kill(lost),
             3 => self.pause(lost, ms(1500)),
@@ -128,7 +128,7 @@ impl World<'_> {
 
     fn choose_lost(&mut self) -> Nodes {
         let [one, other] = [(); 2].map(|()| Nodes::from(self.pick_node(self.setup.nodes)));
-        // It is the holder of the grant that has commits which nobody else has.
+        // Prefer to lose the holder of the grant, because it has commits that no other site has.
         let holder = self.view(W.id()).grant.holder().filter(|_| self.rng.percent(70));
         let site = holder.map_or(self.rng.pick(&[A, B]), Nodes::of_site);
         let any = Nodes(self.rng.nonce());
@@ -191,8 +191,8 @@ impl World<'_> {
         }
     }
 
-    /// The new ledger must serve without the lost machines, if the survivors are as the command
-    /// left them.
+    /// Checks that the new ledger serves without the lost machines, provided that the survivors'
+    /// disks are still as the command left them.
     fn expect_survivors_to_serve(&mut self, plan: &Plan) {
         let survivors: Nodes = plan.survivors.keys().map(|name| node_named(name)).collect();
         let is_converted =

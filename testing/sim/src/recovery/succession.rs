@@ -1,9 +1,9 @@
 //! What a new ledger inherits from the old one, and the promises that span the two.
 //!
 //! The new ledger's history begins as a copy of the old one's. If the plan says that nothing can be
-//! lost, every answer stays in it. Otherwise the answers since the time that the plan states are
-//! recorded as never given. The usual checks then require the new ledger to honour all the other
-//! answers.
+//! lost, every answer stays in that history. Otherwise the answers since the time that the plan
+//! states are recorded as never given. The usual checks then require the new ledger to honour all
+//! the other answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,19 +30,20 @@ use crate::world::World;
 /// How a ledger came from an earlier one.
 pub(super) struct Origin {
     plan: Plan,
-    /// The answers from this time on may no longer be true. `Time::MAX` if nothing can be lost.
+    /// The answers from this time on may no longer be true. It is `Time::MAX` if nothing can be
+    /// lost.
     void_from: Time,
-    /// By partition.
+    /// The log that the plan keeps for each partition.
     kept: Vec<LogSummary>,
     /// Whether the old ledger's own witness was converted, and not a new one.
     has_parents_witness: bool,
-    /// Whether the old ledger has lost its witness to this one, and has had no process running at
-    /// some time since.
+    /// True once the old ledger can never serve again: its witness has been converted to this
+    /// ledger, and since then all its processes have been down at the same time.
     has_fenced_parent: bool,
 }
 
-/// The survivors' disks as a run of the command sealed them. They may be swapped before it makes
-/// its plan.
+/// The survivors' disks as they were when a run of the command sealed them. The disks themselves
+/// may be swapped before the command makes its plan.
 #[derive(Default)]
 pub(super) struct SealedDisks {
     disks: BTreeMap<NodeId, Contents>,
@@ -57,10 +58,10 @@ impl SealedDisks {
 }
 
 impl World<'_> {
-    /// Sets up the records of the plan's ledger, unless that has been done.
+    /// Creates the records of the plan's ledger, unless they exist already.
     ///
-    /// Returns false if the plan gives up even the opening of the accounts, on which the clients'
-    /// checker relies.
+    /// Returns false if the plan would lose even the opening of the accounts, which the `checker`
+    /// crate relies on.
     pub(super) fn register_ledger(
         &mut self,
         plan: &Plan,
@@ -92,8 +93,8 @@ impl World<'_> {
         true
     }
 
-    /// Call it before a machine stores the plan. The old ledger's commits still count as being on
-    /// its disk.
+    /// Call this before a machine stores the plan. It keeps a copy of the disk, so that the old
+    /// ledger's commits still count as stored there.
     pub(super) fn note_conversion(&mut self, node: NodeId, plan: &Plan) {
         let disk = self.machine(node).disk.contents.clone();
         self.within(self.ledger_of(node), |world| world.machine_mut(node).lost.push(disk));
@@ -141,11 +142,11 @@ impl World<'_> {
         }
     }
 
-    /// Returns whether a client accepts an answer from the active ledger. It never goes back to an
-    /// earlier one.
+    /// Returns whether a client accepts an answer from the active ledger. Clients never go back to
+    /// an earlier ledger.
     ///
-    /// When the clients first hear from a new ledger, they send again what they were told since its
-    /// stated time.
+    /// When the clients first hear from a new ledger, they send again every transfer that was
+    /// answered since the time that its plan states.
     pub fn clients_accept_ledger(&mut self) -> bool {
         let (active, known) = (self.ledgers.active, self.clients.ledger);
         if active == self.ledgers.current && active > known {
@@ -171,8 +172,8 @@ impl World<'_> {
         active == self.clients.ledger
     }
 
-    /// Only a partition whose surviving logs all lack a committed entry can make a recovery not add
-    /// up.
+    /// Checks a refusal with `WouldNotAddUp`. It is justified only if every surviving log of the
+    /// partition lacks a committed entry.
     pub(super) fn check_refusal(&mut self, partition: PartitionId, folders: &Folders) {
         let with_data = || folders.values().filter(|folder| !folder.is_blank());
         let ledger =
@@ -197,20 +198,23 @@ impl World<'_> {
         self.ledger_of(node) == self.ledgers.active
     }
 
-    /// The ledger that was recovered from this one, on the way to the current one.
+    /// Returns the ledger that was recovered from this one, among the ancestors of the current
+    /// ledger.
     fn successor_of(&self, ledger: Uuid) -> Option<Uuid> {
         let parent = |successor: &Uuid| Some(self.ledgers.origins.get(successor)?.plan.old_ledger);
         std::iter::successors(Some(self.ledgers.current), parent)
             .find(|successor| parent(successor) == Some(ledger))
     }
 
-    /// Whether the disk is an earlier copy of itself, and its node has not caught up since.
+    /// Whether the node's disk has been rolled back to an earlier copy, and the node has not caught
+    /// up since.
     pub(super) fn is_rolled_back(&mut self, node: NodeId) -> bool {
         self.machine(node).disk.contents.metadata.is_earlier_copy
             && self.within(self.ledger_of(node), |world| !world.machine(node).lost.is_empty())
     }
 
-    /// The old ledger is the active one.
+    /// Creates the new ledger's records from the old ledger's. The old ledger must be the active
+    /// one.
     fn create_successor(
         &mut self,
         plan: &Plan,
@@ -252,8 +256,8 @@ impl World<'_> {
             ..sent.clone()
         };
         // Until a survivor has caught up, it may lack entries that the new ledger counts as
-        // committed. A witness that loses its disk before it is converted leaves the same state as
-        // one that loses it just after.
+        // committed, so it is treated as having had a bad disk. A witness that loses its disk
+        // before it is converted leaves the same state as one that loses it just afterwards.
         let placeholder = |node| {
             let mut disk = Contents::default();
             if W.has(node) {
@@ -285,7 +289,7 @@ impl World<'_> {
             },
         );
         // During one cut, the old ledger may serve in one site and then the new ledger in the
-        // other.
+        // other. Record that as two cuts, so that it does not count as breaking P5.
         if self.network.sites_are_cut() {
             let again = self.now + Time::from_nanos(1);
             self.clients.cuts.extend([(self.now, Fault::LinkHealed), (again, Fault::LinkCut)]);
@@ -293,8 +297,8 @@ impl World<'_> {
         true
     }
 
-    /// The log that the plan keeps, with the conversion's own entries. All of it is committed in
-    /// the new ledger.
+    /// Returns the log that the plan keeps, with the entries that the conversion appends. All of it
+    /// is committed in the new ledger.
     fn inherited_log(
         &self,
         plan: &Plan,
@@ -329,8 +333,8 @@ impl World<'_> {
         (reference, summary.logs[&group].clone())
     }
 
-    /// Members hear only of a ledger that serves. So if one never did, its successor must state its
-    /// risk too.
+    /// Members hear only of a ledger that has served. If a recovered ledger never served, the next
+    /// recovery must therefore report the earlier one's possible loss too.
     fn check_risk_is_passed_on(&self, plan: &Plan) {
         let Some(Origin { plan: earlier, .. }) = self.ledgers.origins.get(&plan.old_ledger) else {
             return;

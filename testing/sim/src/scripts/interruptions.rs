@@ -1,5 +1,5 @@
-//! `meridian recover` is killed half way. It can always be run again, and nothing that it left
-//! behind acts later.
+//! Scripts in which `meridian recover` is killed part of the way through. It must always be
+//! possible to run it again, and nothing that it left behind may take effect later.
 
 use node::CallId;
 use recovery::{Refusal, StepRefused};
@@ -76,7 +76,7 @@ fn holder_that_returns_before_the_plan_is_stored_loses_nothing(world: &mut World
     expect_replay(world, call, A2);
 }
 
-/// All of B is sealed, so the witness lets A serve alone.
+/// Every machine in B is sealed and stopped, so the witness lets A serve alone.
 fn site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing(world: &mut World) {
     world.quiesce();
     world.pause(A | W, ms(2000));
@@ -87,7 +87,8 @@ fn site_and_witness_that_wake_before_the_plan_is_stored_lose_nothing(world: &mut
     expect_replay(world, call, A2);
 }
 
-/// The old ledger goes on serving, which no protocol can prevent. The plan must have said so.
+/// The old ledger keeps serving, which no protocol can prevent. The plan must have said that its
+/// transfers may be lost.
 fn site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_risk(
     world: &mut World,
 ) {
@@ -108,8 +109,8 @@ fn site_and_witness_that_wake_after_the_plan_is_stored_serve_within_the_stated_r
     world.expect("the member sends it again, and it settles", |world| world.is_answered(again));
 }
 
-/// The first plan gives up site B. The second keeps it, and gives up the one machine that has
-/// stored the first.
+/// The first plan gives up site B. The second plan keeps site B, and gives up the one machine that
+/// has stored the first plan.
 fn plan_that_only_a_lost_machine_stored_never_takes_effect(world: &mut World) {
     lose_site_b(world);
     kill_recovery(world, B, Stage::StorePlan, 1);
@@ -120,11 +121,14 @@ fn plan_that_only_a_lost_machine_stored_never_takes_effect(world: &mut World) {
     world.expect_service();
     let answer = attempt(world, Nodes::default());
     let is_told = matches!(answer, Err(Failed::Refused(Refusal::OtherLedger { .. })));
-    check!(is_told || converted == W, "a recovery with the stranger ends in {answer:?}");
+    check!(
+        is_told || converted == W,
+        "a recovery with the machine of the other ledger ends in {answer:?}"
+    );
 }
 
-/// The sealed machine runs on an empty folder, and the cluster is normal again. Its volume returns
-/// much later.
+/// The sealed machine is restarted on an empty directory, and the cluster returns to normal. The
+/// sealed volume comes back much later.
 fn sealed_volume_that_returns_later_takes_nothing_back(world: &mut World) {
     world.quiesce();
     lose_site_b(world);
@@ -141,13 +145,13 @@ fn sealed_volume_that_returns_later_takes_nothing_back(world: &mut World) {
     world.swap_disk(sealed.id(), BadDisk::Earlier(volume));
     let call = settle_one(world, B1);
     world.start(A);
-    check!(!world.running().has(sealed.id()), "{sealed} starts on a sealed folder");
+    check!(!world.running().has(sealed.id()), "{sealed} starts on a sealed directory");
     world.expect_service();
     expect_replay(world, call, B2);
 }
 
-/// b1's first volume has commits that the plan gives up. Converted, it would serve a history of its
-/// own.
+/// b1's first volume has commits that the plan gives up. If that volume were converted, b1 would
+/// serve a history that differs from the others'.
 fn sealed_volume_that_the_plan_was_not_made_from_is_not_converted(world: &mut World) {
     cut_off_site_b(world);
     world.reconnect(A, B1);
@@ -166,7 +170,8 @@ fn sealed_volume_that_the_plan_was_not_made_from_is_not_converted(world: &mut Wo
     );
 }
 
-/// If the witness went back, the lost holder could restart and serve beside the new ledger.
+/// If the witness rejoined the old ledger, the lost holder could restart and serve alongside the
+/// new ledger.
 fn survivor_on_an_empty_directory_does_not_rejoin_the_old_ledger(world: &mut World) {
     cut_off_site_b(world);
     world.kill(A);
@@ -179,8 +184,8 @@ fn survivor_on_an_empty_directory_does_not_rejoin_the_old_ledger(world: &mut Wor
     world.expect_service();
 }
 
-/// The command names only a3 as lost. Site A then serves alone, and what the command left in B
-/// returns.
+/// The command names only a3 as lost, and is killed. Site A then serves alone, and B's machines
+/// come back with whatever the command left on them.
 fn killed_recovery_neither_revokes_nor_hides_a_later_grant(world: &mut World) {
     world.quiesce();
     world.kill(A3);
@@ -213,7 +218,8 @@ fn sealed_machine_is_replaced_like_a_dead_one(world: &mut World) {
     world.expect_service();
 }
 
-/// The first recovery gives up commits and never serves. The members hear only of the second.
+/// The first recovery gives up commits, and its ledger never serves. The members hear only of the
+/// second recovery, so that one must report the loss.
 fn loss_is_still_stated_when_a_second_recovery_follows_a_killed_one(world: &mut World) {
     world.wait(2000..=2100);
     cut_off_site_b(world);
@@ -239,7 +245,7 @@ fn ledger_that_lost_its_new_witness_before_it_served_can_be_recovered_again(worl
     recover_every_commit(world, B | W);
 }
 
-/// Kills it at the first or the second machine.
+/// Kills the command in this stage, at the first or the second machine.
 fn kill_recovery_in(world: &mut World, lost: Nodes, stage: Stage) {
     let happens_once = matches!(stage, Stage::Confirm | Stage::Record);
     let done = if happens_once { 0 } else { world.rng.within(0..=1) };
@@ -247,7 +253,7 @@ fn kill_recovery_in(world: &mut World, lost: Nodes, stage: Stage) {
     world.wait(0..=500);
 }
 
-/// Kills the command when it has done a stage so many times, and is about to do it again.
+/// Kills the command when it has completed a stage `done` times, and is about to begin it again.
 fn kill_recovery(world: &mut World, lost: Nodes, stage: Stage, done: usize) {
     let answer = world.attempt_recovery(Attempt {
         lost,
@@ -260,7 +266,7 @@ fn kill_recovery(world: &mut World, lost: Nodes, stage: Stage, done: usize) {
 fn return_to_normal(world: &mut World) {
     world.finish_recoveries();
     world.await_that("the cluster is back to normal", World::is_normal);
-    // Until a node has noted that it is up to date, a plan counts its disk as lost.
+    // Until a node has recorded that it is up to date, a plan counts its disk as lost.
     world.wait(1000..=1100);
 }
 

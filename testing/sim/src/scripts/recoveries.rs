@@ -1,5 +1,5 @@
-//! The cluster must wait for machines that will not return, and an operator recovers the ledger
-//! without them.
+//! Scripts in which the cluster is waiting for machines that will not return, and an operator
+//! recovers the ledger without them.
 //!
 //! When a script ends, the lost machines are emptied and must rejoin.
 
@@ -140,7 +140,8 @@ fn recovery_without_a_machine_of_the_only_site_loses_nothing(world: &mut World) 
     recover_without_risk(world, B | A3);
 }
 
-/// The opening commits only in the new ledger, and must not keep the leaders from spreading out.
+/// The `Open` entry commits only in the new ledger, and must not stop the leaders from spreading
+/// over both sites.
 fn recovery_without_the_witness_as_an_epoch_opens_loses_nothing(world: &mut World) {
     world.quiesce();
     world.cut(A, B);
@@ -159,8 +160,8 @@ fn recovery_without_the_witness_as_an_epoch_opens_loses_nothing(world: &mut Worl
     world.start_load();
 }
 
-/// What A settled alone is gone. The time must be before the cut, and close enough to it to be of
-/// use.
+/// The transfers that A settled alone are lost. The time that the plan states must be before the
+/// cut, and close enough to it to be useful.
 fn recovery_without_the_holder_states_from_when_transfers_are_lost(world: &mut World) {
     world.wait(5000..=6000);
     let cut_at = world.now.as_secs();
@@ -173,7 +174,8 @@ fn recovery_without_the_holder_states_from_when_transfers_are_lost(world: &mut W
     check!(is_close, "the link was cut at {cut_at} s, and the plan says {since:?}");
 }
 
-/// B has caught up in the other partitions, with the effects of entries that it lacks in the first.
+/// Site B has caught up in every partition but the first. The other partitions hold the effects of
+/// entries that it lacks in the first, so the books would not balance.
 fn recovery_is_refused_while_the_other_site_catches_up(world: &mut World) {
     cut_off_site_b(world);
     world.wait(500..=600);
@@ -197,7 +199,7 @@ fn recovery_is_not_refused_when_the_surviving_site_was_evicted(world: &mut World
     lose_the_holder_under_load(world);
 }
 
-/// B is back and level, and waits two seconds before it votes.
+/// Site B has returned and caught up, and waits two seconds before it votes again.
 fn recovery_is_not_refused_when_the_surviving_site_was_in_its_hold_down(world: &mut World) {
     cut_off_site_b(world);
     world.repair_links();
@@ -205,7 +207,7 @@ fn recovery_is_not_refused_when_the_surviving_site_was_in_its_hold_down(world: &
     lose_the_holder_under_load(world);
 }
 
-/// The dry run reads each folder twice. At the first reading, a1 still has the old ledger's last
+/// The dry run reads each directory twice. At the first reading, a1 still has the old ledger's last
 /// commits.
 fn recovery_is_not_refused_for_a_directory_that_was_emptied_during_the_dry_run(world: &mut World) {
     cut_off_site_b(world);
@@ -226,7 +228,7 @@ fn recovery_is_not_refused_for_a_directory_that_was_emptied_during_the_dry_run(w
     world.expect_service();
 }
 
-/// The audit holds every commit of the new ledger to three disks.
+/// The durability check requires every commit of the new ledger to be on three disks.
 fn recovery_that_would_leave_two_copies_needs_an_empty_machine(world: &mut World) {
     world.quiesce();
     world.kill(A1 | A2 | B1 | B2);
@@ -339,8 +341,8 @@ fn survivors_volume_from_before_the_recovery_does_not_start(world: &mut World) {
     world.expect_service();
 }
 
-/// The claim says how far an archive was searched for its ID, but of an archive that no longer
-/// exists.
+/// The late claim says how far the archive was searched for its ID, but that offset refers to an
+/// archive that no longer exists.
 fn claim_from_the_old_ledger_has_no_effect(world: &mut World) {
     world.quiesce();
     cut_off_site_b(world);
@@ -354,7 +356,8 @@ fn claim_from_the_old_ledger_has_no_effect(world: &mut World) {
     let again =
         world.call(B1.id(), Caller::Operator, world.clients.calls[call.0 as usize].call.clone());
     world.reach("the transfer is sent again, and settles", |world| world.is_answered(again));
-    // Enough for its home to remember it only in the archive.
+    // Make enough transfers to push the decision out of the dedup window, so that only the archive
+    // has it.
     (0..2 * world.setup.tuning.dedup_window).for_each(|_| world.pay_until_settled(B1));
     world.reach("a1 leads again", |world| world.p0_replica(A1).leads);
     world.wait(50..=60);
@@ -362,8 +365,8 @@ fn claim_from_the_old_ledger_has_no_effect(world: &mut World) {
     world.require("the old claim arrives", late > 0);
 }
 
-/// The new history has a posting that the reader lacks, though it has fewer than the reader has
-/// passed.
+/// The new history has a posting that the reader has not seen, but has fewer postings than the
+/// reader's cursor has passed. The old cursor would silently skip that posting.
 fn cursor_from_a_history_that_was_given_up_is_refused(world: &mut World) {
     world.quiesce();
     cut_off_site_b(world);
@@ -384,8 +387,8 @@ fn cursor_from_a_history_that_was_given_up_is_refused(world: &mut World) {
     check!(reply == Reply::BadCursor(BadCursor::Lost), "the old cursor is told {reply:?}");
 }
 
-/// B has both votes of a transfer, and has lost the entry by which the credit's partition expected
-/// it.
+/// Site B has both votes of a transfer, but has lost the entry in which the credit's partition
+/// logged that it expects the credit.
 fn read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged(world: &mut World) {
     world.quiesce();
     world.evict(Site::B);
@@ -407,7 +410,7 @@ fn read_after_a_lossy_recovery_shows_every_credit_that_it_has_acknowledged(world
         "the votes have survived",
         world.invariants.reference(P0).reserve(transfer).is_some(),
     );
-    // The clients' checker compares the answers.
+    // The `checker` crate compares these answers at the end of the run.
     for _ in 0..100 {
         for (node, call) in [(B1, Call::Transfer(transfer)), (B2, Call::Balance(transfer.credit))] {
             world.call(node.id(), Caller::Operator, call);
@@ -439,8 +442,8 @@ fn removal_finishes_after_a_recovery_in_the_middle_of_a_move(world: &mut World) 
     lose_b_and_the_witness(world);
 }
 
-/// The recovery makes a voter of the replica that had stood down, so the entry that would take it
-/// away is void.
+/// The recovery makes a voter of the replica that had already been demoted for the move, so the
+/// entry that would remove it must have no effect.
 fn removal_finishes_after_a_recovery_as_the_end_of_a_move_is_logged(world: &mut World) {
     add_a4_and_remove_a1(world);
     let moving = |world: &World| {
@@ -458,8 +461,9 @@ fn removal_finishes_after_a_recovery_as_the_end_of_a_move_is_logged(world: &mut 
     lose_b_and_the_witness(world);
 }
 
-/// a1 takes itself for a voter, and one other survivor knows that a1 is to delete its files. If
-/// that is a4, whose folder has no entries yet, the plan goes by the others and calls the move off.
+/// a1 believes that it is a voter, while one other survivor knows that a1 is to delete its files.
+/// If that survivor is a4, whose directory has no entries yet, the plan follows the others and
+/// cancels the move.
 fn recovery_keeps_its_copies_when_one_survivor_knows_that_a_move_has_ended(world: &mut World) {
     add_a4(world);
     await_move(world, P0, A1);
@@ -485,9 +489,9 @@ fn recovery_keeps_its_copies_when_one_survivor_knows_that_a_move_has_ended(world
     check_copies(world, P0);
 }
 
-/// b1 starts from a checkpoint before the recovery, and reads its change of voters when the members
-/// have changed. If it miscounted, a4 would make it a majority on one side of a cut, while the
-/// grant goes to the other.
+/// b1 starts from a checkpoint from before the recovery, and applies the recovery's change of
+/// voters after the group's replicas have changed. If it counted the voters wrongly, a4 would give
+/// it a majority on one side of a cut while the grant went to the other side.
 fn replay_of_a_recovery_after_a_move_gives_the_same_voters(world: &mut World) {
     world.quiesce();
     world.kill(A1);
@@ -510,8 +514,8 @@ fn replay_of_a_recovery_after_a_move_gives_the_same_voters(world: &mut World) {
     world.resume();
 }
 
-/// No checkpoint hides the recovery's entries from a replay, and the volumes from before it may
-/// return.
+/// No checkpoint covers the recovery's entries, so every restart applies them again. Volumes from
+/// before the recovery may come back too.
 fn random_faults_and_changes_follow_a_recovery(world: &mut World) {
     world.setup.tuning.checkpoint_after_bytes = node::Tuning::default().checkpoint_after_bytes;
     world.restart(ALL);
@@ -548,7 +552,7 @@ fn lose_b_and_the_witness(world: &mut World) {
     expect_removal(world);
 }
 
-/// Of the member whose account `pay` credits.
+/// Reads a page of the feed of the member whose account `pay` credits.
 fn request_page(world: &mut World, gateway: Nodes, after: Cursor) -> Reply {
     let account = world.clients.workload.probe_account(P0);
     let member = world.invariants.reference(P0).ledger.account(account).expect("it is open").member;
@@ -558,7 +562,8 @@ fn request_page(world: &mut World, gateway: Nodes, after: Cursor) -> Reply {
     world.clients.reply(call).cloned().expect("it is answered")
 }
 
-/// A's nodes tick out of step, under about 1,000 requests a second. Every link is sound.
+/// Kills site A under about 1,000 requests a second, with its nodes ticking out of step and every
+/// link healthy. The recovery must then succeed.
 fn lose_the_holder_under_load(world: &mut World) {
     for node in (A & world.setup.nodes).iter() {
         let span = ms(10) + world.rng.up_to(ms(10));
@@ -571,13 +576,13 @@ fn lose_the_holder_under_load(world: &mut World) {
     world.setup.request_gap = usual_gap;
     world.wait_about_a_second();
     if let Err(failed) = attempt(world, A) {
-        fail!(Stuck, "site B was level, and yet the recovery ends in {failed:?}");
+        fail!(Stuck, "site B had caught up, and yet the recovery ends in {failed:?}");
     }
     world.clear_maintenance();
     world.expect_service();
 }
 
-/// Packets that are held already stay so.
+/// Kills site A and recovers without it. Packets that are already held stay held.
 fn lose_the_holder(world: &mut World) -> Box<Plan> {
     world.kill(A);
     world.hold(|_| false);
@@ -589,13 +594,13 @@ fn lose_the_holder(world: &mut World) -> Box<Plan> {
     plan
 }
 
-/// The plan must also say that nothing can be lost.
+/// Like `recover_every_commit`, but the plan must also say that nothing can be lost.
 pub fn recover_without_risk(world: &mut World, lost: Nodes) {
     let plan = recover_every_commit(world, lost);
     check!(plan.risk.is_none(), "the plan sees {:?}", plan.risk);
 }
 
-/// Every commit has a surviving copy, whether or not the survivors can know that.
+/// Recovers, and checks that every commit has survived, whether or not the survivors can know that.
 pub fn recover_every_commit(world: &mut World, lost: Nodes) -> Box<Plan> {
     let plan = recover(world, lost);
     check!(!has_given_up_commits(world), "a commit is not in the new ledger");

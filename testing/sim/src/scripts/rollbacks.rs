@@ -1,7 +1,8 @@
-//! All the disks of site A go back to a time when it served alone, and the link is cut.
+//! Scripts in which all the disks of site A are rolled back to a time when it served alone, and the
+//! link between the sites is cut.
 //!
-//! Its logs then say that its own three machines are the voters. Only the witness can tell it that
-//! both sites have committed more since.
+//! Site A's logs then say that its own three machines are the voters. Only the witness can tell it
+//! that both sites have committed more since then.
 
 use replication::Site;
 
@@ -50,8 +51,8 @@ fn site_gets_back_its_old_disks_while_the_other_site_holds_the_grant(world: &mut
     roll_back_site_a(world);
 }
 
-/// The grant names site A, as its old logs do, but with a later epoch. Site A has committed nothing
-/// under it.
+/// The grant names site A, as A's old logs do, but it has a later epoch. Site A has committed
+/// nothing under it.
 fn site_gets_back_its_old_disks_as_it_is_given_the_grant_again(world: &mut World) {
     back_up_site_a_while_it_serves_alone(world);
     world.cut(A, B);
@@ -106,7 +107,7 @@ fn back_up_site_a_after_a_recovery_with_a_new_witness(world: &mut World) {
 fn back_up_site_a_while_it_serves_alone(world: &mut World) {
     lose_site_b(world);
     world.back_up();
-    // No commit needs the witness from here on, so the leaders may fail to tell it of any.
+    // No commit needs the witness from here on, so the leaders may not have told it of any of them.
     if world.rng.percent(50) {
         world.hold(|packet| append(packet, ALL, W));
     }
