@@ -1,4 +1,4 @@
-"""Generates the gRPC code from the repository's proto/ folder, straight into the wheel."""
+"""Generates the gRPC code from the repository's proto/ directory, straight into the wheel."""
 
 from pathlib import Path
 from tempfile import TemporaryDirectory

@@ -1,8 +1,8 @@
-"""A bank's day in four commands.
+"""An example of a member bank's program, with four commands.
 
-    pay FILE.csv          the header is id,debit,credit,amount; safe to run again
-    lookup ID             what became of a transfer
-    statement ACCOUNT     the balance, and the postings behind it
+    pay FILE.csv          submits transfers (id,debit,credit,amount); safe to run again
+    lookup ID             shows a transfer's outcome
+    statement ACCOUNT     shows an account's balance and postings
     reconcile MEMBER N    follows the feed until cut-off N, and checks the position
 
 All read MERIDIAN_HOME and MERIDIAN_OTHER (each site's host:port, with commas between), and

@@ -89,9 +89,9 @@ async def client(home, other, stored_ledger, monkeypatch) -> AsyncIterator[Clien
     monkeypatch.setattr(
         grpc.aio, "secure_channel", lambda to, _, options: grpc.aio.insecure_channel(to, options)
     )
-    monkeypatch.setattr("meridian._router.PATIENCE_SECONDS", 3600)
+    monkeypatch.setattr("meridian._router.ATTEMPT_TIMEOUT_SECONDS", 3600)
     monkeypatch.setattr("meridian._link.SILENT_TICKS", 10**9)
-    monkeypatch.setattr("meridian._link.HANG_UP_TICKS", 10**9)
+    monkeypatch.setattr("meridian._link.DISCONNECT_TICKS", 10**9)
     servers, sites = [grpc.aio.server(), grpc.aio.server()], []
     for server, node in zip(servers, [home, other], strict=True):
         services.add_LedgerServicer_to_server(node, server)
@@ -165,7 +165,7 @@ async def test_it_leaves_a_site_that_refuses_and_comes_back_later(client, home, 
 
 
 async def test_one_nodes_word_is_enough_to_shun_its_whole_site(client, home, monkeypatch):
-    monkeypatch.setattr("meridian._router.SHUNNING_SECONDS", 3600)
+    monkeypatch.setattr("meridian._router.AVOID_SECONDS", 3600)
     home.says(retry("OTHER_SITE_SERVES"))
     await client.transfer(PAYMENT)
     await client.transfer(PAYMENT)
@@ -194,7 +194,7 @@ async def test_after_a_false_alarm_the_late_reply_counts(client, home, other, mo
 
 
 async def test_it_leaves_a_node_that_answers_pings_and_nothing_else(client, home, monkeypatch):
-    monkeypatch.setattr("meridian._router.PATIENCE_SECONDS", 0.3)
+    monkeypatch.setattr("meridian._router.ATTEMPT_TIMEOUT_SECONDS", 0.3)
     home.script = lambda call: None
     assert await client.transfer(PAYMENT) == Settled(False)
 
@@ -364,7 +364,7 @@ async def test_first_connections_to_two_ledgers_get_a_call_to_only_one(
     client, home, other, monkeypatch, first, second
 ):
     """Both streams are opened before either node has named its ledger, so neither request names one."""
-    monkeypatch.setattr("meridian._router.PATIENCE_SECONDS", 0.05)
+    monkeypatch.setattr("meridian._router.ATTEMPT_TIMEOUT_SECONDS", 0.05)
     home.ledger, other.ledger = first, second
     home.greeting.clear()
     other.greeting.clear()

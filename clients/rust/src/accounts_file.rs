@@ -1,7 +1,7 @@
-//! A CSV file of accounts to open.
+//! Reads a CSV file of accounts to open.
 //!
-//! An opening cannot be undone, so the file is read twice: once to check every row, and only then
-//! to import it. All that is kept in memory is the account numbers, to find any that comes twice.
+//! Opening an account cannot be undone, so the file is read twice: first to check every row, and
+//! then to import it. Only the account numbers are kept in memory, in order to find duplicates.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -12,13 +12,13 @@ use std::path::{Path, PathBuf};
 use ledger::{AccountId, MemberId, Opening};
 use wire::{Problem, text};
 
-use crate::{BadFile, Client, ImportError, Tally};
+use crate::{BadFile, Client, ImportError, ImportSummary};
 
 const COLUMNS: [&str; 4] = ["account", "member", "opening_balance", "overdraft_limit"];
 const LINE_BYTES_MAX: u64 = 1_024;
 const ROWS_PER_PROGRESS: usize = 100_000;
 
-/// A file whose every row has been found good.
+/// A CSV file of accounts whose rows have all been checked.
 #[derive(Debug)]
 pub struct AccountsFile {
     path: PathBuf,
@@ -27,7 +27,8 @@ pub struct AccountsFile {
 }
 
 impl AccountsFile {
-    /// Reads the whole file, and tells `progress` now and then how many rows that has been.
+    /// Checks every row of the file. `progress` is called periodically with the number of rows read
+    /// so far.
     pub fn check(path: &Path, mut progress: impl FnMut(u64)) -> Result<Self, BadFile> {
         let (mut accounts, mut members) = (Vec::new(), BTreeSet::new());
         for opening in Rows::open(path)? {
@@ -47,45 +48,48 @@ impl AccountsFile {
         Ok(Self { path: path.to_owned(), rows: accounts.len() as u64, members })
     }
 
+    /// Returns the number of accounts in the file.
     pub fn rows(&self) -> u64 {
         self.rows
     }
 
-    /// Every member that has an account in the file, in order.
+    /// Returns every member that has an account in the file, in ascending order.
     pub fn members(&self) -> impl Iterator<Item = MemberId> {
         self.members.iter().copied()
     }
 
-    /// Reads the file again. A row is bad only if the file has changed since it was checked.
+    /// Reads the file again, and returns its rows. A row can be invalid only if the file has
+    /// changed since it was checked.
     pub fn openings(
         &self,
     ) -> Result<impl Iterator<Item = Result<Opening, BadFile>> + use<>, BadFile> {
         Rows::open(&self.path)
     }
 
+    /// Opens the file's accounts, as [`import`](fn@crate::import) does.
     pub async fn import(
         &self,
         client: &Client,
-        progress: impl FnMut(&Tally),
-    ) -> Result<Tally, ImportError> {
+        progress: impl FnMut(&ImportSummary),
+    ) -> Result<ImportSummary, ImportError> {
         let mut bad = None;
         let openings =
             self.openings()?.map_while(|row| row.map_err(|error| bad = Some(error)).ok());
-        let tally = crate::import(client, openings, progress).await?;
+        let summary = crate::import(client, openings, progress).await?;
         let changed = || {
-            let problem = "it changed during the import; run it again".into();
-            (tally.done() != self.rows).then(|| BadFile {
+            let problem = "the file changed during the import; run the import again".into();
+            (summary.done() != self.rows).then(|| BadFile {
                 path: self.path.clone(),
                 line: None,
                 problem,
             })
         };
-        bad.or_else(changed).map_or(Ok(tally), |bad| Err(bad.into()))
+        bad.or_else(changed).map_or(Ok(summary), |bad| Err(bad.into()))
     }
 }
 
-/// The rows after the header. Blank lines, CRLF, a byte-order mark and quoted numbers are all let
-/// pass.
+/// An iterator over the rows after the header. It accepts blank lines, CRLF line endings, a
+/// byte-order mark and quoted numbers.
 struct Rows {
     path: PathBuf,
     reader: BufReader<File>,
@@ -101,9 +105,7 @@ impl Rows {
             problem: problem.to_string(),
         };
         if !path.metadata().map_err(|error| bad(&error))?.is_file() {
-            return Err(bad(
-                &"it must be a plain file, as it is checked first and then read again",
-            ));
+            return Err(bad(&"it must be a regular file, because it is read twice"));
         }
         let reader = BufReader::new(File::open(path).map_err(|error| bad(&error))?);
         let mut rows = Self { path: path.to_owned(), reader, line: 0, text: String::new() };
@@ -113,7 +115,7 @@ impl Rows {
         Ok(rows)
     }
 
-    /// False at the end of the file.
+    /// Reads the next line that is not blank. Returns false at the end of the file.
     fn read_line(&mut self) -> Result<bool, BadFile> {
         loop {
             self.line += 1;
@@ -134,12 +136,13 @@ impl Rows {
         if !self.read_line()? {
             return Ok(None);
         }
-        let fields = fields(&self.text)
-            .ok_or_else(|| self.bad(format!("a row has four fields: {}", COLUMNS.join(","))))?;
+        let fields = fields(&self.text).ok_or_else(|| {
+            self.bad(format!("a row must have four fields: {}", COLUMNS.join(",")))
+        })?;
         opening(fields).map(Some).map_err(|problem| self.bad(problem))
     }
 
-    /// The next line that opens `account`.
+    /// Reads up to the next row for `account`, and returns that row's line number.
     fn advance_to(&mut self, account: AccountId) -> Result<u64, BadFile> {
         while self.read_row()?.is_some_and(|opening| opening.account != account) {}
         Ok(self.line)

@@ -1,4 +1,4 @@
-//! The final answers that a client can get, and the lack of one.
+//! The final answers to a transfer and a balance read, and the errors for a call that has none.
 
 use std::time::Duration;
 
@@ -6,42 +6,51 @@ use config::LedgerChanged;
 use ledger::{Account, DeclineReason, Outcome};
 use service::Reply;
 
-/// `replayed` says that an earlier attempt had brought the outcome about, perhaps one of this very
-/// call.
+/// The final answer to a transfer.
+///
+/// `replayed` is true if the ID had already been decided and this is the stored outcome. That can
+/// also happen within one call, when the client retries after a lost reply.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-#[must_use = "a transfer that was answered has not always settled"]
+#[must_use = "an answered transfer has not necessarily settled"]
 pub enum TransferAnswer {
-    /// Money moved.
+    /// The money has moved.
     Settled { replayed: bool },
-    /// Money did not move, and never will under this ID.
+    /// The money has not moved, and never will under this ID.
     Declined { reason: DeclineReason, replayed: bool },
-    /// The ID was used with other content. Nothing moved for this call.
+    /// The ID has already been used for a different transfer. This call moved no money.
     Conflict,
-    /// The debit account is not the caller's. The ID is not used up.
+    /// The debit account does not belong to the caller. This call did not use up the ID.
     Forbidden,
 }
 
+/// The final answer to a balance read.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum BalanceAnswer {
+    /// The account, with its current balance.
     Account(Account),
+    /// The account does not exist.
     UnknownAccount,
+    /// The caller may not read this account.
     Forbidden,
 }
 
-/// Why a call has no final answer.
+/// The reason why a call has no final answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum CallError {
+    /// The deadline passed, so the outcome is unknown.
     #[error(transparent)]
     NoAnswer(#[from] NoAnswer),
-    /// Every call fails so until the new ledger is accepted. An earlier attempt of this call may
-    /// have taken effect in the old ledger, and the new one may have kept it.
+    /// The ledger has been recovered or restored. Every call fails with this error until the new
+    /// ledger is accepted with [`KnownLedger::accept`](crate::KnownLedger::accept). An earlier
+    /// attempt of this call may have taken effect in the old ledger, and the new ledger may have
+    /// kept it.
     #[error(transparent)]
     LedgerChanged(#[from] LedgerChanged),
 }
 
 impl CallError {
-    /// For the error types that have a variant for each of these.
-    pub(crate) fn widen<E: From<NoAnswer> + From<LedgerChanged>>(self) -> E {
+    /// Converts this into another error type that has a variant for each of the two cases.
+    pub(crate) fn convert<E: From<NoAnswer> + From<LedgerChanged>>(self) -> E {
         match self {
             Self::NoAnswer(no_answer) => no_answer.into(),
             Self::LedgerChanged(change) => change.into(),
@@ -49,14 +58,16 @@ impl CallError {
     }
 }
 
-/// The deadline passed. This is not a refusal: a transfer may have settled, or may settle yet.
+/// The error for a call that had no final answer before its deadline. This is not a refusal: a
+/// transfer may have settled, or may still settle.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
-    "no final answer within {deadline:?}, so the outcome is unknown; it is safe to send the same again ({last})"
+    "no final answer within {deadline:?}, so the outcome is unknown; it is safe to send the same request again ({last})"
 )]
 pub struct NoAnswer {
+    /// How long the client kept trying.
     pub deadline: Duration,
-    /// What the last attempt met with, and at which node.
+    /// Which node the last attempt was sent to, and why it failed.
     pub last: String,
 }
 

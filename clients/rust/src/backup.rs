@@ -1,4 +1,4 @@
-//! What a backup asks of one node, on a connection that is kept for as long as it works.
+//! The requests that a backup makes to one node. The connection is reused until it fails.
 
 use std::ops::Range;
 
@@ -6,39 +6,42 @@ use hyper::Method;
 use hyper::body::Bytes;
 use ledger::{ArchiveOffset, CutTag, PartitionId};
 
-use crate::broken::silent;
+use crate::attempt_error::silent;
 use crate::json::{Requests, TIMEOUT, exchange};
-use crate::{Broken, Endpoint};
+use crate::{AttemptError, Endpoint};
 
-pub struct BackupLine {
+/// A client for one node's backup API.
+pub struct BackupClient {
+    /// The node that the requests are sent to.
     pub node: Endpoint,
     requests: Option<Requests>,
 }
 
-impl BackupLine {
-    /// `node` must have an operator's certificate.
+impl BackupClient {
+    /// Creates a client. `node` must use an operator's certificate.
     pub fn new(node: Endpoint) -> Self {
         Self { node, requests: None }
     }
 
-    /// The node only passes it on, and it may be lost.
-    pub async fn begin_cut(&mut self, CutTag(tag): CutTag) -> Result<(), Broken> {
+    /// Asks for a backup cut to be started. The node only forwards the request, so it may be lost
+    /// even though this succeeds.
+    pub async fn begin_cut(&mut self, CutTag(tag): CutTag) -> Result<(), AttemptError> {
         let body = serde_json::json!({ "tag": tag.to_string() }).to_string();
         self.call(Method::POST, "cuts".into(), body).await.map(drop)
     }
 
-    /// The latest that this node's replica has.
-    pub async fn snapshot(&mut self, partition: PartitionId) -> Result<Bytes, Broken> {
+    /// Fetches the partition's state at the latest backup cut that this node's replica has reached.
+    pub async fn snapshot(&mut self, partition: PartitionId) -> Result<Bytes, AttemptError> {
         self.call(Method::GET, format!("partitions/{}/snapshot", partition.0), String::new()).await
     }
 
-    /// The first of them. It is empty if the archive reaches that far, and has no sound record
-    /// there.
+    /// Fetches archive records from the start of `wanted`, though not necessarily all of the range.
+    /// The result is empty if the archive reaches that far but has no valid record there.
     pub async fn records(
         &mut self,
         partition: PartitionId,
         wanted: Range<ArchiveOffset>,
-    ) -> Result<Vec<u8>, Broken> {
+    ) -> Result<Vec<u8>, AttemptError> {
         let path = format!(
             "partitions/{}/records?from={}&to={}",
             partition.0, wanted.start.0, wanted.end.0
@@ -46,11 +49,16 @@ impl BackupLine {
         self.call(Method::GET, path, String::new()).await.map(Vec::from)
     }
 
-    async fn call(&mut self, method: Method, path: String, body: String) -> Result<Bytes, Broken> {
+    async fn call(
+        &mut self,
+        method: Method,
+        path: String,
+        body: String,
+    ) -> Result<Bytes, AttemptError> {
         let call = async {
             let mut requests = match self.requests.take() {
                 Some(requests) => requests,
-                None => self.node.speak_http2().await?.0,
+                None => self.node.connect_http2().await?.0,
             };
             let url = format!("https://{}/v1/backup/{path}", self.node.address);
             let answer = exchange(&mut requests, &self.node.ledger, method, url, body.into()).await;

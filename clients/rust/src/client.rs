@@ -1,8 +1,8 @@
-//! Sends a call until it has a final answer, and chooses the node for each attempt.
+//! Retries a call until it has a final answer, and chooses the node for each attempt.
 //!
-//! Every call is safe to repeat, so a wrong guess about a node can cost time and nothing else. A
-//! node that fails a call is shunned for a while and not for good, which is how a client finds its
-//! way home.
+//! Every call is idempotent, so choosing the wrong node can only cost time. A node that fails a
+//! call is avoided for a short while, not permanently, so the client returns to its preferred site
+//! once that site recovers.
 
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
@@ -14,20 +14,23 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
 
-use crate::broken::silent;
-use crate::link::{News, Waiter};
-use crate::routes::{AFTER_A_FAILURE, Route, Routes, WHEN_SERVED};
-use crate::{BalanceAnswer, Broken, CallError, Endpoint, KnownLedger, NoAnswer, TransferAnswer};
+use crate::attempt_error::silent;
+use crate::link::{AttemptResult, Waiter};
+use crate::routes::{REFRESH_INTERVAL, REFRESH_INTERVAL_AFTER_FAILURE, Route, Routes};
+use crate::{
+    AttemptError, BalanceAnswer, CallError, Endpoint, KnownLedger, NoAnswer, TransferAnswer,
+};
 
-const SHUNNING: Duration = Duration::from_secs(1);
+const AVOID_FOR: Duration = Duration::from_secs(1);
 const BACK_OFF_FIRST: Duration = Duration::from_millis(2);
 const BACK_OFF_MAX: Duration = Duration::from_millis(100);
 
+/// The settings of a [`Client`].
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// The site to use whenever it serves. Without one, any node will do.
+    /// The preferred site, which is used whenever it is serving. With `None`, any node may be used.
     pub site: Option<Site>,
-    /// How long each call keeps trying.
+    /// How long each call keeps retrying. The default is ten seconds.
     pub deadline: Duration,
 }
 
@@ -37,28 +40,32 @@ impl Default for Options {
     }
 }
 
-/// Clones share their connections, and any number of calls may be under way at once.
+/// A client that retries calls and fails over between nodes and sites.
+///
+/// Clones share their connections, and any number of calls may be in flight at once.
 #[derive(Clone)]
 pub struct Client {
     routes: Arc<Routes>,
-    /// How many of the routes it passes over before its first choice.
+    /// How many routes to skip before the first choice. See [`Self::rotated`].
     rotation: usize,
     pub(crate) deadline: Duration,
-    /// If set, its calls fail once this ledger is replaced, even if the new one has been accepted.
+    /// If this is set, calls fail once this ledger is replaced, even after the new one has been
+    /// accepted.
     pinned: Option<Uuid>,
 }
 
 impl Client {
-    /// Connects to each node when it is first needed. Calls must run on one Tokio runtime.
+    /// Creates a client for the ledger that the cluster file names.
     ///
-    /// It begins with the ledger that the cluster file names.
+    /// The client connects to each node when it first needs it. All calls must run on the same
+    /// Tokio runtime.
     pub fn new(cluster: &Cluster, caller: Caller, options: Options) -> Result<Self, config::Error> {
         Self::with_ledger(cluster, caller, options, KnownLedger::new(cluster.id))
     }
 
-    /// Begins with the ledger that the caller has stored. If the cluster file names a newer one,
-    /// calls report that change, so that installing a new file cannot hide a recovery from the
-    /// program.
+    /// Creates a client for the ledger ID that the caller has stored. If the cluster file names a
+    /// newer ledger, calls report that change, so installing a new file cannot hide a recovery from
+    /// the program.
     pub fn with_ledger(
         cluster: &Cluster,
         caller: Caller,
@@ -69,12 +76,13 @@ impl Client {
         Ok(Self { routes, rotation: 0, deadline: options.deadline, pinned: None })
     }
 
-    /// Tells which ledger it uses, and takes the caller's acceptance of a new one.
+    /// Returns the client's [`KnownLedger`], with which to read the ledger ID and accept a new one.
     pub fn ledger(&self) -> &KnownLedger {
         &self.routes.ledger
     }
 
-    /// The same client, for work of many calls that must not be spread over two ledgers.
+    /// Returns a client that is bound to the current ledger, for a series of calls that must not
+    /// span two ledgers.
     pub(crate) fn pinned(&self) -> Self {
         Self { pinned: Some(self.ledger_of_calls()), ..self.clone() }
     }
@@ -83,65 +91,73 @@ impl Client {
         self.pinned.unwrap_or_else(|| self.ledger().id())
     }
 
+    /// Submits a transfer, and retries it under the same ID until it has a final answer or the
+    /// deadline passes. Dropping the future does not cancel the transfer.
     pub async fn transfer(&self, transfer: Transfer) -> Result<TransferAnswer, CallError> {
-        self.persist(Call::Transfer(transfer), TransferAnswer::of).await
+        self.retry_until_final(Call::Transfer(transfer), TransferAnswer::of).await
     }
 
+    /// Reads an account. The balance includes every transfer that was acknowledged before this
+    /// call.
     pub async fn balance(&self, account: AccountId) -> Result<BalanceAnswer, CallError> {
-        self.persist(Call::Balance(account), BalanceAnswer::of).await
+        self.retry_until_final(Call::Balance(account), BalanceAnswer::of).await
     }
 
-    /// Any call. The reply is never [`Reply::Retry`].
+    /// Sends any call, and retries it until it has a final reply. The reply is never
+    /// [`Reply::Retry`].
     pub async fn call(&self, call: Call) -> Result<Reply, CallError> {
-        self.persist(call, Some).await
+        self.retry_until_final(call, Some).await
     }
 
-    /// Of the nodes that it knows now. It learns of new ones as it goes.
+    /// Returns the addresses of the nodes that the client currently knows. It discovers new nodes
+    /// while it runs.
     pub fn addresses(&self) -> Vec<String> {
         self.routes.all().iter().map(|route| route.endpoint().address.clone()).collect()
     }
 
-    /// The same client, with a liking for another node. For spreading bulk work.
+    /// Returns a client that prefers a different node, so that bulk work can be spread over all
+    /// nodes.
     pub(crate) fn rotated(&self, steps: usize) -> Self {
         Self { rotation: self.rotation + steps, ..self.clone() }
     }
 
-    /// Tries until some reply is one that `accept` can read.
-    pub(crate) async fn persist<T>(
+    /// Retries the call until `accept` returns a value for a reply, or the deadline passes.
+    pub(crate) async fn retry_until_final<T>(
         &self,
         call: Call,
         accept: impl Fn(Reply) -> Option<T>,
     ) -> Result<T, CallError> {
         let ledger = self.ledger_of_calls();
-        let result = self.persist_in(ledger, call, accept).await;
-        // Another call may have learnt of a newer ledger while this one's answer was waiting to be
+        let result = self.retry_until_final_in(ledger, call, accept).await;
+        // Another call may have learnt of a newer ledger while this call's answer was waiting to be
         // read.
         self.ledger().check(ledger)?;
         result
     }
 
-    async fn persist_in<T>(
+    async fn retry_until_final_in<T>(
         &self,
         ledger: Uuid,
         call: Call,
         accept: impl Fn(Reply) -> Option<T>,
     ) -> Result<T, CallError> {
         let deadline = Instant::now() + self.deadline;
-        let (sender, mut news) = mpsc::unbounded_channel();
+        let (sender, mut results) = mpsc::unbounded_channel();
         let mut failed_at = None;
         let mut attempt = 0;
         loop {
             self.ledger().check(ledger)?;
             let route = self.choose(failed_at);
-            route.link.send(call.clone(), Waiter { attempt, ledger, news: sender.clone() });
-            let patience = deadline.min(Instant::now() + patience(&call));
-            let failure = match listen(&mut news, Some(attempt), patience, &accept).await {
-                Ok(answer) => return Ok(answer),
-                Err(failure) => failure,
-            };
-            failed_at = self.shun(&route, &failure);
+            route.link.send(call.clone(), Waiter { attempt, ledger, results: sender.clone() });
+            let attempt_end = deadline.min(Instant::now() + attempt_timeout(&call));
+            let failure =
+                match await_answer(&mut results, Some(attempt), attempt_end, &accept).await {
+                    Ok(answer) => return Ok(answer),
+                    Err(failure) => failure,
+                };
+            failed_at = self.avoid(&route, &failure);
             let next = deadline.min(Instant::now() + failure.pause(attempt));
-            match listen(&mut news, None, next, &accept).await {
+            match await_answer(&mut results, None, next, &accept).await {
                 Ok(answer) => return Ok(answer),
                 Err(_) if next == deadline => {
                     return Err(failure.at(&route.link.endpoint, self.deadline).into());
@@ -151,28 +167,33 @@ impl Client {
         }
     }
 
-    /// After a failure the other site comes first, since the trouble may be a whole site's.
+    /// Chooses the node for the next attempt. After a failure it prefers the other site, since the
+    /// whole site may have failed.
     pub(crate) fn choose(&self, failed_at: Option<Site>) -> Arc<Route> {
         let (now, routes) = (Instant::now(), self.routes.all());
         let rank = |route: &&Arc<Route>| {
-            let shunned_until = *route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner);
+            let avoid_until = *route.avoid_until.lock().unwrap_or_else(PoisonError::into_inner);
             (
                 route.link.is_down(),
-                shunned_until.max(now),
+                avoid_until.max(now),
                 Some(route.link.endpoint.site) == failed_at,
             )
         };
         let (later, first) = routes.split_at(self.rotation % routes.len());
         let best = first.iter().chain(later).min_by_key(rank).expect("a cluster has nodes");
-        let has_lost_some = routes.iter().any(|route| route.link.is_down());
-        self.routes
-            .survey(best.endpoint(), if has_lost_some { AFTER_A_FAILURE } else { WHEN_SERVED });
+        let is_any_down = routes.iter().any(|route| route.link.is_down());
+        self.routes.refresh(
+            best.endpoint(),
+            if is_any_down { REFRESH_INTERVAL_AFTER_FAILURE } else { REFRESH_INTERVAL },
+        );
         best.clone()
     }
 
-    /// Returns the site to blame, if any.
-    pub(crate) fn shun(&self, failed: &Route, failure: &Failure) -> Option<Site> {
-        // Being limited is no fault of the node's, and to try the next would only spread the flood.
+    /// Avoids the node that failed for a while, or its whole site if the node said that the other
+    /// site serves. Returns the node's site, unless the node was not at fault.
+    pub(crate) fn avoid(&self, failed: &Route, failure: &Failure) -> Option<Site> {
+        // A rate limit is not the node's fault, and trying another node would only spread the
+        // excess load.
         if matches!(failure, Failure::Retry(RetryReason::RateLimited)) {
             return None;
         }
@@ -182,23 +203,23 @@ impl Client {
         let site = routes
             .iter()
             .filter(|route| whole_site && route.link.endpoint.site == failed.link.endpoint.site);
-        // The others' time is not extended, so they get their turn if every node is shunned.
-        // Otherwise a node that is cut off, and wrongly says that its site does not serve, would be
-        // asked for ever.
+        // A node that is already being avoided does not have its time extended, so it is still
+        // tried when every node is being avoided. Otherwise a node that is cut off, and wrongly
+        // says that its site does not serve, would be the only one asked, indefinitely.
         for route in site {
-            let mut until = route.shunned_until.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut until = route.avoid_until.lock().unwrap_or_else(PoisonError::into_inner);
             if *until <= now {
-                *until = now + SHUNNING;
+                *until = now + AVOID_FOR;
             }
         }
-        *failed.shunned_until.lock().unwrap_or_else(PoisonError::into_inner) = now + SHUNNING;
+        *failed.avoid_until.lock().unwrap_or_else(PoisonError::into_inner) = now + AVOID_FOR;
         Some(failed.link.endpoint.site)
     }
 }
 
 pub(crate) enum Failure {
     Retry(RetryReason),
-    Broken(Broken),
+    Broken(AttemptError),
 }
 
 impl Failure {
@@ -218,17 +239,18 @@ impl Failure {
 }
 
 /// Waits for a final answer to any attempt, until `until` or until the `current` attempt fails.
-async fn listen<T>(
-    news: &mut UnboundedReceiver<News>,
+async fn await_answer<T>(
+    results: &mut UnboundedReceiver<AttemptResult>,
     current: Option<u32>,
     until: Instant,
     accept: impl Fn(Reply) -> Option<T>,
 ) -> Result<T, Failure> {
-    while let Ok(Some((attempt, news))) = timeout_at(until, news.recv()).await {
-        let unfitting = || Failure::Broken(Broken("its reply does not fit the call".into()));
-        let answer = match news {
+    while let Ok(Some((attempt, results))) = timeout_at(until, results.recv()).await {
+        let wrong_kind =
+            || Failure::Broken(AttemptError("its reply is of the wrong kind for the call".into()));
+        let answer = match results {
             Ok(Reply::Retry(reason)) => Err(Failure::Retry(reason)),
-            Ok(reply) => accept(reply).ok_or_else(unfitting),
+            Ok(reply) => accept(reply).ok_or_else(wrong_kind),
             Err(broken) => Err(Failure::Broken(broken)),
         };
         if answer.is_ok() || Some(attempt) == current {
@@ -238,12 +260,14 @@ async fn listen<T>(
     Err(Failure::Broken(silent()))
 }
 
-/// How long to wait for a node that answers pings and not the call, as when its disk hangs.
-fn patience(call: &Call) -> Duration {
+/// How long to wait for a node that answers pings but not the call, for example because its disk
+/// hangs.
+fn attempt_timeout(call: &Call) -> Duration {
     Duration::from_secs(if matches!(call, Call::OpenAccounts(..)) { 15 } else { 1 })
 }
 
-/// Random, so that clients which failed together do not return together.
+/// Returns an exponential backoff with jitter, so that clients that failed together do not retry
+/// together.
 fn back_off(attempt: u32) -> Duration {
     BACK_OFF_FIRST
         .saturating_mul(2_u32.saturating_pow(attempt))

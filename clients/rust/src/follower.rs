@@ -1,7 +1,7 @@
-//! Follows a member's feed live, at whichever node can serve it.
+//! Follows a member's feed as it grows, from whichever node can serve it.
 //!
-//! Invariant: the cursor moves only with a page that is handed to the caller. So a stream that
-//! breaks, or a wait that is cancelled, loses nothing and repeats nothing.
+//! Invariant: the cursor advances only when a page is returned to the caller. A broken stream or a
+//! cancelled wait therefore neither skips nor repeats a posting.
 
 use std::sync::Arc;
 
@@ -10,15 +10,16 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 use wire::{SIGN_OF_LIFE, proto};
 
-use crate::broken::silent;
+use crate::attempt_error::silent;
 use crate::client::Failure;
-use crate::past::refusal;
+use crate::queries::refusal;
 use crate::routes::Route;
-use crate::{Broken, Client, ReadError};
+use crate::{AttemptError, Client, ReadError};
 
-/// So many signs of life may be missed before a node is given up.
-const SILENCES_MAX: u32 = 3;
+/// How many keepalive intervals may pass without a page before another node is tried.
+const MISSED_KEEPALIVES_MAX: u32 = 3;
 
+/// A live feed, which reconnects and fails over by itself. [`Client::follow`] creates one.
 pub struct Follower {
     client: Client,
     query: FeedQuery,
@@ -26,19 +27,19 @@ pub struct Follower {
 }
 
 impl Client {
-    /// Connects when the first page is asked for.
+    /// Starts following a feed. The connection is made when the first page is requested.
     ///
-    /// A follower ends with the ledger in which it was begun. Once a new ledger is accepted, begin
-    /// another from the stored cursor. That way the code that reads the feed always hears of the
-    /// change itself.
+    /// A follower is bound to the ledger in which it was created. After accepting a new ledger,
+    /// create another follower from the stored cursor. This ensures that the code that reads the
+    /// feed always sees the change of ledger itself.
     pub fn follow(&self, query: FeedQuery) -> Follower {
         Follower { client: self.pinned(), query, stream: None }
     }
 }
 
 impl Follower {
-    /// The next page, which is empty if a second passes without a posting. After
-    /// [`ReadError::NoAnswer`], it may be called again.
+    /// Returns the next page, which is empty if a second passes without a posting. It may be called
+    /// again after [`ReadError::NoAnswer`].
     pub async fn next(&mut self) -> Result<FeedPage, ReadError> {
         let deadline = Instant::now() + self.client.deadline;
         let (ledger, mut failed_at) = (self.client.ledger_of_calls(), None);
@@ -48,20 +49,21 @@ impl Follower {
                 .stream
                 .as_ref()
                 .map_or_else(|| self.client.choose(failed_at), |it| it.0.clone());
-            let heard = timeout(SILENCES_MAX * SIGN_OF_LIFE, self.hear(&route)).await;
-            let heard = heard.unwrap_or_else(|_| Err(silent()));
+            let received =
+                timeout(MISSED_KEEPALIVES_MAX * SIGN_OF_LIFE, self.receive(&route)).await;
+            let received = received.unwrap_or_else(|_| Err(silent()));
             self.client.ledger().check(ledger)?;
-            if let Ok(Reply::Feed(page)) = heard {
+            if let Ok(Reply::Feed(page)) = received {
                 self.query.after = page.next.clone();
                 return Ok(*page);
             }
             self.stream = None;
-            let failure = match heard {
+            let failure = match received {
                 Ok(Reply::Retry(reason)) => Failure::Retry(reason),
                 Ok(other) => refusal(&other).map_or(Ok(Failure::Broken(unreadable())), Err)?,
                 Err(broken) => Failure::Broken(broken),
             };
-            failed_at = self.client.shun(&route, &failure);
+            failed_at = self.client.avoid(&route, &failure);
             if Instant::now() >= deadline {
                 return Err(failure.at(route.endpoint(), self.client.deadline).into());
             }
@@ -70,7 +72,7 @@ impl Follower {
         unreachable!("the deadline ends the attempts")
     }
 
-    async fn hear(&mut self, route: &Arc<Route>) -> Result<Reply, Broken> {
+    async fn receive(&mut self, route: &Arc<Route>) -> Result<Reply, AttemptError> {
         let (_, pages) = match &mut self.stream {
             Some(open) => open,
             closed => {
@@ -79,11 +81,11 @@ impl Follower {
                 closed.insert((route.clone(), pages))
             }
         };
-        let reply = pages.message().await.map_err(Broken::because)?.ok_or_else(silent)?;
+        let reply = pages.message().await.map_err(AttemptError::because)?.ok_or_else(silent)?;
         wire::decode_reply(reply.kind).ok_or_else(unreadable)
     }
 }
 
-fn unreadable() -> Broken {
-    Broken("its reply is no page of a feed".into())
+fn unreadable() -> AttemptError {
+    AttemptError("its reply is not a page of a feed".into())
 }

@@ -1,6 +1,7 @@
 //! Opens accounts in bulk.
 //!
-//! An opening is safe to repeat, so an import keeps no notes: after an interruption, run it again.
+//! Opening an account is idempotent, so an import does not record its progress. After an
+//! interruption, run it again.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,26 +13,30 @@ use service::{Call, OPENINGS_MAX, Reply};
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
 const BATCHES_IN_FLIGHT: usize = 12;
-/// A long import should outlast a failover, whatever deadline suits the client's transfers.
+/// A long import should survive a failover, even if the client's deadline for transfers is shorter.
 const BATCH_DEADLINE_MIN: Duration = Duration::from_secs(60);
 const CONFLICTS_NAMED_MAX: usize = 100;
 
+/// The results of an import so far.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
-pub struct Tally {
+pub struct ImportSummary {
+    /// The number of accounts that were opened.
     pub opened: u64,
-    /// Opened earlier on the same terms, perhaps by an attempt of this import whose reply was lost.
+    /// The number of accounts that were already open on the same terms. An attempt of this import
+    /// whose reply was lost may have opened them.
     pub already_open: u64,
-    /// Opened earlier on other terms, and unchanged.
+    /// The number of accounts that were already open on different terms. They were not changed.
     pub conflicts: u64,
-    /// The first hundred of the conflicts.
+    /// The first hundred accounts that had a conflict.
     pub conflicting: Vec<AccountId>,
 }
 
+/// The reason why an import did not finish.
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
     #[error("only an operator may open accounts")]
     Forbidden,
-    #[error("the import stopped part of the way; run it again to finish ({})", .0.last)]
+    #[error("the import was interrupted; run it again to finish ({})", .0.last)]
     Interrupted(#[from] NoAnswer),
     #[error(transparent)]
     LedgerChanged(#[from] LedgerChanged),
@@ -44,7 +49,7 @@ pub enum ImportError {
 #[error("{}{}: {problem}", path.display(), line.map(|line| format!(", line {line}")).unwrap_or_default())]
 pub struct BadFile {
     pub path: PathBuf,
-    /// Counted from 1, which is the header.
+    /// The line number, if the problem is on one line. The header is line 1.
     pub line: Option<u64>,
     pub problem: String,
 }
@@ -53,8 +58,8 @@ pub struct BadFile {
 pub async fn import(
     client: &Client,
     openings: impl IntoIterator<Item = Opening>,
-    mut progress: impl FnMut(&Tally),
-) -> Result<Tally, ImportError> {
+    mut progress: impl FnMut(&ImportSummary),
+) -> Result<ImportSummary, ImportError> {
     let client = client.pinned();
     let mut openings = openings.into_iter().fuse();
     let batches = std::iter::from_fn(|| {
@@ -63,12 +68,12 @@ pub async fn import(
     });
     let calls = batches.enumerate().map(|(number, batch)| open(client.rotated(number), batch));
     let mut finished = stream::iter(calls).buffer_unordered(BATCHES_IN_FLIGHT);
-    let mut tally = Tally::default();
+    let mut summary = ImportSummary::default();
     while let Some(results) = finished.next().await {
-        results?.into_iter().for_each(|(account, result)| tally.count(account, result));
-        progress(&tally);
+        results?.into_iter().for_each(|(account, result)| summary.count(account, result));
+        progress(&summary);
     }
-    Ok(tally)
+    Ok(summary)
 }
 
 async fn open(
@@ -83,14 +88,14 @@ async fn open(
         _ => None,
     };
     let results = client
-        .persist(Call::open_accounts(batch), accept)
+        .retry_until_final(Call::open_accounts(batch), accept)
         .await
-        .map_err(CallError::widen::<ImportError>)??;
+        .map_err(CallError::convert::<ImportError>)??;
     Ok(accounts.into_iter().zip(results).collect())
 }
 
-impl Tally {
-    /// How many accounts have had their answer.
+impl ImportSummary {
+    /// Returns the number of accounts that have a result.
     pub fn done(&self) -> u64 {
         self.opened + self.already_open + self.conflicts
     }

@@ -1,5 +1,5 @@
-//! One call in JSON to one node, on a connection of its own. It is for what concerns that node
-//! alone.
+//! Makes one HTTP and JSON request to one node, on a new connection. It is used for requests that
+//! concern only that node.
 
 use std::time::Duration;
 
@@ -10,28 +10,29 @@ use hyper::client::conn::http2::SendRequest;
 use hyper::{Method, Request, StatusCode};
 use serde::de::DeserializeOwned;
 
-use crate::broken::silent;
+use crate::attempt_error::silent;
 use crate::stream::{REPLIES_BYTES_MAX, send_in_ledger};
-use crate::{Broken, Endpoint, KnownLedger};
+use crate::{AttemptError, Endpoint, KnownLedger};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) type Requests = SendRequest<Full<Bytes>>;
 
 pub(crate) struct Failure {
-    /// `None` unless the node answered, and refused.
+    /// The HTTP status of a refusal, or `None` if the node did not answer.
     pub status: Option<StatusCode>,
-    pub why: Broken,
+    pub why: AttemptError,
 }
 
-impl From<Broken> for Failure {
-    fn from(why: Broken) -> Self {
+impl From<AttemptError> for Failure {
+    fn from(why: AttemptError) -> Self {
         Self { status: None, why }
     }
 }
 
 impl Endpoint {
-    /// Also returns the serial number of the certificate that the node presented.
+    /// Makes one request. Returns the decoded answer, and the serial number of the certificate that
+    /// the node presented.
     pub(crate) async fn call_json<T: DeserializeOwned>(
         &self,
         method: Method,
@@ -39,7 +40,7 @@ impl Endpoint {
         body: Vec<u8>,
     ) -> Result<(T, Serial), Failure> {
         let call = async {
-            let (mut requests, serial) = self.speak_http2().await?;
+            let (mut requests, serial) = self.connect_http2().await?;
             let json = exchange(
                 &mut requests,
                 &self.ledger,
@@ -48,13 +49,13 @@ impl Endpoint {
                 body,
             )
             .await?;
-            Ok((serde_json::from_slice(&json).map_err(Broken::because)?, serial))
+            Ok((serde_json::from_slice(&json).map_err(AttemptError::because)?, serial))
         };
         tokio::time::timeout(TIMEOUT, call).await.map_err(|_| silent())?
     }
 }
 
-/// One request on an open connection, and the body of its answer.
+/// Sends one request on an open connection, and returns the body of the answer.
 pub(crate) async fn exchange(
     requests: &mut Requests,
     ledger: &KnownLedger,
@@ -64,13 +65,15 @@ pub(crate) async fn exchange(
 ) -> Result<Bytes, Failure> {
     let request = Request::builder().method(method).uri(url).body(Full::new(Bytes::from(body)));
     let answer =
-        send_in_ledger(requests, request.map_err(Broken::because)?, ledger.id(), ledger).await;
+        send_in_ledger(requests, request.map_err(AttemptError::because)?, ledger.id(), ledger)
+            .await;
     let (head, body) = answer?.into_parts();
     let body = Limited::new(body, REPLIES_BYTES_MAX).collect().await;
-    let body = body.map_err(|error| Broken(error.to_string()))?.to_bytes();
+    let body = body.map_err(|error| AttemptError(error.to_string()))?.to_bytes();
     if !head.status.is_success() {
         let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
-        let why = Broken(problem["message"].as_str().unwrap_or(head.status.as_str()).to_owned());
+        let why =
+            AttemptError(problem["message"].as_str().unwrap_or(head.status.as_str()).to_owned());
         return Err(Failure { status: Some(head.status), why });
     }
     Ok(body)

@@ -1,9 +1,9 @@
-//! Remembers which ledger a caller is using, and the newest one that any node has named.
+//! Tracks which ledger the caller is using, and the newest ledger that any node has reported.
 //!
-//! Invariant: an answer is taken only if it comes from the newest ledger that is known, and the
-//! call was begun after the caller had accepted that ledger. The first half keeps out old machines
-//! that come back after a recovery. The second keeps a call from being retried into a history that
-//! the caller has not reconciled.
+//! Invariant: an answer is used only if it comes from the newest known ledger, and only if the call
+//! began after the caller accepted that ledger. The first condition rejects old machines that come
+//! back after a recovery. The second stops a call from being retried in a new ledger before the
+//! caller has reconciled with it.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -11,10 +11,12 @@ use config::{Cluster, LEDGER_HEADER, LOSS_HEADER, LedgerChanged, Loss, Predecess
 use hyper::HeaderMap;
 use uuid::Uuid;
 
-use crate::Broken;
+use crate::AttemptError;
 
-/// Clones share their knowledge, so clients and endpoints that have the same one change ledgers
-/// together.
+/// The ledger ID that the caller has accepted, and any newer one that a node has reported.
+///
+/// Clones share their state, so all clients and endpoints that use clones of one `KnownLedger`
+/// change ledgers together.
 #[derive(Clone, Debug)]
 pub struct KnownLedger(Arc<Mutex<State>>);
 
@@ -22,27 +24,28 @@ pub struct KnownLedger(Arc<Mutex<State>>);
 struct State {
     accepted: Uuid,
     newest: Uuid,
-    /// Of `newest`, if a node or a cluster file has told us.
+    /// The predecessor of `newest`, if a node or a cluster file has reported it.
     predecessor: Option<Predecessor>,
 }
 
 impl KnownLedger {
+    /// Starts with `id` as the accepted ledger.
     pub fn new(id: Uuid) -> Self {
         Self(Arc::new(Mutex::new(State { accepted: id, newest: id, predecessor: None })))
     }
 
-    /// The ledger that calls name. Store it, and start from it after a restart.
+    /// Returns the ledger ID that calls are sent with. Store it, and start from it after a restart.
     pub fn id(&self) -> Uuid {
         self.state().accepted
     }
 
-    /// The change that is waiting to be accepted, if there is one.
+    /// Returns the change of ledger that has not been accepted yet, if there is one.
     pub fn change(&self) -> Option<LedgerChanged> {
         self.check(self.id()).err()
     }
 
-    /// Sends later calls to this ledger. Calls and feeds that were begun earlier still fail, and an
-    /// ID that is older than the present one is ignored.
+    /// Accepts a new ledger, so that later calls are sent to it. Calls and feeds that began earlier
+    /// still fail. An ID that is older than the accepted one is ignored.
     pub fn accept(&self, id: Uuid) {
         self.learn(id, None);
         let mut state = self.state();
@@ -55,23 +58,29 @@ impl KnownLedger {
         if newest > id { Err(LedgerChanged::between(id, newest, predecessor)) } else { Ok(()) }
     }
 
-    /// The cluster file's ID is a lower bound, so that whoever has the new file never uses old
-    /// machines.
+    /// Treats the cluster file's ledger ID as a lower bound, so that a caller who has the new file
+    /// never uses machines of the old ledger.
     pub(crate) fn learn_from_file(&self, cluster: &Cluster) {
         self.learn(cluster.id, cluster.predecessor);
     }
 
-    /// Reads the head of the answer to a request that `named` a ledger, and fails unless the answer
-    /// may be used.
-    pub(crate) fn judge(&self, named: Uuid, head: &HeaderMap) -> Result<(), Broken> {
-        let text = |name| head.get(name).and_then(|value| value.to_str().ok());
+    /// Checks the response headers for a request that was sent with the ledger ID `named`. Fails if
+    /// the response must not be used.
+    pub(crate) fn check_response(
+        &self,
+        named: Uuid,
+        headers: &HeaderMap,
+    ) -> Result<(), AttemptError> {
+        let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         let served = text(LEDGER_HEADER).and_then(|id| id.parse().ok());
         let served =
-            served.ok_or_else(|| Broken("it does not say which ledger it serves".into()))?;
+            served.ok_or_else(|| AttemptError("it does not say which ledger it serves".into()))?;
         let loss = text(LOSS_HEADER).map(Loss::from_header).filter(|&loss| loss != Loss::Unknown);
         self.learn(served, loss.map(|loss| Predecessor { ledger: named, loss }));
         if served < named {
-            return Err(Broken(format!("it serves ledger {served}, which is older than {named}")));
+            return Err(AttemptError(format!(
+                "it serves ledger {served}, which is older than {named}"
+            )));
         }
         Ok(self.check(named)?)
     }
@@ -90,7 +99,7 @@ impl KnownLedger {
     }
 }
 
-impl From<LedgerChanged> for Broken {
+impl From<LedgerChanged> for AttemptError {
     fn from(change: LedgerChanged) -> Self {
         Self(change.to_string())
     }

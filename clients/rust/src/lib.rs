@@ -1,7 +1,8 @@
 //! The Rust client.
 //!
-//! [`Client`] is what a bank uses: it sends a call until it has a final answer, at whichever node
-//! and site can give one. [`Endpoint`] is the layer below, for those who must see every attempt.
+//! [`Client`] is what a bank uses: it retries a call until the call has a final answer, and fails
+//! over between nodes and sites. [`Endpoint`] is the layer below it, for programs that need to see
+//! every attempt.
 //!
 //! ```no_run
 //! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
@@ -25,12 +26,13 @@
 //!
 //! After a recovery or a restore, every call fails with [`CallError::LedgerChanged`] until the
 //! caller has passed the new ID to [`KnownLedger::accept`] on [`Client::ledger`].
-//! `docs/integration.md` says what to send again then.
+//! `docs/integration.md` explains which transfers to resend after that.
 
 mod accounts_file;
+mod admin;
 mod answer;
+mod attempt_error;
 mod backup;
-mod broken;
 mod client;
 mod follower;
 mod import;
@@ -38,26 +40,25 @@ mod json;
 mod known_ledger;
 mod link;
 pub mod machines;
-mod office;
-mod past;
 mod policy;
+mod queries;
 mod routes;
 mod status;
 mod stream;
 mod verification;
 
 pub use accounts_file::AccountsFile;
+pub use admin::{AdminError, ChangeAnswer};
 pub use answer::{BalanceAnswer, CallError, NoAnswer, TransferAnswer};
-pub use backup::BackupLine;
-pub use broken::Broken;
+pub use attempt_error::AttemptError;
+pub use backup::BackupClient;
 pub use client::{Client, Options};
 pub use config::{LedgerChanged, Loss};
 pub use follower::Follower;
-pub use import::{BadFile, ImportError, Tally, import};
+pub use import::{BadFile, ImportError, ImportSummary, import};
 pub use known_ledger::KnownLedger;
-pub use office::{AdminError, ChangeAnswer};
-pub use past::ReadError;
 pub use policy::{NodePolicy, policies};
+pub use queries::ReadError;
 pub use status::{status, views};
 pub use stream::{Calls, Endpoint, NotSent, Replies};
 pub use verification::{VerifyError, VerifyOptions, verify};

@@ -1,8 +1,9 @@
-//! Keeps a stream to one node open, and notices when the node goes quiet.
+//! Keeps a stream to one node open, and detects when the node stops responding.
 //!
-//! A paused or cut-off node breaks no connection, so silence is the only sign. A slow node still
-//! answers pings, and is left to finish. Calls on a silent node are told to try elsewhere, but stay
-//! registered: if the alarm was false, the late reply counts.
+//! A node that is paused or cut off does not close its connections, so silence is the only sign of
+//! the failure. A node that is merely slow still answers pings, and is not treated as down. Calls
+//! that wait on a silent node are told to try another, but they stay registered here, so that a
+//! late reply is still used if the node was alive after all.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,39 +15,42 @@ use tokio::sync::mpsc::{self, Receiver, Sender, UnboundedSender};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use uuid::Uuid;
 
-use crate::broken::silent;
-use crate::{Broken, Endpoint, NotSent};
+use crate::attempt_error::silent;
+use crate::{AttemptError, Endpoint, NotSent};
 
-/// Silence is counted in ticks, so that a stall of our own is not blamed on the node.
+/// Silence is measured in ticks instead of elapsed time, so that a pause of this process is not
+/// mistaken for a failure of the node.
 const TICK: Duration = Duration::from_millis(25);
 const PING_TICKS: u32 = 3;
 const SILENT_TICKS: u32 = 9;
-const HANG_UP_TICKS: u32 = 200;
+const DISCONNECT_TICKS: u32 = 200;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 const QUEUE_MAX: usize = 65_536;
 
-/// What became of an attempt, with its number. Trouble may still be followed by a reply.
-pub(crate) type News = (u32, Result<Reply, Broken>);
+/// An attempt's number and its result. An error may still be followed by a reply to the same
+/// attempt.
+pub(crate) type AttemptResult = (u32, Result<Reply, AttemptError>);
 
-/// Whoever waits for an attempt.
+/// The caller that is waiting for an attempt's result.
 pub(crate) struct Waiter {
     pub attempt: u32,
     /// The only ledger that the call may be sent to.
     pub ledger: Uuid,
-    pub news: UnboundedSender<News>,
+    pub results: UnboundedSender<AttemptResult>,
 }
 
 impl Waiter {
-    fn tell(&self, news: Result<Reply, Broken>) {
-        // It may have had its answer from another node.
-        let _ = self.news.send((self.attempt, news));
+    fn notify(&self, result: Result<Reply, AttemptError>) {
+        // The receiver is gone if the call has already been answered by another node.
+        let _ = self.results.send((self.attempt, result));
     }
 }
 
 pub(crate) struct Link {
     pub endpoint: Endpoint,
     down: Arc<AtomicBool>,
-    /// To the task that holds the stream. It starts with the first call, and ends with the link.
+    /// The queue to the task that owns the stream. The task starts with the first call, and ends
+    /// when the link is dropped.
     queue: OnceLock<Sender<(Call, Waiter)>>,
 }
 
@@ -55,7 +59,8 @@ impl Link {
         Self { endpoint, down: Arc::default(), queue: OnceLock::new() }
     }
 
-    /// True from a break or a silence until the node is heard again.
+    /// Returns true if the stream has broken or gone silent, and nothing has been received from the
+    /// node since.
     pub fn is_down(&self) -> bool {
         self.down.load(Ordering::Relaxed)
     }
@@ -64,31 +69,31 @@ impl Link {
         let queue = self.queue.get_or_init(|| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
             tokio::spawn(
-                Keeper { endpoint: self.endpoint.clone(), down: self.down.clone(), queue }.run(),
+                LinkTask { endpoint: self.endpoint.clone(), down: self.down.clone(), queue }.run(),
             );
             sender
         });
         if let Err(refused) = queue.try_send((call, waiter)) {
-            refused.into_inner().1.tell(Err(NotSent::Full.into()));
+            refused.into_inner().1.notify(Err(NotSent::Full.into()));
         }
     }
 }
 
-struct Keeper {
+struct LinkTask {
     endpoint: Endpoint,
     down: Arc<AtomicBool>,
     queue: Receiver<(Call, Waiter)>,
 }
 
-impl Keeper {
+impl LinkTask {
     async fn run(mut self) {
         let mut waiting = BTreeMap::new();
-        while let Err(broken) = self.converse(&mut waiting).await {
-            self.give_up(&waiting, &broken);
+        while let Err(broken) = self.run_stream(&mut waiting).await {
+            self.mark_down(&waiting, &broken);
             waiting.clear();
             let refuse = async {
                 while let Some((_, waiter)) = self.queue.recv().await {
-                    waiter.tell(Err(broken.clone()));
+                    waiter.notify(Err(broken.clone()));
                 }
             };
             if timeout(RECONNECT_PAUSE, refuse).await.is_ok() {
@@ -97,8 +102,11 @@ impl Keeper {
         }
     }
 
-    /// The life of one stream. `Ok` means that the client is gone.
-    async fn converse(&mut self, waiting: &mut BTreeMap<u64, Waiter>) -> Result<(), Broken> {
+    /// Runs one stream until it fails. Returns `Ok` if the client has been dropped.
+    async fn run_stream(
+        &mut self,
+        waiting: &mut BTreeMap<u64, Waiter>,
+    ) -> Result<(), AttemptError> {
         let (calls, mut replies) = self.endpoint.open();
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -107,33 +115,32 @@ impl Keeper {
             tokio::select! {
                 queued = self.queue.recv() => {
                     let Some((call, waiter)) = queued else { return Ok(()) };
-                    // The ledger has changed since the call was begun, or since the stream was
-                    // opened.
+                    // The ledger has changed since the call began, or since the stream was opened.
                     if waiter.ledger != replies.ledger() {
-                        waiter.tell(Err(Broken("the ledger has changed".into())));
+                        waiter.notify(Err(AttemptError("the ledger has changed".into())));
                         replies.check_ledger()?;
                         continue;
                     }
                     tag += 1;
                     match calls.send(tag, call) {
                         Ok(()) => drop(waiting.insert(tag, waiter)),
-                        Err(refusal) => waiter.tell(Err(refusal.into())),
+                        Err(refusal) => waiter.notify(Err(refusal.into())),
                     }
                 }
-                heard = replies.next() => {
-                    let heard = heard?;
+                received = replies.next() => {
+                    let received = received?;
                     quiet_ticks = 0;
                     self.down.store(false, Ordering::Relaxed);
-                    for (tag, reply) in heard {
-                        waiting.remove(&tag).inspect(|waiter| waiter.tell(Ok(reply)));
+                    for (tag, reply) in received {
+                        waiting.remove(&tag).inspect(|waiter| waiter.notify(Ok(reply)));
                     }
                 }
                 _ = ticks.tick(), if !waiting.is_empty() || self.down.load(Ordering::Relaxed) => {
                     quiet_ticks += 1;
                     match quiet_ticks {
                         PING_TICKS => calls.ping(),
-                        HANG_UP_TICKS => return Err(silent()),
-                        _ if quiet_ticks % SILENT_TICKS == 0 => self.give_up(waiting, &silent()),
+                        DISCONNECT_TICKS => return Err(silent()),
+                        _ if quiet_ticks % SILENT_TICKS == 0 => self.mark_down(waiting, &silent()),
                         _ => {}
                     }
                 }
@@ -141,13 +148,13 @@ impl Keeper {
         }
     }
 
-    fn give_up(&self, waiting: &BTreeMap<u64, Waiter>, why: &Broken) {
+    fn mark_down(&self, waiting: &BTreeMap<u64, Waiter>, why: &AttemptError) {
         self.down.store(true, Ordering::Relaxed);
-        waiting.values().for_each(|waiter| waiter.tell(Err(why.clone())));
+        waiting.values().for_each(|waiter| waiter.notify(Err(why.clone())));
     }
 }
 
-impl From<NotSent> for Broken {
+impl From<NotSent> for AttemptError {
     fn from(refusal: NotSent) -> Self {
         Self(refusal.to_string())
     }

@@ -11,11 +11,12 @@ use service::{Caller, Status};
 pub use self::changes::{add, remove, replace};
 use crate::{LedgerChanged, NoAnswer, status};
 
+/// The reason why a request about the machines failed.
 #[derive(Debug, thiserror::Error)]
 pub enum MachinesError {
     #[error("{0}")]
     Refused(Box<str>),
-    #[error("{0}. The change may yet be made, and it is safe to ask again")]
+    #[error("{0}. The change may still take effect, and it is safe to request it again")]
     NoAnswer(#[from] NoAnswer),
     #[error("no node answers: {0}")]
     NobodyAnswers(String),
@@ -29,14 +30,15 @@ impl From<LedgerChanged> for MachinesError {
     }
 }
 
-/// Brings `cluster` up to date, without saving it. Any caller may.
+/// Updates `cluster` with the cluster's current machines, without saving the file, and returns the
+/// status. Members may call this too.
 pub async fn survey(cluster: &mut Cluster, caller: Caller) -> Result<Status, MachinesError> {
-    let view = living_status(cluster, caller).await?;
+    let view = require_status(cluster, caller).await?;
     Ok(cluster.follow(&view).map(|()| view)?)
 }
 
-/// Like [`survey`], but if the ledger has been recovered or restored, it adopts the new one and
-/// returns the change.
+/// Updates `cluster` as [`survey`] does. If the ledger has been recovered or restored, it also
+/// adopts the new ledger and returns the change.
 pub async fn refresh(
     cluster: &mut Cluster,
     caller: Caller,
@@ -45,17 +47,18 @@ pub async fn refresh(
         Err(MachinesError::Files(config::Error::LedgerChanged(change))) => change,
         surveyed => return surveyed.map(|_| None),
     };
-    let view = living_status(&Cluster { id: change.new, ..cluster.clone() }, caller).await?;
+    let view = require_status(&Cluster { id: change.new, ..cluster.clone() }, caller).await?;
     cluster.adopt(change, &view).map_err(|error| {
         let why = format!(
-            "{change}. This file cannot describe its machines ({error}), so get the operator's"
+            "{change}. This file cannot be updated with the new ledger's machines ({error}), so \
+             get a new file from the operator"
         );
         MachinesError::Refused(why.into())
     })?;
     Ok(Some(change))
 }
 
-async fn living_status(cluster: &Cluster, caller: Caller) -> Result<Status, MachinesError> {
+async fn require_status(cluster: &Cluster, caller: Caller) -> Result<Status, MachinesError> {
     let view = status(cluster, caller).await?;
     if view.seen_by.is_empty() {
         return Err(MachinesError::NobodyAnswers(view.waiting_for.join("; ")));

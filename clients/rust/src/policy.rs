@@ -1,28 +1,30 @@
-//! Reads or amends the policy at every node at once, the witness too.
+//! Reads or amends the policy on all nodes concurrently, including the witness.
 //!
-//! One node would do, as they tell each other. But only asking each shows that it has the change on
-//! disk.
+//! Sending an amendment to one node would be enough, because nodes spread the policy by gossip.
+//! Sending it to each node confirms that each has saved it to disk.
 
 use config::{Amendment, Cluster, Policy, Serial};
 use futures_util::future::join_all;
 use hyper::Method;
 use service::Caller;
 
-use crate::{Broken, Endpoint, KnownLedger};
+use crate::{AttemptError, Endpoint, KnownLedger};
 
 /// One node's answer.
 #[derive(Clone, Debug)]
 pub struct NodePolicy {
+    /// The node's policy, including the amendment if one was sent.
     pub policy: Policy,
-    /// The certificate that the node itself presented.
+    /// The serial number of the certificate that the node presented.
     pub serial: Serial,
 }
 
-/// Each node's name and its answer, in the cluster's order. Without an amendment, it only reads.
+/// Sends `amendment` to every node, or only reads the policy if it is `None`. Returns each node's
+/// name and answer, in the order of the cluster file.
 pub async fn policies(
     cluster: &Cluster,
     amendment: Option<&Amendment>,
-) -> Result<Vec<(String, Result<NodePolicy, Broken>)>, config::Error> {
+) -> Result<Vec<(String, Result<NodePolicy, AttemptError>)>, config::Error> {
     let endpoints = cluster.nodes.iter().map(|node| Endpoint::new(cluster, node, Caller::Operator));
     let ledger = KnownLedger::new(cluster.id);
     let answer = async |mut endpoint: Endpoint| {
@@ -35,9 +37,14 @@ pub async fn policies(
     Ok(answers)
 }
 
-async fn ask(endpoint: &Endpoint, amendment: Option<&Amendment>) -> Result<NodePolicy, Broken> {
+async fn ask(
+    endpoint: &Endpoint,
+    amendment: Option<&Amendment>,
+) -> Result<NodePolicy, AttemptError> {
     let (method, body) = match amendment {
-        Some(amendment) => (Method::POST, serde_json::to_vec(amendment).map_err(Broken::because)?),
+        Some(amendment) => {
+            (Method::POST, serde_json::to_vec(amendment).map_err(AttemptError::because)?)
+        }
         None => (Method::GET, Vec::new()),
     };
     let (policy, serial) =

@@ -1,8 +1,8 @@
-//! The nodes that a client may call: first those of its cluster file, and later those that the
-//! cluster names.
+//! The list of nodes that a client may call. It starts from the cluster file, and is then updated
+//! from the cluster's status.
 //!
-//! A client asks for the status now and then, and sooner if a node has failed it. So it finds the
-//! machines that have been added or replaced since its file was written.
+//! The client asks for the status periodically, and more often while a node is down. This is how it
+//! discovers machines that were added or replaced after its file was written.
 
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
@@ -16,13 +16,14 @@ use uuid::Uuid;
 use crate::link::Link;
 use crate::{Endpoint, KnownLedger};
 
-/// The least time between two surveys.
-pub(crate) const WHEN_SERVED: Duration = Duration::from_secs(60);
-pub(crate) const AFTER_A_FAILURE: Duration = Duration::from_secs(5);
+/// The minimum time between two refreshes of the list, while no node is down.
+pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// The minimum time between two refreshes while a node is down.
+pub(crate) const REFRESH_INTERVAL_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Route {
     pub link: Link,
-    pub shunned_until: Mutex<Instant>,
+    pub avoid_until: Mutex<Instant>,
 }
 
 impl Route {
@@ -35,10 +36,11 @@ pub(crate) struct Routes {
     pub ledger: KnownLedger,
     caller: Caller,
     site: Option<Site>,
-    /// The preferred site first, and otherwise shuffled, so that clients spread over the nodes.
+    /// The preferred site's nodes come first. The order is otherwise random, so that clients spread
+    /// over the nodes.
     list: RwLock<Arc<[Arc<Route>]>>,
     cluster: Mutex<Cluster>,
-    surveyed: Mutex<Instant>,
+    refreshed_at: Mutex<Instant>,
 }
 
 impl Routes {
@@ -55,7 +57,7 @@ impl Routes {
             site,
             list,
             cluster: cluster.clone().into(),
-            surveyed: Instant::now().into(),
+            refreshed_at: Instant::now().into(),
         })
     }
 
@@ -63,19 +65,20 @@ impl Routes {
         self.list.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Asks `informant` in the background, unless somebody was asked within `gap`.
-    pub fn survey(self: &Arc<Self>, informant: &Endpoint, gap: Duration) {
-        let mut surveyed = self.surveyed.lock().unwrap_or_else(PoisonError::into_inner);
-        if surveyed.elapsed() >= gap {
-            *surveyed = Instant::now();
-            let (routes, informant) = (self.clone(), informant.clone());
+    /// Refreshes the list in the background from `source`'s status, unless it was refreshed within
+    /// the last `gap`.
+    pub fn refresh(self: &Arc<Self>, source: &Endpoint, gap: Duration) {
+        let mut refreshed_at = self.refreshed_at.lock().unwrap_or_else(PoisonError::into_inner);
+        if refreshed_at.elapsed() >= gap {
+            *refreshed_at = Instant::now();
+            let (routes, source) = (self.clone(), source.clone());
             tokio::spawn(async move {
                 let ledger = routes.ledger.id();
                 if let Ok(Reply::Status(status)) =
-                    informant.ask(Call::Status, AFTER_A_FAILURE).await
+                    source.ask(Call::Status, REFRESH_INTERVAL_AFTER_FAILURE).await
                     && routes.ledger.check(ledger).is_ok()
                 {
-                    // The old routes are no worse than they were.
+                    // If the update fails, the client keeps using the routes that it has.
                     let _ = routes.follow(ledger, &status);
                 }
             });
@@ -102,7 +105,8 @@ impl Routes {
     }
 }
 
-/// Those of `earlier` that still stand keep their connections.
+/// Builds the list of routes. A route in `earlier` whose name and address are unchanged is reused,
+/// so that it keeps its connection.
 fn arrange(
     mut endpoints: Vec<Endpoint>,
     site: Option<Site>,
@@ -116,7 +120,7 @@ fn arrange(
         };
         let kept = earlier.iter().find(is_same).cloned();
         kept.unwrap_or_else(|| {
-            Route { link: Link::new(endpoint), shunned_until: Instant::now().into() }.into()
+            Route { link: Link::new(endpoint), avoid_until: Instant::now().into() }.into()
         })
     };
     endpoints.into_iter().map(route).collect()

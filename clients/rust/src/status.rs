@@ -1,7 +1,7 @@
-//! Asks every node for its view of the cluster, and picks the best-informed.
+//! Asks every node for its view of the cluster, and picks the best-informed view.
 //!
-//! Status is wanted most when something is wrong, and then any one node may be paused, or cut off
-//! and sure that the others are dead.
+//! The status matters most during a failure. At such a time any one node may be paused, or may be
+//! cut off and believe that all the others are down.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -12,41 +12,43 @@ use futures_util::stream::FuturesUnordered;
 use service::{Call, Caller, Mode, NodeStatus, PartitionStatus, Reply, Status};
 use tokio::time::{Instant, timeout_at};
 
-use crate::broken::silent;
-use crate::{Broken, Endpoint};
+use crate::attempt_error::silent;
+use crate::{AttemptError, Endpoint};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
-/// Once a node that serves has answered, the others have little to add.
+/// How much longer to wait for other views, once a node that is serving has answered.
 const BETTER_VIEW_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// If no node answers, the mode is `unavailable` and `seen_by` is empty. It fails if any node
-/// serves a newer ledger than the cluster file's.
+/// Returns the best-informed node's view of the cluster.
+///
+/// If no node answers, the mode is `unavailable` and `seen_by` is empty. The call fails if any node
+/// serves a newer ledger than the cluster file names.
 pub async fn status(cluster: &Cluster, caller: Caller) -> Result<Status, config::Error> {
-    let (views, troubles) = ask_all(cluster, caller).await?;
-    Ok(views.into_iter().max_by_key(knowledge).unwrap_or_else(|| nobody_answers(cluster, troubles)))
+    let (views, errors) = ask_all(cluster, caller).await?;
+    Ok(views.into_iter().max_by_key(freshness).unwrap_or_else(|| nobody_answers(cluster, errors)))
 }
 
-/// Of all the nodes that answer promptly, the best-informed first.
+/// Returns the views of all nodes that answer promptly, the best-informed first.
 pub async fn views(cluster: &Cluster, caller: Caller) -> Result<Vec<Status>, config::Error> {
     let (mut views, _) = ask_all(cluster, caller).await?;
-    views.sort_by_key(|view| Reverse(knowledge(view)));
+    views.sort_by_key(|view| Reverse(freshness(view)));
     Ok(views)
 }
 
-/// The views, and for each node what to say if it gave none.
+/// Returns the views that arrived, and for each node the error to report if it gave none.
 async fn ask_all(
     cluster: &Cluster,
     caller: Caller,
-) -> Result<(Vec<Status>, Vec<Broken>), config::Error> {
+) -> Result<(Vec<Status>, Vec<AttemptError>), config::Error> {
     let endpoints = Endpoint::all(cluster, caller)?;
     let mut asked: FuturesUnordered<_> = endpoints
         .iter()
         .enumerate()
-        .map(async |(place, endpoint)| (place, ask(endpoint).await))
+        .map(async |(index, endpoint)| (index, ask(endpoint).await))
         .collect();
-    let (mut views, mut troubles) = (Vec::new(), vec![silent(); endpoints.len()]);
+    let (mut views, mut errors) = (Vec::new(), vec![silent(); endpoints.len()]);
     let mut deadline = Instant::now() + TIMEOUT;
-    while let Ok(Some((place, answer))) = timeout_at(deadline, asked.next()).await {
+    while let Ok(Some((index, answer))) = timeout_at(deadline, asked.next()).await {
         match answer {
             Ok(view) => {
                 if view.mode != Mode::Unavailable {
@@ -54,36 +56,37 @@ async fn ask_all(
                 }
                 views.push(view);
             }
-            Err(trouble) => troubles[place] = trouble,
+            Err(error) => errors[index] = error,
         }
     }
     endpoints[0].ledger.check(cluster.id)?;
-    Ok((views, troubles))
+    Ok((views, errors))
 }
 
-async fn ask(endpoint: &Endpoint) -> Result<Status, Broken> {
+async fn ask(endpoint: &Endpoint) -> Result<Status, AttemptError> {
     match endpoint.ask(Call::Status, TIMEOUT).await? {
         Reply::Status(status) => Ok(*status),
-        _ => Err(Broken("it cannot give a status yet".into())),
+        _ => Err(AttemptError("it cannot give a status yet".into())),
     }
 }
 
-/// Grants and terms only grow, so the greater are the later.
-fn knowledge(view: &Status) -> impl Ord + use<> {
+/// Ranks a view by how up to date it is. Epochs, topology versions and terms only increase, so a
+/// greater one is more recent.
+fn freshness(view: &Status) -> impl Ord + use<> {
     let terms: u128 = view.partitions.iter().map(|partition| u128::from(partition.term)).sum();
-    let in_touch = view.nodes.iter().filter(|node| node.up).count();
+    let nodes_up = view.nodes.iter().filter(|node| node.up).count();
     (
         view.grant_epoch,
         view.mode != Mode::Unavailable,
         view.topology_version,
         !view.draining,
-        in_touch,
+        nodes_up,
         terms,
     )
 }
 
-fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
-    let awaited = |(node, trouble): (&Node, _)| format!("{} at {}: {trouble}", node.name, node.api);
+fn nobody_answers(cluster: &Cluster, errors: Vec<AttemptError>) -> Status {
+    let awaited = |(node, error): (&Node, _)| format!("{} at {}: {error}", node.name, node.api);
     let node = |node: &Node| NodeStatus {
         name: node.name.clone(),
         site: node.site.to_string(),
@@ -105,7 +108,7 @@ fn nobody_answers(cluster: &Cluster, troubles: Vec<Broken>) -> Status {
         draining: false,
         topology_version: 0,
         moving: false,
-        waiting_for: cluster.data_nodes().zip(troubles).map(awaited).collect(),
+        waiting_for: cluster.data_nodes().zip(errors).map(awaited).collect(),
         nodes: cluster.nodes.iter().map(node).collect(),
         partitions: (0..cluster.partitions.get()).map(partition).collect(),
     }

@@ -1,4 +1,5 @@
-//! One stream to one node: tagged calls in, tagged replies out. It never retries.
+//! A single gRPC stream to one node, which carries tagged calls and tagged replies. This layer
+//! never retries.
 
 use std::collections::VecDeque;
 use std::error::Error;
@@ -29,19 +30,22 @@ use wire::proto::ledger_client::LedgerClient;
 use wire::{BATCH_MAX, proto};
 
 use crate::KnownLedger;
-use crate::broken::{Broken, silent};
+use crate::attempt_error::{AttemptError, silent};
 
 /// How many calls may wait to be written.
 const UNSENT_MAX: usize = 65_536;
 pub(crate) const REPLIES_BYTES_MAX: usize = 64 * 1024 * 1024;
 
-/// A node, and the certificate with which to call it.
+/// A node's address, and the certificate with which to call it.
 #[derive(Clone, Debug)]
 pub struct Endpoint {
+    /// The node's name in the cluster file.
     pub name: String,
+    /// The site that the node is in.
     pub site: Site,
+    /// The `host:port` of the node's API.
     pub address: String,
-    /// Every request names this ledger, and no answer is taken from any other.
+    /// The ledger that every request names. An answer from any other ledger is rejected.
     pub ledger: KnownLedger,
     server_name: ServerName<'static>,
     tls: Arc<ClientConfig>,
@@ -53,12 +57,13 @@ pub struct Calls(mpsc::Sender<Outgoing>);
 
 /// The receiving half of a stream.
 pub struct Replies {
-    batches: BoxStream<'static, Result<proto::Replies, Broken>>,
+    batches: BoxStream<'static, Result<proto::Replies, AttemptError>>,
     /// The ledger that was named when the stream was opened.
     named: Uuid,
     known: KnownLedger,
 }
 
+/// The reason why [`Calls::send`] did not queue a call.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, thiserror::Error)]
 pub enum NotSent {
     #[error("too many calls are waiting to be sent")]
@@ -76,15 +81,18 @@ enum Outgoing {
 }
 
 impl Endpoint {
+    /// Creates an endpoint for one node, which is called with `caller`'s certificate.
     pub fn new(cluster: &Cluster, node: &Node, caller: Caller) -> Result<Self, config::Error> {
         Ok(Self::with_tls(node, cluster.api_client_tls(caller)?, KnownLedger::new(cluster.id)))
     }
 
-    /// One for each node of the two sites, in the cluster's order. They share one [`KnownLedger`].
+    /// Returns an endpoint for each node of the two sites, in the order of the cluster file. They
+    /// share one [`KnownLedger`].
     pub fn all(cluster: &Cluster, caller: Caller) -> Result<Vec<Self>, config::Error> {
         Self::all_with_ledger(cluster, caller, &KnownLedger::new(cluster.id))
     }
 
+    /// Returns the same endpoints as [`Self::all`], but they share the given `ledger`.
     pub fn all_with_ledger(
         cluster: &Cluster,
         caller: Caller,
@@ -103,56 +111,62 @@ impl Endpoint {
         Self { name, site: node.site, address, ledger, server_name: node.server_name(), tls }
     }
 
-    /// Returns once the node has accepted the stream. A paused node keeps it waiting.
-    pub async fn connect(&self) -> Result<(Calls, Replies), Broken> {
+    /// Opens a stream, and returns once the node has accepted it. There is no timeout, so a paused
+    /// node makes this wait indefinitely.
+    pub async fn connect(&self) -> Result<(Calls, Replies), AttemptError> {
         let (calls, mut replies) = self.open();
         calls.ping();
         replies.next().await?;
         Ok((calls, replies))
     }
 
-    /// One call on a connection of its own, sent once.
-    pub async fn ask(&self, call: Call, patience: Duration) -> Result<Reply, Broken> {
+    /// Sends one call on a new connection, without retrying, and waits at most `timeout` for its
+    /// reply.
+    pub async fn ask(&self, call: Call, timeout: Duration) -> Result<Reply, AttemptError> {
         let (calls, mut replies) = self.open();
         calls.send(0, call)?;
-        let mut heard =
-            tokio::time::timeout(patience, replies.next()).await.map_err(|_| silent())??;
-        heard.pop().map(|(_, reply)| reply).ok_or_else(silent)
+        let mut received =
+            tokio::time::timeout(timeout, replies.next()).await.map_err(|_| silent())??;
+        received.pop().map(|(_, reply)| reply).ok_or_else(silent)
     }
 
-    /// Returns at once. The connection is made while the first replies are awaited.
+    /// Opens a stream without waiting. The connection is made when the first replies are awaited.
     pub(crate) fn open(&self) -> (Calls, Replies) {
         let (sender, outgoing) = mpsc::channel(UNSENT_MAX);
         let (named, known) = (self.ledger.id(), self.ledger.clone());
-        let replies =
-            self.clone().dial(named, outgoing).map_ok(|replies| replies.map_err(Broken::because));
+        let replies = self
+            .clone()
+            .dial(named, outgoing)
+            .map_ok(|replies| replies.map_err(AttemptError::because));
         (Calls(sender), Replies { batches: replies.try_flatten_stream().boxed(), named, known })
     }
 
-    /// A new connection, and the serial number of the node's certificate.
-    pub(crate) async fn speak_http2<B>(&self) -> Result<(http2::SendRequest<B>, Serial), Broken>
+    /// Opens a new connection, and returns it with the serial number of the node's certificate.
+    pub(crate) async fn connect_http2<B>(
+        &self,
+    ) -> Result<(http2::SendRequest<B>, Serial), AttemptError>
     where
         B: hyper::body::Body<Data: Send, Error: Into<Box<dyn Error + Send + Sync>>>
             + Send
             + Unpin
             + 'static,
     {
-        let explained = |error| Broken(config::explain(&error));
+        let explained = |error| AttemptError(config::explain(&error));
         let socket = TcpStream::connect(&self.address).await.map_err(explained)?;
-        socket.set_nodelay(true).map_err(Broken::because)?;
+        socket.set_nodelay(true).map_err(AttemptError::because)?;
         let mut secured = TlsConnector::from(self.tls.clone())
             .connect(self.server_name.clone(), socket)
             .await
             .map_err(explained)?;
-        // In TLS 1.3, only the first read tells a client that its certificate was refused.
+        // In TLS 1.3, a client learns that its certificate was rejected only when it first reads.
         secured.fill_buf().await.map_err(explained)?;
         let node = Certificate::of_peer(secured.get_ref().1)
-            .ok_or_else(|| Broken("it is not a node".into()))?;
+            .ok_or_else(|| AttemptError("it is not a node".into()))?;
         let mut http = http2::Builder::new(TokioExecutor::new());
         let handshake = http
             .initial_connection_window_size(wire::CONNECTION_WINDOW)
             .handshake(TokioIo::new(secured));
-        let (requests, connection) = handshake.await.map_err(Broken::because)?;
+        let (requests, connection) = handshake.await.map_err(AttemptError::because)?;
         tokio::spawn(connection);
         Ok((requests, node.serial))
     }
@@ -161,57 +175,67 @@ impl Endpoint {
         self,
         ledger: Uuid,
         outgoing: mpsc::Receiver<Outgoing>,
-    ) -> Result<Streaming<proto::Replies>, Broken> {
+    ) -> Result<Streaming<proto::Replies>, AttemptError> {
         let messages = Messages { outgoing, due: Vec::new(), packed: VecDeque::new() };
-        Ok(self.stub(ledger).await?.exchange(messages).await.map_err(Broken::because)?.into_inner())
+        Ok(self
+            .stub(ledger)
+            .await?
+            .exchange(messages)
+            .await
+            .map_err(AttemptError::because)?
+            .into_inner())
     }
 
-    /// A live feed, on a connection of its own.
+    /// Opens a live feed on a new connection.
     pub(crate) async fn follow(
         &self,
         ledger: Uuid,
         query: &FeedQuery,
-    ) -> Result<Streaming<proto::Reply>, Broken> {
+    ) -> Result<Streaming<proto::Reply>, AttemptError> {
         let pages =
             self.clone().stub(ledger).await?.follow_feed(proto::FeedQuery::from(query)).await;
-        Ok(pages.map_err(Broken::because)?.into_inner())
+        Ok(pages.map_err(AttemptError::because)?.into_inner())
     }
 
     async fn stub(
         self,
         ledger: Uuid,
     ) -> Result<
-        LedgerClient<impl GrpcService<Body, ResponseBody = Incoming, Error = Broken, Future: Send>>,
-        Broken,
+        LedgerClient<
+            impl GrpcService<Body, ResponseBody = Incoming, Error = AttemptError, Future: Send>,
+        >,
+        AttemptError,
     > {
-        let (requests, _) = self.speak_http2().await?;
+        let (requests, _) = self.connect_http2().await?;
         let known = self.ledger;
         let transport = tower::service_fn(move |request| {
             let (mut requests, known) = (requests.clone(), known.clone());
             async move { send_in_ledger(&mut requests, request, ledger, &known).await }
         });
-        let origin = Uri::try_from(format!("https://{}", self.address)).map_err(Broken::because)?;
+        let origin =
+            Uri::try_from(format!("https://{}", self.address)).map_err(AttemptError::because)?;
         Ok(LedgerClient::with_origin(transport, origin)
             .max_decoding_message_size(REPLIES_BYTES_MAX))
     }
 }
 
-/// Every request goes through here. It names `ledger`, and fails if the answer is from another or
-/// is obsolete.
+/// Sends a request that names `ledger`, and fails if the answer comes from another ledger or a
+/// newer ledger is known. Every request goes through this function.
 pub(crate) async fn send_in_ledger<B: hyper::body::Body + 'static>(
     requests: &mut http2::SendRequest<B>,
     mut request: hyper::Request<B>,
     ledger: Uuid,
     known: &KnownLedger,
-) -> Result<hyper::Response<Incoming>, Broken> {
+) -> Result<hyper::Response<Incoming>, AttemptError> {
     request
         .headers_mut()
         .insert(LEDGER_HEADER, ledger.to_string().try_into().expect("a UUID is ASCII"));
-    let answer = requests.send_request(request).await.map_err(Broken::because)?;
-    known.judge(ledger, answer.headers()).map(|()| answer)
+    let answer = requests.send_request(request).await.map_err(AttemptError::because)?;
+    known.check_response(ledger, answer.headers()).map(|()| answer)
 }
 
-/// Sends whatever is due, and never lingers for more.
+/// Turns the queued calls into gRPC messages. It sends whatever is queued, and never waits to fill
+/// a batch.
 struct Messages {
     outgoing: mpsc::Receiver<Outgoing>,
     due: Vec<Outgoing>,
@@ -219,8 +243,8 @@ struct Messages {
 }
 
 impl Messages {
-    /// Small calls share a message, and go first. Openings fill one alone, and a ping is an empty
-    /// one.
+    /// Packs the queued calls into messages. Small calls share one message, which is sent first.
+    /// Each batch of account openings gets its own message, and a ping is an empty message.
     fn pack(&mut self) {
         let mut small = Vec::with_capacity(self.due.len());
         for outgoing in self.due.drain(..) {
@@ -254,7 +278,8 @@ impl Stream for Messages {
 }
 
 impl Calls {
-    /// Never blocks, and works on any thread. The reply will carry `tag`.
+    /// Queues a call, whose reply will carry `tag`. This never blocks, and may be called from any
+    /// thread.
     pub fn send(&self, tag: u64, call: Call) -> Result<(), NotSent> {
         if matches!(&call, Call::OpenAccounts(openings, _) if openings.len() > OPENINGS_MAX) {
             return Err(NotSent::TooLarge);
@@ -266,34 +291,38 @@ impl Calls {
         })
     }
 
-    /// Asks for an empty batch of replies, which tells a node that is slow from one that is gone.
+    /// Sends a ping, which the node answers with an empty batch of replies. This distinguishes a
+    /// slow node from one that is down.
     pub fn ping(&self) {
         let _ = self.0.try_send(Outgoing::Ping);
     }
 }
 
 impl Replies {
-    /// The next replies, in any order. Cancelling the wait loses none.
+    /// Returns the next batch of replies, each with its call's tag, in any order. It is
+    /// cancellation safe: dropping the future loses no reply.
     ///
-    /// It fails once a newer ledger is known, since an old machine goes on answering on a stream
-    /// that is open.
-    pub async fn next(&mut self) -> Result<Vec<(u64, Reply)>, Broken> {
+    /// It fails once a newer ledger is known, because a machine of the old ledger would keep
+    /// answering on a stream that is already open.
+    pub async fn next(&mut self) -> Result<Vec<(u64, Reply)>, AttemptError> {
         let batch = self
             .batches
             .next()
             .await
-            .unwrap_or_else(|| Err(Broken("the stream has ended".into())))?;
+            .unwrap_or_else(|| Err(AttemptError("the stream has ended".into())))?;
         self.check_ledger()?;
         let decode = |reply: proto::Reply| Some((reply.tag, wire::decode_reply(reply.kind)?));
         let replies = batch.replies.into_iter().map(decode).collect::<Option<_>>();
-        replies.ok_or_else(|| Broken("the node sent a reply that this version cannot read".into()))
+        replies.ok_or_else(|| {
+            AttemptError("the node sent a reply that this version cannot read".into())
+        })
     }
 
     pub(crate) fn ledger(&self) -> Uuid {
         self.named
     }
 
-    pub(crate) fn check_ledger(&self) -> Result<(), Broken> {
+    pub(crate) fn check_ledger(&self) -> Result<(), AttemptError> {
         Ok(self.known.check(self.named)?)
     }
 }

@@ -1,4 +1,5 @@
-//! Has every node of the two sites check its replicas at one instant, and gathers what they find.
+//! Asks every node of the two sites to verify its replicas at the same log indexes, and collects
+//! the results.
 
 use std::cell::RefCell;
 use std::num::NonZeroU16;
@@ -12,40 +13,46 @@ use service::{Caller, Verification, VerifyRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::json::Failure;
-use crate::{Broken, Endpoint};
+use crate::{AttemptError, Endpoint};
 
-/// Each call is a new connection, so a long run makes them rarely. A node gives way after five
-/// seconds.
+/// The bounds on the interval between polls. Each poll opens a new connection, so the interval
+/// grows during a long run. It must stay below five seconds, after which a node lets another
+/// verification take over.
 const GAP_MIN: Duration = Duration::from_millis(100);
 const GAP_MAX: Duration = Duration::from_secs(1);
 
+/// The settings of [`verify`].
 #[derive(Clone, Copy, Debug)]
 pub struct VerifyOptions {
+    /// The most megabytes a second that each node may read from its disk.
     pub mb_per_s: NonZeroU16,
-    /// How long to wait for a replica that is behind, or for a node that has fallen silent.
-    pub patience: Duration,
+    /// How long to wait for a replica that is behind, or for a node that has stopped answering.
+    pub timeout: Duration,
 }
 
+/// The reason why a verification could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum VerifyError {
     #[error(transparent)]
     Cluster(#[from] config::Error),
+    /// The named node is already running another verification.
     #[error("{0}: {1}")]
-    Busy(String, Broken),
+    Busy(String, AttemptError),
 }
 
-/// Each node's name and its last answer, in the cluster's order. `progress` hears of the bytes of
-/// archive that have been read and that there are, over all nodes.
+/// Runs a verification, and returns each node's name and last answer, in the order of the cluster
+/// file. `progress` is called with the archive bytes read so far and the total, summed over all
+/// nodes.
 pub async fn verify(
     cluster: &Cluster,
     options: VerifyOptions,
     progress: impl Fn(u64, u64),
-) -> Result<Vec<(String, Result<Verification, Broken>)>, VerifyError> {
+) -> Result<Vec<(String, Result<Verification, AttemptError>)>, VerifyError> {
     let endpoints = Endpoint::all(cluster, Caller::Operator)?;
-    // Small enough for any reader of JSON.
+    // An ID below 2^53 is exact even in JSON readers that hold numbers as doubles.
     let id = VerifyId(rand::random_range(1..1 << 53));
-    let order = VerifyRequest { id, begin: false, mb_per_s: options.mb_per_s };
-    let firsts = join_all(endpoints.iter().map(|endpoint| ask(endpoint, order))).await;
+    let request = VerifyRequest { id, begin: false, mb_per_s: options.mb_per_s };
+    let firsts = join_all(endpoints.iter().map(|endpoint| ask(endpoint, request))).await;
     endpoints[0].ledger.check(cluster.id).map_err(config::Error::from)?;
     for (endpoint, first) in endpoints.iter().zip(&firsts) {
         if let Err(Failure { status: Some(StatusCode::CONFLICT), why }) = first {
@@ -53,14 +60,14 @@ pub async fn verify(
         }
     }
     let bytes = RefCell::new(vec![(0, 0); endpoints.len()]);
-    let follow = async |(place, (endpoint, first)): (usize, (Endpoint, Result<_, Failure>))| {
-        let heard = |answer: &Verification| {
+    let follow = async |(index, (endpoint, first)): (usize, (Endpoint, Result<_, Failure>))| {
+        let on_answer = |answer: &Verification| {
             let mut bytes = bytes.borrow_mut();
-            bytes[place] = (answer.archive_bytes_read, answer.archive_bytes);
+            bytes[index] = (answer.archive_bytes_read, answer.archive_bytes);
             progress(bytes.iter().map(|it| it.0).sum(), bytes.iter().map(|it| it.1).sum());
         };
         let last = match first {
-            Ok(_) => follow(&endpoint, order, options.patience, heard).await,
+            Ok(_) => follow(&endpoint, request, options.timeout, on_answer).await,
             Err(failure) => Err(failure.why),
         };
         (endpoint.name, last)
@@ -70,29 +77,31 @@ pub async fn verify(
 
 async fn follow(
     endpoint: &Endpoint,
-    order: VerifyRequest,
-    patience: Duration,
-    heard: impl Fn(&Verification),
-) -> Result<Verification, Broken> {
-    let (began, mut heard_at) = (Instant::now(), Instant::now());
+    request: VerifyRequest,
+    timeout: Duration,
+    on_answer: impl Fn(&Verification),
+) -> Result<Verification, AttemptError> {
+    let (began, mut answered_at) = (Instant::now(), Instant::now());
     loop {
-        let is_patient = began.elapsed() < patience;
-        match ask(endpoint, VerifyRequest { begin: is_patient, ..order }).await {
-            Ok(answer) if answer.under_way == 0 && (answer.awaited.is_empty() || !is_patient) => {
+        let is_within_timeout = began.elapsed() < timeout;
+        match ask(endpoint, VerifyRequest { begin: is_within_timeout, ..request }).await {
+            Ok(answer)
+                if answer.under_way == 0 && (answer.awaited.is_empty() || !is_within_timeout) =>
+            {
                 return Ok(answer);
             }
             Ok(answer) => {
-                heard(&answer);
-                heard_at = Instant::now();
+                on_answer(&answer);
+                answered_at = Instant::now();
             }
-            Err(failure) if heard_at.elapsed() >= patience => return Err(failure.why),
+            Err(failure) if answered_at.elapsed() >= timeout => return Err(failure.why),
             Err(_) => {}
         }
         sleep((began.elapsed() / 4).clamp(GAP_MIN, GAP_MAX)).await;
     }
 }
 
-async fn ask(endpoint: &Endpoint, order: VerifyRequest) -> Result<Verification, Failure> {
-    let body = serde_json::to_vec(&order).expect("an order is plain data");
+async fn ask(endpoint: &Endpoint, request: VerifyRequest) -> Result<Verification, Failure> {
+    let body = serde_json::to_vec(&request).expect("a request is plain data");
     Ok(endpoint.call_json(Method::POST, "/v1/verification", body).await?.0)
 }

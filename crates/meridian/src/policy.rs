@@ -2,7 +2,7 @@
 //! policy.
 
 use anyhow::{Result, bail};
-use client::{Broken, NodePolicy};
+use client::{AttemptError, NodePolicy};
 use config::{Amendment, Cluster, Policy};
 use serde_json::{Map, json};
 
@@ -12,7 +12,7 @@ use crate::runtime::block_on;
 /// What each node answered, by name.
 pub struct Answers {
     pub heard: Vec<(String, NodePolicy)>,
-    unheard: Vec<(String, Broken)>,
+    unheard: Vec<(String, AttemptError)>,
 }
 
 impl Answers {

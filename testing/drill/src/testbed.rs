@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use client::{Client, Tally};
+use client::{Client, ImportSummary};
 use config::Cluster;
 use lab::{Lab, Machine, Meter, Roster, Target, Watch};
 use ledger::Opening;
@@ -191,14 +191,16 @@ pub fn open_accounts(
     progress: &dyn Fn(&str),
 ) -> Result<()> {
     let client = Client::new(cluster, Caller::Operator, client::Options::default())?;
-    let show = |tally: &Tally| progress(&format!("opening accounts: {} of {len}", tally.done()));
-    let tally = Runtime::new()?.block_on(client::import(&client, openings, show))?;
-    if let Some(first) = tally.conflicting.first() {
+    let show = |summary: &ImportSummary| {
+        progress(&format!("opening accounts: {} of {len}", summary.done()))
+    };
+    let summary = Runtime::new()?.block_on(client::import(&client, openings, show))?;
+    if let Some(first) = summary.conflicting.first() {
         bail!(
             "{} of the accounts, such as {first}, are already open with a different member, balance or limit",
-            tally.conflicts
+            summary.conflicts
         );
     }
-    ensure!(tally.done() == len, "the list of accounts changed while it was being opened");
+    ensure!(summary.done() == len, "the list of accounts changed while it was being opened");
     Ok(())
 }

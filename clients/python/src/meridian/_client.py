@@ -22,13 +22,16 @@ FOLLOW_PAUSE_SECONDS = 0.02
 
 
 class Client:
-    """Any number of calls may be under way at once, all on one event loop.
+    """A member bank's client, which retries calls and fails over between nodes and sites.
 
-    `home` and `other` are the `host:port` of each node in the two sites; `home` is used whenever it serves.
-    The three PEM files are read again for each new connection, so a certificate can be replaced in place.
-    Each call keeps trying for `timeout` seconds.
+    Any number of calls may be in flight at once, but all must run on the same event loop.
 
-    `ledger` is the ledger ID that you stored. Without it, the client takes the first that a node names.
+    `home` lists the `host:port` of each node in the preferred site, which is used whenever it is serving, and
+    `other` lists those of the other site. `ca`, `cert` and `key` are PEM files. They are read again for each
+    new connection, so a certificate can be rotated without restarting the program. Each call keeps retrying
+    for `timeout` seconds.
+
+    `ledger` is the ledger ID that you stored. Without it, the client uses the first one that a node reports.
     """
 
     def __init__(
@@ -49,10 +52,10 @@ class Client:
             return grpc.ssl_channel_credentials(*(Path(file).read_bytes() for file in (ca, key, cert)))
 
         def dial(address: str) -> grpc.aio.Channel:
-            # Without a pool of its own, a new channel would inherit the last one's long back-off.
+            # Without its own subchannel pool, a new channel would inherit the previous channel's backoff.
             return grpc.aio.secure_channel(address, credentials(), [("grpc.use_local_subchannel_pool", 1)])
 
-        credentials()  # A missing file should fail now.
+        credentials()  # Report a missing file now, instead of at the first call.
         self._router = Router([home, other], dial, Ledger(ledger))
         self._timeout = timeout
         self._pinned_to: Ledger | None = None
@@ -63,20 +66,24 @@ class Client:
         return self._router.ledger.id
 
     def accept_ledger(self, id: UUID) -> None:
-        """Sends later calls to the ledger that a `LedgerChanged` named. An older ID is ignored.
+        """Accepts the new ledger that a `LedgerChanged` reported, so that later calls are sent to it.
 
-        Calls, feeds and runs of transfers that were begun earlier still raise `LedgerChanged`.
+        An older ID is ignored. Calls, feeds and batches of transfers that began earlier still raise
+        `LedgerChanged`.
         """
         self._router.ledger = self._router.ledger.successor(id)
 
     def with_timeout(self, seconds: float) -> Self:
-        """The same connections, with another deadline for each call."""
+        """Returns a client that shares these connections, but has a different timeout for each call."""
         client = copy.copy(self)
         client._timeout = seconds
         return client
 
     async def transfer(self, transfer: model.Transfer) -> model.Outcome:
-        """Sends it until it has a final answer, or time is up. Cancelling does not call the money back."""
+        """Submits a transfer, and retries it until it has a final answer or the timeout passes.
+
+        Cancelling this coroutine does not cancel the transfer.
+        """
         message = wire.Transfer(
             id=transfer.id.bytes, debit=transfer.debit, credit=transfer.credit, amount=transfer.amount
         )
@@ -88,32 +95,36 @@ class Client:
     async def transfer_all(
         self, transfers: Iterable[model.Transfer], *, window: int = 256
     ) -> AsyncGenerator[tuple[model.Transfer, model.Outcome], None]:
-        """Keeps `window` transfers under way. They take effect in any order, and are reported in yours.
+        """Submits many transfers, keeping up to `window` in flight, and yields each with its outcome.
 
-        If the iteration ends early, those that were taken and not yet reported have an unknown outcome.
+        They may take effect in any order, but are yielded in the order of `transfers`. If the iteration ends
+        early, the outcome is unknown for every transfer that has been read but not yet yielded.
         """
-        under_way: deque[tuple[model.Transfer, asyncio.Task[model.Outcome]]] = deque()
+        in_flight: deque[tuple[model.Transfer, asyncio.Task[model.Outcome]]] = deque()
         pinned = self._pinned()
         try:
             for transfer in transfers:
-                under_way.append((transfer, asyncio.create_task(pinned.transfer(transfer))))
-                if len(under_way) >= window:
-                    oldest, outcome = under_way.popleft()
+                in_flight.append((transfer, asyncio.create_task(pinned.transfer(transfer))))
+                if len(in_flight) >= window:
+                    oldest, outcome = in_flight.popleft()
                     yield oldest, await outcome
-            for oldest, outcome in under_way:
+            for oldest, outcome in in_flight:
                 yield oldest, await outcome
         finally:
-            for _, outcome in under_way:
+            for _, outcome in in_flight:
                 if not outcome.cancel() and not outcome.cancelled():
                     outcome.exception()  # Otherwise asyncio would log each `LedgerChanged` but the first.
 
     async def account(self, number: int) -> model.Account:
-        """Reflects every transfer that was acknowledged before this was called."""
+        """Reads an account. The balance includes every transfer that was acknowledged before this call."""
         reply = await self._read(wire.Call(account=wire.AccountQuery(account=number)), "account")
         return decode.account(reply.account)
 
     async def look_up(self, id: UUID) -> model.Decision | None:
-        """Never executes anything. `None` is not final: a transfer on its way may yet take the ID."""
+        """Looks up a transfer's outcome, without executing the transfer.
+
+        `None` is not final, because a transfer that is still in flight may yet use the ID.
+        """
         query = wire.TransferQuery(id=id.bytes)
         reply = await self._read(wire.Call(lookup=query), "decision", "unknown_transfer")
         return decode.decision(reply.decision) if reply.HasField("decision") else None
@@ -121,16 +132,17 @@ class Client:
     async def feed(
         self, member: int, *, after: str = "", follow: bool = False
     ) -> AsyncGenerator[model.FeedPage, None]:
-        """Each posting once, from the cursor `after` to the present, or for ever if `follow`.
+        """Yields the pages of a member's feed, from the cursor `after` up to the present.
 
-        A page without postings is given only if it completes another cut-off.
+        With `follow`, it then keeps waiting for new postings. Each posting appears exactly once. A page
+        without postings is yielded only if it completes another cut-off.
         """
         pinned, complete_through = self._pinned(), 0
         while True:
             reply = await pinned._read(wire.Call(feed=wire.FeedQuery(member=member, after=after)), "feed")
             page, after = reply.feed, reply.feed.next
             if page.postings or page.complete_through > complete_through:
-                # Another node may know less for a moment.
+                # Another node may briefly report a lower value.
                 complete_through = page.complete_through = max(complete_through, page.complete_through)
                 yield decode.feed_page(page)
             if not page.more:
@@ -141,7 +153,10 @@ class Client:
     async def statement(
         self, account: int, *, after_cutoff: int = 0, through_cutoff: int = 0
     ) -> AsyncGenerator[model.StatementPage, None]:
-        """One account's postings, newest first, between two cut-offs. 0 leaves that end open."""
+        """Yields pages of one account's postings between two cut-offs, newest first.
+
+        A cut-off of 0 leaves that end of the range open.
+        """
         query = wire.StatementQuery(account=account, after_cutoff=after_cutoff, through_cutoff=through_cutoff)
         pinned = self._pinned()
         while True:
@@ -152,14 +167,14 @@ class Client:
             query.cursor = page.next
 
     async def cutoff(self, number: int = 0) -> model.Cutoff | None:
-        """The latest, unless a number is given. `None` if it has not been taken yet."""
+        """Fetches a cut-off by its number, or the latest. Returns `None` if it has not been taken yet."""
         reply = await self._read(
             wire.Call(cutoff=wire.CutoffQuery(cutoff=number)), "cutoff", "unknown_cutoff"
         )
         return decode.cutoff(reply.cutoff) if reply.HasField("cutoff") else None
 
     async def close(self) -> None:
-        """Calls that are still under way end without an answer."""
+        """Closes the connections. Calls that are still in flight end without an answer."""
         await self._router.close()
 
     async def __aenter__(self) -> Self:
@@ -169,7 +184,7 @@ class Client:
         await self.close()
 
     def _pinned(self) -> Self:
-        """The same client, for work of many calls that must not be spread over two ledgers."""
+        """Returns a client that is bound to the current ledger, for calls that must not span two ledgers."""
         client = copy.copy(self)
         client._pinned_to = self._router.ledger
         return client

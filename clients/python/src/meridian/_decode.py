@@ -1,4 +1,4 @@
-"""From the generated messages to the library's own types."""
+"""Converts the generated protobuf messages to the library's own types."""
 
 from datetime import UTC, datetime
 from uuid import UUID
@@ -21,7 +21,7 @@ def outcome(reply: wire.Reply) -> model.Outcome:
 
 
 def failure(reply: wire.Reply) -> model.MeridianError:
-    """What a reply means that is not the one asked for."""
+    """Returns the exception for a reply that is not of the expected kind."""
     problem = getattr(reply, reply.WhichOneof("kind") or "tag")
     if isinstance(problem, wire.Problem):
         return model.Refused(problem.reason, problem.message)

@@ -1,8 +1,9 @@
-"""Remembers which ledger the caller is using, and whether a node has named a newer one.
+"""Tracks which ledger the caller is using, and whether a node has reported a newer one.
 
-Each call, feed and stream holds on to the `Ledger` that was current when it began. Accepting a new ledger
-makes a new object and leaves the old one marked as replaced. So nothing that was begun in one history is ever
-retried into another, and no reply is taken from an old machine, even on a stream that was already open.
+Each call, feed and stream keeps the `Ledger` that was current when it began. Accepting a new ledger creates a
+new object, and leaves the old one marked as replaced. A call that began in one ledger is therefore never
+retried in another, and no reply is accepted from a machine of the old ledger, even on a stream that was
+already open.
 """
 
 from collections.abc import Iterable
@@ -24,7 +25,7 @@ class Ledger:
             raise TypeError(f"a ledger ID must be a UUID, not {id!r}")
         self.id = id  # None until the first node has answered.
         self._newest: UUID | None = None  # Set once this ledger is known to have been replaced.
-        self._loss = ""  # As a node of the newest ledger gave it.
+        self._loss = ""  # The `meridian-loss` header that a node of the newest ledger sent.
 
     def metadata(self) -> tuple[tuple[str, str], ...]:
         return ((LEDGER_HEADER, str(self.id)),) if self.id else ()
@@ -34,8 +35,8 @@ class Ledger:
         if self.id and self._newest:
             raise LedgerChanged(self.id, self._newest, *_read_loss(self._loss))
 
-    def judge(self, metadata: Metadata | None) -> None:
-        """Reads the headers or the trailers of a stream. It raises if they name another ledger."""
+    def check_headers(self, metadata: Metadata | None) -> None:
+        """Checks a stream's headers or trailers, and raises if they name another ledger."""
         fields = dict(tuple(metadata or ()))
         try:
             served = UUID(str(fields.get(LEDGER_HEADER)))
@@ -47,7 +48,7 @@ class Ledger:
         self.check()
 
     def successor(self, id: UUID) -> "Ledger":
-        """The ledger to use once `id` is accepted. It is this one unless `id` is newer."""
+        """Returns the ledger to use after `id` is accepted, which is this one unless `id` is newer."""
         successor = Ledger(id)
         self._learn(id)
         if not self.id or id <= self.id:
@@ -64,7 +65,7 @@ class Ledger:
 
 
 def _read_loss(text: str) -> tuple[Loss, datetime | None]:
-    """A value that cannot be read is taken for the worst case."""
+    """Parses the `meridian-loss` header. A value that cannot be parsed means an unknown loss."""
     with suppress(ValueError):
         return (Loss.NOTHING, None) if text == "nothing" else (Loss.SINCE, datetime.fromisoformat(text))
     return Loss.UNKNOWN, None

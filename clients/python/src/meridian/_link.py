@@ -1,8 +1,9 @@
-"""Keeps a stream to one node open, and notices when the node goes quiet.
+"""Keeps a stream to one node open, and detects when the node stops responding.
 
-A paused or cut-off node breaks no connection, so silence is the only sign. A slow node still answers
-pings, and is left to finish. Attempts on a silent node are told to try elsewhere, but stay registered:
-if the alarm was false, the late reply counts.
+A node that is paused or cut off does not close its connections, so silence is the only sign of the failure. A
+node that is merely slow still answers pings, and is not treated as down. Attempts that wait on a silent node
+are told to try another, but they stay registered here, so that a late reply is still used if the node was
+alive after all.
 """
 
 import asyncio
@@ -19,11 +20,12 @@ from meridian._model import LedgerChanged
 from meridian.v1 import ledger_pb2 as wire
 from meridian.v1.ledger_pb2_grpc import LedgerStub
 
-# Silence is counted in ticks, so that a stall of our own is not blamed on the node.
+# Silence is measured in ticks instead of elapsed time, so that a pause of this process is not mistaken for a
+# failure of the node.
 TICK_SECONDS = 0.025
 PING_TICKS = 3
 SILENT_TICKS = 9
-HANG_UP_TICKS = 200
+DISCONNECT_TICKS = 200
 RECONNECT_SECONDS = 0.2
 LINGER_SECONDS = 0.05
 BATCH_MAX = 1_000
@@ -31,32 +33,32 @@ UNANSWERED_MAX = 16_384
 SILENT = "it does not answer"
 
 Dial = Callable[[str], grpc.aio.Channel]
-Setback = wire.Retry | str
+RetryCause = wire.Retry | str
 Stream: TypeAlias = "grpc.aio.StreamStreamCall[wire.Calls, wire.Replies]"
 
 
 @dataclass(frozen=True, slots=True)
 class Attempt:
     call: wire.Call
-    ledger: Ledger  # The only one that the call may be sent to.
+    ledger: Ledger  # The only ledger that the call may be sent to.
     answer: asyncio.Future[wire.Reply]  # Shared by all attempts of the call; the first final reply wins.
-    setback: asyncio.Future[Setback]
+    cause: asyncio.Future[RetryCause]
 
-    def hear(self, reply: wire.Reply) -> None:
+    def receive(self, reply: wire.Reply) -> None:
         if reply.HasField("retry"):
             self.fail(reply.retry)
         elif not self.answer.done():
             self.answer.set_result(reply)
 
-    def fail(self, setback: Setback) -> None:
-        if not self.setback.done():
-            self.setback.set_result(setback)
+    def fail(self, cause: RetryCause) -> None:
+        if not self.cause.done():
+            self.cause.set_result(cause)
 
 
 class Link:
     def __init__(self, address: str, dial: Dial, ledger: Callable[[], Ledger]) -> None:
         self.address = address
-        self.is_down = False  # From a break or a silence until the node is heard again.
+        self.is_down = False  # True once the stream breaks or goes silent, until the node responds again.
         self._dial = dial
         self._ledger = ledger
         self._tags = itertools.count(1)
@@ -67,11 +69,11 @@ class Link:
         self._quiet_ticks = 0
         self._broken: str | None = None
         self._closed = False
-        self._keeper: asyncio.Task[None] | None = None
+        self._task: asyncio.Task[None] | None = None
 
     def send(self, attempt: Attempt) -> int:
         """Returns the tag with which to `forget` the attempt."""
-        self._keeper = self._keeper or asyncio.create_task(self._keep())
+        self._task = self._task or asyncio.create_task(self._run())
         tag = next(self._tags)
         if self._broken or len(self._unanswered) >= UNANSWERED_MAX:
             attempt.fail(self._broken or "too many calls are waiting for it")
@@ -88,40 +90,40 @@ class Link:
     async def close(self) -> None:
         self._closed = True
         self._break("the client is closed")
-        if self._keeper:
-            self._keeper.cancel()
-            await asyncio.wait([self._keeper])
-            # gRPC ends a stream on a thread of its own, and logs an error if the loop has gone by then.
+        if self._task:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+            # gRPC ends a stream on its own thread, and logs an error if the event loop has closed by then.
             await asyncio.sleep(LINGER_SECONDS)
 
-    async def _keep(self) -> None:
-        while not self._closed:  # A task group forgets a cancellation that comes with an error.
+    async def _run(self) -> None:
+        while not self._closed:  # A task group drops a cancellation that arrives with an error.
             try:
-                await self._converse()
+                await self._run_stream()
             except* (grpc.RpcError, OSError, LedgerChanged) as errors:
                 error = errors.exceptions[0]
                 self._break(str(error.details() if isinstance(error, grpc.aio.AioRpcError) else error))
             await asyncio.sleep(RECONNECT_SECONDS)
 
-    async def _converse(self) -> None:
-        """The life of one stream. It has a channel of its own, which has no memory of failures."""
+    async def _run_stream(self) -> None:
+        """Runs one stream until it fails. It uses a new channel, which has no backoff left over."""
         self._broken, self._quiet_ticks = None, 0
         ledger = self._ledger()
         async with self._dial(self.address) as channel, asyncio.TaskGroup() as tasks:
             stream = LedgerStub(channel).Exchange(metadata=ledger.metadata())
             tasks.create_task(self._watch())
             try:
-                # Nothing is sent until the node has named its ledger. A client that knows no ID yet could
-                # otherwise have its first calls carried out by two different ledgers.
+                # Send nothing until the node has reported its ledger. A client that knows no ledger ID yet
+                # could otherwise have its first calls executed by two different ledgers.
                 headers = await stream.initial_metadata()
-                ledger.judge(headers)
+                ledger.check_headers(headers)
                 if LEDGER_HEADER not in dict(tuple(headers or ())):
                     await stream.read()  # A refusal has only trailers, which this raises.
                     raise ConnectionError("it does not say which ledger it serves")
                 tasks.create_task(self._write(stream, ledger))
                 await self._read(stream, ledger)
             except grpc.aio.AioRpcError as error:
-                ledger.judge(error.trailing_metadata())
+                ledger.check_headers(error.trailing_metadata())
                 raise
 
     async def _read(self, stream: Stream, ledger: Ledger) -> None:
@@ -130,11 +132,11 @@ class Link:
             self.is_down, self._quiet_ticks = False, 0
             for reply in batch.replies:
                 if attempt := self._unanswered.pop(reply.tag, None):
-                    attempt.hear(reply)
+                    attempt.receive(reply)
         raise ConnectionError("the stream has ended")
 
     async def _write(self, stream: Stream, ledger: Ledger) -> None:
-        """Sends whatever is due, and never lingers for more. An empty batch is a ping."""
+        """Sends whatever is queued, and never waits to fill a batch. An empty batch is a ping."""
         with suppress(grpc.RpcError, asyncio.InvalidStateError):  # The reader learns why, and reports it.
             while await self._due.wait():
                 ledger.check()
@@ -159,18 +161,18 @@ class Link:
                 self._busy.clear()
             elif self._quiet_ticks == PING_TICKS:
                 self._due.set()
-            elif self._quiet_ticks == HANG_UP_TICKS:
+            elif self._quiet_ticks == DISCONNECT_TICKS:
                 raise ConnectionError(SILENT)
             elif self._quiet_ticks % SILENT_TICKS == 0:
-                self._give_up(SILENT)
+                self._mark_down(SILENT)
 
-    def _give_up(self, why: str) -> None:
+    def _mark_down(self, why: str) -> None:
         self.is_down = True
         for attempt in self._unanswered.values():
             attempt.fail(why)
 
     def _break(self, why: str) -> None:
-        self._give_up(why)
+        self._mark_down(why)
         self._broken = why
         self._unanswered.clear()
         self._unsent.clear()

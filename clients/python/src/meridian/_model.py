@@ -1,4 +1,4 @@
-"""What a bank sends and gets back. Money is in whole minor units."""
+"""The requests, results and errors of the client. Amounts are in whole minor units."""
 
 from dataclasses import dataclass
 from datetime import datetime
@@ -8,7 +8,10 @@ from uuid import UUID
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Transfer:
-    """Takes effect at most once, however often it is sent. Store the ID before you send it."""
+    """A request to move money. It takes effect at most once, however often it is sent.
+
+    `id` is the idempotency key. Store it before you send the transfer.
+    """
 
     id: UUID
     debit: int
@@ -23,15 +26,15 @@ class Transfer:
                 raise ValueError(f"{name} must be an unsigned whole number of 64 bits, not {number!r}")
 
 
-class _Growing(Enum):
-    """A value that is newer than this library reads as OTHER."""
+class _OpenEnum(Enum):
+    """An enum that a newer server may extend. A value that this library does not know becomes OTHER."""
 
     @classmethod
     def _missing_(cls, value: object) -> Enum:
         return cls["OTHER"]
 
 
-class DeclineReason(_Growing):
+class DeclineReason(_OpenEnum):
     OTHER = 0
     INSUFFICIENT_FUNDS = 1
     UNKNOWN_ACCOUNT = 2
@@ -42,14 +45,18 @@ class DeclineReason(_Growing):
 
 @dataclass(frozen=True, slots=True)
 class Settled:
-    """Money moved. `replayed`: an earlier attempt had brought it about, perhaps one of this very call."""
+    """The money has moved.
+
+    `replayed` is true if the ID had already been decided and this is the stored outcome. That can also happen
+    within one call, when the client retries after a lost reply.
+    """
 
     replayed: bool
 
 
 @dataclass(frozen=True, slots=True)
 class Declined:
-    """Money did not move, and never will under this ID."""
+    """The money has not moved, and never will under this ID."""
 
     reason: DeclineReason
     replayed: bool
@@ -57,12 +64,15 @@ class Declined:
 
 @dataclass(frozen=True, slots=True)
 class Conflict:
-    """The ID was used for another transfer. Nothing moved for this one."""
+    """The ID has already been used for a different transfer. This call moved no money."""
 
 
 @dataclass(frozen=True, slots=True)
 class Rejected:
-    """Malformed (`invalid`), or not the caller's account (`forbidden`). The ID is not used up."""
+    """The transfer is malformed (`invalid`), or the debit account is not the caller's (`forbidden`).
+
+    This call did not use up the ID.
+    """
 
     reason: str
     message: str
@@ -70,7 +80,7 @@ class Rejected:
 
 @dataclass(frozen=True, slots=True)
 class Unknown:
-    """Not final, and not a failure: the money may have moved, or may move yet. Send the same again."""
+    """There is no final answer yet: the money may have moved, or may still move. Send the transfer again."""
 
     message: str
 
@@ -80,18 +90,18 @@ Outcome = Settled | Declined | Conflict | Rejected | Unknown
 
 @dataclass(frozen=True, slots=True)
 class Decision:
-    """What an ID was used for."""
+    """A transfer with its final outcome."""
 
     transfer: Transfer
     outcome: Settled | Declined
 
 
-class AccountStatus(_Growing):
+class AccountStatus(_OpenEnum):
     OTHER = 0
     OPEN = 1
     BLOCKED = 2
     CLOSED = 3
-    SUSPENDED = 4  # Its member is.
+    SUSPENDED = 4  # The account's member is suspended, so the account behaves as if it were blocked.
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,17 +119,17 @@ class Posting:
 
     transfer: UUID
     account: int
-    counterparty: int | None  # The other account. None for an operator's funding, which no lookup knows.
+    counterparty: int | None  # The other account. None for a funding, whose ID cannot be looked up.
     amount: int  # Negative for a debit.
-    balance: int  # The account's running balance, with this posting.
-    cutoff: int  # The first cut-off that holds it, which may not have been taken yet.
+    balance: int  # The account's balance after this posting.
+    cutoff: int  # The first cut-off that includes this posting, which may not have been taken yet.
 
 
 @dataclass(frozen=True, slots=True)
 class FeedPage:
     postings: tuple[Posting, ...]
-    next: str  # The cursor. Store it in the same transaction as what you make of the postings.
-    complete_through: int  # You now have every posting of this cut-off, and of those before it.
+    next: str  # The next cursor. Store it in the same transaction as the effects of these postings.
+    complete_through: int  # You now have every posting up to and including this cut-off.
 
 
 @dataclass(frozen=True, slots=True)
@@ -138,7 +148,7 @@ class Position:
 
 @dataclass(frozen=True, slots=True)
 class Cutoff:
-    """The books at one instant."""
+    """The members' positions at one instant."""
 
     number: int
     asked_at: datetime
@@ -146,7 +156,10 @@ class Cutoff:
 
 
 class MeridianError(Exception):
-    """A call has failed. A transfer raises only `LedgerChanged`: all else is an `Outcome`."""
+    """The reason why a call failed.
+
+    A transfer raises only `LedgerChanged`, and reports everything else as an `Outcome`.
+    """
 
 
 class Loss(Enum):
@@ -160,7 +173,8 @@ class Loss(Enum):
 class LedgerChanged(MeridianError):
     """The ledger has been recovered or restored. Every call raises this until `Client.accept_ledger(new)`.
 
-    A transfer that raises it has no outcome yet: an earlier attempt may have settled, and have been kept.
+    A transfer that raises it has no outcome yet: an earlier attempt may have settled in the old ledger, and
+    the new ledger may have kept it.
     """
 
     def __init__(self, old: UUID, new: UUID, loss: Loss, resend_since: datetime | None) -> None:
@@ -177,11 +191,11 @@ class LedgerChanged(MeridianError):
 
 
 class NoAnswer(MeridianError):
-    """The deadline has passed, or the client was closed. It is safe to ask again."""
+    """The timeout passed, or the client was closed. It is safe to repeat the call."""
 
 
 class Refused(MeridianError):
-    """The ledger's final answer. `reason` is stable, as in `forbidden` or `unknown_account`."""
+    """The ledger refused the call, and that is final. `reason` is a stable code, such as `forbidden`."""
 
     def __init__(self, reason: str, message: str) -> None:
         super().__init__(reason, message)

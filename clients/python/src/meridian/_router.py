@@ -1,7 +1,7 @@
-"""Sends a call until it has a final reply, and chooses the node for each attempt.
+"""Retries a call until it has a final reply, and chooses the node for each attempt.
 
-Every call is safe to repeat, so a wrong guess about a node can cost time and nothing else. A node that
-fails a call is shunned for a while and not for good, which is how a client finds its way home.
+Every call is idempotent, so choosing the wrong node can only cost time. A node that fails a call is avoided
+for a short while, not permanently, so the client returns to its preferred site once that site recovers.
 """
 
 import asyncio
@@ -13,12 +13,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from meridian._ledger import Ledger
-from meridian._link import SILENT, Attempt, Dial, Link, Setback
+from meridian._link import SILENT, Attempt, Dial, Link, RetryCause
 from meridian._model import NoAnswer
 from meridian.v1 import ledger_pb2 as wire
 
-PATIENCE_SECONDS = 1.0  # For a node that answers pings and not the call, as when its disk hangs.
-SHUNNING_SECONDS = 1.0
+ATTEMPT_TIMEOUT_SECONDS = 1.0  # For a node that answers pings and not the call, as when its disk hangs.
+AVOID_SECONDS = 1.0
 BACK_OFF_FIRST_SECONDS = 0.002
 BACK_OFF_MAX_SECONDS = 0.1
 
@@ -27,13 +27,13 @@ BACK_OFF_MAX_SECONDS = 0.1
 class Route:
     link: Link
     site: int
-    shunned_until: float = 0.0
+    avoid_until: float = 0.0
 
 
 class Router:
     def __init__(self, sites: Sequence[Sequence[str]], dial: Dial, ledger: Ledger) -> None:
         self.ledger = ledger
-        # Shuffled within each site, so that clients spread over its nodes.
+        # Shuffle the nodes within each site, so that clients spread over them.
         self._routes = [
             Route(Link(address, dial, lambda: self.ledger), site)
             for site, addresses in enumerate(sites)
@@ -62,21 +62,21 @@ class Router:
                 route = self._choose(failed_site, loop.time())
                 attempt = Attempt(call, ledger, answer, loop.create_future())
                 attempts.callback(route.link.forget, route.link.send(attempt))
-                await listen(PATIENCE_SECONDS, attempt.setback)
+                await listen(ATTEMPT_TIMEOUT_SECONDS, attempt.cause)
                 if answer.done():
                     return answer.result()
-                setback = attempt.setback.result() if attempt.setback.done() else SILENT
-                if pause := _retry_after(setback):
-                    # The node is well, and the limit is ours: another node is no cure.
+                cause = attempt.cause.result() if attempt.cause.done() else SILENT
+                if pause := _retry_after(cause):
+                    # The caller is rate limited. The node is healthy, so do not switch to another.
                     await listen(pause * random.uniform(1, 1.5))
                 else:
                     failed_site = route.site
-                    self._shun(route, setback, loop.time())
+                    self._avoid(route, cause, loop.time())
                     await listen(_back_off(number))
                 if answer.done():
                     return answer.result()
                 if loop.time() >= deadline:
-                    raise NoAnswer(f"no answer in {timeout:g} s ({route.link.address}: {_describe(setback)})")
+                    raise NoAnswer(f"no answer in {timeout:g} s ({route.link.address}: {_describe(cause)})")
         raise NoAnswer("the client is closed")
 
     async def close(self) -> None:
@@ -84,30 +84,30 @@ class Router:
         await asyncio.gather(*(route.link.close() for route in self._routes))
 
     def _choose(self, failed_site: int | None, now: float) -> Route:
-        """After a failure the other site comes first, since the trouble may be a whole site's."""
+        """Chooses the next node. After a failure it prefers the other site, as a whole site may be down."""
         return min(
             self._routes,
-            key=lambda route: (route.link.is_down, max(route.shunned_until, now), route.site == failed_site),
+            key=lambda route: (route.link.is_down, max(route.avoid_until, now), route.site == failed_site),
         )
 
-    def _shun(self, failed: Route, setback: Setback, now: float) -> None:
-        whole_site = isinstance(setback, wire.Retry) and setback.reason == wire.Retry.REASON_OTHER_SITE_SERVES
+    def _avoid(self, failed: Route, cause: RetryCause, now: float) -> None:
+        whole_site = isinstance(cause, wire.Retry) and cause.reason == wire.Retry.REASON_OTHER_SITE_SERVES
         for route in self._routes:
             if route is failed or (whole_site and route.site == failed.site):
-                route.shunned_until = now + SHUNNING_SECONDS
+                route.avoid_until = now + AVOID_SECONDS
 
 
-def _retry_after(setback: Setback) -> float:
-    return setback.retry_after_ms / 1000 if isinstance(setback, wire.Retry) else 0
+def _retry_after(cause: RetryCause) -> float:
+    return cause.retry_after_ms / 1000 if isinstance(cause, wire.Retry) else 0
 
 
 def _back_off(attempt: int) -> float:
-    """Random, so that clients which failed together do not return together."""
+    """Returns a backoff with jitter, so that clients that failed together do not retry together."""
     return random.uniform(0, min(BACK_OFF_FIRST_SECONDS * (1 << min(attempt, 16)), BACK_OFF_MAX_SECONDS))
 
 
-def _describe(setback: Setback) -> str:
-    if isinstance(setback, str):
-        return setback
-    known = wire.Retry.Reason.DESCRIPTOR.values_by_number.get(setback.reason)
+def _describe(cause: RetryCause) -> str:
+    if isinstance(cause, str):
+        return cause
+    known = wire.Retry.Reason.DESCRIPTOR.values_by_number.get(cause.reason)
     return known.name.removeprefix("REASON_").lower() if known else "retry"

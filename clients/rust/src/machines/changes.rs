@@ -1,8 +1,8 @@
-//! An operator's changes of machines: each asks the cluster, and then sees to the file and the
-//! certificates.
+//! Adds, replaces and removes machines. Each operation first changes the cluster's topology, and
+//! then updates the cluster file and the certificates.
 //!
-//! The cluster comes first, so a refusal leaves no trace here. If a later step fails, the whole is
-//! safe to run again.
+//! Because the cluster is asked first, a refusal changes no local file. If a later step fails, the
+//! whole operation is safe to run again.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -13,10 +13,11 @@ use service::{Call, Caller, MachineChange, NodeStatus, Reply, Status};
 use super::MachinesError;
 use crate::{CallError, Client, Options, policies, status};
 
-const GLANCE: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const FAILOVER: Duration = Duration::from_secs(5);
 
-/// Puts a new machine in the place of the dead one of that name, and issues its certificate.
+/// Replaces the failed machine called `name` with a new one, and issues the new machine's
+/// certificate.
 pub async fn replace(
     cluster: &mut Cluster,
     name: &str,
@@ -31,21 +32,21 @@ pub async fn replace(
         peer: peer.clone(),
     })?;
     let replacement = MachineChange::Replace { name: name.to_owned(), since, api, peer };
-    // The cluster refuses until it has missed the old machine, and during any election. Both soon
-    // pass.
-    let patient_until = Instant::now() + FAILOVER;
+    // The cluster refuses until it has detected that the old machine is down, and also during an
+    // election. Neither lasts long, so retry for a while.
+    let retry_until = Instant::now() + FAILOVER;
     let status = loop {
         match change(cluster, replacement.clone()).await {
-            Err(MachinesError::Refused(_)) if Instant::now() < patient_until => {
-                tokio::time::sleep(GLANCE).await
+            Err(MachinesError::Refused(_)) if Instant::now() < retry_until => {
+                tokio::time::sleep(POLL_INTERVAL).await
             }
             answer => break answer?,
         }
     };
-    certify(cluster, name, &status).await
+    issue_and_revoke(cluster, name, &status).await
 }
 
-/// Adds a machine and issues its certificate. Replicas move to it once it runs.
+/// Adds a machine and issues its certificate. Replicas move to it once it is running.
 pub async fn add(cluster: &mut Cluster, plan: NodePlan) -> Result<(), MachinesError> {
     if plan.site == Site::Witness {
         return Err(MachinesError::Refused(
@@ -57,11 +58,11 @@ pub async fn add(cluster: &mut Cluster, plan: NodePlan) -> Result<(), MachinesEr
     let site = site.to_string();
     let status =
         change(cluster, MachineChange::Add { name: name.clone(), site, api, peer }).await?;
-    certify(cluster, &name, &status).await
+    issue_and_revoke(cluster, &name, &status).await
 }
 
-/// Returns once the machine's replicas have moved away and it has left. `progress` hears each
-/// status meanwhile.
+/// Removes a machine, and returns once its replicas have moved and it has left the cluster. Until
+/// then, `progress` is called with each status.
 pub async fn remove(
     cluster: &mut Cluster,
     name: &str,
@@ -69,11 +70,11 @@ pub async fn remove(
 ) -> Result<(), MachinesError> {
     let since = cluster.node(name)?.since;
     let mut view = change(cluster, MachineChange::Remove { name: name.to_owned(), since }).await?;
-    let ordered_at = view.topology_version;
-    let is_it = |node: &NodeStatus| node.name == name && node.machine.since == since;
-    while view.topology_version < ordered_at || view.nodes.iter().any(is_it) {
+    let requested_in = view.topology_version;
+    let is_the_machine = |node: &NodeStatus| node.name == name && node.machine.since == since;
+    while view.topology_version < requested_in || view.nodes.iter().any(is_the_machine) {
         progress(&view);
-        tokio::time::sleep(GLANCE).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
         view = status(cluster, Caller::Operator).await?;
     }
     cluster.follow(&view)?;
@@ -89,15 +90,21 @@ async fn change(cluster: &mut Cluster, change: MachineChange) -> Result<Status, 
         _ => None,
     };
     let answer = client
-        .persist(Call::ChangeMachines(change.into()), answer)
+        .retry_until_final(Call::ChangeMachines(change.into()), answer)
         .await
-        .map_err(CallError::widen::<MachinesError>)?;
+        .map_err(CallError::convert::<MachinesError>)?;
     let status = answer.map_err(MachinesError::Refused)?;
     Ok(cluster.follow(&status).map(|()| status)?)
 }
 
-/// Whoever had the name before must not be able to pose as the newcomer.
-async fn certify(cluster: &mut Cluster, name: &str, status: &Status) -> Result<(), MachinesError> {
+/// Issues the new machine's certificate, and revokes earlier certificates with the same name, so
+/// that the old machine cannot impersonate the new one. If the new machine is already running, this
+/// only saves the cluster file.
+async fn issue_and_revoke(
+    cluster: &mut Cluster,
+    name: &str,
+    status: &Status,
+) -> Result<(), MachinesError> {
     let is_running = status.nodes.iter().any(|node| node.name == name && node.up);
     if is_running {
         return Ok(cluster.save()?);
@@ -109,16 +116,18 @@ async fn certify(cluster: &mut Cluster, name: &str, status: &Status) -> Result<(
 async fn revoke(
     cluster: &Cluster,
     name: &str,
-    spared: Option<Certificate>,
+    keep: Option<Certificate>,
 ) -> Result<(), MachinesError> {
-    let mut doomed = cluster.issued()?;
-    doomed
-        .retain(|it| it.identity == Identity::Node(name.to_owned()) && Some(it) != spared.as_ref());
-    if doomed.is_empty() {
+    let mut to_revoke = cluster.issued()?;
+    to_revoke
+        .retain(|it| it.identity == Identity::Node(name.to_owned()) && Some(it) != keep.as_ref());
+    if to_revoke.is_empty() {
         return Ok(());
     }
-    let amendment =
-        Amendment { revoke: doomed.iter().map(|it| it.serial).collect(), ..Amendment::default() };
+    let amendment = Amendment {
+        revoke: to_revoke.iter().map(|it| it.serial).collect(),
+        ..Amendment::default()
+    };
     let answers = policies(cluster, Some(&amendment)).await?;
     let unheard = || format!("the change is made, but {name}'s old certificates are not revoked");
     let is_heard = answers.iter().any(|(_, answer)| answer.is_ok());

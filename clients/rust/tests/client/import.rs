@@ -1,5 +1,5 @@
 use ledger::{Balance, Opening};
-use meridian_client::{AccountsFile, BadFile, ImportError, Tally, import};
+use meridian_client::{AccountsFile, BadFile, ImportError, ImportSummary, import};
 use service::Caller;
 use tempfile::NamedTempFile;
 
@@ -36,7 +36,12 @@ async fn an_import_outlasts_failing_nodes_and_is_safe_to_repeat() {
         .unwrap();
     assert_eq!(
         again,
-        Tally { opened: 0, already_open: 65_000, conflicts: 1, conflicting: vec![account(1)] }
+        ImportSummary {
+            opened: 0,
+            already_open: 65_000,
+            conflicts: 1,
+            conflicting: vec![account(1)]
+        }
     );
 }
 

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use client::{BackupLine, Endpoint};
+use client::{BackupClient, Endpoint};
 use ledger::{ArchiveBatch, ArchiveOffset, AuditLog, BackupCut, CutTag, PartitionId};
 use tokio::runtime::Handle;
 
@@ -26,7 +26,7 @@ pub(crate) struct OtherHistory(pub PartitionId);
 
 pub(crate) struct Source {
     runtime: Handle,
-    lines: Vec<BackupLine>,
+    lines: Vec<BackupClient>,
     current: usize,
     patience: Duration,
 }
@@ -35,7 +35,7 @@ impl Source {
     pub fn new(runtime: Handle, nodes: &[Endpoint], first: usize, patience: Duration) -> Self {
         Self {
             runtime,
-            lines: nodes.iter().cloned().map(BackupLine::new).collect(),
+            lines: nodes.iter().cloned().map(BackupClient::new).collect(),
             current: first,
             patience,
         }
@@ -124,7 +124,7 @@ impl Source {
     fn insist<T>(
         &mut self,
         patience: Duration,
-        mut ask: impl AsyncFnMut(&mut BackupLine) -> Result<T>,
+        mut ask: impl AsyncFnMut(&mut BackupClient) -> Result<T>,
     ) -> Result<T> {
         let (started, mut troubles) = (Instant::now(), BTreeMap::new());
         loop {

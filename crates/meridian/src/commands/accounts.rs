@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::anyhow;
-use client::{AccountsFile, CallError, Client, ImportError, Tally};
+use client::{AccountsFile, CallError, Client, ImportError, ImportSummary};
 use ledger::{AccountId, Amount, Balance, Change, MemberId, Opening, OverdraftLimit};
 use serde_json::json;
 use service::Call;
@@ -136,8 +136,8 @@ fn import(file: &Path, client: &Client) -> anyhow::Result<Report> {
     let file = AccountsFile::check(file, |rows| progress.show(&format!("checked {rows} rows")))?;
 
     let started = Instant::now();
-    let show = |tally: &Tally| {
-        let (done, all) = (tally.done(), file.rows().max(tally.done()));
+    let show = |summary: &ImportSummary| {
+        let (done, all) = (summary.done(), file.rows().max(summary.done()));
         let left = started.elapsed().as_secs_f64() * (all - done) as f64 / done as f64;
         progress.show(&format!(
             "{done} of {all} accounts ({}%), about {left:.0} s left",
@@ -149,9 +149,9 @@ fn import(file: &Path, client: &Client) -> anyhow::Result<Report> {
 
 fn open(
     client: &Client,
-    import: impl Future<Output = Result<Tally, ImportError>>,
+    import: impl Future<Output = Result<ImportSummary, ImportError>>,
 ) -> anyhow::Result<Report> {
-    let tally = block_on(async {
+    let summary = block_on(async {
         // An import keeps retrying so that it survives a failover. Asking for the status first
         // reports an unreachable cluster sooner.
         client.call(Call::Status).await.map_err(|error| match error {
@@ -160,10 +160,12 @@ fn open(
         })?;
         anyhow::Ok(import.await?)
     })??;
-    Ok(report(&tally))
+    Ok(report(&summary))
 }
 
-fn report(Tally { opened, already_open, conflicts, conflicting }: &Tally) -> Report {
+fn report(
+    ImportSummary { opened, already_open, conflicts, conflicting }: &ImportSummary,
+) -> Report {
     let conflicting: Vec<_> = conflicting.iter().map(ToString::to_string).collect();
     let mut text =
         format!("{opened} accounts opened, {already_open} already open on the same terms");

@@ -46,8 +46,8 @@ async fn read(client: &Client, after: u64, limit: usize) -> Result<Vec<AuditEntr
     Ok(entries)
 }
 
-fn line(&AuditEntry { number, attribution, action: deed }: &AuditEntry) -> String {
-    let what = match deed {
+fn line(&AuditEntry { number, attribution, action }: &AuditEntry) -> String {
+    let what = match action {
         AuditAction::Changed { change, refusal: None, .. } => change.to_string(),
         AuditAction::Changed { change, refusal: Some(reason), .. } => {
             format!("{change} (refused: {reason})")

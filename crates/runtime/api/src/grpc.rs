@@ -87,7 +87,7 @@ impl Ledger for Session {
         unary(self, call::Kind::MachineChange(request.into_inner())).await
     }
 
-    async fn take_cutoff(&self, request: Request<proto::CutoffOrder>) -> Unary {
+    async fn take_cutoff(&self, request: Request<proto::CutoffRequest>) -> Unary {
         unary(self, call::Kind::TakeCutoff(request.into_inner())).await
     }
 

@@ -52,7 +52,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Report> {
     let options =
-        VerifyOptions { mb_per_s: args.mb_per_s, patience: Duration::from_secs(args.wait.into()) };
+        VerifyOptions { mb_per_s: args.mb_per_s, timeout: Duration::from_secs(args.wait.into()) };
     let verdict = match (args.data, args.cluster) {
         (Some(dir), _) => verify_directory(&dir)?,
         (None, Some(cluster)) => verify_cluster(&cluster.load()?, options)?,

@@ -12,7 +12,7 @@ use crate::proto::{self, audit_entry, call, change};
 pub(super) fn encode_order(order: &AdminOp) -> call::Kind {
     match order.action {
         AdminAction::CutOff => {
-            call::Kind::TakeCutoff(proto::CutoffOrder { id: encode_id(order.id) })
+            call::Kind::TakeCutoff(proto::CutoffRequest { id: encode_id(order.id) })
         }
         AdminAction::Change(change) => call::Kind::Change(encode_change(order.id, change)),
     }
@@ -95,20 +95,20 @@ pub(super) fn decode_cutoff(cutoff: proto::Cutoff) -> Option<Cutoff> {
 }
 
 pub(super) fn encode_entry(
-    AuditEntry { number, attribution, action: deed }: AuditEntry,
+    AuditEntry { number, attribution, action }: AuditEntry,
 ) -> proto::AuditEntry {
-    let deed = match deed {
+    let action = match action {
         AuditAction::Changed { id, change, refusal } => {
-            audit_entry::Deed::Changed(audit_entry::Changed {
+            audit_entry::Action::Changed(audit_entry::Changed {
                 change: Some(encode_change(id, change)),
                 refusal: refusal.map(Numbered::number),
             })
         }
         AuditAction::CutOff { id, cutoff } => {
-            audit_entry::Deed::CutOff(audit_entry::CutOff { id: encode_id(id), cutoff: cutoff.0 })
+            audit_entry::Action::CutOff(audit_entry::CutOff { id: encode_id(id), cutoff: cutoff.0 })
         }
         AuditAction::Opened { count, lowest, highest } => {
-            audit_entry::Deed::Opened(audit_entry::Opened {
+            audit_entry::Action::Opened(audit_entry::Opened {
                 count,
                 lowest: lowest.get(),
                 highest: highest.get(),
@@ -120,20 +120,20 @@ pub(super) fn encode_entry(
         number,
         operator,
         asked_at_unix_ms: attribution.at_unix_ms,
-        deed: Some(deed),
+        action: Some(action),
     }
 }
 
 pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
-    let deed = match entry.deed? {
-        audit_entry::Deed::Changed(changed) => {
+    let action = match entry.action? {
+        audit_entry::Action::Changed(changed) => {
             let (id, change) = decode_change(changed.change?).ok()?;
             AuditAction::Changed { id, change, refusal: decode_refusal(changed.refusal)? }
         }
-        audit_entry::Deed::CutOff(it) => {
+        audit_entry::Action::CutOff(it) => {
             AuditAction::CutOff { id: decode_id(&it.id).ok()?, cutoff: CutoffNumber(it.cutoff) }
         }
-        audit_entry::Deed::Opened(audit_entry::Opened { count, lowest, highest }) => {
+        audit_entry::Action::Opened(audit_entry::Opened { count, lowest, highest }) => {
             AuditAction::Opened {
                 count,
                 lowest: lowest.try_into().ok()?,
@@ -143,5 +143,5 @@ pub(super) fn decode_entry(entry: proto::AuditEntry) -> Option<AuditEntry> {
     };
     let attribution =
         Attribution { operator: entry.operator.parse().ok()?, at_unix_ms: entry.asked_at_unix_ms };
-    Some(AuditEntry { number: entry.number, attribution, action: deed })
+    Some(AuditEntry { number: entry.number, attribution, action })
 }

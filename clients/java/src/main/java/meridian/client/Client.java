@@ -22,13 +22,15 @@ import meridian.v1.Wire;
 import meridian.v1.Wire.Reply.KindCase;
 
 /**
- * The calls that a member can make. One client serves a whole program: any thread may use it, and
- * any number of calls may be under way at once. A read fails with a {@link MeridianException}.
+ * A member bank's client, which retries calls and fails over between nodes and sites.
+ *
+ * <p>One client is enough for a whole program. It is thread-safe, and any number of calls may be in flight at
+ * once. A read that fails does so with a {@link MeridianException}.
  */
 public final class Client implements AutoCloseable {
   private static final int WINDOW = 256;
 
-  /** Completes the callers' futures, so that a slow callback cannot hold up the connections. */
+  /** Completes the callers' futures, so that a slow callback cannot block the connections. */
   private static final Executor CALLBACKS = Executors.newWorkStealingPool();
 
   private final Router router;
@@ -48,10 +50,11 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Connects to each node when it is first needed. Each call keeps trying for ten seconds.
+   * Creates a client, which connects to each node when it first needs it. Each call keeps retrying
+   * for ten seconds.
    *
-   * @param home the {@code host:port} of each node in the site to use whenever it serves
-   * @param other those of the other site
+   * @param home the {@code host:port} of each node in the preferred site
+   * @param other the {@code host:port} of each node in the other site
    * @throws IOException if the credentials cannot be read
    */
   public static Client create(List<String> home, List<String> other, Credentials credentials)
@@ -60,9 +63,9 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * As above, for a program that has stored its {@link #ledger}.
+   * Creates a client for a program that has stored the ledger ID from {@link #ledger}.
    *
-   * @param ledger the stored ledger ID, or null to take the first that a node names
+   * @param ledger the stored ledger ID, or null to use the first one that a node reports
    */
   public static Client create(
       List<String> home, List<String> other, Credentials credentials, UUID ledger)
@@ -75,27 +78,30 @@ public final class Client implements AutoCloseable {
     return new Client(new Router(List.of(home, other), dial, ledger), Duration.ofSeconds(10));
   }
 
-  /** The same connections, with another deadline for each call. */
+  /** Returns a client that shares these connections, but has a different timeout for each call. */
   public Client withTimeout(Duration timeout) {
     return new Client(router, timeout);
   }
 
-  /** The ID of the ledger in use, once one is known. Store it, and pass it in after a restart. */
+  /**
+   * Returns the ID of the ledger in use, once one is known. Store it, and pass it to {@code create} after a
+   * restart.
+   */
   public Optional<UUID> ledger() {
     return router.ledger().id();
   }
 
   /**
-   * Sends later calls to the ledger that a {@link LedgerChanged} named. An older ID is ignored.
-   * Calls, feeds and runs of transfers that were begun earlier still fail.
+   * Accepts the new ledger that a {@link LedgerChanged} reported, so that later calls are sent to it. An
+   * older ID is ignored. Calls, feeds and batches of transfers that began earlier still fail.
    */
   public void acceptLedger(UUID id) {
     router.acceptLedger(Objects.requireNonNull(id, "id"));
   }
 
   /**
-   * Sends it until it has a final answer, or time is up. Cancelling does not call the money back.
-   * The future fails only with {@link LedgerChanged}.
+   * Submits a transfer, and retries it under the same ID until it has a final answer or the timeout passes.
+   * Cancelling the future does not cancel the transfer. The future fails only with {@link LedgerChanged}.
    */
   public CompletableFuture<Outcome> transfer(Transfer transfer) {
     return call(Wire.Call.newBuilder().setTransfer(Codec.encode(transfer)))
@@ -110,30 +116,34 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Keeps 256 transfers under way. They take effect in any order, and are reported in yours, on
-   * this thread. If your code throws, or this throws {@link LedgerChanged}, those that were taken
-   * and not yet reported have an unknown outcome.
+   * Submits many transfers, keeping up to 256 in flight. They may take effect in any order, but {@code
+   * report} is called in the order of {@code transfers}, on this thread. If your code throws, or this method
+   * throws {@link LedgerChanged}, the outcome is unknown for every transfer that has been read from {@code
+   * transfers} but not yet reported.
    */
   public void transferAll(Iterable<Transfer> transfers, BiConsumer<Transfer, Outcome> report) {
-    var underWay = new ArrayDeque<Runnable>();
+    var inFlight = new ArrayDeque<Runnable>();
     Client pinned = pinned();
     for (Transfer transfer : transfers) {
       var outcome = pinned.transfer(transfer);
-      underWay.add(() -> report.accept(transfer, await(outcome)));
-      if (underWay.size() == WINDOW) {
-        underWay.remove().run();
+      inFlight.add(() -> report.accept(transfer, await(outcome)));
+      if (inFlight.size() == WINDOW) {
+        inFlight.remove().run();
       }
     }
-    underWay.forEach(Runnable::run);
+    inFlight.forEach(Runnable::run);
   }
 
-  /** Reflects every transfer that was acknowledged before this was called. */
+  /** Reads an account. The balance includes every transfer that was acknowledged before this call. */
   public CompletableFuture<Account> account(long number) {
     var call = Wire.Call.newBuilder().setAccount(Wire.AccountQuery.newBuilder().setAccount(number));
     return read(call, KindCase.ACCOUNT).thenApply(reply -> Codec.account(reply.getAccount()));
   }
 
-  /** Never executes anything. Empty is not final: a transfer on its way may yet take the ID. */
+  /**
+   * Looks up a transfer's outcome, without executing the transfer. An empty result is not final, because a
+   * transfer that is still in flight may yet use the ID.
+   */
   public CompletableFuture<Optional<Decision>> lookUp(UUID id) {
     var call =
         Wire.Call.newBuilder().setLookup(Wire.TransferQuery.newBuilder().setId(Codec.encode(id)));
@@ -146,23 +156,25 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Each posting once, from the cursor {@code after} (empty for the beginning) to the present. The
-   * stream blocks while it fetches. A page without postings is given only if it completes another
-   * cut-off.
+   * Reads a member's feed from the cursor {@code after} up to the present. Pass an empty cursor to start from
+   * the beginning. Each posting appears exactly once. The stream blocks while it fetches a page. A page
+   * without postings is returned only if it completes another cut-off.
    */
   public Stream<FeedPage> feed(int member, String after) {
     return feed(member, after, false);
   }
 
   /**
-   * As {@link #feed}, but it waits for new postings for ever, or until the thread is interrupted.
+   * Reads a member's feed as {@link #feed} does, but then keeps waiting for new postings until the thread is
+   * interrupted.
    */
   public Stream<FeedPage> follow(int member, String after) {
     return feed(member, after, true);
   }
 
   /**
-   * One account's postings, newest first, between two cut-offs. 0 leaves that end open. It blocks.
+   * Reads one account's postings between two cut-offs, newest first. A cut-off of 0 leaves that end of the
+   * range open. This blocks while it fetches a page.
    */
   public Stream<StatementPage> statement(long account, long afterCutoff, long throughCutoff) {
     var query = Wire.StatementQuery.newBuilder().setAccount(account);
@@ -180,7 +192,10 @@ public final class Client implements AutoCloseable {
         .map(Codec::statementPage);
   }
 
-  /** A cut-off by its number, or the latest for 0. Empty if it has not been taken yet. */
+  /**
+   * Fetches a cut-off by its number, or the latest if the number is 0. The result is empty if that cut-off
+   * has not been taken yet.
+   */
   public CompletableFuture<Optional<Cutoff>> cutoff(long number) {
     var call = Wire.Call.newBuilder().setCutoff(Wire.CutoffQuery.newBuilder().setCutoff(number));
     return read(call, KindCase.CUTOFF, KindCase.UNKNOWN_CUTOFF)
@@ -191,7 +206,7 @@ public final class Client implements AutoCloseable {
                     : Optional.empty());
   }
 
-  /** Calls that are still under way end without an answer. */
+  /** Closes the connections. Calls that are still in flight end without an answer. */
   @Override
   public void close() {
     router.close();
@@ -208,7 +223,10 @@ public final class Client implements AutoCloseable {
     return StreamSupport.stream(new Feed(fetch, after, follow), false);
   }
 
-  /** The same client, for work of many calls that must not be spread over two ledgers. */
+  /**
+   * Returns a client that is bound to the current ledger, for a series of calls that must not span two
+   * ledgers.
+   */
   private Client pinned() {
     return new Client(router, timeout, router.ledger());
   }

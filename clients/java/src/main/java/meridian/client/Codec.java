@@ -11,7 +11,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import meridian.v1.Wire;
 
-/** Between the generated messages and the library's own types. */
+/** Converts between the generated protobuf messages and the library's own types. */
 final class Codec {
   private Codec() {}
 
@@ -40,7 +40,7 @@ final class Codec {
     };
   }
 
-  /** What a reply means that is not the one asked for. */
+  /** Returns the exception for a reply that is not of the expected kind. */
   static MeridianException failure(Wire.Reply reply) {
     for (Object field : reply.getAllFields().values()) {
       if (field instanceof Wire.Problem problem) {
@@ -58,7 +58,7 @@ final class Codec {
   }
 
   static Account account(Wire.Account account) {
-    var status = namesake(account.getStatus(), "STATUS_", Account.Status.OTHER);
+    var status = sameName(account.getStatus(), "STATUS_", Account.Status.OTHER);
     return new Account(
         account.getAccount(),
         account.getMember(),
@@ -107,7 +107,7 @@ final class Codec {
   }
 
   private static Outcome declined(Wire.Declined declined) {
-    var reason = namesake(declined.getReason(), "REASON_", Outcome.DeclineReason.OTHER);
+    var reason = sameName(declined.getReason(), "REASON_", Outcome.DeclineReason.OTHER);
     return new Outcome.Declined(reason, declined.getReplayed());
   }
 
@@ -115,7 +115,7 @@ final class Codec {
     return new Outcome.Rejected(problem.getReason(), problem.getMessage());
   }
 
-  private static <E extends Enum<E>> E namesake(Enum<?> generated, String prefix, E other) {
+  private static <E extends Enum<E>> E sameName(Enum<?> generated, String prefix, E other) {
     return Arrays.stream(other.getDeclaringClass().getEnumConstants())
         .filter(ours -> generated.name().equals(prefix + ours.name()))
         .findAny()

@@ -6,8 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /**
- * Three PEM files: the cluster's authority, and the member's certificate and key. They are read
- * again for each new connection, so a certificate can be replaced in place.
+ * The paths of three PEM files: the cluster's CA certificate, and the member's certificate and private key.
+ * They are read again for each new connection, so a certificate can be rotated without restarting the
+ * program.
  */
 public record Credentials(Path ca, Path cert, Path key) {
   ChannelCredentials load() throws IOException {

@@ -5,9 +5,10 @@ import java.time.Instant;
 import java.util.Map;
 
 /**
- * The books at one instant.
+ * The members' positions at one instant.
  *
- * @param positions by member; a member is shown only its own, if it had an account
+ * @param positions the positions by member number; a member sees only its own, and has none if it
+ *     had no account
  */
 public record Cutoff(long number, Instant askedAt, Map<Integer, Position> positions) {
   /** {@code balance} is {@code openingBalance} plus the member's postings up to the cut-off. */

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.v1.Wire;
 
-/** Walks a feed from a cursor. It asks for a page only when the last one has been consumed. */
+/** Iterates over a feed from a cursor. It fetches a page only after the previous one has been consumed. */
 final class Feed extends Spliterators.AbstractSpliterator<FeedPage> {
   private static final long FOLLOW_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -32,7 +32,7 @@ final class Feed extends Spliterators.AbstractSpliterator<FeedPage> {
       }
       last = fetch.apply(last.getNext());
       if (last.getPostingsCount() > 0 || last.getCompleteThrough() > completeThrough) {
-        // Another node may know less for a moment.
+        // Another node may briefly report a lower value.
         completeThrough = Math.max(completeThrough, last.getCompleteThrough());
         consumer.accept(
             new FeedPage(Codec.postings(last.getPostingsList()), last.getNext(), completeThrough));

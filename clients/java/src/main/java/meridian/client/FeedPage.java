@@ -3,9 +3,10 @@ package meridian.client;
 import java.util.List;
 
 /**
- * A step along a member's feed.
+ * One page of a member's feed.
  *
- * @param next the cursor; store it in the same transaction as what you make of the postings
- * @param completeThrough you now have every posting of this cut-off, and of those before it
+ * @param next the cursor for the next page; store it in the same database transaction as the
+ *     effects of these postings
+ * @param completeThrough you now have every posting up to and including this cut-off
  */
 public record FeedPage(List<Posting> postings, String next, long completeThrough) {}

@@ -9,12 +9,12 @@ import meridian.client.MeridianException.LedgerChanged;
 import meridian.client.MeridianException.Loss;
 
 /**
- * Remembers which ledger the caller is using, and whether a node has named a newer one.
+ * Tracks which ledger the caller is using, and whether a node has reported a newer one.
  *
- * <p>Each call, feed and stream holds on to the {@code Ledger} that was current when it began.
- * Accepting a new ledger makes a new object and leaves the old one marked as replaced. So nothing
- * that was begun in one history is ever retried into another, and no reply is taken from an old
- * machine, even on a stream that was already open.
+ * <p>Each call, feed and stream keeps the {@code Ledger} that was current when it began. Accepting a new
+ * ledger creates a new object, and leaves the old one marked as replaced. A call that began in one ledger is
+ * therefore never retried in another, and no reply is accepted from a machine of the old ledger, even on a
+ * stream that was already open.
  */
 final class Ledger {
   static final Metadata.Key<String> HEADER =
@@ -25,10 +25,10 @@ final class Ledger {
   /** Null until the first node has answered. */
   private UUID id;
 
-  /** Set once this ledger is known to have been replaced. */
+  /** The newest ledger's ID, once this ledger is known to have been replaced. Otherwise null. */
   private UUID newest;
 
-  /** As a node of the newest ledger gave it, or null. */
+  /** The {@code meridian-loss} header that a node of the newest ledger sent, or null. */
   private String loss;
 
   Ledger(UUID id) {
@@ -39,7 +39,7 @@ final class Ledger {
     return Optional.ofNullable(id);
   }
 
-  /** Present if this ledger has been replaced. */
+  /** Returns the change, if this ledger has been replaced. */
   synchronized Optional<LedgerChanged> change() {
     if (newest == null) {
       return Optional.empty();
@@ -49,23 +49,26 @@ final class Ledger {
     return Optional.of(new LedgerChanged(id, newest, kind, since));
   }
 
-  /** Reads the headers or the trailers of a stream. Present if the stream must not be used. */
-  synchronized Optional<Setback> judge(Metadata metadata) {
+  /** Checks a stream's headers or trailers. Returns a reason if the stream must not be used. */
+  synchronized Optional<RetryCause> checkHeaders(Metadata metadata) {
     UUID served;
     try {
       served = UUID.fromString(String.valueOf(metadata.get(HEADER)));
     } catch (IllegalArgumentException error) {
-      return Optional.of(Setback.of("it does not say which ledger it serves"));
+      return Optional.of(RetryCause.of("it does not say which ledger it serves"));
     }
     learn(served, metadata.get(LOSS_HEADER));
     if (isNewer(id, served)) {
       return Optional.of(
-          Setback.of("it serves ledger %s, which is older than %s".formatted(served, id)));
+          RetryCause.of("it serves ledger %s, which is older than %s".formatted(served, id)));
     }
-    return change().map(Setback::of);
+    return change().map(RetryCause::of);
   }
 
-  /** The ledger to use once {@code accepted} is accepted. It is this one unless that is newer. */
+  /**
+   * Returns the ledger to use after {@code accepted} is accepted, which is this one unless {@code accepted}
+   * is newer.
+   */
   synchronized Ledger successor(UUID accepted) {
     learn(accepted, null);
     if (!isNewer(accepted, id)) {
@@ -87,7 +90,10 @@ final class Ledger {
     }
   }
 
-  /** {@link UUID#compareTo} is signed, and would put some newer IDs before older ones. */
+  /**
+   * Compares the IDs as text, because {@link UUID#compareTo} is signed and would put some newer IDs before
+   * older ones.
+   */
   private static boolean isNewer(UUID one, UUID other) {
     return one.toString().compareTo(other.toString()) > 0;
   }

@@ -19,13 +19,14 @@ import meridian.v1.LedgerGrpc;
 import meridian.v1.Wire;
 
 /**
- * Keeps a stream to one node open, and notices when the node goes quiet.
+ * Keeps a stream to one node open, and detects when the node stops responding.
  *
- * <p>A paused or cut-off node breaks no connection, so silence is the only sign. A slow node still
- * answers pings, and is left to finish. Attempts on a silent node are told to try elsewhere, but
- * stay registered: if the alarm was false, the late reply counts.
+ * <p>A node that is paused or cut off does not close its connections, so silence is the only sign of the
+ * failure. A node that is merely slow still answers pings, and is not treated as down. Attempts that wait on
+ * a silent node are told to try another, but they stay registered here, so that a late reply is still used if
+ * the node was alive after all.
  *
- * <p>Everything here runs on the router's one thread.
+ * <p>Everything in this class runs on the router's thread.
  */
 final class Link {
   interface Dial {
@@ -40,14 +41,17 @@ final class Link {
       Wire.Call call,
       Ledger ledger,
       CompletableFuture<Wire.Reply> answer,
-      CompletableFuture<Setback> setback) {}
+      CompletableFuture<RetryCause> cause) {}
 
-  /** Silence is counted in ticks, so that a stall of our own is not blamed on the node. */
+  /**
+   * Silence is measured in ticks instead of elapsed time, so that a pause of this process is not mistaken for
+   * a failure of the node.
+   */
   static final long TICK_MILLIS = 25;
 
   private static final int PING_TICKS = 3;
   private static final int SILENT_TICKS = 9;
-  private static final int HANG_UP_TICKS = 200;
+  private static final int DISCONNECT_TICKS = 200;
   private static final long RECONNECT_MILLIS = 200;
   private static final int BATCH_MAX = 1_000;
   private static final int UNANSWERED_MAX = 16_384;
@@ -62,7 +66,7 @@ final class Link {
   private int quietTicks;
   private boolean down;
   private Stream stream;
-  private Setback broken;
+  private RetryCause broken;
 
   Link(String address, Dial dial, Supplier<Ledger> currentLedger, ScheduledExecutorService loop) {
     this.address = address;
@@ -71,7 +75,7 @@ final class Link {
     this.loop = loop;
   }
 
-  /** True from a break or a silence until the node is heard again. */
+  /** Returns true if the stream has broken or gone silent, and nothing has been received since. */
   boolean isDown() {
     return down;
   }
@@ -81,12 +85,12 @@ final class Link {
       connect();
     }
     if (stream != null && stream.ledger != attempt.ledger()) {
-      reconnect(Setback.of("the ledger has changed"));
+      reconnect(RetryCause.of("the ledger has changed"));
     }
     if (broken != null || unanswered.size() >= UNANSWERED_MAX) {
       attempt
-          .setback()
-          .complete(broken != null ? broken : Setback.of("too many calls are waiting for it"));
+          .cause()
+          .complete(broken != null ? broken : RetryCause.of("too many calls are waiting for it"));
       return;
     }
     long tag = ++lastTag;
@@ -102,20 +106,20 @@ final class Link {
     quietTicks = stream != null && (down || !unanswered.isEmpty()) ? quietTicks + 1 : 0;
     if (quietTicks == PING_TICKS) {
       stream.calls.sendMessage(Wire.Calls.getDefaultInstance());
-    } else if (quietTicks == HANG_UP_TICKS) {
-      reconnect(Setback.SILENCE);
+    } else if (quietTicks == DISCONNECT_TICKS) {
+      reconnect(RetryCause.SILENCE);
     } else if (quietTicks > 0 && quietTicks % SILENT_TICKS == 0) {
-      giveUp(Setback.SILENCE);
+      markDown(RetryCause.SILENCE);
     }
   }
 
-  void hangUp(Setback why) {
+  void disconnect(RetryCause why) {
     if (stream != null) {
       stream.channel.shutdownNow();
     }
     stream = null;
     broken = why;
-    giveUp(why);
+    markDown(why);
     unanswered.clear();
     unsent.clear();
   }
@@ -125,7 +129,7 @@ final class Link {
     unsent.remove(tag);
   }
 
-  /** Each stream has a channel of its own, which has no memory of failures. */
+  /** Opens a stream on a new gRPC channel, which has no backoff left over from earlier failures. */
   private void connect() {
     broken = null;
     quietTicks = 0;
@@ -133,18 +137,18 @@ final class Link {
       stream = new Stream(dial.open(address), currentLedger.get());
       stream.start();
     } catch (IOException | RuntimeException error) {
-      reconnect(Setback.of(error));
+      reconnect(RetryCause.of(error));
     }
   }
 
-  private void reconnect(Setback why) {
-    hangUp(why);
+  private void reconnect(RetryCause why) {
+    disconnect(why);
     loop.schedule(this::connect, RECONNECT_MILLIS, MILLISECONDS);
   }
 
-  /** Sends whatever is due, and never lingers for more. */
+  /** Sends whatever is queued, and never waits to fill a batch. */
   private void write() {
-    while (!unsent.isEmpty() && stream.isAdmitted && stream.calls.isReady()) {
+    while (!unsent.isEmpty() && stream.isLedgerConfirmed && stream.calls.isReady()) {
       var batch = Wire.Calls.newBuilder();
       var due = unsent.entrySet().iterator();
       while (due.hasNext() && batch.getCallsCount() < BATCH_MAX) {
@@ -156,35 +160,35 @@ final class Link {
     }
   }
 
-  private void hear(Wire.Replies batch) {
+  private void receive(Wire.Replies batch) {
     down = false;
     quietTicks = 0;
     for (Wire.Reply reply : batch.getRepliesList()) {
       Attempt attempt = unanswered.remove(reply.getTag());
       if (attempt != null && reply.hasRetry()) {
-        attempt.setback().complete(Setback.of(reply.getRetry()));
+        attempt.cause().complete(RetryCause.of(reply.getRetry()));
       } else if (attempt != null) {
         attempt.answer().complete(reply);
       }
     }
   }
 
-  private void giveUp(Setback why) {
+  private void markDown(RetryCause why) {
     down = true;
-    List.copyOf(unanswered.values()).forEach(attempt -> attempt.setback().complete(why));
+    List.copyOf(unanswered.values()).forEach(attempt -> attempt.cause().complete(why));
   }
 
-  /** One stream's events. Once it has been replaced, they are ignored. */
+  /** Handles one stream's events, and ignores them once the stream has been replaced. */
   private final class Stream extends ClientCall.Listener<Wire.Replies> {
     final ManagedChannel channel;
     final Ledger ledger;
     final ClientCall<Wire.Calls, Wire.Replies> calls;
 
     /**
-     * No call is sent until the node has named the right ledger. A client that knows no ID yet
-     * could otherwise have its first calls carried out by two different ledgers.
+     * Whether the node has reported the right ledger. No call is sent before then, because a client that
+     * knows no ledger ID yet could have its first calls executed by two different ledgers.
      */
-    boolean isAdmitted;
+    boolean isLedgerConfirmed;
 
     Stream(ManagedChannel channel, Ledger ledger) {
       this.channel = channel;
@@ -203,7 +207,7 @@ final class Link {
     @Override
     public void onHeaders(Metadata headers) {
       if (stream == this) {
-        ledger.judge(headers).ifPresentOrElse(Link.this::reconnect, () -> isAdmitted = true);
+        ledger.checkHeaders(headers).ifPresentOrElse(Link.this::reconnect, () -> isLedgerConfirmed = true);
         write();
       }
     }
@@ -217,7 +221,7 @@ final class Link {
     public void onMessage(Wire.Replies batch) {
       if (stream == this) {
         calls.request(1);
-        ledger.change().map(Setback::of).ifPresentOrElse(Link.this::reconnect, () -> hear(batch));
+        ledger.change().map(RetryCause::of).ifPresentOrElse(Link.this::reconnect, () -> receive(batch));
       }
     }
 
@@ -226,9 +230,9 @@ final class Link {
     public void onClose(Status status, Metadata trailers) {
       if (stream == this) {
         var ended =
-            status.isOk() ? Setback.of("the stream has ended") : Setback.of(status.asException());
+            status.isOk() ? RetryCause.of("the stream has ended") : RetryCause.of(status.asException());
         reconnect(
-            trailers.containsKey(Ledger.HEADER) ? ledger.judge(trailers).orElse(ended) : ended);
+            trailers.containsKey(Ledger.HEADER) ? ledger.checkHeaders(trailers).orElse(ended) : ended);
       }
     }
   }

@@ -5,15 +5,15 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * A call has failed. A transfer fails only with {@link LedgerChanged}: all else is an {@link
- * Outcome}.
+ * The reason why a call failed. A transfer fails only with {@link LedgerChanged}, and reports everything else
+ * as an {@link Outcome}.
  */
 public abstract sealed class MeridianException extends RuntimeException {
   private MeridianException(String message) {
     super(message);
   }
 
-  /** The deadline has passed, or the client was closed. It is safe to ask again. */
+  /** The timeout passed, or the client was closed. It is safe to repeat the call. */
   public static final class NoAnswer extends MeridianException {
     NoAnswer(String message) {
       super(message);
@@ -22,16 +22,18 @@ public abstract sealed class MeridianException extends RuntimeException {
 
   /** Which of the transfers that the old ledger acknowledged may be missing from the new one. */
   public enum Loss {
+    /** No acknowledged transfer is missing. */
     NOTHING,
-    /** Those acknowledged at or after {@link LedgerChanged#resendSince}. */
+    /** Transfers acknowledged at or after {@link LedgerChanged#resendSince} may be missing. */
     SINCE,
+    /** Any acknowledged transfer may be missing. */
     UNKNOWN
   }
 
   /**
-   * The ledger has been recovered or restored. Every call fails so until {@link
-   * Client#acceptLedger}. A transfer that fails so has no outcome yet: an earlier attempt may have
-   * settled, and have been kept.
+   * The ledger has been recovered or restored. Every call fails with this exception until you call {@link
+   * Client#acceptLedger}. A transfer that fails with it has no outcome yet: an earlier attempt may have
+   * settled in the old ledger, and the new ledger may have kept it.
    */
   public static final class LedgerChanged extends MeridianException {
     private final UUID oldLedger;
@@ -49,19 +51,22 @@ public abstract sealed class MeridianException extends RuntimeException {
       this.resendSince = resendSince;
     }
 
+    /** Returns the ID of the ledger that the client was using. */
     public UUID oldLedger() {
       return oldLedger;
     }
 
+    /** Returns the new ledger's ID, to pass to {@link Client#acceptLedger}. */
     public UUID newLedger() {
       return newLedger;
     }
 
+    /** Returns which acknowledged transfers may be missing from the new ledger. */
     public Loss loss() {
       return loss;
     }
 
-    /** Present for {@link Loss#SINCE}. */
+    /** Returns the time from which to resend transfers. It is present only for {@link Loss#SINCE}. */
     public Optional<Instant> resendSince() {
       return Optional.ofNullable(resendSince);
     }
@@ -75,7 +80,7 @@ public abstract sealed class MeridianException extends RuntimeException {
     }
   }
 
-  /** The ledger's final answer. */
+  /** The ledger refused the call. This answer is final. */
   public static final class Refused extends MeridianException {
     private final String reason;
 
@@ -84,7 +89,7 @@ public abstract sealed class MeridianException extends RuntimeException {
       this.reason = reason;
     }
 
-    /** Stable, as in {@code forbidden} or {@code unknown_account}. */
+    /** Returns a stable code, such as {@code forbidden} or {@code unknown_account}. */
     public String reason() {
       return reason;
     }

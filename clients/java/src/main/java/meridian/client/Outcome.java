@@ -1,34 +1,38 @@
 package meridian.client;
 
-/** What became of a transfer. All but {@link Unknown} are final. */
+/** The outcome of a transfer. Every outcome except {@link Unknown} is final. */
 public sealed interface Outcome {
   /**
-   * Money moved. If {@code replayed}, an earlier attempt had brought it about, perhaps one of this
-   * call.
+   * The money has moved. {@code replayed} is true if the ID had already been decided and this is the stored
+   * outcome, which can also happen when the client retries after a lost reply.
    */
   record Settled(boolean replayed) implements Outcome {}
 
-  /** Money did not move, and never will under this ID. */
+  /** The money has not moved, and never will under this ID. */
   record Declined(DeclineReason reason, boolean replayed) implements Outcome {}
 
-  /** The ID was used for another transfer. Nothing moved for this one. */
+  /** The ID has already been used for a different transfer. This call moved no money. */
   record Conflict() implements Outcome {}
 
-  /** Malformed, or not the caller's account. The ID is not used up. */
+  /**
+   * The transfer is malformed, or the debit account does not belong to the caller. This call did not use up
+   * the ID.
+   */
   record Rejected(String reason, String message) implements Outcome {}
 
   /**
-   * Not final, and not a failure: the money may have moved, or may move yet. Send the same again.
+   * There is no final answer yet: the money may have moved, or may still move. Send the same transfer again.
    */
   record Unknown(String message) implements Outcome {}
 
+  /** The reason why a transfer was declined. */
   enum DeclineReason {
     INSUFFICIENT_FUNDS,
     UNKNOWN_ACCOUNT,
     ACCOUNT_BLOCKED,
     ACCOUNT_CLOSED,
     OVERFLOW,
-    /** One that is newer than this library. */
+    /** A reason that was added after this version of the library. */
     OTHER
   }
 }

@@ -6,10 +6,10 @@ import java.util.UUID;
 /**
  * One leg of a settled transfer.
  *
- * @param counterparty the other account; empty for an operator's funding, which no lookup knows
- * @param amount negative for a debit
- * @param balance the account's running balance, with this posting
- * @param cutoff the first cut-off that holds it, which may not have been taken yet
+ * @param counterparty the other account; empty for a funding, whose ID cannot be looked up
+ * @param amount the change to the balance, which is negative for a debit
+ * @param balance the account's balance after this posting
+ * @param cutoff the first cut-off that includes this posting, which may not have been taken yet
  */
 public record Posting(
     UUID transfer,

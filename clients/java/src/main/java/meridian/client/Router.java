@@ -20,34 +20,34 @@ import meridian.client.MeridianException.NoAnswer;
 import meridian.v1.Wire;
 
 /**
- * Sends a call until it has a final reply, and chooses the node for each attempt.
+ * Retries a call until it has a final reply, and chooses the node for each attempt.
  *
- * <p>Every call is safe to repeat, so a wrong guess about a node can cost time and nothing else. A
- * node that fails a call is shunned for a while and not for good, which is how a client finds its
- * way home.
+ * <p>Every call is idempotent, so choosing the wrong node can only cost time. A node that fails a call is
+ * avoided for a short while, not permanently, so the client returns to its preferred site once that site
+ * recovers.
  *
- * <p>One thread owns the routes and their links, so they need no locks. It never runs a caller's
+ * <p>One thread owns the routes and their links, so they need no locks. That thread never runs a caller's
  * code.
  */
 final class Router {
-  /** For a node that answers pings and not the call, as when its disk hangs. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  /** How long to wait for a node that answers pings but not the call, as when its disk hangs. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final Duration SHUNNING = Duration.ofSeconds(1);
+  private static final Duration AVOID_FOR = Duration.ofSeconds(1);
   private static final Duration BACK_OFF_FIRST = Duration.ofMillis(2);
   private static final Duration BACK_OFF_MAX = Duration.ofMillis(100);
 
   private final ScheduledThreadPoolExecutor loop =
       new ScheduledThreadPoolExecutor(1, Router::daemon, new ThreadPoolExecutor.DiscardPolicy());
   private final List<Route> routes = new ArrayList<>();
-  private final Set<Errand> errands = ConcurrentHashMap.newKeySet();
+  private final Set<PendingCall> pendingCalls = ConcurrentHashMap.newKeySet();
   private volatile Ledger ledger;
   private boolean closed;
 
   Router(List<List<String>> sites, Link.Dial dial, UUID storedLedger) {
     ledger = new Ledger(storedLedger);
     for (int site = 0; site < sites.size(); site++) {
-      // Shuffled within each site, so that clients spread over its nodes.
+      // Shuffle the nodes within each site, so that clients spread over them.
       var addresses = new ArrayList<>(sites.get(site));
       Collections.shuffle(addresses);
       for (String address : addresses) {
@@ -67,47 +67,55 @@ final class Router {
     ledger = ledger.successor(id);
   }
 
-  /** It fails with {@code LedgerChanged} if {@code ledger} is replaced before it has a reply. */
+  /**
+   * Starts a call. It fails with {@code LedgerChanged} if {@code ledger} is replaced before the reply
+   * arrives.
+   */
   synchronized CompletableFuture<Wire.Reply> call(Wire.Call call, Duration timeout, Ledger ledger) {
     if (closed) {
-      return CompletableFuture.failedFuture(new NoAnswer(Setback.CLOSED.why()));
+      return CompletableFuture.failedFuture(new NoAnswer(RetryCause.CLOSED.why()));
     }
-    var errand = new Errand(call, timeout, ledger);
-    errands.add(errand);
-    loop.execute(errand::start);
-    return errand.answer;
+    var pending = new PendingCall(call, timeout, ledger);
+    pendingCalls.add(pending);
+    loop.execute(pending::start);
+    return pending.answer;
   }
 
   synchronized void close() {
     closed = true;
     loop.execute(
         () -> {
-          errands.forEach(errand -> errand.abandon(Setback.CLOSED.why()));
-          routes.forEach(route -> route.link.hangUp(Setback.CLOSED));
+          pendingCalls.forEach(pending -> pending.abandon(RetryCause.CLOSED.why()));
+          routes.forEach(route -> route.link.disconnect(RetryCause.CLOSED));
           loop.shutdownNow();
         });
   }
 
-  /** After a failure the other site comes first, since the trouble may be a whole site's. */
+  /**
+   * Chooses the node for the next attempt. After a failure it prefers the other site, since the whole site
+   * may have failed.
+   */
   private Route choose(Route failed) {
     long now = System.nanoTime();
     return Collections.min(
         routes,
         Comparator.comparing((Route route) -> route.link.isDown())
-            .thenComparingLong(route -> Math.max(route.shunnedUntil - now, 0))
+            .thenComparingLong(route -> Math.max(route.avoidUntil - now, 0))
             .thenComparing(route -> failed != null && route.site == failed.site));
   }
 
-  private void shun(Route failed, Setback setback) {
-    long until = System.nanoTime() + SHUNNING.toNanos();
+  private void avoid(Route failed, RetryCause cause) {
+    long until = System.nanoTime() + AVOID_FOR.toNanos();
     for (Route route : routes) {
-      if (route == failed || (setback.wholeSite() && route.site == failed.site)) {
-        route.shunnedUntil = until;
+      if (route == failed || (cause.wholeSite() && route.site == failed.site)) {
+        route.avoidUntil = until;
       }
     }
   }
 
-  /** Random, so that clients which failed together do not return together. */
+  /**
+   * Returns an exponential backoff with jitter, so that clients that failed together do not retry together.
+   */
   private static long backOffNanos(int attempts) {
     long most =
         Math.min(BACK_OFF_FIRST.toNanos() << Math.min(attempts - 1, 16), BACK_OFF_MAX.toNanos());
@@ -123,7 +131,7 @@ final class Router {
   private static final class Route {
     final Link link;
     final int site;
-    long shunnedUntil = System.nanoTime();
+    long avoidUntil = System.nanoTime();
 
     Route(Link link, int site) {
       this.link = link;
@@ -132,17 +140,17 @@ final class Router {
   }
 
   /** One call, from its first attempt to its answer or its deadline. */
-  private final class Errand {
+  private final class PendingCall {
     final CompletableFuture<Wire.Reply> answer = new CompletableFuture<>();
     private final Wire.Call call;
     private final Duration timeout;
     private final Ledger ledger;
     private int attempts;
     private Route failed;
-    private String lastTrouble = "no node has replied";
+    private String lastError = "no node has replied";
     private Future<?> nextStep;
 
-    Errand(Wire.Call call, Duration timeout, Ledger ledger) {
+    PendingCall(Wire.Call call, Duration timeout, Ledger ledger) {
       this.call = call;
       this.timeout = timeout;
       this.ledger = ledger;
@@ -150,7 +158,7 @@ final class Router {
 
     void start() {
       Runnable expire =
-          () -> abandon("no answer in %d ms (%s)".formatted(timeout.toMillis(), lastTrouble));
+          () -> abandon("no answer in %d ms (%s)".formatted(timeout.toMillis(), lastError));
       Future<?> deadline = loop.schedule(expire, NANOSECONDS.convert(timeout), NANOSECONDS);
       attempt();
       answer.whenComplete(
@@ -159,7 +167,7 @@ final class Router {
             if (nextStep != null) {
               nextStep.cancel(false);
             }
-            errands.remove(this);
+            pendingCalls.remove(this);
           });
     }
 
@@ -174,23 +182,23 @@ final class Router {
         return;
       }
       Route route = choose(failed);
-      var setback = new CompletableFuture<Setback>();
+      var cause = new CompletableFuture<RetryCause>();
       attempts++;
       nextStep =
-          loop.schedule(() -> setback.complete(Setback.SILENCE), PATIENCE.toNanos(), NANOSECONDS);
-      setback.thenAccept(why -> retry(route, why));
-      route.link.send(new Link.Attempt(call, ledger, answer, setback));
+          loop.schedule(() -> cause.complete(RetryCause.SILENCE), ATTEMPT_TIMEOUT.toNanos(), NANOSECONDS);
+      cause.thenAccept(why -> retry(route, why));
+      route.link.send(new Link.Attempt(call, ledger, answer, cause));
     }
 
-    private void retry(Route route, Setback setback) {
-      lastTrouble = route.link.address + ": " + setback.why();
-      long pause = setback.retryAfter().toNanos();
+    private void retry(Route route, RetryCause cause) {
+      lastError = route.link.address + ": " + cause.why();
+      long pause = cause.retryAfter().toNanos();
       if (pause > 0) {
-        // The node is well, and the limit is ours: another node is no cure.
+        // The caller is rate limited. The node is healthy, so do not switch to another.
         pause += ThreadLocalRandom.current().nextLong(pause / 2);
       } else {
         failed = route;
-        shun(route, setback);
+        avoid(route, cause);
         pause = backOffNanos(attempts);
       }
       nextStep.cancel(false);

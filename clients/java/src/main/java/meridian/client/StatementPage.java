@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * Part of one account's statement.
+ * One page of an account's statement.
  *
- * @param postings newest first
- * @param openingBalance on the last page: the balance before the statement's oldest posting
+ * @param postings the postings, newest first
+ * @param openingBalance the balance before the statement's oldest posting, on the last page only
  */
 public record StatementPage(List<Posting> postings, OptionalLong openingBalance) {}

@@ -1,14 +1,15 @@
-//! The error with which a stream to a node ends.
+//! The error for one failed attempt to reach a node.
 
 use std::error::Error;
 
-/// The stream is gone, and the outcome of its unanswered calls is unknown.
+/// The error for a connection or a request that failed. The outcome of any unanswered call is
+/// unknown.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct Broken(pub(crate) String);
+pub struct AttemptError(pub(crate) String);
 
-impl Broken {
-    /// The innermost cause is the one that tells people something.
+impl AttemptError {
+    /// Keeps only the message of the innermost cause, which is the most informative one.
     pub(crate) fn because(error: impl Error + 'static) -> Self {
         let error: &dyn Error = &error;
         let cause =
@@ -20,6 +21,6 @@ impl Broken {
     }
 }
 
-pub(crate) fn silent() -> Broken {
-    Broken("it does not answer".into())
+pub(crate) fn silent() -> AttemptError {
+    AttemptError("it does not answer".into())
 }

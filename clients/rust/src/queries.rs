@@ -1,15 +1,15 @@
-//! Asking about the past: what became of an ID, a page of a feed, a page of a statement.
+//! Read-only queries: a transfer's outcome by its ID, a page of a feed, and a page of a statement.
 
 use ledger::{Decision, TransferId};
 use service::{Call, FeedPage, FeedQuery, Reply, StatementPage, StatementQuery};
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
-/// Why there is nothing to show.
+/// The reason why a query has no result.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ReadError {
-    /// A final answer. Asking again in the same way is of no use, unless the ledger's contents
-    /// change.
+    /// The ledger refused the query. This is final: the same query will be refused again, unless
+    /// the ledger's contents change.
     #[error(transparent)]
     Refused(#[from] wire::Problem),
     #[error("no node could answer within {:?} ({})", .0.deadline, .0.last)]
@@ -19,35 +19,42 @@ pub enum ReadError {
 }
 
 impl Client {
-    /// Never executes anything. `None` means that no transfer held the ID at some instant during
-    /// the call. One that is still on its way may yet take it, so only sending the transfer again
-    /// settles the matter.
+    /// Looks up a transfer's outcome, without executing the transfer.
+    ///
+    /// `None` means that no transfer had this ID at some instant during the call. A transfer that
+    /// is still in flight may yet use the ID, so the only way to get a final outcome is to send the
+    /// transfer again.
     pub async fn look_up(&self, id: TransferId) -> Result<Option<Decision>, ReadError> {
         let accept = |reply| match reply {
             Reply::Decision(decision) => Some(Ok(Some(*decision))),
             Reply::UnknownTransfer => Some(Ok(None)),
             other => refusal(&other).map(Err),
         };
-        self.persist(Call::Lookup(id), accept).await.map_err(CallError::widen::<ReadError>)?
+        self.retry_until_final(Call::Lookup(id), accept)
+            .await
+            .map_err(CallError::convert::<ReadError>)?
     }
 
-    /// To follow a feed as it grows, see [`Self::follow`].
+    /// Fetches one page of a member's feed. To follow a feed as it grows, use [`Self::follow`].
     pub async fn feed(&self, query: FeedQuery) -> Result<FeedPage, ReadError> {
         let accept = |reply| match reply {
             Reply::Feed(page) => Some(Ok(*page)),
             other => refusal(&other).map(Err),
         };
-        self.persist(Call::Feed(query), accept).await.map_err(CallError::widen::<ReadError>)?
+        self.retry_until_final(Call::Feed(query), accept)
+            .await
+            .map_err(CallError::convert::<ReadError>)?
     }
 
+    /// Fetches one page of an account's postings, newest first.
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, ReadError> {
         let accept = |reply| match reply {
             Reply::Statement(page) => Some(Ok(*page)),
             other => refusal(&other).map(Err),
         };
-        self.persist(Call::Statement(Box::new(query)), accept)
+        self.retry_until_final(Call::Statement(Box::new(query)), accept)
             .await
-            .map_err(CallError::widen::<ReadError>)?
+            .map_err(CallError::convert::<ReadError>)?
     }
 }
 

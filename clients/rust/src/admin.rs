@@ -1,33 +1,32 @@
-//! Cut-offs, operators' changes and the audit log.
+//! Admin operations, cut-offs and the audit log.
 //!
-//! Like a transfer, an order has an ID. Store it before sending, and after an error send the same
-//! again.
+//! Like a transfer, an admin operation has an ID that makes it idempotent. Store the ID before
+//! sending the operation, and after an error send the same operation again.
 
 use ledger::{AdminAction, AdminOp, AdminOpId, AuditEntry, Change, Cutoff, CutoffNumber, Refusal};
 use service::{AUDIT_PAGE_MAX, Call, Reply};
 
 use crate::{CallError, Client, LedgerChanged, NoAnswer};
 
-/// `replayed` says that an earlier attempt had brought the outcome about, perhaps one of this very
-/// call.
+/// The final answer to a change to an account or a member.
+///
+/// `replayed` is true if the ID had already been decided and this is the stored outcome. That can
+/// also happen within one call, when the client retries after a lost reply.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-#[must_use = "a change that was answered has not always been made"]
+#[must_use = "an answered change has not necessarily been made"]
 pub enum ChangeAnswer {
-    Done {
-        replayed: bool,
-    },
+    /// The change has been made.
+    Done { replayed: bool },
     /// Nothing changed, and nothing ever will under this ID.
-    Refused {
-        reason: Refusal,
-        replayed: bool,
-    },
+    Refused { reason: Refusal, replayed: bool },
 }
 
+/// The reason why an operator's call was not carried out, or has no final answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum AdminError {
     #[error("only an operator may do that")]
     Forbidden,
-    #[error("this ID was used for another order; nothing was done for this one")]
+    #[error("this ID was already used for a different operation, so this one was not carried out")]
     Conflict,
     #[error(transparent)]
     NoAnswer(#[from] NoAnswer),
@@ -37,30 +36,32 @@ pub enum AdminError {
 
 impl From<CallError> for AdminError {
     fn from(error: CallError) -> Self {
-        error.widen()
+        error.convert()
     }
 }
 
 impl Client {
-    /// It includes every transfer that was acknowledged before this call. The same ID gets the same
-    /// cut-off.
+    /// Takes a cut-off, which includes every transfer that was acknowledged before this call.
+    /// Repeating the ID returns the same cut-off.
     pub async fn take_cutoff(&self, id: AdminOpId) -> Result<Cutoff, AdminError> {
         let accept = |reply| if let Reply::Cutoff(cutoff) = reply { Some(*cutoff) } else { None };
-        self.ask_office(Call::AdminOp(AdminOp::new(id, AdminAction::CutOff).into()), accept).await
+        self.call_as_admin(Call::AdminOp(AdminOp::new(id, AdminAction::CutOff).into()), accept)
+            .await
     }
 
-    /// With no number, the latest; `None` if it has not been taken. A member is shown only its own
-    /// position.
+    /// Fetches a cut-off by its number, or the latest if `number` is `None`. Returns `None` if that
+    /// cut-off has not been taken. A member sees only its own position.
     pub async fn cutoff(&self, number: Option<CutoffNumber>) -> Result<Option<Cutoff>, CallError> {
         let accept = |reply| match reply {
             Reply::Cutoff(cutoff) => Some(Some(*cutoff)),
             Reply::UnknownCutoff => Some(None),
             _ => None,
         };
-        self.persist(Call::Cutoff(number), accept).await
+        self.retry_until_final(Call::Cutoff(number), accept).await
     }
 
-    /// Once it is done, it binds every transfer that is first sent afterwards.
+    /// Changes an account or a member. Once the change is done, it applies to every transfer that
+    /// is first sent afterwards.
     pub async fn change(&self, id: AdminOpId, change: Change) -> Result<ChangeAnswer, AdminError> {
         let accept = |reply| match reply {
             Reply::Changed { refusal: None, replayed } => Some(ChangeAnswer::Done { replayed }),
@@ -69,18 +70,21 @@ impl Client {
             }
             _ => None,
         };
-        self.ask_office(Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into()), accept)
-            .await
+        self.call_as_admin(
+            Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into()),
+            accept,
+        )
+        .await
     }
 
-    /// One page of the entries after number `after`, oldest first. It is empty when there are no
-    /// more yet.
+    /// Returns one page of the audit log's entries after number `after`, oldest first. The page is
+    /// empty if there are no more entries yet.
     pub async fn audit_log(&self, after: u64) -> Result<Vec<AuditEntry>, AdminError> {
         let accept = |reply| if let Reply::Audit(entries) = reply { Some(entries) } else { None };
-        self.ask_office(Call::Audit { after, limit: AUDIT_PAGE_MAX }, accept).await
+        self.call_as_admin(Call::Audit { after, limit: AUDIT_PAGE_MAX }, accept).await
     }
 
-    async fn ask_office<T>(
+    async fn call_as_admin<T>(
         &self,
         call: Call,
         accept: impl Fn(Reply) -> Option<T>,
@@ -90,6 +94,6 @@ impl Client {
             Reply::Conflict => Some(Err(AdminError::Conflict)),
             other => accept(other).map(Ok),
         };
-        self.persist(call, accept).await?
+        self.retry_until_final(call, accept).await?
     }
 }
