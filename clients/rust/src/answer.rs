@@ -62,7 +62,8 @@ impl CallError {
 /// transfer may have settled, or may still settle.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(
-    "no final answer within {deadline:?}, so the outcome is unknown; it is safe to send the same request again ({last})"
+    "no final answer within {deadline:?}, so the outcome is unknown; it is safe to send the same \
+     request again ({last})"
 )]
 pub struct NoAnswer {
     /// How long the client kept trying.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use service::{FeedPage, FeedQuery, Reply};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
-use wire::{SIGN_OF_LIFE, proto};
+use wire::{KEEPALIVE_INTERVAL, proto};
 
 use crate::attempt_error::silent;
 use crate::client::Failure;
@@ -50,7 +50,7 @@ impl Follower {
                 .as_ref()
                 .map_or_else(|| self.client.choose(failed_at), |it| it.0.clone());
             let received =
-                timeout(MISSED_KEEPALIVES_MAX * SIGN_OF_LIFE, self.receive(&route)).await;
+                timeout(MISSED_KEEPALIVES_MAX * KEEPALIVE_INTERVAL, self.receive(&route)).await;
             let received = received.unwrap_or_else(|_| Err(silent()));
             self.client.ledger().check(ledger)?;
             if let Ok(Reply::Feed(page)) = received {

@@ -207,7 +207,7 @@ fn a_bundle_fits_only_its_own_machine_and_never_replaces_data() {
     );
     desk.refuses(
         "status --cluster a1/etc/meridian/cluster.json",
-        "run this on a machine that has one",
+        "run this on a machine that has a key",
     );
 
     // A later bundle brings a new certificate, and no data.
@@ -253,8 +253,8 @@ fn status_says_why_a_node_cannot_be_reached() {
     for (edited, cause) in [
         (swap(".1:7400", ".2:7400"), "another node answers"),
         (swap(":7400", ":7401"), "mixed up"),
-        (file.replace("operator/operator", "../second/operator/operator"), "for another cluster's"),
-        (file.replace("operator/operator", "../a2/etc/meridian/nodes/a2/node"), "not of a kind"),
+        (file.replace("operator/operator", "../second/operator/operator"), "as another cluster's"),
+        (file.replace("operator/operator", "../a2/etc/meridian/nodes/a2/node"), "the wrong kind"),
     ] {
         fs::write(desk.path("prod/edited.json"), edited).unwrap();
         says("prod/edited.json", cause);

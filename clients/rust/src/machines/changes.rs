@@ -25,7 +25,7 @@ pub async fn replace(
     peer: String,
 ) -> Result<(), MachinesError> {
     let (site, since) = cluster.node(name).map(|dead| (dead.site, dead.since))?;
-    cluster.check_newcomer(&NodePlan {
+    cluster.check_new_machine(&NodePlan {
         name: name.to_owned(),
         site,
         api: api.clone(),
@@ -53,7 +53,7 @@ pub async fn add(cluster: &mut Cluster, plan: NodePlan) -> Result<(), MachinesEr
             "a cluster has one witness, which can only be replaced".into(),
         ));
     }
-    cluster.check_newcomer(&plan)?;
+    cluster.check_new_machine(&plan)?;
     let NodePlan { name, site, api, peer } = plan;
     let site = site.to_string();
     let status =

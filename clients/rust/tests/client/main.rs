@@ -2,7 +2,7 @@
 
 mod dependencies;
 mod failover;
-#[path = "../../../../crates/runtime/api/tests/front/fake.rs"]
+#[path = "../../../../crates/runtime/api/tests/api/fake.rs"]
 mod fake;
 mod import;
 mod ledger_id;

@@ -1,4 +1,5 @@
-//! One partition's archive as a backup holds it: a file from each backup of a chain, end to end.
+//! One partition's archive as it is stored in backups: the concatenation of one file from each
+//! backup in a chain.
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -9,25 +10,27 @@ use ledger::{ArchiveBatch, ArchiveOffset, PartitionId};
 
 use crate::{BackupDirectory, Defect, Manifest};
 
-const STEP_LEN: u64 = 256 << 10;
+const BATCH_LEN: u64 = 256 << 10;
 
 pub(crate) struct Archive {
     files: Vec<(Range<u64>, PathBuf)>,
-    /// What finishing the cut has added.
+    /// The records that were added by completing the transfers that were in flight at the cut.
     pub tail: ArchiveBatch,
 }
 
 impl Archive {
-    /// Fails if a file is missing, or is not of its length.
+    /// Opens the archive. Fails if a file is missing or has the wrong length.
     pub fn open(
         directory: &BackupDirectory,
         manifest: &Manifest,
         partition: PartitionId,
     ) -> Result<Self, Defect> {
         let (mut files, mut start) = (Vec::new(), 0);
-        for piece in &manifest.pieces {
-            let (path, end) =
-                (directory.place(piece.backup).records(partition), piece.ends[partition.index()]);
+        for increment in &manifest.increments {
+            let (path, end) = (
+                directory.subdirectory(increment.backup).records(partition),
+                increment.ends[partition.index()],
+            );
             let len = fs::metadata(&path).map_err(|error| Defect::new(&path, error))?.len();
             if len != end - start {
                 return Err(Defect::new(
@@ -61,13 +64,14 @@ impl Archive {
         Ok(bytes)
     }
 
-    /// All its records, a step at a time. It ends with an error at the first that is damaged.
+    /// Returns all the archive's records in batches. The iterator ends with an error at the first
+    /// damaged record.
     pub fn batches(&self) -> impl Iterator<Item = Result<ArchiveBatch, Defect>> {
         let mut next = self.files.first().map(|(held, _)| ArchiveOffset(held.start));
         std::iter::from_fn(move || {
             let at = next.take().filter(|&at| at < self.tail.end())?;
             let batch =
-                self.read(at.0..at.0 + STEP_LEN).map(|bytes| store::sound_records(at, bytes));
+                self.read(at.0..at.0 + BATCH_LEN).map(|bytes| store::sound_records(at, bytes));
             let batch =
                 batch.and_then(|it| if it.end() > at { Ok(it) } else { Err(self.damage(at)) });
             next = batch.as_ref().ok().map(ArchiveBatch::end);
@@ -82,7 +86,7 @@ impl Archive {
     }
 }
 
-/// What is wanted of `held`, counted from its start.
+/// Returns the part of `wanted` that lies within `held`, relative to the start of `held`.
 fn overlap(held: &Range<u64>, wanted: &Range<u64>) -> Range<u64> {
     let offset = |position: u64| position.clamp(held.start, held.end) - held.start;
     offset(wanted.start)..offset(wanted.end)

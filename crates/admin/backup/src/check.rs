@@ -1,18 +1,19 @@
-//! Checks a backup offline, by making of it the very ledger that a restore would start from.
+//! Checks a backup offline, by building from it the same ledger that a restore would start from.
 //!
-//! Every byte passes a checksum, the snapshots must be of one cut, and what was in flight must come
-//! to an end. Then the same proof as for a live replica shows that balances follow from postings,
-//! that every transfer has both its legs and its decision, and that all adds up to zero.
+//! Every byte must pass a checksum, all snapshots must belong to one cut, and every transfer that
+//! was in flight must complete. The check then runs the same proof as `meridian verify`: every
+//! balance follows from its postings, every transfer has both legs and a decision, and all balances
+//! add up to zero.
 
 use anyhow::Result;
 use ledger::{ArchiveBatch, AuditLog, Evidence, Legs, Partition, PartitionId, Proof, Rebuild};
 use serde::Serialize;
 
 use crate::archive::Archive;
-use crate::crew::Crew;
+use crate::parallel::WorkerPool;
 use crate::{BackupDirectory, Defect, Manifest, Progress};
 
-/// A backup that is sound, as a ledger in memory.
+/// A backup that has passed the check, with its ledger rebuilt in memory.
 pub struct Checked {
     pub manifest: Manifest,
     pub contents: Contents,
@@ -23,9 +24,9 @@ pub struct Checked {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Contents {
     pub accounts: u64,
-    /// Settled or declined.
+    /// The number of transfers that were settled or declined.
     pub transfers: u64,
-    /// Those of them that had committed at the cut, and were not yet recorded in full.
+    /// How many of those transfers had committed at the cut, but were not yet fully recorded.
     pub finished_after_the_cut: u64,
     pub postings: u64,
     pub cutoffs: u64,
@@ -34,83 +35,88 @@ pub struct Contents {
 }
 
 impl BackupDirectory {
-    /// Whatever is wrong with the backup itself is a [`Defect`].
+    /// Checks backup `number`. Any problem with the backup itself is returned as a [`Defect`].
     pub fn check(&self, number: u32, progress: Progress) -> Result<Checked> {
         let manifest = self.manifest(number)?;
-        let whole = |what: String| Defect::new(&self.place(number).0, what);
+        let backup_defect = |what: String| Defect::new(&self.subdirectory(number).0, what);
         let ids = || (0..manifest.partitions.len() as u16).map(PartitionId);
         let mut archives =
             ids().map(|id| Archive::open(self, &manifest, id)).collect::<Result<Vec<_>, _>>()?;
 
-        let revive =
-            |id: PartitionId, crew: &Crew| self.revive(&manifest, id, &archives[id.index()], crew);
-        let revived =
-            Crew::new("reading records", manifest.bytes()).run(ids(), progress, revive)?;
-        let (mut ledgers, decided): (Vec<_>, Vec<u64>) = revived.into_iter().unzip();
-        Partition::finish_cut(&mut ledgers).map_err(|why| whole(why.to_string()))?;
+        let rebuild = |id: PartitionId, pool: &WorkerPool| {
+            self.rebuild(&manifest, id, &archives[id.index()], pool)
+        };
+        let rebuilt =
+            WorkerPool::new("reading records", manifest.bytes()).run(ids(), progress, rebuild)?;
+        let (mut ledgers, decided): (Vec<_>, Vec<u64>) = rebuilt.into_iter().unzip();
+        Partition::finish_cut(&mut ledgers).map_err(|why| backup_defect(why.to_string()))?;
         for (ledger, archive) in ledgers.iter_mut().zip(&mut archives) {
             archive.tail = ledger.take_records().unwrap_or(ArchiveBatch::at(ledger.archive_end()));
         }
 
         let jobs = ledgers.iter().map(Partition::image).zip(&archives);
-        let prove = |(image, archive), crew: &Crew| prove(Proof::of_image(image), archive, crew);
+        let prove =
+            |(image, archive), pool: &WorkerPool| prove(Proof::of_image(image), archive, pool);
         let evidence =
-            Crew::new("proving balances", manifest.bytes()).run(jobs, progress, prove)?;
-        judge(&evidence).map_err(whole)?;
+            WorkerPool::new("proving balances", manifest.bytes()).run(jobs, progress, prove)?;
+        check_totals(&evidence).map_err(backup_defect)?;
 
-        let register = ledgers[AuditLog::ADMIN_PARTITION.index()].audit_log();
+        let audit_log = ledgers[AuditLog::ADMIN_PARTITION.index()].audit_log();
         let finished_after_the_cut = archives.iter().map(|it| it.tail.decisions.len() as u64).sum();
         let contents = Contents {
             accounts: evidence.iter().map(|it| it.accounts).sum(),
             transfers: decided.iter().sum::<u64>() + finished_after_the_cut,
             finished_after_the_cut,
             postings: evidence.iter().map(|it| it.postings).sum(),
-            cutoffs: register.cutoff(None).map_or(0, |latest| latest.number.0),
-            audit_entries: register.entries_after(0).count() as u64,
+            cutoffs: audit_log.cutoff(None).map_or(0, |latest| latest.number.0),
+            audit_entries: audit_log.entries_after(0).count() as u64,
             revocations: manifest.policy.revoked.len() as u64,
         };
         Ok(Checked { manifest, contents, ledgers, archives })
     }
 
-    /// Also counts the decisions.
-    fn revive(
+    /// Rebuilds one partition from its snapshot and its records. Also returns the number of
+    /// decisions in the records.
+    fn rebuild(
         &self,
         manifest: &Manifest,
         id: PartitionId,
         archive: &Archive,
-        crew: &Crew,
+        pool: &WorkerPool,
     ) -> Result<(Partition, u64)> {
-        let defect = |why| Defect::new(&self.place(manifest.number).snapshot(id), why);
-        let (mut revival, mut decided) = (Rebuild::new(self.snapshot(manifest, id)?), 0);
+        let defect = |why| Defect::new(&self.subdirectory(manifest.number).snapshot(id), why);
+        let (mut rebuild, mut decided) = (Rebuild::new(self.snapshot(manifest, id)?), 0);
         for batch in archive.batches() {
             let batch = batch?;
-            revival.read(&batch.bytes).map_err(defect)?;
+            rebuild.read(&batch.bytes).map_err(defect)?;
             decided += batch.decisions.len() as u64;
-            crew.advance(batch.bytes.len())?;
+            pool.advance(batch.bytes.len())?;
         }
-        Ok((revival.finish().map_err(defect)?, decided))
+        Ok((rebuild.finish().map_err(defect)?, decided))
     }
 }
 
-fn prove(mut proof: Proof, archive: &Archive, crew: &Crew) -> Result<Evidence> {
+fn prove(mut proof: Proof, archive: &Archive, pool: &WorkerPool) -> Result<Evidence> {
     while let Some(wanted) = proof.wanted() {
         let bytes = archive.read(wanted)?;
         proof.read(&bytes).map_err(|damaged| archive.damage(damaged.0))?;
-        crew.advance(bytes.len())?;
+        pool.advance(bytes.len())?;
     }
     Ok(proof.finish())
 }
 
-fn judge(evidence: &[Evidence]) -> Result<(), String> {
+fn check_totals(evidence: &[Evidence]) -> Result<(), String> {
     let mut legs = Legs::default();
     for Evidence { partition, discrepancies, legs: share, .. } in evidence {
-        discrepancies
-            .first()
-            .map_or(Ok(()), |flaw| Err(format!("in partition {}, {flaw}", partition.0)))?;
+        discrepancies.first().map_or(Ok(()), |discrepancy| {
+            Err(format!("in partition {}, {discrepancy}", partition.0))
+        })?;
         legs.merge(share);
     }
     match (legs.unmatched.remainder().or(legs.undecided.remainder()), legs.net) {
-        (Some(payers), _) => Err(format!("a transfer lacks a leg or its decision, from {payers}")),
+        (Some(payers), _) => {
+            Err(format!("a transfer is missing a leg or its decision, from {payers}"))
+        }
         (None, 0) => Ok(()),
         (None, net) => Err(format!("the balances add up to {net}, not to zero")),
     }

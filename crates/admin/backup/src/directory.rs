@@ -1,4 +1,4 @@
-//! The directory that holds one ledger's backups, and where things are in it.
+//! The layout of the directory that holds one ledger's backups.
 
 use std::fmt::Display;
 use std::fs::{DirBuilder, File};
@@ -13,10 +13,11 @@ use crate::Manifest;
 use crate::manifest::checksum;
 
 const MANIFEST: &str = "manifest.json";
-/// A snapshot holds the placement key, and the records every payment.
+/// Only the owner may read a backup, because a snapshot contains the placement key and the records
+/// contain every payment.
 const PRIVATE: u32 = 0o700;
 
-/// What is wrong with a backup, and in which file or directory.
+/// A problem with a backup, and the file or directory that has it.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {what}", path.display())]
 pub struct Defect {
@@ -33,21 +34,22 @@ impl Defect {
 #[derive(Clone, Debug)]
 pub struct BackupDirectory(PathBuf);
 
-/// The backup that is being taken. While it is held, no other can be begun in the directory.
+/// The backup that is being taken. It holds a lock, so that no other backup can start in the same
+/// directory.
 pub(crate) struct Partial {
-    pub place: Place,
+    pub subdirectory: Subdirectory,
     _lock: File,
 }
 
-/// One backup's own files.
-pub(crate) struct Place(pub PathBuf);
+/// The subdirectory that holds one backup's files.
+pub(crate) struct Subdirectory(pub PathBuf);
 
 impl BackupDirectory {
     pub fn new(path: &Path) -> Self {
         Self(path.to_owned())
     }
 
-    /// Of the backups that are complete, oldest first.
+    /// Returns the numbers of the complete backups, oldest first.
     pub fn numbers(&self) -> Result<Vec<u32>> {
         let mut numbers = Vec::new();
         for entry in fs_err::read_dir(&self.0)? {
@@ -57,7 +59,8 @@ impl BackupDirectory {
         Ok(numbers)
     }
 
-    /// With no number, the newest.
+    /// Checks that backup `number` exists, and returns its number. `None` selects the newest
+    /// backup.
     pub fn choose(&self, number: Option<u32>) -> Result<u32> {
         let (numbers, directory) = (self.numbers()?, self.0.display());
         let number = number
@@ -71,7 +74,7 @@ impl BackupDirectory {
     }
 
     pub fn manifest(&self, number: u32) -> Result<Manifest, Defect> {
-        let path = self.place(number).0.join(MANIFEST);
+        let path = self.subdirectory(number).0.join(MANIFEST);
         let manifest = Manifest::decode(&read(&path)?).map_err(|what| Defect::new(&path, what))?;
         let misplaced = format!("it is the manifest of backup {}", manifest.number);
         (manifest.number == number).then_some(manifest).ok_or_else(|| Defect::new(&path, misplaced))
@@ -82,7 +85,7 @@ impl BackupDirectory {
         manifest: &Manifest,
         partition: PartitionId,
     ) -> Result<BackupCut, Defect> {
-        let path = self.place(manifest.number).snapshot(partition);
+        let path = self.subdirectory(manifest.number).snapshot(partition);
         let bytes = read(&path)?;
         if checksum(&bytes) != manifest.partitions[partition.index()].snapshot_checksum {
             return Err(Defect::new(&path, "it does not match its checksum"));
@@ -90,23 +93,25 @@ impl BackupDirectory {
         BackupCut::from_bytes(&bytes).map_err(|error| Defect::new(&path, error))
     }
 
-    pub(crate) fn place(&self, number: u32) -> Place {
-        Place(self.0.join(format!("{number:06}")))
+    pub(crate) fn subdirectory(&self, number: u32) -> Subdirectory {
+        Subdirectory(self.0.join(format!("{number:06}")))
     }
 
-    /// Keeps what an interrupted backup has left.
+    /// Locks the directory and starts a backup. Files that an interrupted backup left are kept, so
+    /// that it can resume.
     pub(crate) fn begin(&self) -> Result<Partial> {
-        let (place, directory) = (Place(self.0.join("partial")), self.0.display());
+        let (subdirectory, directory) = (Subdirectory(self.0.join("partial")), self.0.display());
         fs_err::create_dir_all(&self.0)?;
         let lock = fs_err::File::open(&self.0)?.into_file();
         lock.try_lock()
             .with_context(|| format!("is another backup being taken into {directory}?"))?;
-        let made = DirBuilder::new().recursive(true).mode(PRIVATE).create(&place.0);
+        let made = DirBuilder::new().recursive(true).mode(PRIVATE).create(&subdirectory.0);
         made.with_context(|| format!("cannot write in {directory}"))?;
-        Ok(Partial { place, _lock: lock })
+        Ok(Partial { subdirectory, _lock: lock })
     }
 
-    /// The records must be durable already.
+    /// Writes the snapshots and the manifest, and gives the backup its number. The records must
+    /// already have been synced.
     pub(crate) fn finish(
         &self,
         partial: Partial,
@@ -114,19 +119,19 @@ impl BackupDirectory {
         snapshots: &[BackupCut],
     ) -> Result<()> {
         for snapshot in snapshots {
-            write(&partial.place.snapshot(snapshot.partition()), &snapshot.to_bytes())?;
+            write(&partial.subdirectory.snapshot(snapshot.partition()), &snapshot.to_bytes())?;
         }
-        write(&partial.place.0.join(MANIFEST), manifest.encode().as_bytes())?;
-        fs_err::File::open(&partial.place.0)?.sync_all()?;
-        fs_err::rename(&partial.place.0, self.place(manifest.number).0)?;
-        // The directory may itself be new.
+        write(&partial.subdirectory.0.join(MANIFEST), manifest.encode().as_bytes())?;
+        fs_err::File::open(&partial.subdirectory.0)?.sync_all()?;
+        fs_err::rename(&partial.subdirectory.0, self.subdirectory(manifest.number).0)?;
+        // Sync the parent too, because the backup directory may itself have just been created.
         [self.0.clone(), self.0.join("..")]
             .iter()
             .try_for_each(|it| Ok(fs_err::File::open(it)?.sync_all()?))
     }
 }
 
-impl Place {
+impl Subdirectory {
     pub fn records(&self, partition: PartitionId) -> PathBuf {
         self.0.join(format!("{}.records", partition.0))
     }

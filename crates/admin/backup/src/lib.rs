@@ -2,23 +2,25 @@
 //! `restore` it.
 //!
 //! A backup is one consistent cut ([`ledger::BackupCut`]) and each partition's archive up to it.
-//! Archives only grow, so a backup adds just the records since the one before. They are the same
-//! bytes on every replica, so any node can take over from one that fails.
+//! A partition's state at the cut is called its *snapshot* here. It is not a Raft snapshot, which
+//! we call a checkpoint. Archives are append-only, so an incremental backup stores only the records
+//! since the previous backup. An archive has the same bytes on every replica, so if a node fails
+//! during a backup, any other can continue.
 //!
 //! ```text
 //! N/manifest.json         what backup N consists of, and the cluster's policy
 //! N/PARTITION.snapshot    what was in flight, the members' sums and feeds, the audit log and the cut-offs
-//! N/PARTITION.records     the archive since the backup before
+//! N/PARTITION.records     the archive since the previous backup
 //! partial/                the backup that is being taken, or was interrupted
 //! ```
-//! Invariant: a numbered directory is complete and durable before it has its number, and never
-//! changes.
+//! Invariant: a backup is complete and durable before its directory gets a number, and it never
+//! changes afterwards.
 
 mod archive;
 mod check;
-mod crew;
 mod directory;
 mod manifest;
+mod parallel;
 mod restore;
 mod source;
 mod take;
@@ -29,5 +31,5 @@ pub use manifest::Manifest;
 pub use restore::Destination;
 pub use take::{BYTES_PER_SECOND, Options, Taken, take};
 
-/// Hears a line about what is going on, many times a second.
+/// A callback for progress messages, which may be called many times a second.
 pub type Progress<'a> = &'a dyn Fn(&str);

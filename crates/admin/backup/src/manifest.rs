@@ -1,5 +1,5 @@
-//! What one backup consists of. It names every file that a restore needs, so no earlier manifest
-//! is.
+//! A backup's manifest. It names every file that a restore needs, so a restore never reads an
+//! earlier manifest.
 
 use config::{Policy, Serial};
 use ledger::{ArchiveDigest, BackupCut};
@@ -14,53 +14,54 @@ const FORMAT: u64 = 1;
 pub struct Manifest {
     pub number: u32,
     pub cluster: Uuid,
-    /// It holds all that was acknowledged before this instant, by the clock of the machine that
-    /// took it.
+    /// When the backup began, by the clock of the machine that took it. The backup contains
+    /// everything that was acknowledged before then.
     pub begun_at: String,
-    /// The fingerprint of the placement key, which a ledger keeps through restores.
+    /// The fingerprint of the placement key, which identifies a ledger even across restores.
     pub(crate) ledger: u32,
     /// The checksum of the authority's certificate.
     pub(crate) authority: String,
     /// The certificates that the nodes presented, for a restore to revoke.
     pub(crate) nodes: Vec<Serial>,
-    pub(crate) partitions: Vec<Part>,
-    /// From a full backup to this one.
-    pub(crate) pieces: Vec<Piece>,
+    pub(crate) partitions: Vec<PartitionEntry>,
+    /// The chain of backups that hold the records, from a full backup up to this one.
+    #[serde(rename = "pieces")]
+    pub(crate) increments: Vec<Increment>,
     pub(crate) policy: Policy,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub(crate) struct Part {
+pub(crate) struct PartitionEntry {
     pub snapshot_checksum: String,
     pub archive_digest: ArchiveDigest,
 }
 
 /// The records in one backup's directory.
 #[derive(Clone, Debug, Deserialize, Serialize)]
-pub(crate) struct Piece {
+pub(crate) struct Increment {
     pub backup: u32,
-    /// Where they end in each partition's archive.
+    /// The offset at which these records end in each partition's archive.
     pub ends: Vec<u64>,
 }
 
 impl Manifest {
-    /// The earlier backups whose records it needs.
+    /// Returns the numbers of the earlier backups whose records this one needs.
     pub fn builds_on(&self) -> Vec<u32> {
-        self.pieces
+        self.increments
             .iter()
-            .map(|piece| piece.backup)
+            .map(|increment| increment.backup)
             .filter(|&backup| backup != self.number)
             .collect()
     }
 
-    /// Of all the records that a restore reads.
+    /// Returns the size of all the records that a restore reads.
     pub fn bytes(&self) -> u64 {
-        self.pieces.last().map_or(0, Piece::bytes)
+        self.increments.last().map_or(0, Increment::bytes)
     }
 
-    /// Of those in its own directory.
+    /// Returns the size of the records in this backup's own directory.
     pub fn new_bytes(&self) -> u64 {
-        self.bytes().saturating_sub(self.pieces.iter().nth_back(1).map_or(0, Piece::bytes))
+        self.bytes().saturating_sub(self.increments.iter().nth_back(1).map_or(0, Increment::bytes))
     }
 
     pub(crate) fn encode(&self) -> String {
@@ -86,17 +87,18 @@ impl Manifest {
     }
 
     fn is_well_formed(&self) -> bool {
-        let is_whole = |piece: &Piece| piece.ends.len() == self.partitions.len();
-        let grows =
-            |pair: &[Piece]| pair[0].ends.iter().zip(&pair[1].ends).all(|(one, next)| one <= next);
+        let is_whole = |increment: &Increment| increment.ends.len() == self.partitions.len();
+        let grows = |pair: &[Increment]| {
+            pair[0].ends.iter().zip(&pair[1].ends).all(|(one, next)| one <= next)
+        };
         !self.partitions.is_empty()
-            && !self.pieces.is_empty()
-            && self.pieces.iter().all(is_whole)
-            && self.pieces.windows(2).all(grows)
+            && !self.increments.is_empty()
+            && self.increments.iter().all(is_whole)
+            && self.increments.windows(2).all(grows)
     }
 }
 
-impl Part {
+impl PartitionEntry {
     pub fn of(snapshot: &BackupCut) -> Self {
         Self {
             snapshot_checksum: checksum(snapshot.to_bytes()),
@@ -105,7 +107,7 @@ impl Part {
     }
 }
 
-impl Piece {
+impl Increment {
     fn bytes(&self) -> u64 {
         self.ends.iter().sum()
     }

@@ -1,8 +1,9 @@
-//! Founds a new cluster on a backup that has been checked.
+//! Creates a new cluster from a backup that has been checked.
 //!
-//! It keeps the placement key, so IDs and cursors mean what they did. With the authority it keeps
-//! members' and operators' certificates too. Old nodes are kept out twice over: the cluster has a
-//! new ID, which peers and data directories are held to, and their certificates are revoked in it.
+//! The new cluster keeps the placement key, so IDs and cursors keep their meaning. If it keeps the
+//! certificate authority, members' and operators' certificates stay valid too. Two things keep the
+//! old nodes out: the new cluster has a new ledger ID, which every peer and data directory must
+//! match, and it revokes the old nodes' certificates.
 
 use std::path::Path;
 
@@ -12,34 +13,39 @@ use ledger::Partition;
 use server::RestoreTarget;
 
 use crate::archive::Archive;
-use crate::crew::Crew;
 use crate::manifest::checksum;
+use crate::parallel::WorkerPool;
 use crate::{Checked, Manifest, Progress};
 
 pub struct Destination<'a> {
     /// The new cluster file. Nothing is overwritten.
     pub file: &'a Path,
     pub nodes: Vec<NodePlan>,
-    /// Whose authority and certificates to keep. With none, everyone needs a new certificate.
+    /// The cluster whose certificate authority and certificates to keep. With `None`, everyone
+    /// needs a new certificate.
     pub predecessor: Option<&'a Cluster>,
-    /// The nodes that get the data, if not all. The others start empty, and copy it from these.
+    /// The nodes whose data is written, or empty for all. The other nodes start empty, and copy the
+    /// data from these.
     pub fill: Vec<String>,
 }
 
 impl Manifest {
-    /// Under another authority, its revocations would be void and its members strangers.
+    /// Checks that `predecessor` has the same certificate authority as the cluster that was backed
+    /// up. Under another authority, the backup's revocations would match nothing and the members'
+    /// certificates would not be accepted.
     pub fn ensure_is_of(&self, predecessor: &Cluster) -> Result<()> {
         ensure!(
             checksum(fs_err::read(&predecessor.ca)?) == self.authority,
-            "{} has another authority than the cluster {} that was backed up",
+            "{} has another authority than cluster {}, which was backed up",
             predecessor.file.display(),
             self.cluster
         );
         Ok(())
     }
 
-    /// The register knows of more than answered the backup, but it may have been lost with the
-    /// operator's desk.
+    /// Revokes the old nodes' certificates. The predecessor's `issued/` directory also lists nodes
+    /// that did not answer during the backup, but it may have been lost, so the serial numbers in
+    /// the manifest are used as well.
     fn revoke_former_nodes(&mut self, predecessor: Option<&Cluster>) {
         let issued = predecessor.and_then(|it| it.issued().ok()).unwrap_or_default();
         let registered =
@@ -75,39 +81,40 @@ impl Checked {
             fill.is_empty() || node.site == Site::Witness || fill.contains(&node.name)
         };
         let filled: Vec<_> = cluster.nodes.iter().filter(is_filled).collect();
-        let beds = filled
+        let targets = filled
             .iter()
             .map(|node| RestoreTarget::new(&cluster, node))
             .collect::<Result<Vec<_>>>()?;
-        // Before the data, so that no directory can serve without it.
+        // Write the policy before the data, so that no node can serve without the revocations.
         for node in filled {
             PolicyFile::open(&node.data)?
                 .change(|policy| policy.merge(self.manifest.policy.clone()))?;
         }
-        self.plant(&beds, progress)?;
+        self.write_data(&targets, progress)?;
         Ok(cluster)
     }
 
-    fn plant(&self, beds: &[RestoreTarget], progress: Progress) -> Result<()> {
+    fn write_data(&self, targets: &[RestoreTarget], progress: Progress) -> Result<()> {
         let mut jobs = Vec::new();
         for (ledger, archive) in self.ledgers.iter().zip(&self.archives) {
-            let holders: Vec<_> = beds.iter().filter(|bed| bed.holds(ledger.id())).collect();
+            let holders: Vec<_> =
+                targets.iter().filter(|target| target.holds(ledger.id())).collect();
             ensure!(
                 !holders.is_empty(),
-                "none of the nodes to fill holds partition {}; name more",
+                "none of the nodes to fill holds partition {}; name more nodes with --fill",
                 ledger.id().0
             );
-            jobs.extend(holders.into_iter().map(|bed| (bed, ledger, archive)));
+            jobs.extend(holders.into_iter().map(|target| (target, ledger, archive)));
         }
         let total = jobs.iter().map(|(_, ledger, _)| ledger.archive_end().0).sum();
-        let plant = |(bed, ledger, archive): (&RestoreTarget, &Partition, &Archive),
-                     crew: &Crew| {
+        let write = |(target, ledger, archive): (&RestoreTarget, &Partition, &Archive),
+                     pool: &WorkerPool| {
             let batches = archive.batches().map(|batch| {
                 let batch = batch?;
-                crew.advance(batch.bytes.len()).map(|()| batch)
+                pool.advance(batch.bytes.len()).map(|()| batch)
             });
-            bed.plant(ledger, batches)
+            target.plant(ledger, batches)
         };
-        Crew::new("writing the nodes' data", total).run(jobs, progress, plant).map(drop)
+        WorkerPool::new("writing the nodes' data", total).run(jobs, progress, write).map(drop)
     }
 }

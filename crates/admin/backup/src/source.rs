@@ -1,5 +1,5 @@
-//! The running cluster, as a backup reads it: from one node for as long as that obliges, and then
-//! from the next.
+//! Reads from the running cluster for a backup. It uses one node until that node fails, and then
+//! moves to the next.
 
 use std::collections::BTreeMap;
 use std::thread::sleep;
@@ -12,70 +12,75 @@ use tokio::runtime::Handle;
 
 use crate::Progress;
 
-/// A cut takes milliseconds. After this it was lost, or overtaken by another, and a new one is
-/// asked for.
-const CUT_PATIENCE: Duration = Duration::from_secs(1);
-const ROUND_GAP: Duration = Duration::from_millis(100);
-/// One replica may be damaged where it is asked, but not so many.
-const DENIALS_MAX: usize = 3;
+/// A cut normally takes milliseconds. After this long, the request is assumed to have been lost or
+/// superseded by another cut, and a new one is requested.
+const CUT_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How many times nodes may report no valid record at an offset before the backup concludes that
+/// the histories differ. One replica may be damaged there, but this many are unlikely to be.
+const MISSES_MAX: usize = 3;
 
-/// The archive of the cluster does not go on from what has been copied.
+/// The error for a cluster whose archive does not continue from the records that were already
+/// copied.
 #[derive(Debug, thiserror::Error)]
-#[error("the records of partition {} do not lead to its snapshot; run `meridian verify`", .0.0)]
+#[error("the records of partition {} do not match its snapshot; run `meridian verify`", .0.0)]
 pub(crate) struct OtherHistory(pub PartitionId);
 
 pub(crate) struct Source {
     runtime: Handle,
-    lines: Vec<BackupClient>,
+    clients: Vec<BackupClient>,
     current: usize,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Source {
-    pub fn new(runtime: Handle, nodes: &[Endpoint], first: usize, patience: Duration) -> Self {
+    pub fn new(runtime: Handle, nodes: &[Endpoint], first: usize, timeout: Duration) -> Self {
         Self {
             runtime,
-            lines: nodes.iter().cloned().map(BackupClient::new).collect(),
+            clients: nodes.iter().cloned().map(BackupClient::new).collect(),
             current: first,
-            patience,
+            timeout,
         }
     }
 
-    /// Every partition's snapshot of a cut in which all that was acknowledged before this call has
-    /// committed.
+    /// Returns every partition's snapshot of one cut. Everything that was acknowledged before this
+    /// call has committed in that cut.
     pub fn cut(&mut self, progress: Progress) -> Result<Vec<BackupCut>> {
         let (started, mut first) = (Instant::now(), None::<Vec<BackupCut>>);
         loop {
-            let trouble = match (self.try_cut(), &first) {
+            let error = match (self.try_cut(), &first) {
                 (Ok(cut), Some(first)) if BackupCut::covers(&cut, first) => return Ok(cut),
-                (Ok(_), Some(_)) => anyhow!("some partition is behind with the others' messages"),
+                (Ok(_), Some(_)) => {
+                    anyhow!("a partition has not yet applied the messages from the others")
+                }
                 (Ok(cut), None) => {
                     first = Some(cut);
                     continue;
                 }
-                // Waiting does not cure a cluster file that names an old ledger.
-                (Err(trouble), _) if trouble.is::<config::Error>() => return Err(trouble),
-                (Err(trouble), _) => trouble,
+                // Retrying cannot help if the cluster file names an old ledger.
+                (Err(error), _) if error.is::<config::Error>() => return Err(error),
+                (Err(error), _) => error,
             };
             ensure!(
-                started.elapsed() < self.patience,
-                trouble.context("the cluster makes no cut; see `meridian status`")
+                started.elapsed() < self.timeout,
+                error.context("the cluster did not make a backup cut; see `meridian status`")
             );
-            progress(&format!("waiting for a cut: {trouble}"));
-            // A node that is cut off from the others takes the request, and cannot pass it on.
-            self.current = rand::random_range(0..self.lines.len());
-            sleep(ROUND_GAP);
+            progress(&format!("waiting for a cut: {error}"));
+            // Try another node, because one that is cut off from the others accepts the request but
+            // cannot forward it.
+            self.current = rand::random_range(0..self.clients.len());
+            sleep(RETRY_PAUSE);
         }
     }
 
     fn try_cut(&mut self) -> Result<Vec<BackupCut>> {
         let tag = CutTag(rand::random());
-        self.insist(CUT_PATIENCE, async |line| Ok(line.begin_cut(tag).await?))?;
-        let keeper = self.snapshot(AuditLog::ADMIN_PARTITION, |snapshot| snapshot.tag() == tag)?;
-        let (partitions, cut) = (keeper.placement().all(), keeper.cut());
+        self.try_each_node(CUT_TIMEOUT, async |client| Ok(client.begin_cut(tag).await?))?;
+        let admin = self.snapshot(AuditLog::ADMIN_PARTITION, |snapshot| snapshot.tag() == tag)?;
+        let (partitions, cut) = (admin.placement().all(), admin.cut());
         let others =
             partitions.skip(1).map(|it| self.snapshot(it, |snapshot| snapshot.cut() == cut));
-        std::iter::once(Ok(keeper)).chain(others).collect()
+        std::iter::once(Ok(admin)).chain(others).collect()
     }
 
     fn snapshot(
@@ -83,31 +88,31 @@ impl Source {
         partition: PartitionId,
         is_wanted: impl Fn(&BackupCut) -> bool,
     ) -> Result<BackupCut> {
-        self.insist(CUT_PATIENCE, async |line| {
-            let snapshot = BackupCut::from_bytes(&line.snapshot(partition).await?)?;
+        self.try_each_node(CUT_TIMEOUT, async |client| {
+            let snapshot = BackupCut::from_bytes(&client.snapshot(partition).await?)?;
             ensure!(
                 is_wanted(&snapshot),
-                "its partition {} has had no part in the cut",
+                "its replica of partition {} has not reached the cut",
                 partition.0
             );
             Ok(snapshot)
         })
     }
 
-    /// At least one sound record, and none beyond `to`.
+    /// Fetches at least one valid record that starts at `from`, and none beyond `to`.
     pub fn records(
         &mut self,
         partition: PartitionId,
         from: ArchiveOffset,
         to: ArchiveOffset,
     ) -> Result<ArchiveBatch> {
-        let mut denials = 0;
-        let batch = self.insist(self.patience, async |line| {
-            let bytes = line.records(partition, from..to).await?;
+        let mut misses = 0;
+        let batch = self.try_each_node(self.timeout, async |client| {
+            let bytes = client.records(partition, from..to).await?;
             let batch = Some(store::sound_records(from, bytes)).filter(|batch| batch.end() > from);
-            denials += usize::from(batch.is_none());
+            misses += usize::from(batch.is_none());
             ensure!(
-                batch.is_some() || denials > DENIALS_MAX,
+                batch.is_some() || misses > MISSES_MAX,
                 "it has no sound record at byte {}",
                 from.0
             );
@@ -115,37 +120,38 @@ impl Source {
         });
         batch
             .map_err(|it| {
-                it.context(format!("no node gives the archive of partition {}", partition.0))
+                it.context(format!("no node could serve the archive of partition {}", partition.0))
             })?
             .ok_or_else(|| anyhow!(OtherHistory(partition)))
     }
 
-    /// Goes round the nodes until one obliges. It gives up only at the end of a round.
-    fn insist<T>(
+    /// Tries each node in turn until one succeeds. The timeout is checked only after every node has
+    /// been tried.
+    fn try_each_node<T>(
         &mut self,
-        patience: Duration,
+        timeout: Duration,
         mut ask: impl AsyncFnMut(&mut BackupClient) -> Result<T>,
     ) -> Result<T> {
-        let (started, mut troubles) = (Instant::now(), BTreeMap::new());
+        let (started, mut errors) = (Instant::now(), BTreeMap::new());
         loop {
-            for _ in 0..self.lines.len() {
-                self.current %= self.lines.len();
-                let line = &mut self.lines[self.current];
-                match self.runtime.block_on(ask(line)) {
+            for _ in 0..self.clients.len() {
+                self.current %= self.clients.len();
+                let client = &mut self.clients[self.current];
+                match self.runtime.block_on(ask(client)) {
                     Ok(answer) => return Ok(answer),
-                    Err(trouble) => {
-                        troubles.insert(self.current, format!("{}: {trouble}", line.node.name))
+                    Err(error) => {
+                        errors.insert(self.current, format!("{}: {error}", client.node.name))
                     }
                 };
-                if let Some(change) = line.node.ledger.change() {
+                if let Some(change) = client.node.ledger.change() {
                     bail!(config::Error::LedgerChanged(change));
                 }
                 self.current += 1;
             }
-            if started.elapsed() >= patience {
-                bail!(troubles.into_values().collect::<Vec<_>>().join("; "));
+            if started.elapsed() >= timeout {
+                bail!(errors.into_values().collect::<Vec<_>>().join("; "));
             }
-            sleep(ROUND_GAP);
+            sleep(RETRY_PAUSE);
         }
     }
 }

@@ -1,9 +1,9 @@
-//! Takes a backup from a running cluster: first the cut, and then, at leisure, the records below
-//! it.
+//! Takes a backup from a running cluster. It first takes the cut, and then copies the archive
+//! records up to the cut at a limited rate.
 //!
-//! Invariant: a backup is finished only if its records, with those of the backups that it builds
-//! on, have the digests in its snapshots. So it never joins two histories, as after a recovery or a
-//! restore it could.
+//! Invariant: a backup is completed only if its records, together with those of the backups that it
+//! builds on, match the digests in its snapshots. Otherwise a backup taken after a recovery or a
+//! restore could join records from two different histories.
 
 use std::io::{Seek, SeekFrom, Write};
 use std::num::NonZeroU64;
@@ -18,27 +18,29 @@ use service::Caller;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::archive::Archive;
-use crate::crew::Crew;
-use crate::directory::Place;
-use crate::manifest::{Part, Piece, checksum};
+use crate::directory::Subdirectory;
+use crate::manifest::{Increment, PartitionEntry, checksum};
+use crate::parallel::WorkerPool;
 use crate::source::{OtherHistory, Source};
 use crate::{BackupDirectory, Manifest, Progress};
 
-/// Three times what the archive grows by at 40,000 transfers a second.
+/// The default read rate, which is three times the rate at which the archive grows at 40,000
+/// transfers a second.
 pub const BYTES_PER_SECOND: NonZeroU64 = NonZeroU64::new(20_000_000).unwrap();
-/// A large sync would stall whatever else uses the disk.
+/// The file is synced after this many bytes, because one large sync would stall anything else that
+/// uses the disk.
 const SYNC_LEN: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// Build on no earlier backup.
+    /// Take a full backup, instead of building on the previous one.
     pub full: bool,
-    /// From all nodes together.
+    /// The limit on the read rate, over all nodes together.
     pub bytes_per_second: NonZeroU64,
     /// Read only from the nodes of this site.
     pub site: Option<Site>,
-    /// How long to keep trying while no node obliges.
-    pub patience: Duration,
+    /// How long to keep retrying while no node can serve a request.
+    pub timeout: Duration,
 }
 
 impl Default for Options {
@@ -47,24 +49,25 @@ impl Default for Options {
             full: false,
             bytes_per_second: BYTES_PER_SECOND,
             site: None,
-            patience: Duration::from_secs(60),
+            timeout: Duration::from_secs(60),
         }
     }
 }
 
 pub struct Taken {
     pub manifest: Manifest,
-    /// Why it is a full one, though there was an earlier one to build on.
-    pub began_afresh: Option<String>,
+    /// The reason why this is a full backup, if there was an earlier backup that it could not build
+    /// on.
+    pub why_full: Option<String>,
 }
 
 struct Session<'a> {
     runtime: Runtime,
     nodes: Vec<Endpoint>,
     options: Options,
-    place: &'a Place,
-    /// When all that has been read so far has been paid for.
-    paid_until: Mutex<Instant>,
+    subdirectory: &'a Subdirectory,
+    /// The time before which the rate limit allows no further read.
+    next_read_at: Mutex<Instant>,
 }
 
 pub fn take(
@@ -81,8 +84,8 @@ pub fn take(
         runtime,
         nodes,
         options,
-        place: &partial.place,
-        paid_until: Instant::now().into(),
+        subdirectory: &partial.subdirectory,
+        next_read_at: Instant::now().into(),
     };
 
     let begun_at = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
@@ -94,10 +97,10 @@ pub fn take(
     ensure!(is_ours, "that directory holds the backups of another ledger; choose another");
 
     let base = newest.filter(|_| !options.full).map(|newest| base(directory, newest, &snapshots));
-    let (mut pieces, began_afresh) = session.copy_since(base.transpose(), &snapshots, progress)?;
+    let (mut increments, why_full) = session.copy_since(base.transpose(), &snapshots, progress)?;
     let (policy, nodes) = session.policy(cluster)?;
     let number = newest.map_or(1, |newest| newest + 1);
-    pieces.push(Piece {
+    increments.push(Increment {
         backup: number,
         ends: snapshots.iter().map(|it| it.archive_end().0).collect(),
     });
@@ -107,16 +110,17 @@ pub fn take(
         begun_at,
         ledger,
         authority: checksum(fs_err::read(&cluster.ca)?),
-        partitions: snapshots.iter().map(Part::of).collect(),
-        pieces,
+        partitions: snapshots.iter().map(PartitionEntry::of).collect(),
+        increments,
         nodes,
         policy,
     };
     directory.finish(partial, &manifest, &snapshots)?;
-    Ok(Taken { manifest, began_afresh })
+    Ok(Taken { manifest, why_full })
 }
 
-/// The backup to build on, if its files are all there. It does not read them: that is for `check`.
+/// Returns the manifest of the backup to build on, if all its files exist. It does not read their
+/// contents, which is left to `check`.
 fn base(directory: &BackupDirectory, number: u32, snapshots: &[BackupCut]) -> Result<Manifest> {
     let manifest = directory.manifest(number)?;
     snapshots
@@ -127,29 +131,31 @@ fn base(directory: &BackupDirectory, number: u32, snapshots: &[BackupCut]) -> Re
 
 impl Session<'_> {
     fn source(&self, first: usize) -> Source {
-        Source::new(self.runtime.handle().clone(), &self.nodes, first, self.options.patience)
+        Source::new(self.runtime.handle().clone(), &self.nodes, first, self.options.timeout)
     }
 
-    /// Copies what `base` lacks, or else everything. Returns the pieces that it has built on, or
-    /// why it could not.
+    /// Copies the records that `base` does not have, or all records if `base` cannot be used.
+    /// Returns the increments that this backup builds on, and the reason if `base` could not be
+    /// used.
     fn copy_since(
         &self,
         base: Result<Option<Manifest>>,
         snapshots: &[BackupCut],
         progress: Progress,
-    ) -> Result<(Vec<Piece>, Option<String>)> {
+    ) -> Result<(Vec<Increment>, Option<String>)> {
         let (base, defect) =
             base.map_or_else(|defect| (None, Some(defect.to_string())), |base| (base, None));
         match self.copy(base.as_ref(), snapshots, progress) {
-            Ok(()) => Ok((base.map(|base| base.pieces).unwrap_or_default(), defect)),
+            Ok(()) => Ok((base.map(|base| base.increments).unwrap_or_default(), defect)),
             Err(error) if error.is::<OtherHistory>() => {
-                // What an interruption has left may be the part that is of another history.
-                snapshots
-                    .iter()
-                    .try_for_each(|it| fs_err::write(self.place.records(it.partition()), ""))?;
+                // Discard what an interrupted backup left too, since that may be the part that
+                // belongs to another history.
+                snapshots.iter().try_for_each(|it| {
+                    fs_err::write(self.subdirectory.records(it.partition()), "")
+                })?;
                 self.copy(None, snapshots, progress)?;
                 let why = base.map(|it| {
-                    format!("the cluster's history does not go on from backup {}", it.number)
+                    format!("the cluster's history does not continue from backup {}", it.number)
                 });
                 Ok((Vec::new(), why.or(defect)))
             }
@@ -164,24 +170,27 @@ impl Session<'_> {
         progress: Progress,
     ) -> Result<()> {
         let total: u64 = snapshots.iter().map(|snapshot| snapshot.archive_end().0).sum();
-        let crew =
-            Crew::new("copying records", total.saturating_sub(base.map_or(0, Manifest::bytes)));
-        let reached =
-            |at: usize| Some((base?.pieces.last()?.ends[at], base?.partitions[at].archive_digest));
-        let copy = |it: &BackupCut, crew: &Crew| {
-            self.copy_partition(it, reached(it.partition().index()).unwrap_or_default(), crew)
+        let pool = WorkerPool::new(
+            "copying records",
+            total.saturating_sub(base.map_or(0, Manifest::bytes)),
+        );
+        let reached = |at: usize| {
+            Some((base?.increments.last()?.ends[at], base?.partitions[at].archive_digest))
         };
-        crew.run(snapshots, progress, copy).map(drop)
+        let copy = |it: &BackupCut, pool: &WorkerPool| {
+            self.copy_partition(it, reached(it.partition().index()).unwrap_or_default(), pool)
+        };
+        pool.run(snapshots, progress, copy).map(drop)
     }
 
     fn copy_partition(
         &self,
         snapshot: &BackupCut,
         (from, mut digest): (u64, ArchiveDigest),
-        crew: &Crew,
+        pool: &WorkerPool,
     ) -> Result<()> {
         let (partition, to) = (snapshot.partition(), snapshot.archive_end());
-        let path = self.place.records(partition);
+        let path = self.subdirectory.records(partition);
         let mut file =
             fs_err::File::options().write(true).create(true).truncate(false).open(&path)?;
         let left_by_interruption =
@@ -189,7 +198,7 @@ impl Session<'_> {
         let mut at = ArchiveOffset(from);
         for batch in left_by_interruption.batches().map_while(Result::ok) {
             (at, digest) = (batch.end(), digest.after(&batch.bytes));
-            crew.advance(batch.bytes.len())?;
+            pool.advance(batch.bytes.len())?;
         }
         file.set_len(at.0 - from)?;
         file.seek(SeekFrom::End(0))?;
@@ -202,25 +211,27 @@ impl Session<'_> {
                 file.sync_data()?;
             }
             (at, digest) = (batch.end(), digest.after(&batch.bytes));
-            crew.advance(batch.bytes.len())?;
-            self.pay_for(batch.bytes.len());
+            pool.advance(batch.bytes.len())?;
+            self.throttle(batch.bytes.len());
         }
         ensure!((at, digest) == (to, snapshot.archive_digest()), OtherHistory(partition));
         Ok(file.sync_all()?)
     }
 
-    /// Time lost is not made up, since that would be a burst.
-    fn pay_for(&self, bytes: usize) {
+    /// Sleeps to keep to the rate limit. Unused time is not saved up, because spending it later
+    /// would cause a burst.
+    fn throttle(&self, bytes: usize) {
         let cost =
             Duration::from_secs_f64(bytes as f64 / self.options.bytes_per_second.get() as f64);
-        let mut paid_until = self.paid_until.lock().expect("nothing panics under this lock");
-        *paid_until = Instant::now().max(*paid_until) + cost;
-        let rest = paid_until.saturating_duration_since(Instant::now());
-        drop(paid_until);
+        let mut next_read_at = self.next_read_at.lock().expect("nothing panics under this lock");
+        *next_read_at = Instant::now().max(*next_read_at) + cost;
+        let rest = next_read_at.saturating_duration_since(Instant::now());
+        drop(next_read_at);
         std::thread::sleep(rest);
     }
 
-    /// The revocations and limits that any node knows of, and the nodes' own certificates.
+    /// Returns the revocations and rate limits that any node knows of, and the serial numbers of
+    /// the nodes' own certificates.
     fn policy(&self, cluster: &Cluster) -> Result<(Policy, Vec<Serial>)> {
         let (mut merged, mut nodes) = (Policy::default(), Vec::new());
         for answer in self
@@ -232,8 +243,11 @@ impl Session<'_> {
             merged.merge(answer.policy);
             nodes.push(answer.serial);
         }
-        ensure!(!nodes.is_empty(), "no node gives its list of revocations; run this again");
-        // The rest of a policy is about these machines.
+        ensure!(
+            !nodes.is_empty(),
+            "no node returned its list of revoked certificates; run this again"
+        );
+        // Drains and evictions apply only to the current machines, so they are not backed up.
         Ok((Policy { revoked: merged.revoked, limits: merged.limits, ..Policy::default() }, nodes))
     }
 }

@@ -122,23 +122,24 @@ fn take(Take { cluster, to, full, mb_per_s, site, timeout }: Take) -> Result<Rep
     let bytes_per_second = mb_per_s
         .map_or(backup::BYTES_PER_SECOND, |it| NonZeroU64::from(it).saturating_mul(million));
     let options =
-        Options { full, bytes_per_second, site, patience: Duration::from_secs(timeout.into()) };
+        Options { full, bytes_per_second, site, timeout: Duration::from_secs(timeout.into()) };
     let (started, progress) = (Instant::now(), Progress::start());
-    let Taken { manifest, began_afresh } =
+    let Taken { manifest, why_full } =
         backup::take(&cluster.load()?, &BackupDirectory::new(&to), options, &|line| {
             progress.show(line)
         })?;
     let (seconds, mut json) = (started.elapsed().as_millis() as f64 / 1e3, summary(&manifest));
     let mut text = format!(
-        "Took backup {} in {seconds:.1} s: {}.\nIt contains everything that was acknowledged before {}.\n",
+        "Took backup {} in {seconds:.1} s: {}.\nIt contains everything that was acknowledged \
+         before {}.\n",
         manifest.number,
         size(&manifest),
         manifest.begun_at
     );
-    text.extend(began_afresh.iter().map(|why| {
+    text.extend(why_full.iter().map(|why| {
         format!("This is a full backup, because the previous one could not be extended: {why}\n")
     }));
-    (json["seconds"], json["began_afresh"]) = (seconds.into(), began_afresh.into());
+    (json["seconds"], json["why_full"]) = (seconds.into(), why_full.into());
     Ok(Report::new(&json, text))
 }
 

@@ -165,7 +165,7 @@ fn sign_request(
     let [Identity::Member(member)] = Vec::from_iter(holders)[..] else {
         bail!("--request needs exactly one --member");
     };
-    let cert = cluster.grant(member, request, days)?.cert;
+    let cert = cluster.sign_request(member, request, days)?.cert;
     let text = format!(
         "Give member {member} {} and {}. Neither is secret.",
         cluster.ca.display(),

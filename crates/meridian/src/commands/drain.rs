@@ -180,7 +180,7 @@ fn amend_and_wait(
     awaited: impl Fn(&[Status]) -> Option<String>,
     done: String,
 ) -> Result<Report> {
-    if let Some(why) = amendment.objection(&require_status(cluster)?) {
+    if let Some(why) = amendment.reason_to_refuse(&require_status(cluster)?) {
         let json = json!({ "reason": "order_refused", "message": why });
         return Ok(Report::new(&json, format!("Refused: {why}.")).answer(false));
     }

@@ -95,7 +95,8 @@ pub fn run(Args { bundle, listen, root }: Args) -> Result<Report> {
 
     let json = json!({ "node": node.name, "cluster": cluster.id, "files": files, "data": data });
     let text = format!(
-        "This machine is {} of cluster {}, and its bundle is deleted.\nStart it with: systemctl enable --now meridian",
+        "This machine is {} of cluster {}, and its bundle is deleted.\nStart it with: systemctl \
+         enable --now meridian",
         node.name, cluster.id
     );
     Ok(Report::new(&json, text))
@@ -163,7 +164,8 @@ fn check_address(Node { name, .. }: &Node, address: &str) -> Result<()> {
     // Many systems give their own name a loopback address in /etc/hosts.
     ensure!(
         !ip.is_loopback() || address.contains(&ip.to_string()),
-        "{name}'s address {address} resolves to {ip} here, which no other machine can reach; {OR_LISTEN}"
+        "{name}'s address {address} resolves to {ip} here, which no other machine can reach; \
+         {OR_LISTEN}"
     );
     Ok(())
 }

@@ -57,18 +57,23 @@ pub fn run(Args { from, which, succeeds, dir, machines, fill, .. }: Args) -> Res
     anyhow::ensure!(!file.exists(), "{} exists; restore into a new directory", file.display());
     which.if_sound(&BackupDirectory::new(&from), |checked, progress| {
         let (mut json, text) = describe(&checked);
-        let destination =
-            Destination { file: &file, nodes: machines.plans(), predecessor: predecessor.as_ref(), fill };
+        let destination = Destination {
+            file: &file,
+            nodes: machines.plans(),
+            predecessor: predecessor.as_ref(),
+            fill,
+        };
         let cluster = checked.restore(destination, progress)?;
-        json["restored"] = json!({ "cluster": cluster.file, "id": cluster.id, "nodes": cluster.nodes });
+        json["restored"] =
+            json!({ "cluster": cluster.file, "id": cluster.id, "nodes": cluster.nodes });
         let certificates = match predecessor {
             Some(_) => "Revoke again any certificate that was revoked after the backup",
             None => "Issue every member a certificate with `meridian certs issue`",
         };
         let text = format!(
-            "{text}\nRestored it as cluster {}, in {}.\n\n{}3. {certificates}.\n\
-             4. Tell the members to resend everything that they sent since shortly before the backup began.\n\n\
-             docs/operations.md has every step.",
+            "{text}\nRestored it as cluster {}, in {}.\n\n{}3. {certificates}.\n4. Tell the \
+             members to resend everything that they sent since shortly before the backup \
+             began.\n\ndocs/operations.md has every step.",
             cluster.id,
             dir.display(),
             bundle_steps(&cluster, &dir)

@@ -133,7 +133,7 @@ fn after_a_restore_of_an_earlier_backup_the_next_builds_on_no_other_history() {
     // Its records are as long as those that it stands in for.
     pay(&room, 1, 31);
     let third = room.succeed(TAKE);
-    assert!(third["builds_on"] == json!([]) && third["began_afresh"].is_string(), "{third}");
+    assert!(third["builds_on"] == json!([]) && third["why_full"].is_string(), "{third}");
     assert_eq!(room.succeed("backup check backups")["contents"]["transfers"], 1);
 }
 

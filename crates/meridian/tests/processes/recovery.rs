@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use client::{BackupLine, Endpoint};
+use client::{BackupClient, Endpoint};
 use config::{Cluster, Loss};
 use ledger::{PartitionId, Transfer, TransferId};
 use serde_json::{Value, json};
@@ -425,7 +425,7 @@ fn a_backup_takes_nothing_from_machines_that_were_given_up() {
     });
     room.succeed("backup take --to backups --cluster lab.json");
     for node in SITE_A {
-        let mut line = BackupLine::new(endpoint(&room.cluster(), node));
+        let mut line = BackupClient::new(endpoint(&room.cluster(), node));
         assert!(block_on(line.snapshot(PartitionId(1))).is_err(), "{node} gave a snapshot");
     }
     let before = balances(&room);

@@ -99,7 +99,7 @@ fn a_drain_outlasts_restarts_and_empty_disks_and_never_takes_both_sites() {
     assert!(["a1", "a2", "a3"].iter().all(|node| !is_ready(&room, node)));
     is_refused(&room, "drain b", "no site with two nodes");
     is_refused(&room, "evict b", "site a could not serve alone");
-    is_refused(&room, "drain witness", "no work to give up");
+    is_refused(&room, "drain witness", "cannot be drained");
     assert_eq!(
         https_once(&cluster, Caller::Operator, "a1", "POST /v1/policy", order).unwrap().0,
         409

@@ -1,4 +1,5 @@
-//! Cut-offs, changes and audit entries as JSON. HTTP and the command line give the same.
+//! The JSON forms of cut-offs, changes and audit entries, which the HTTP API and the command line
+//! share.
 
 use std::time::{Duration, SystemTime};
 
@@ -32,7 +33,7 @@ pub fn changed(id: AdminOpId, change: Change, refusal: Option<Refusal>, replayed
     json
 }
 
-/// `after` is where the page began.
+/// Formats a page of the audit log. `after` is the entry number that the page was requested from.
 pub fn audit_page(entries: &[AuditEntry], after: u64) -> Value {
     let next = entries.last().map_or(after, |last| last.number);
     json!({ "entries": entries.iter().map(entry).collect::<Vec<_>>(), "next": next.to_string() })
@@ -43,8 +44,8 @@ pub fn time(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(instant).to_string()
 }
 
-fn entry(&AuditEntry { number, attribution, action: deed }: &AuditEntry) -> Value {
-    let mut json = match deed {
+fn entry(&AuditEntry { number, attribution, action }: &AuditEntry) -> Value {
+    let mut json = match action {
         AuditAction::Changed { id, change, refusal } => change_and_outcome(id, change, refusal),
         AuditAction::CutOff { id, cutoff } => {
             json!({ "action": "cutoff", "outcome": "done", "id": text::of_id(id), "cutoff": cutoff.to_string() })

@@ -1,12 +1,16 @@
-//! Admission control and backpressure: shares a node's capacity among its callers, and sheds a
-//! flood before the node has spent anything on it.
+//! Admission control and backpressure: shares a node's capacity among its callers, and sheds excess
+//! load before the node has done any work on it.
 //!
-//! Members differ in size a thousandfold, so there is no fixed quota. A caller may have calls in
-//! the node in proportion to the room that is still free: most of it when alone, and less the more
-//! others need.
-//! Invariant: however many callers flood, room is left for one that has little in hand.
+//! Members differ in size by a factor of a thousand, so there is no fixed quota. Instead, the
+//! number of calls that a caller may have in the node is proportional to the capacity that is still
+//! free. A caller that is alone can use most of the node, and its share shrinks as others need
+//! more.
 //!
-//! This decides only whether a call gets in. The gateway's turns decide when it starts.
+//! Invariant: however many callers flood the node, some capacity remains for a caller that has few
+//! calls in flight.
+//!
+//! This module decides only whether a call is admitted. The gateway's fair queue decides when it
+//! starts.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -18,12 +22,15 @@ use config::Limit;
 use service::RetryReason;
 use wire::IN_FLIGHT_MAX;
 
-/// A caller that holds less than one part in this many is not to blame for a full node.
-const MODEST_PARTS: usize = 64;
-/// A member that has been quiet may send this much of its rate at once.
+/// A refused caller that holds less than 1/64 of the capacity is told that the node is overloaded.
+/// A larger caller is told that it is rate limited.
+const SMALL_CALLER_DIVISOR: usize = 64;
+/// The size of the token bucket: a member that has been idle may send this much time's worth of its
+/// rate at once.
 const BURST: Duration = Duration::from_secs(1);
 
-/// They are counted apart, so that a member's runaway lookups do not stop its own payments.
+/// The kind of a call. The kinds are counted separately, so that a member's flood of lookups does
+/// not block its own transfers.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Kind {
     Transfer,
@@ -31,9 +38,9 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
-    /// How many times the free room one caller may hold: alone, that is four fifths of it all, or a
-    /// half.
-    fn boldness(self) -> usize {
+    /// The multiple of the free capacity that one caller may hold. For a caller that is alone, this
+    /// comes to four fifths of the total for transfers, and half of it for reads.
+    fn free_multiple(self) -> usize {
         match self {
             Self::Transfer => 4,
             Self::Read => 1,
@@ -41,32 +48,32 @@ impl Kind {
     }
 }
 
-/// The node's room for calls.
+/// The total weight of calls that the node can hold, and how much of it is in use.
 #[derive(Debug)]
 pub(crate) struct Capacity {
     size: usize,
     held: AtomicUsize,
-    opened: Instant,
+    created: Instant,
 }
 
 impl Capacity {
     pub fn new(size: usize) -> Arc<Self> {
-        Arc::new(Self { size, held: 0.into(), opened: Instant::now() })
+        Arc::new(Self { size, held: 0.into(), created: Instant::now() })
     }
 }
 
-/// One caller's use of the room, over all its connections.
+/// One caller's use of the node's capacity, over all its connections.
 #[derive(Debug)]
 pub(crate) struct Share {
-    room: Arc<Capacity>,
-    /// By kind.
+    capacity: Arc<Capacity>,
+    /// The weight of the caller's unanswered calls, indexed by [`Kind`].
     held: [AtomicUsize; 2],
     rates: [Rate; 2],
 }
 
 impl Share {
-    pub fn new(room: Arc<Capacity>) -> Self {
-        Self { room, held: Default::default(), rates: Default::default() }
+    pub fn new(capacity: Arc<Capacity>) -> Self {
+        Self { capacity, held: Default::default(), rates: Default::default() }
     }
 
     pub fn limit(&self, limit: Limit) {
@@ -74,29 +81,33 @@ impl Share {
         self.rates[Kind::Read as usize].set(limit.reads_per_s);
     }
 
-    /// Two threads may both take the last place. The bounds are not so fine that it matters.
+    /// Takes `weight` from the capacity, or says why the call is refused. The check and the update
+    /// are not one atomic step, so two threads may both take the last place. The limits are
+    /// approximate, so that does no harm.
     fn enter(&self, kind: Kind, weight: usize) -> Result<(), RetryReason> {
-        let (room, own) = (&self.room, &self.held[kind as usize]);
-        let (held, free) = (own.load(Relaxed), room.size.saturating_sub(room.held.load(Relaxed)));
-        if held >= free * kind.boldness() {
-            let is_modest = held < room.size / MODEST_PARTS;
-            return Err(if is_modest { RetryReason::Overloaded } else { RetryReason::RateLimited });
+        let (capacity, own) = (&self.capacity, &self.held[kind as usize]);
+        let (held, free) =
+            (own.load(Relaxed), capacity.size.saturating_sub(capacity.held.load(Relaxed)));
+        if held >= free * kind.free_multiple() {
+            let is_small = held < capacity.size / SMALL_CALLER_DIVISOR;
+            return Err(if is_small { RetryReason::Overloaded } else { RetryReason::RateLimited });
         }
-        if !self.rates[kind as usize].admits(|| room.opened.elapsed()) {
+        if !self.rates[kind as usize].admits(|| capacity.created.elapsed()) {
             return Err(RetryReason::RateLimited);
         }
         own.fetch_add(weight, Relaxed);
-        room.held.fetch_add(weight, Relaxed);
+        capacity.held.fetch_add(weight, Relaxed);
         Ok(())
     }
 
     fn leave(&self, kind: Kind, weight: usize) {
         self.held[kind as usize].fetch_sub(weight, Relaxed);
-        self.room.held.fetch_sub(weight, Relaxed);
+        self.capacity.held.fetch_sub(weight, Relaxed);
     }
 }
 
-/// An operator's limit: a token bucket, kept as the time at which it will be full again.
+/// A rate limit that an operator has set. It is a token bucket, stored as the time at which the
+/// bucket will be full again.
 #[derive(Debug, Default)]
 struct Rate {
     /// Zero if there is no limit.
@@ -123,7 +134,8 @@ impl Rate {
     }
 }
 
-/// One connection's use of its caller's share.
+/// One connection's use of its caller's share. `uncollected` is the weight of the calls whose
+/// replies the connection has not taken yet.
 #[derive(Debug)]
 pub(crate) struct Allowance {
     share: Arc<Share>,
@@ -145,8 +157,9 @@ impl Allowance {
     }
 }
 
-/// A call counts against its caller until it is answered, and against its connection until this is
-/// dropped. So a client that stops reading holds up only that connection.
+/// Proof that a call was admitted. The call counts against its caller until it is answered, and
+/// against its connection until the permit is dropped. A client that stops reading replies
+/// therefore blocks only that connection.
 #[derive(Debug)]
 pub(crate) struct Permit {
     allowance: Arc<Allowance>,
@@ -173,26 +186,26 @@ impl Drop for Permit {
 mod tests {
     use super::*;
 
-    fn newcomer(room: &Arc<Capacity>) -> Arc<Allowance> {
-        Allowance::new(Share::new(room.clone()).into())
+    fn new_caller(capacity: &Arc<Capacity>) -> Arc<Allowance> {
+        Allowance::new(Share::new(capacity.clone()).into())
     }
 
     #[test]
     fn ten_floods_at_once_leave_room_for_a_modest_member() {
-        let room = Capacity::new(16_384);
-        let floods: Vec<_> = (0..10).map(|_| newcomer(&room)).collect();
-        let turns = floods.iter().cycle().take(100_000);
-        let tickets: Vec<_> =
-            turns.filter_map(|flood| flood.admit(Kind::Transfer, 1).ok()).collect();
+        let capacity = Capacity::new(16_384);
+        let floods: Vec<_> = (0..10).map(|_| new_caller(&capacity)).collect();
+        let attempts = floods.iter().cycle().take(100_000);
+        let permits: Vec<_> =
+            attempts.filter_map(|flood| flood.admit(Kind::Transfer, 1).ok()).collect();
         assert_eq!(floods[0].admit(Kind::Transfer, 1).unwrap_err(), RetryReason::RateLimited);
 
-        let modest = newcomer(&room);
+        let small = new_caller(&capacity);
         assert!(
-            std::iter::from_fn(|| modest.admit(Kind::Transfer, 1).ok()).collect::<Vec<_>>().len()
+            std::iter::from_fn(|| small.admit(Kind::Transfer, 1).ok()).collect::<Vec<_>>().len()
                 > 300
         );
-        drop(tickets);
-        assert_eq!(room.held.load(Relaxed), 0);
+        drop(permits);
+        assert_eq!(capacity.held.load(Relaxed), 0);
     }
 
     #[test]

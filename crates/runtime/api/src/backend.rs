@@ -1,7 +1,7 @@
-//! Hands calls to the node, and gets their replies back.
+//! Passes calls to the node, and returns their replies.
 //!
-//! Invariant: every call gets exactly one reply, and none reaches the node without a ticket from
-//! `admission`. The tickets are also what bounds the channels here.
+//! Invariant: every call gets exactly one reply, and no call reaches the node without a [`Permit`]
+//! from admission control. The permits also bound the length of the channels in this module.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,37 +16,40 @@ use tokio::sync::mpsc::{self, UnboundedSender};
 use crate::admission::{Allowance, Kind, Permit};
 use crate::callers::ConnectionSlot;
 
-/// The node answers far sooner by itself, unless it is stuck.
+/// How long to wait for the node's reply. The node has its own, much shorter timeouts, so this
+/// expires only if it is stuck.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The node behind the front.
+/// The node, as the API sees it.
 pub trait Backend: Send + Sync + 'static {
     /// Starts the calls, in any order. This runs on a network thread, and must not block.
     fn submit(&self, caller: Caller, calls: Vec<(Call, Responder)>);
 
-    /// How many calls it can hold. The front shares that among the callers.
+    /// Returns how many calls the node can hold at once. The API shares that capacity among the
+    /// callers.
     fn calls_max(&self) -> usize;
 
-    /// Takes up the order if it is new, and says how far it has come. It must not block.
-    fn verify(&self, order: VerifyRequest) -> Result<Verification, OtherVerification>;
+    /// Starts the verification if it is new, and returns its progress. This must not block.
+    fn verify(&self, request: VerifyRequest) -> Result<Verification, OtherVerification>;
 
-    /// Asks for a cut, for a backup. It must not block.
+    /// Requests a backup cut. This must not block.
     fn begin_cut(&self, tag: CutTag);
 
-    /// Of the latest cut, if this node has it to hand. It may block.
+    /// Returns the partition's state at the latest backup cut, if this node has it. This may block.
     fn snapshot(&self, partition: PartitionId) -> Option<Arc<BackupCut>>;
 
-    /// A step of sound records, unless this node's archive ends before them. It may block.
+    /// Returns a bounded run of valid records from the start of `wanted`, or `None` if this node's
+    /// archive does not reach that far. This may block.
     fn records(&self, partition: PartitionId, wanted: Range<ArchiveOffset>) -> Option<Vec<u8>>;
 }
 
-/// The way back for one call's reply. It never blocks, and works on any thread. Dropping it answers
-/// `retry`.
+/// Sends one call's reply back to its connection. It never blocks, and works on any thread. If it
+/// is dropped without a reply, the call is answered with `retry`.
 #[derive(Debug)]
 pub struct Responder {
     tag: u64,
     timer: Timer,
-    way_back: Option<(UnboundedSender<Answer>, Permit)>,
+    reply_to: Option<(UnboundedSender<Answer>, Permit)>,
 }
 
 impl Responder {
@@ -55,11 +58,11 @@ impl Responder {
     }
 
     fn answer(&mut self, reply: Reply) {
-        if let Some((answers, mut allowance)) = self.way_back.take() {
-            allowance.answered();
+        if let Some((answers, mut permit)) = self.reply_to.take() {
+            permit.answered();
             self.timer.stop(&reply);
-            // A client that has gone will ask again.
-            let _ = answers.send(Answer { tag: self.tag, reply, _allowance: Some(allowance) });
+            // The send fails if the client has disconnected, in which case the client will retry.
+            let _ = answers.send(Answer { tag: self.tag, reply, _permit: Some(permit) });
         }
     }
 }
@@ -73,7 +76,7 @@ impl Drop for Responder {
 pub(crate) struct Answer {
     pub tag: u64,
     pub reply: Reply,
-    _allowance: Option<Permit>,
+    _permit: Option<Permit>,
 }
 
 /// One connection's access to the backend.
@@ -87,19 +90,19 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(seat: &ConnectionSlot, backend: Arc<dyn Backend>) -> Self {
-        let Certificate { identity, serial, .. } = &seat.certificate;
+    pub fn new(slot: &ConnectionSlot, backend: Arc<dyn Backend>) -> Self {
+        let Certificate { identity, serial, .. } = &slot.certificate;
         let operator = if let Identity::Operator(name) = *identity { Some(name) } else { None };
         Self {
-            caller: seat.caller,
+            caller: slot.caller,
             operator,
             serial: *serial,
             backend,
-            allowance: Allowance::new(seat.share.clone()),
+            allowance: Allowance::new(slot.share.clone()),
         }
     }
 
-    /// That of the caller's certificate.
+    /// Returns the serial number of the caller's certificate.
     pub fn serial(&self) -> Serial {
         self.serial
     }
@@ -109,7 +112,7 @@ impl Session {
         self.operator
     }
 
-    /// For what only an operator may ask of this node.
+    /// Returns the backend if the caller is an operator, for requests that only operators may make.
     pub fn operators_backend(&self) -> Option<&dyn Backend> {
         self.operator.map(|_| &*self.backend)
     }
@@ -123,17 +126,17 @@ impl Session {
         let (mut admitted, now) = (Vec::new(), Instant::now());
         for (tag, mut call) in calls {
             if let Some(attribution) = call.attribution_mut() {
-                *attribution = self.sign();
+                *attribution = self.attribution();
             }
             let timer = Timer::start(&call, now);
             match self.admit(&call) {
-                Ok(allowance) => {
-                    let way_back = Some((answers.clone(), allowance));
-                    admitted.push((call, Responder { tag, timer, way_back }));
+                Ok(permit) => {
+                    let reply_to = Some((answers.clone(), permit));
+                    admitted.push((call, Responder { tag, timer, reply_to }));
                 }
                 Err(reply) => {
                     timer.stop(&reply);
-                    let _ = answers.send(Answer { tag, reply, _allowance: None });
+                    let _ = answers.send(Answer { tag, reply, _permit: None });
                 }
             }
         }
@@ -149,7 +152,7 @@ impl Session {
         answer.map_or(Reply::Retry(RetryReason::OutcomeUnknown), |answer| answer.reply)
     }
 
-    fn sign(&self) -> Attribution {
+    fn attribution(&self) -> Attribution {
         let now = telemetry::unix_time();
         Attribution {
             operator: self.operator.unwrap_or_default(),

@@ -1,7 +1,7 @@
-//! Who is connected, and on what terms.
+//! Tracks who is connected, and applies each caller's connection limit and rate limit.
 //!
-//! Invariant: a connection is served only while it has a [`ConnectionSlot`], and a seat is kept
-//! only while its certificate is in date and not revoked.
+//! Invariant: a connection is served only while it holds a [`ConnectionSlot`], and it keeps the
+//! slot only while its certificate is neither expired nor revoked.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
@@ -16,21 +16,23 @@ use wire::{Class, Problem};
 
 use crate::admission::{Capacity, Share};
 
-/// A caller may take no more seats than are still free, so there is always one for a newcomer.
-const SEATS: usize = 16_384;
-const CALLER_SEATS_MAX: usize = 1_024;
+/// The most connections to one node. A caller may not hold more than are still free, so one caller
+/// cannot lock out a new one.
+const CONNECTIONS_MAX: usize = 16_384;
+const CALLER_CONNECTIONS_MAX: usize = 1_024;
 
 pub(crate) struct Callers {
     policy: Arc<PolicyFile>,
-    room: Arc<Capacity>,
-    seated: AtomicUsize,
-    /// Nobody is forgotten, or a member could refill its bucket by connecting anew.
-    known: Mutex<BTreeMap<Caller, Known>>,
+    capacity: Arc<Capacity>,
+    connections: AtomicUsize,
+    /// Every caller that has ever connected. Entries are never removed, because a member could
+    /// otherwise refill its token bucket by reconnecting.
+    known: Mutex<BTreeMap<Caller, CallerState>>,
 }
 
-struct Known {
+struct CallerState {
     share: Arc<Share>,
-    seated: usize,
+    connections: usize,
 }
 
 pub(crate) struct ConnectionSlot {
@@ -42,32 +44,39 @@ pub(crate) struct ConnectionSlot {
 
 impl Callers {
     pub fn new(policy: Arc<PolicyFile>, calls_max: usize) -> Self {
-        Self { policy, room: Capacity::new(calls_max), seated: 0.into(), known: Mutex::default() }
+        Self {
+            policy,
+            capacity: Capacity::new(calls_max),
+            connections: 0.into(),
+            known: Mutex::default(),
+        }
     }
 
-    pub fn seat(self: Arc<Self>, certificate: &Certificate) -> Result<ConnectionSlot, Problem> {
+    pub fn admit(self: Arc<Self>, certificate: &Certificate) -> Result<ConnectionSlot, Problem> {
         let caller = certificate.identity.caller().ok_or_else(Problem::forbidden)?;
         if self.policy.current().is_revoked(certificate.serial) {
             let message = "this certificate has been revoked; ask an operator for a new one";
-            // Not `Forbidden`, which is final: an earlier attempt at the same transfer may have
-            // settled.
+            // The class is not `Forbidden`, because that is a final answer, and an earlier attempt
+            // at the same transfer may have settled.
             return Err(Problem::new(Class::Revoked, "certificate_revoked", message));
         }
         let mut known = self.known();
         let own = known.entry(caller).or_insert_with(|| {
-            let share = Arc::new(Share::new(self.room.clone()));
+            let share = Arc::new(Share::new(self.capacity.clone()));
             self.apply_limit(caller, &share);
-            Known { share, seated: 0 }
+            CallerState { share, connections: 0 }
         });
-        if own.seated >= CALLER_SEATS_MAX.min(SEATS - self.seated.load(Relaxed)) {
+        if own.connections
+            >= CALLER_CONNECTIONS_MAX.min(CONNECTIONS_MAX - self.connections.load(Relaxed))
+        {
             let message = format!(
-                "you have {} connections to this node; use those, or close some",
-                own.seated
+                "you already have {} connections to this node; reuse them, or close some",
+                own.connections
             );
             return Err(Problem::new(Class::RateLimited, "too_many_connections", message));
         }
-        own.seated += 1;
-        self.seated.fetch_add(1, Relaxed);
+        own.connections += 1;
+        self.connections.fetch_add(1, Relaxed);
         Ok(ConnectionSlot {
             caller,
             certificate: certificate.clone(),
@@ -76,30 +85,31 @@ impl Callers {
         })
     }
 
-    pub fn follow_policy(&self) {
+    pub fn apply_policy(&self) {
         self.known().iter().for_each(|(&caller, known)| self.apply_limit(caller, &known.share));
     }
 
-    /// An operator has no limit, or one could not undo a mistaken one.
+    /// Applies a member's rate limit. Operators are never limited, so that they can always undo a
+    /// mistaken limit.
     fn apply_limit(&self, caller: Caller, share: &Share) {
         if let Caller::Member(member) = caller {
             share.limit(self.policy.current().limit_of(member));
         }
     }
 
-    fn known(&self) -> MutexGuard<'_, BTreeMap<Caller, Known>> {
+    fn known(&self) -> MutexGuard<'_, BTreeMap<Caller, CallerState>> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl ConnectionSlot {
-    /// Cuts the conversation short if the certificate is revoked or expires.
-    pub async fn keep_during(self, conversation: impl Future<Output = ()>) {
+    /// Runs `connection`, and ends it early if the certificate is revoked or expires.
+    pub async fn run_while_valid(self, connection: impl Future<Output = ()>) {
         let Certificate { identity, serial, expires } = &self.certificate;
         let lifetime =
             SystemTime::from(*expires).duration_since(SystemTime::now()).unwrap_or_default();
         let why = tokio::select! {
-        () = conversation => return,
+        () = connection => return,
                    () = self.callers.policy.revocation_of(*serial) => "was revoked",
                    () = tokio::time::sleep(lifetime) => "has expired",
                };
@@ -109,7 +119,7 @@ impl ConnectionSlot {
 
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        self.callers.known().entry(self.caller).and_modify(|own| own.seated -= 1);
-        self.callers.seated.fetch_sub(1, Relaxed);
+        self.callers.known().entry(self.caller).and_modify(|own| own.connections -= 1);
+        self.callers.connections.fetch_sub(1, Relaxed);
     }
 }

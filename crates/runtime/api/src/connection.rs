@@ -1,4 +1,5 @@
-//! Speaks HTTP on one connection, and hands each request to gRPC or to the JSON routes.
+//! Serves HTTP on one connection, and passes each request to the gRPC service or to the JSON
+//! routes.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -28,19 +29,19 @@ use crate::fair_executor::FairExecutor;
 use crate::{ServedLedger, grpc, http};
 
 const REQUESTS_MAX: u32 = 128;
-/// A request's line and its headers together.
+/// The size limit for a request's line and headers together.
 const HEAD_BYTES_MAX: usize = 64 * 1024;
 /// After this long, an idle HTTP/1.1 connection is closed, and an idle HTTP/2 one must answer a
 /// ping.
 const IDLE: Duration = Duration::from_secs(120);
 /// How long a refused client has to finish sending.
-const TURN_AWAY_TIMEOUT: Duration = Duration::from_secs(5);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(crate) async fn converse(
+pub(crate) async fn serve(
     mut stream: TlsStream<TcpStream>,
     session: Session,
     router: axum::Router,
-    clerk: FairExecutor,
+    executor: FairExecutor,
     ledger: ServedLedger,
 ) {
     let grpc = grpc::service(session.clone());
@@ -70,12 +71,14 @@ pub(crate) async fn converse(
         };
         served.right_future()
     };
-    if speak(&mut stream, clerk, ledger, answer).await.is_err_and(|error| error.is_parse()) {
-        let _ = turn_away(stream, b"").await;
+    if serve_http(&mut stream, executor, ledger, answer).await.is_err_and(|error| error.is_parse())
+    {
+        let _ = close_gracefully(stream, b"").await;
     }
 }
 
-/// Answers every request with the problem. A failed handshake would leave the caller guessing.
+/// Answers every request on the connection with `problem`. This tells the caller why it is refused,
+/// which a failed TLS handshake would not.
 pub(crate) async fn refuse(
     stream: &mut TlsStream<TcpStream>,
     problem: Problem,
@@ -92,11 +95,12 @@ pub(crate) async fn refuse(
             ([(CONNECTION, "close")], http::ErrorResponse(problem.clone())).into_response()
         }))
     };
-    let _ = speak(stream, TokioExecutor::new(), ledger, answer).await;
+    let _ = serve_http(stream, TokioExecutor::new(), ledger, answer).await;
 }
 
-/// Every answer passes through here, which is how each comes to name the ledger.
-async fn speak<F: Future<Output = Result<Response, Infallible>> + Send + 'static>(
+/// Runs HTTP/1.1 or HTTP/2 on the stream. Every response passes through here, and gets the ledger
+/// ID header.
+async fn serve_http<F: Future<Output = Result<Response, Infallible>> + Send + 'static>(
     stream: &mut TlsStream<TcpStream>,
     executor: impl Http2ServerConnExec<BoxFuture<'static, Result<Response, Infallible>>, Body>,
     ledger: &ServedLedger,
@@ -104,7 +108,7 @@ async fn speak<F: Future<Output = Result<Response, Infallible>> + Send + 'static
 ) -> hyper::Result<()> {
     let answer = |request| {
         let ledger = ledger.clone();
-        answer(request).map_ok(move |response| ledger.label(response)).boxed()
+        answer(request).map_ok(move |response| ledger.add_header(response)).boxed()
     };
     let ended = if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
         http2::Builder::new(executor)
@@ -121,7 +125,7 @@ async fn speak<F: Future<Output = Result<Response, Infallible>> + Send + 'static
             .header_read_timeout(IDLE)
             .max_buf_size(HEAD_BYTES_MAX)
             .serve_connection(
-                TokioIo::new(http::Explaining::new(stream, ledger.id())),
+                TokioIo::new(http::JsonErrorStream::new(stream, ledger.id())),
                 service_fn(answer),
             )
             .await
@@ -129,7 +133,8 @@ async fn speak<F: Future<Output = Result<Response, Infallible>> + Send + 'static
     ended.inspect_err(|error| debug!(%error, "a connection broke"))
 }
 
-/// On HTTP/1.1, hyper holds a head to the limit only until all of it has arrived.
+/// Checks the size of an HTTP/1.1 request's line and headers. hyper enforces the limit only while
+/// they are incomplete, so an oversized head that arrives all at once gets past it.
 fn is_head_too_large(request: &Request<Incoming>) -> bool {
     let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
     let line = request.method().as_str().len() + target + "  HTTP/1.1\r\n".len();
@@ -138,20 +143,20 @@ fn is_head_too_large(request: &Request<Incoming>) -> bool {
     request.version() < Version::HTTP_2 && line + headers + "\r\n".len() > HEAD_BYTES_MAX
 }
 
-/// Anything else gets its answer, or its error, in JSON.
+/// Returns true for a gRPC request. Every other request is answered in JSON.
 fn is_grpc(request: &Request<Incoming>) -> bool {
     let content_type = request.headers().get(CONTENT_TYPE);
     content_type.is_some_and(|name| name.as_bytes().starts_with(b"application/grpc"))
         && request.uri().path().starts_with("/meridian.")
 }
 
-/// Closing with bytes unread would send a reset, and the client would never learn why it was
-/// refused.
-pub(crate) async fn turn_away(
+/// Sends `response`, and then reads until the client closes the connection. Closing with unread
+/// data would send a TCP reset, and the client might never see why it was refused.
+pub(crate) async fn close_gracefully(
     mut socket: impl AsyncRead + AsyncWrite + Unpin,
-    last_words: &[u8],
+    response: &[u8],
 ) -> io::Result<u64> {
-    socket.write_all(last_words).await?;
+    socket.write_all(response).await?;
     socket.shutdown().await?;
-    timeout(TURN_AWAY_TIMEOUT, io::copy(&mut socket, &mut io::sink())).await?
+    timeout(CLOSE_TIMEOUT, io::copy(&mut socket, &mut io::sink())).await?
 }

@@ -1,8 +1,9 @@
-//! The live feed, which is nothing but one page after another.
+//! The live feed, which is implemented by polling the paged feed.
 //!
-//! So it has the paged feed's guarantees, and the node keeps nothing for a follower. All of a
-//! node's followers ask on the same beat, and so share its wake-ups and its reads of the archive. A
-//! follower that stops reading is not polled, and so asks for nothing.
+//! It therefore has the same guarantees as the paged feed, and the node keeps no state for a
+//! subscriber. All of a node's subscribers poll at the same instants, so they share its wakeups and
+//! its reads of the archive. A subscriber that stops reading is not polled, and so makes no more
+//! calls.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -11,47 +12,48 @@ use futures_util::{Stream, stream};
 use ledger::CutoffNumber;
 use service::{Call, FeedQuery, Reply, RetryReason};
 use tokio::time::{Instant, sleep_until};
-use wire::SIGN_OF_LIFE;
+use wire::KEEPALIVE_INTERVAL;
 
 use crate::backend::Session;
 
-const BEAT: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-struct Follower {
+struct Subscriber {
     session: Session,
     query: FeedQuery,
     has_more: bool,
-    told_cutoff: CutoffNumber,
-    tell_by: Instant,
+    sent_cutoff: CutoffNumber,
+    keepalive_at: Instant,
 }
 
-/// It ends with the first reply that is not a page.
+/// Returns a stream of feed pages. The stream ends after the first reply that is not a page.
 pub(crate) fn follow(session: Session, query: FeedQuery) -> impl Stream<Item = Reply> {
-    let follower = Follower {
+    let subscriber = Subscriber {
         session,
         query,
         has_more: true,
-        told_cutoff: CutoffNumber(0),
-        tell_by: Instant::now(),
+        sent_cutoff: CutoffNumber(0),
+        keepalive_at: Instant::now(),
     };
-    stream::unfold(Some(follower), async |follower| {
-        let mut follower = follower?;
-        let reply = follower.news().await;
-        let goes_on = matches!(reply, Reply::Feed(_));
-        Some((reply, goes_on.then_some(follower)))
+    stream::unfold(Some(subscriber), async |subscriber| {
+        let mut subscriber = subscriber?;
+        let reply = subscriber.next_reply().await;
+        let continues = matches!(reply, Reply::Feed(_));
+        Some((reply, continues.then_some(subscriber)))
     })
 }
 
-impl Follower {
-    async fn news(&mut self) -> Reply {
+impl Subscriber {
+    async fn next_reply(&mut self) -> Reply {
         loop {
             if !self.has_more {
-                sleep_until(next_beat()).await;
+                sleep_until(next_poll()).await;
             }
             let reply = self.session.call(Call::Feed(self.query.clone())).await;
-            // A follower over its member's limit is slowed, and is ended only if it is starved.
+            // A subscriber that is over its member's rate limit is slowed down. Its stream ends
+            // only if it has had no page for two keepalive intervals.
             if reply == Reply::Retry(RetryReason::RateLimited)
-                && Instant::now() < self.tell_by + SIGN_OF_LIFE
+                && Instant::now() < self.keepalive_at + KEEPALIVE_INTERVAL
             {
                 self.has_more = false;
                 continue;
@@ -60,19 +62,19 @@ impl Follower {
             (self.query.after, self.has_more) = (page.next.clone(), page.more);
             let now = Instant::now();
             if !page.postings.is_empty()
-                || page.complete_through > self.told_cutoff
-                || now >= self.tell_by
+                || page.complete_through > self.sent_cutoff
+                || now >= self.keepalive_at
             {
-                self.told_cutoff = self.told_cutoff.max(page.complete_through);
-                self.tell_by = now + SIGN_OF_LIFE;
+                self.sent_cutoff = self.sent_cutoff.max(page.complete_through);
+                self.keepalive_at = now + KEEPALIVE_INTERVAL;
                 return reply;
             }
         }
     }
 }
 
-fn next_beat() -> Instant {
+fn next_poll() -> Instant {
     static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let beats = FIRST.elapsed().as_nanos() / BEAT.as_nanos() + 1;
-    *FIRST + Duration::from_nanos_u128(beats * BEAT.as_nanos())
+    let intervals = FIRST.elapsed().as_nanos() / POLL_INTERVAL.as_nanos() + 1;
+    *FIRST + Duration::from_nanos_u128(intervals * POLL_INTERVAL.as_nanos())
 }

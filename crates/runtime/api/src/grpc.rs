@@ -1,8 +1,9 @@
 //! The gRPC service.
 //!
-//! A stream costs no task beyond the one that writes its response, and a call on it costs none at
-//! all. That one task also reads the calls, and only when it has no reply left to write. So a
-//! client that stops reading is soon not read either, and HTTP/2's flow control holds it back.
+//! A stream uses only the task that writes its response, and a call on a stream needs no task of
+//! its own. That one task also reads the calls, but only when it has no reply left to write. This
+//! gives backpressure: when a client stops reading replies, the node stops reading its calls, and
+//! HTTP/2 flow control then blocks the client.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -17,8 +18,8 @@ use wire::{BATCH_MAX, Problem};
 use crate::backend::{Answer, Session};
 use crate::follow::follow;
 
-/// Room for `OPENINGS_MAX` openings of the greatest length, with a full batch of transfers beside
-/// them.
+/// The size limit for a message. It fits `OPENINGS_MAX` openings of the greatest length, plus a
+/// full batch of transfers.
 const MESSAGE_BYTES_MAX: usize = 512 * 1024;
 
 pub(crate) fn service(session: Session) -> LedgerServer<Session> {
@@ -126,8 +127,8 @@ pub(crate) struct Exchange {
     intake: Intake,
     answers: UnboundedReceiver<Answer>,
     collected: Vec<Answer>,
-    /// The calls read since this last gave way. Refusals are ready at once, so a flood could keep
-    /// it busy.
+    /// The number of calls read since this stream last yielded. Refusals are ready immediately, so
+    /// without a limit a flood of calls would never let it yield.
     taken: usize,
 }
 
@@ -184,14 +185,14 @@ fn start(
     if calls.len() > BATCH_MAX {
         return Err(Status::invalid_argument(Problem::too_many("calls", BATCH_MAX).message));
     }
-    let wants_sign_of_life = calls.is_empty();
+    let is_ping = calls.is_empty();
     let mut replies = Vec::new();
     let well_formed = calls.into_iter().filter_map(|proto::Call { tag, kind }| {
         let call = wire::decode_call(kind).map_err(|problem| replies.push(invalid(tag, problem)));
         Some((tag, call.ok()?))
     });
     session.submit(well_formed, answers);
-    Ok((wants_sign_of_life || !replies.is_empty()).then_some(proto::Replies { replies }))
+    Ok((is_ping || !replies.is_empty()).then_some(proto::Replies { replies }))
 }
 
 fn encode(answers: impl Iterator<Item = Answer>) -> proto::Replies {

@@ -1,8 +1,9 @@
-//! The front: gRPC and HTTP with JSON, on one mutual-TLS port.
+//! A node's API: gRPC, and HTTP with JSON, on one mutual-TLS port.
 //!
-//! It turns requests into [`service::Call`]s for a [`Backend`], and replies into responses. It
-//! decides nothing about money. What it owes the rest of the node is that only well-formed calls of
-//! a known caller get through, and only so many at a time. The interface is published in `proto/`.
+//! This crate turns requests into [`service::Call`]s for a [`Backend`], and replies into responses.
+//! It makes no decisions about money. It guarantees to the rest of the node that every call is well
+//! formed and comes from an authenticated caller, and that the number of calls in flight is
+//! bounded. The interface is published in `proto/`.
 
 pub mod admin_json;
 mod admission;

@@ -1,8 +1,9 @@
-//! Accepts connections, learns who is calling, and decides whether they may stay.
+//! Accepts connections, authenticates each caller, and decides whether to serve it.
 //!
-//! Strangers and callers are counted apart, and each caller by itself. So neither half-open
-//! handshakes nor one member's leak can crowd out the connections of another. One that is refused
-//! counts as a stranger for as long as it takes to tell it why.
+//! Connections that are still in the handshake are counted separately from authenticated ones, and
+//! each caller's connections are counted separately from every other's. Neither stalled handshakes
+//! nor one member's connection leak can therefore lock out another member. A refused connection
+//! counts as a handshake until it has been told why it was refused.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -28,15 +29,15 @@ use crate::{Backend, ServedLedger, connection, http};
 
 const HANDSHAKES_MAX: usize = 1_024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// An older handshake gives way to a newcomer when there is no room, or strangers who stall could
-/// fill it.
+/// When the handshake limit is reached, the oldest handshake is aborted once it is this old.
+/// Otherwise unauthenticated clients could block new connections by stalling.
 const HANDSHAKE_GRACE: Duration = Duration::from_millis(250);
-/// A client that takes nothing of what is sent to it for this long is hung up on.
+/// A connection is closed if the client accepts none of the data sent to it for this long.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// Serves until it is dropped, which closes every connection. `tls` is the cluster's
-/// `api_server_tls`.
+/// Serves the API until the future is dropped, which closes every connection. `tls` comes from
+/// [`config::Cluster::api_server_tls`].
 pub async fn serve(
     listener: TcpListener,
     tls: Arc<ServerConfig>,
@@ -46,27 +47,28 @@ pub async fn serve(
 ) -> Infallible {
     let router = http::router(policy.clone());
     let callers = Arc::new(Callers::new(policy.clone(), backend.calls_max()));
-    let (mut handshakes, mut staff) = (JoinSet::new(), Executors::default());
+    let (mut handshakes, mut executors) = (JoinSet::new(), Executors::default());
     let (mut latest, mut amendments) = (VecDeque::new(), policy.watch());
     loop {
         tokio::select! {
-            socket = make_room(&mut latest).then(|()| accept(&listener)) => {
-                let greeting = greet(socket, tls.clone().into(), callers.clone(), ledger.clone());
-                latest.push_back((Instant::now(), handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, greeting))));
+            socket = wait_for_handshake_slot(&mut latest).then(|()| accept(&listener)) => {
+                let authenticating = authenticate(socket, tls.clone().into(), callers.clone(), ledger.clone());
+                latest.push_back((Instant::now(), handshakes.spawn(timeout(HANDSHAKE_TIMEOUT, authenticating))));
             }
             Some(finished) = handshakes.join_next() => {
-                let Ok(Ok(Some((seat, stream)))) = finished else { continue };
-                let (session, clerk) = (Session::new(&seat, backend.clone()), staff.next_for(seat.caller));
-                let conversation = connection::converse(stream, session, router.clone(), clerk.clone(), ledger.clone());
-                clerk.execute(seat.keep_during(conversation));
+                let Ok(Ok(Some((slot, stream)))) = finished else { continue };
+                let (session, executor) = (Session::new(&slot, backend.clone()), executors.next_for(slot.caller));
+                let serving = connection::serve(stream, session, router.clone(), executor.clone(), ledger.clone());
+                executor.execute(slot.run_while_valid(serving));
             }
-            _ = amendments.changed() => callers.follow_policy(),
+            _ = amendments.changed() => callers.apply_policy(),
         }
     }
 }
 
-/// `latest` holds the handshakes that were begun last, finished or not, oldest first.
-async fn make_room(latest: &mut VecDeque<(Instant, AbortHandle)>) {
+/// Waits until another handshake may begin, and aborts the oldest if necessary. `latest` holds the
+/// most recently started handshakes, finished or not, oldest first.
+async fn wait_for_handshake_slot(latest: &mut VecDeque<(Instant, AbortHandle)>) {
     if latest.len() == HANDSHAKES_MAX {
         let (began, oldest) = &latest[0];
         if !oldest.is_finished() {
@@ -77,7 +79,7 @@ async fn make_room(latest: &mut VecDeque<(Instant, AbortHandle)>) {
     }
 }
 
-/// Outlasts a shortage of file descriptors.
+/// Accepts the next connection, and retries after errors such as running out of file descriptors.
 async fn accept(listener: &TcpListener) -> TcpStream {
     loop {
         match listener.accept().await {
@@ -88,7 +90,7 @@ async fn accept(listener: &TcpListener) -> TcpStream {
     }
 }
 
-async fn greet(
+async fn authenticate(
     socket: TcpStream,
     acceptor: TlsAcceptor,
     callers: Arc<Callers>,
@@ -96,12 +98,12 @@ async fn greet(
 ) -> Option<(ConnectionSlot, TlsStream<TcpStream>)> {
     let mut stream = handshake(socket, acceptor, &ledger).await?;
     let certificate = Certificate::of_peer(stream.get_ref().1)?;
-    match callers.seat(&certificate) {
-        Ok(seat) => Some((seat, stream)),
+    match callers.admit(&certificate) {
+        Ok(slot) => Some((slot, stream)),
         Err(problem) => {
             debug!(%certificate.identity, problem.reason, "refused a connection");
             connection::refuse(&mut stream, problem, &ledger).await;
-            connection::turn_away(stream, b"").await.ok().and(None)
+            connection::close_gracefully(stream, b"").await.ok().and(None)
         }
     }
 }
@@ -120,16 +122,19 @@ async fn handshake(
             "tls_required",
             "use https, with a member's or an operator's certificate",
         );
-        return connection::turn_away(socket, &http::last_words(400, &problem, ledger.id()))
-            .await
-            .ok()
-            .and(None);
+        return connection::close_gracefully(
+            socket,
+            &http::closing_response(400, &problem, ledger.id()),
+        )
+        .await
+        .ok()
+        .and(None);
     }
     match acceptor.accept(socket).into_fallible().await {
         Ok(stream) => Some(stream),
         Err((error, socket)) => {
             debug!(%address, %error, "a handshake failed");
-            connection::turn_away(socket, b"").await.ok().and(None)
+            connection::close_gracefully(socket, b"").await.ok().and(None)
         }
     }
 }

@@ -1,9 +1,10 @@
-//! Names this node's ledger in every answer, and refuses a request that names another.
+//! Puts this node's ledger ID in every response, and refuses a request that names a different
+//! ledger.
 //!
-//! A recovery or a restore may give up acknowledged transfers. Without this check, a member could
-//! go on paying as if they still stood, or could be answered by an old machine that has come back.
-//! A node's ledger ID never changes while it runs, so the check is made once for each HTTP request
-//! or gRPC stream, and never for a call on a stream.
+//! A recovery or a restore may lose acknowledged transfers. Without this check, a member could keep
+//! paying as if those transfers still existed, or could be answered by a machine of the old ledger
+//! that has come back. A node's ledger ID never changes while it runs, so the check is made once
+//! for each HTTP request or gRPC stream, and not for each call on a stream.
 
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
@@ -21,10 +22,11 @@ pub struct ServedLedger {
     header: HeaderValue,
 }
 
-/// Why a request is not carried out.
+/// The reason why a request's ledger header was refused.
 pub(crate) enum Mismatch {
     Malformed(Problem),
-    /// The request names another ledger. There is no `loss` if that one is newer than this node's.
+    /// The request names a different ledger. `loss` is `None` if that ledger is newer than this
+    /// node's.
     Other {
         ledger: Uuid,
         loss: Option<Loss>,
@@ -42,7 +44,7 @@ impl ServedLedger {
         self.id
     }
 
-    pub(crate) fn label(&self, mut response: Response) -> Response {
+    pub(crate) fn add_header(&self, mut response: Response) -> Response {
         response.headers_mut().insert(LEDGER_HEADER, self.header.clone());
         response
     }
@@ -51,7 +53,8 @@ impl ServedLedger {
     pub(crate) fn check(&self, request: &HeaderMap) -> Result<(), Mismatch> {
         for value in request.get_all(LEDGER_HEADER) {
             let named = Uuid::try_parse_ascii(value.as_bytes()).map_err(|_| {
-                let message = "the header Meridian-Ledger must be one UUID, as an answer gave it";
+                let message = "the Meridian-Ledger header must be a single UUID, copied from an \
+                    earlier response";
                 Mismatch::Malformed(Problem::invalid("invalid_ledger", message))
             })?;
             if named != self.id {
@@ -65,7 +68,8 @@ impl ServedLedger {
         let ledger = self.id;
         if named > ledger {
             let message = format!(
-                "this node serves ledger {ledger}, which is older than {named}; nothing was done, so try another node"
+                "this node serves ledger {ledger}, which is older than {named}; nothing was done, \
+                 so try another node"
             );
             return Mismatch::Other { ledger, loss: None, message };
         }

@@ -1,4 +1,5 @@
-// The two charts. They share their seconds, and the pointer picks the one that both legends describe.
+// The rate and latency charts. They share a time axis, and the mouse pointer selects the second that both
+// legends describe.
 
 import { SECONDS_KEPT } from "./cluster.js";
 import { byId, clock, count, duration, html, show, svg } from "./draw.js";
@@ -24,15 +25,18 @@ export function followPointer(redraw) {
   }
 }
 
-/** `spells` are the times in which one site served alone, as pairs of Unix seconds. */
-export function showCharts(seconds, spells) {
+/**
+ * Draws both charts. `degradedPeriods` are the periods in which one site served alone, as pairs of Unix
+ * seconds.
+ */
+export function showCharts(seconds, degradedPeriods) {
   if (!seconds.length) return;
   const end = seconds.at(-1).at;
   const start = end - Math.min(Math.max(end - seconds[0].at, SPAN_MIN_S), SECONDS_KEPT);
   const pointed = seconds.find(
     ({ at }) => pointer != null && at === Math.round(start + pointer * (end - start)),
   );
-  const time = { seconds: seconds.filter(({ at }) => at >= start), start, end, spells, pointed };
+  const time = { seconds: seconds.filter(({ at }) => at >= start), start, end, degradedPeriods, pointed };
   showRate(time, pointed ?? seconds.at(-1));
   showLatency(time, pointed ?? seconds.at(-1));
 }
@@ -72,15 +76,15 @@ function showLatency(time, second) {
 }
 
 /** Draws the frame, and lets `series` draw in it. */
-function plot(id, { seconds, start, end, spells, pointed }, axis, series) {
+function plot(id, { seconds, start, end, degradedPeriods, pointed }, axis, series) {
   const { width, height } = byId(id).getBoundingClientRect();
   const [left, right, top, bottom] = [MARGIN.left, width - MARGIN.right, MARGIN.top, height - MARGIN.bottom];
   const x = (at) => left + ((Math.min(Math.max(at, start), end) - start) / (end - start)) * (right - left);
   const y = (value) => bottom - axis.height(value) * (bottom - top);
   const line = (pick) => {
-    const step = (it, place) =>
-      `${place > 0 && pick(seconds[place - 1]) != null ? "L" : "M"}${x(it.at)} ${y(pick(it))}`;
-    return seconds.map((it, place) => (pick(it) == null ? "" : step(it, place))).join("");
+    const step = (it, index) =>
+      `${index > 0 && pick(seconds[index - 1]) != null ? "L" : "M"}${x(it.at)} ${y(pick(it))}`;
+    return seconds.map((it, index) => (pick(it) == null ? "" : step(it, index))).join("");
   };
   const every = (end - start) / (right - left) > 0.3 ? 60 : (end - start) / (right - left) > 0.14 ? 30 : 15;
   const marks = Array.from({ length: end - start }, (_, offset) => start + offset).filter(
@@ -88,8 +92,8 @@ function plot(id, { seconds, start, end, spells, pointed }, axis, series) {
   );
   show(
     id,
-    spells.map(([from, to]) =>
-      svg("rect", { class: "spell", x: x(from), y: top, width: x(to) - x(from), height: bottom - top }),
+    degradedPeriods.map(([from, to]) =>
+      svg("rect", { class: "period", x: x(from), y: top, width: x(to) - x(from), height: bottom - top }),
     ),
     axis.ticks.map((tick) => [
       svg("path", { class: tick === axis.limit ? "limit" : "grid", d: `M${left} ${y(tick)}H${right}` }),

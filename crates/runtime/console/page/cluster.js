@@ -1,39 +1,39 @@
-// What the nodes have told this page, and what follows from it. Nothing here draws.
+// The page's model of the cluster, built from the nodes' views. This file draws nothing.
 //
-// Each node gives its own view, and after a fault they disagree. One of them is the viewpoint, whose word
-// is shown. The others tell a machine that is dead from one that is only cut off.
+// Each node reports its own view, and after a fault the views disagree. The page shows one node's view,
+// called the viewpoint. It uses the others to tell a machine that is down from one that is only cut off.
 
 export const SECONDS_KEPT = 300;
 const EVENTS_KEPT = 5000;
 const ACCOUNTS_SHOWN = 8;
-/** Each request goes back this far, so that nothing falls between two of them. */
+/** Consecutive requests overlap by this many seconds, so that no event is missed. */
 const OVERLAP_S = 3;
 
 export const siteName = (site) => (site === "witness" ? "the witness" : `site ${site.toUpperCase()}`);
 
 export class Cluster {
-  /** The views of the nodes that answered last time, by name. */
+  /** The views of the nodes that answered the last request, by name. */
   views = new Map();
-  /** Why each of the others did not. A page that a node served has asked no others. */
+  /** The error for each node that did not answer. It is empty if a node served the page directly. */
   silent = {};
-  /** Every node, as the last view had it. */
+  /** Every node, as listed in the latest view. */
   roster = [];
   /** The node that the operator chose as the viewpoint, if any. */
   chosen = "";
-  /** By Unix time and then by node. It outlives the node. */
+  /** Per-second statistics, by Unix time and then by node. They are kept after a node fails. */
   #seconds = new Map();
   #events = new Map();
-  #hasNewcomers = true;
+  #hasNewNodes = true;
 
-  /** The Unix time from which news is needed. */
+  /** The Unix time from which the next request should fetch statistics and events. */
   get since() {
     const clocks = [...this.views.values()].map((view) => Math.floor(view.now_ms / 1000));
-    return this.#hasNewcomers || !clocks.length ? 0 : Math.min(...clocks) - OVERLAP_S;
+    return this.#hasNewNodes || !clocks.length ? 0 : Math.min(...clocks) - OVERLAP_S;
   }
 
   take({ views, silent = {} }) {
     const hadAll = this.since === 0;
-    this.#hasNewcomers = !hadAll && views.some((view) => !this.views.has(view.status.seen_by));
+    this.#hasNewNodes = !hadAll && views.some((view) => !this.views.has(view.status.seen_by));
     this.views = new Map(views.map((view) => [view.status.seen_by, view]));
     this.silent = silent;
     this.roster = this.status?.nodes ?? this.roster;
@@ -46,10 +46,13 @@ export class Cluster {
     for (const second of seconds) {
       this.#seconds.set(second.at, (this.#seconds.get(second.at) ?? new Map()).set(node, second));
     }
-    for (const event of events) this.#events.set(node + JSON.stringify(event), { ...event, teller: node });
+    for (const event of events) this.#events.set(node + JSON.stringify(event), { ...event, reporter: node });
   }
 
-  /** The chosen node's view while it answers, or else the best informed. Grants only grow. */
+  /**
+   * The chosen node's view while that node answers, and otherwise the best-informed view. A higher grant
+   * epoch is more recent.
+   */
   get view() {
     const knowledge = ({ status }) => [
       this.siteOf(status.seen_by, status.nodes) !== "witness",
@@ -60,7 +63,7 @@ export class Cluster {
     ];
     const better = (one, other) =>
       knowledge(other)
-        .map((it, place) => it - knowledge(one)[place])
+        .map((it, index) => it - knowledge(one)[index])
         .find(Boolean) ?? 0;
     return this.views.get(this.chosen) ?? [...this.views.values()].sort(better)[0];
   }
@@ -86,18 +89,18 @@ export class Cluster {
     return this.roster.filter((node) => node.site === site);
   }
 
-  /** What the site's own nodes say. */
+  /** The statuses that the site's own nodes report. */
   statusesOf(site) {
     return this.nodesOf(site).flatMap((node) => this.views.get(node.name)?.status ?? []);
   }
 
-  /** Whether it answers this page, or any node that does. */
+  /** Whether the node answers this page, or is up in the view of any node that does. */
   isAlive(name) {
     const sees = ({ status }) => status.nodes.some((node) => node.name === name && node.up);
     return [...this.views.values()].some(sees);
   }
 
-  /** The way between two places, judged by the pairs of living nodes at its ends. */
+  /** The state of the link between two locations, judged from the pairs of live nodes at its ends. */
   link(one, other) {
     const across = (from, to) =>
       this.statusesOf(from).flatMap((status) => status.nodes.filter((node) => node.site === to));
@@ -112,7 +115,10 @@ export class Cluster {
     return { state: trips.length < pairs.length ? "partial" : "up", roundTripMs: trips[trips.length >> 1] };
   }
 
-  /** Each whole second, summed over the nodes, oldest first. Some nodes have yet to report the very last. */
+  /**
+   * The statistics for each second, summed over the nodes, oldest first. The latest second is left out,
+   * because some nodes have not reported it yet.
+   */
   get seconds() {
     const sum = (parts, pick) => parts.reduce((total, part) => total + pick(part), 0);
     const first = Math.min(...this.#seconds.keys(), this.now);
@@ -123,7 +129,7 @@ export class Cluster {
         key,
         sum(parts, (it) => it[key]),
       ]);
-      const within = (parts[0]?.within ?? []).map((_, place) => sum(parts, (it) => it.within[place]));
+      const within = (parts[0]?.within ?? []).map((_, index) => sum(parts, (it) => it.within[index]));
       return {
         at,
         ...Object.fromEntries(totals),
@@ -133,14 +139,14 @@ export class Cluster {
     });
   }
 
-  /** Beyond the last bound, that bound is all that is known. */
+  /** Estimates a quantile from a histogram. A value beyond the last bound is reported as that bound. */
   #quantile(within, share) {
     const [bounds, rank] = [this.view.bounds_ms, within.at(-1) * share];
     if (!rank) return null;
-    const place = within.findIndex((total) => total >= rank);
-    if (place === bounds.length) return bounds.at(-1);
-    const [low, below] = [bounds[place - 1] ?? 0, within[place - 1] ?? 0];
-    return low + ((bounds[place] - low) * (rank - below)) / (within[place] - below);
+    const index = within.findIndex((total) => total >= rank);
+    if (index === bounds.length) return bounds.at(-1);
+    const [low, below] = [bounds[index - 1] ?? 0, within[index - 1] ?? 0];
+    return low + ((bounds[index] - low) * (rank - below)) / (within[index] - below);
   }
 
   get hottest() {

@@ -1,4 +1,4 @@
-// Builds elements, and brings the page into line with them. Text never becomes markup.
+// Builds DOM elements, and updates the page to match them. Text is never parsed as HTML.
 
 const builder =
   (namespace) =>
@@ -17,15 +17,18 @@ export const html = builder("http://www.w3.org/1999/xhtml");
 export const svg = builder("http://www.w3.org/2000/svg");
 export const byId = (id) => document.getElementById(id);
 
-/** Changes only what differs, so that the focus, a selection and a click in progress all survive. */
+/**
+ * Replaces an element's children. It changes only what differs, so that the focus, a selection and a click in
+ * progress are kept.
+ */
 export function show(id, ...children) {
   patchChildren(byId(id), [...html("div", {}, children).childNodes]);
 }
 
 function patchChildren(parent, wanted) {
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
-  wanted.forEach((next, place) => {
-    const old = parent.childNodes[place];
+  wanted.forEach((next, index) => {
+    const old = parent.childNodes[index];
     if (!old) parent.append(next);
     else if (!old.isEqualNode(next)) patch(old, next);
   });

@@ -1,4 +1,4 @@
-// What the console shows of the money: the hottest accounts, the last cut-off, and whatever is looked up.
+// The console's panels about money: the hottest accounts, the last cut-off, and lookups.
 
 import { byId, clock, count, day, html, money, sentence, show, svg } from "./draw.js";
 import { request } from "./request.js";
@@ -74,7 +74,8 @@ export async function lookUp(what, node) {
   show("found", note(`Asking ${node}…`));
   const { ok, status, body } = await request(`/v1/${isAccount ? "accounts" : "transfers"}/${what}`, { node });
   if (turn !== lookups) return;
-  // "Not known here" must never read as "did not happen".
+  // Only a 400 or a 404 is shown as the ledger's answer. A node that could not answer must never look like a
+  // transfer that did not happen.
   const answer = ok
     ? (isAccount ? ofAccount : ofTransfer)(body)
     : status === 400 || status === 404

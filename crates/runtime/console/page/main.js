@@ -1,6 +1,7 @@
-// Asks the nodes, draws what they say, and listens to the operator.
+// Polls the nodes, draws their answers, and handles the operator's input.
 //
-// Invariant: a picture that is no longer current says so, and is greyed. An old green is worse than nothing.
+// Invariant: a display that is out of date says so and is greyed out, because a stale green status would
+// mislead the operator.
 
 import { followPointer, showCharts } from "./charts.js";
 import { Cluster, siteName } from "./cluster.js";
@@ -8,7 +9,7 @@ import { byId, clock, html, sentence, show } from "./draw.js";
 import { lookUp, showCutoff, showHottest } from "./ledger.js";
 import { showCluster, showVerdict } from "./map.js";
 import { request } from "./request.js";
-import { showTimeline, spells, tell } from "./timeline.js";
+import { showTimeline, degradedPeriods, mergeEvents } from "./timeline.js";
 
 const VIEWS_EVERY_MS = 400;
 const CUTOFF_EVERY_MS = 3000;
@@ -21,9 +22,9 @@ const SWITCHES = {
 
 const cluster = new Cluster();
 const main = document.querySelector("main");
-const lab = { broken: null, busy: new Set(), complaint: null };
-/** The last picture that was current. */
-let drawn = { at: null, seconds: [], spells: [] };
+const lab = { broken: null, busy: new Set(), error: null };
+/** The data of the last successful refresh. */
+let drawn = { at: null, seconds: [], degradedPeriods: [] };
 
 async function refresh() {
   const { ok, status, body } = await request(`/console/views?since=${cluster.since}`);
@@ -38,7 +39,7 @@ async function refresh() {
   if (!ok)
     return showStale(
       "The console has lost its connection",
-      `This says nothing of the cluster: ${body.message}.`,
+      `The cluster itself may be healthy: ${body.message}.`,
     );
   cluster.take(body);
   if (cluster.view) return draw();
@@ -47,19 +48,19 @@ async function refresh() {
 }
 
 function draw() {
-  const story = tell(cluster);
-  drawn = { at: cluster.view.now_ms, seconds: cluster.seconds, spells: spells(story) };
+  const incidents = mergeEvents(cluster);
+  drawn = { at: cluster.view.now_ms, seconds: cluster.seconds, degradedPeriods: degradedPeriods(incidents) };
   main.hidden = false;
   main.classList.remove("stale");
   showViewpoints();
   showCluster(cluster);
   drawCharts();
-  showTimeline(cluster, story);
+  showTimeline(cluster, incidents);
   showHottest(cluster.hottest);
 }
 
 function drawCharts() {
-  showCharts(drawn.seconds, drawn.spells);
+  showCharts(drawn.seconds, drawn.degradedPeriods);
 }
 
 function showStale(title, text, awaited) {
@@ -68,7 +69,7 @@ function showStale(title, text, awaited) {
     tone: "bad",
     title,
     awaited,
-    text: drawn.at ? `${text} The picture is from ${clock(drawn.at)} UTC.` : text,
+    text: drawn.at ? `${text} The data shown is from ${clock(drawn.at)} UTC.` : text,
   });
 }
 
@@ -98,7 +99,7 @@ function showLab() {
   show(
     "lab",
     lab.broken && [html("span", { class: "muted" }, "This is a lab:"), Object.entries(SWITCHES).map(button)],
-    lab.complaint && html("span", { class: "note", "data-tone": "bad" }, lab.complaint),
+    lab.error && html("span", { class: "note", "data-tone": "bad" }, lab.error),
   );
 }
 
@@ -106,7 +107,7 @@ async function flip(part) {
   lab.busy.add(part);
   showLab();
   const { ok, body } = await request(`/console/lab/${part}`, { put: { broken: !lab.broken[part] } });
-  lab.complaint = ok ? null : body.message;
+  lab.error = ok ? null : body.message;
   lab.busy.delete(part);
 }
 

@@ -1,4 +1,4 @@
-// The state of the cluster: the verdict in words, the sites and the links between them, and the leaders.
+// Draws the cluster's state: a summary in words, the sites and the links between them, and the leaders.
 
 import { siteName } from "./cluster.js";
 import { byId, count, duration, html, sentence, show, svg } from "./draw.js";
@@ -82,7 +82,7 @@ function whyRefusing(cluster, here, { grant, nodes, partitions }) {
     return `It cannot reach ${siteName(grant)}, which holds the grant, so any balance here could be out of date.`;
   }
   const leaderless = partitions.filter((it) => !it.leader).length;
-  return `It reaches no leader for ${leaderless} of ${partitions.length} partitions, and will not guess.`;
+  return `It cannot reach a leader for ${leaderless} of ${partitions.length} partitions.`;
 }
 
 function site(cluster, name) {
@@ -93,7 +93,7 @@ function site(cluster, name) {
     : !nodes.some((node) => cluster.isAlive(node.name))
       ? ["bad", "no contact"]
       : !own.length && !nodes.some((node) => node.up)
-        ? ["warn", "out of reach"]
+        ? ["warn", "unreachable"]
         : cluster.status.grant === OTHER[name]
           ? cluster.status.evicted === name ? ["warn", "evicted"] : ["busy", "catching up"]
           : nodes.every((node) => node.drain_state === "drained") ? ["warn", "drained"] : ["good", "serving"];
@@ -119,9 +119,9 @@ function site(cluster, name) {
 
 function machine(cluster, node) {
   const [tone, state] = condition(cluster, node);
-  // A node without leaders does not know where the logs end.
+  // A node that cannot reach the leaders does not know how far behind it is.
   const knowsLag = cluster.status.mode !== "unavailable";
-  const lag = node.ready ? "level" : knowsLag && `${count(node.entries_behind)} entries behind`;
+  const lag = node.ready ? "caught up" : knowsLag && `${count(node.entries_behind)} entries behind`;
   const sync = node.disk_sync_us != null && `sync ${duration(node.disk_sync_us / 1000)}`;
   const details = [lag, sync].filter(Boolean).join(" · ");
   return html(

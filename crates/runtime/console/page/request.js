@@ -1,9 +1,9 @@
-// Every request of the page, and the login that goes with it.
+// Sends the page's requests, with the key that authenticates them.
 //
-// The link's key is moved out of the address bar, and kept for this tab alone. A page that a node served has
-// none: there the browser's certificate is the login.
+// The key is removed from the address bar, and stored for this tab only. A page that a node served directly
+// has no key, and is authenticated by the browser's client certificate.
 
-const PATIENCE_MS = 4000;
+const TIMEOUT_MS = 4000;
 
 function takeKey() {
   if (!location.hash) return;
@@ -21,7 +21,7 @@ export async function request(path, { node = "", put } = {}) {
     "meridian-node": node,
   };
   try {
-    const signal = AbortSignal.timeout(PATIENCE_MS);
+    const signal = AbortSignal.timeout(TIMEOUT_MS);
     const response = await fetch(path, {
       headers,
       signal,

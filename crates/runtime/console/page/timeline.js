@@ -1,105 +1,108 @@
-// One story out of every node's events. Many nodes tell of the same thing, and it gets one line.
+// Merges all nodes' events into one timeline. When several nodes report the same thing, it gets one line.
 
 import { siteName } from "./cluster.js";
 import { clock, day, duration, html, list, sentence, show } from "./draw.js";
 
-/** Reports that are alike and closer than this are of one happening. */
+/** Matching reports that are closer together than this describe the same incident. */
 const SAME_WITHIN_MS = 1500;
 const LINES_MAX = 100;
 const TONES = { ERROR: "bad", WARN: "warn" };
 const MODES = ["normal", "degraded", "recovering"];
 const GOOD_NEWS = ["normal", "resumed", "grant_released"];
 
-export function showTimeline(cluster, story) {
-  const line = (happening) => {
-    const { event, level, at_ms } = happening;
+export function showTimeline(cluster, incidents) {
+  const line = (incident) => {
+    const { event, level, at_ms } = incident;
     const stamp = `${clock(at_ms)}.${String(at_ms % 1000).padStart(3, "0")}`;
     const isToday = day(at_ms) === day(cluster.now * 1000);
     return html(
       "li",
       { "data-tone": TONES[level] ?? (GOOD_NEWS.includes(event) ? "good" : "quiet") },
       html("time", { class: "dot" }, isToday ? stamp : `${day(at_ms).slice(5)} ${clock(at_ms)}`),
-      html("span", {}, words(cluster, happening)),
+      html("span", {}, words(cluster, incident)),
     );
   };
-  show("timeline", story.slice(-LINES_MAX).reverse().map(line));
+  show("timeline", incidents.slice(-LINES_MAX).reverse().map(line));
 }
 
-/** The times in which a grant was held, as pairs of Unix seconds. */
-export function spells(story) {
-  const grants = story.filter(({ event }) => event === "grant_held" || event === "grant_released");
-  const spell = (grant, place) => [grant.at_ms / 1000, (grants[place + 1]?.at_ms ?? Infinity) / 1000];
-  return grants.flatMap((grant, place) => (grant.event === "grant_held" ? [spell(grant, place)] : []));
+/** Returns the periods in which a grant was held, as pairs of Unix seconds. */
+export function degradedPeriods(incidents) {
+  const grants = incidents.filter(({ event }) => event === "grant_held" || event === "grant_released");
+  const period = (grant, index) => [grant.at_ms / 1000, (grants[index + 1]?.at_ms ?? Infinity) / 1000];
+  return grants.flatMap((grant, index) => (grant.event === "grant_held" ? [period(grant, index)] : []));
 }
 
-/** Oldest first. */
-export function tell(cluster) {
-  const [story, latest] = [[], new Map()];
+/** Returns the merged incidents, oldest first. */
+export function mergeEvents(cluster) {
+  const [incidents, latest] = [[], new Map()];
   for (const report of reports(cluster)) {
     const key = [report.event, topic(cluster, report)].join();
-    let happening = latest.get(key);
-    // A node that was away tells of a grant late. Its epoch says that it is the same one.
-    if (!happening || (!report.epoch && report.at_ms > happening.at_ms + SAME_WITHIN_MS)) {
-      happening = { ...report, tellers: new Set(), pauseMs: 0 };
-      latest.set(key, happening);
-      story.push(happening);
+    let incident = latest.get(key);
+    // A node that was cut off reports a grant late. The epoch shows that it is the same grant.
+    if (!incident || (!report.epoch && report.at_ms > incident.at_ms + SAME_WITHIN_MS)) {
+      incident = { ...report, reporters: new Set(), pauseMs: 0 };
+      latest.set(key, incident);
+      incidents.push(incident);
     }
-    happening.tellers.add(report.teller);
-    happening.pauseMs = Math.max(happening.pauseMs, report.leaderless_ms ?? 0);
+    incident.reporters.add(report.reporter);
+    incident.pauseMs = Math.max(incident.pauseMs, report.leaderless_ms ?? 0);
   }
-  return joinSubjects(story);
+  return joinSubjects(incidents);
 }
 
-/** Nodes share a line only if the very same others lost or regained them, or two faults read as a third. */
-function joinSubjects(story) {
+/**
+ * Merges the lines about several nodes, but only if exactly the same nodes lost or regained contact with
+ * them. Otherwise two separate faults could look like a different, single one.
+ */
+function joinSubjects(incidents) {
   const latest = new Map();
-  return story.filter((happening) => {
-    if (!happening.subject) return true;
-    const key = [happening.event, ...[...happening.tellers].sort()].join();
+  return incidents.filter((incident) => {
+    if (!incident.subject) return true;
+    const key = [incident.event, ...[...incident.reporters].sort()].join();
     const earlier = latest.get(key);
-    const isNew = !earlier || happening.at_ms > earlier.at_ms + SAME_WITHIN_MS;
-    if (isNew) latest.set(key, Object.assign(happening, { subjects: new Set() }));
-    latest.get(key).subjects.add(happening.subject);
+    const isNew = !earlier || incident.at_ms > earlier.at_ms + SAME_WITHIN_MS;
+    if (isNew) latest.set(key, Object.assign(incident, { subjects: new Set() }));
+    latest.get(key).subjects.add(incident.subject);
     return isNew;
   });
 }
 
-function topic(cluster, { event, teller, subject, epoch, message }) {
+function topic(cluster, { event, reporter, subject, epoch, message }) {
   if (subject) return subject;
-  if (["resumed", "unavailable"].includes(event)) return cluster.siteOf(teller);
+  if (["resumed", "unavailable"].includes(event)) return cluster.siteOf(reporter);
   return epoch ?? message;
 }
 
-/** Leaves out what is news only to a node that has just started or returned. */
+/** Yields the events, except those that only reflect a node starting or reconnecting. */
 function* reports(cluster) {
   const [missed, starting] = [new Set(), new Set()];
   for (const report of cluster.events) {
-    const { event, teller, nodes, holder } = report;
-    const site = cluster.siteOf(teller);
-    if (event === "started") starting.add(teller);
+    const { event, reporter, nodes, holder } = report;
+    const site = cluster.siteOf(reporter);
+    if (event === "started") starting.add(reporter);
     if (event === "contact_lost" || event === "contact_made") {
       for (const subject of nodes.split(", ")) {
-        const pair = `${teller} ${subject}`;
+        const pair = `${reporter} ${subject}`;
         if (event === "contact_lost" ? missed.add(pair) : missed.delete(pair)) yield { ...report, subject };
       }
     } else if (event === "resumed" || event === "unavailable") {
-      if (site !== "witness" && !(event === "resumed" && starting.has(teller))) yield report;
+      if (site !== "witness" && !(event === "resumed" && starting.has(reporter))) yield report;
     } else if (!holder || holder === site) {
       yield report;
     }
-    if (MODES.includes(event)) starting.delete(teller);
+    if (MODES.includes(event)) starting.delete(reporter);
   }
 }
 
-function words(cluster, { event, message, tellers, subjects, pauseMs, epoch }) {
-  const who = names(cluster, tellers).replace(/^(site|the) /, sentence);
+function words(cluster, { event, message, reporters, subjects, pauseMs, epoch }) {
+  const who = names(cluster, reporters).replace(/^(site|the) /, sentence);
   switch (event) {
     case "started":
       return `${who} started`;
     case "peer_stopped":
       return message;
     case "stopping":
-      return `${who} began to hand over`;
+      return `${who} began to shut down`;
     case "contact_lost":
       return `${who} lost contact with ${names(cluster, subjects)}`;
     case "contact_made":
@@ -113,7 +116,7 @@ function words(cluster, { event, message, tellers, subjects, pauseMs, epoch }) {
   return epoch ? `${text} (epoch ${epoch})` : text;
 }
 
-/** A site, or most of a large one, goes by its own name. */
+/** Lists nodes in words. A whole site, or most of a large one, is listed by the site's name. */
 function names(cluster, nodes) {
   const ofSite = (site) => {
     const all = cluster.nodesOf(site).map((node) => node.name);

@@ -7,8 +7,8 @@ use axum::http::header::{
 use axum::response::Redirect;
 use axum::routing::get;
 
-/// The browser itself sees to it that nothing is fetched from elsewhere, and that no other page
-/// frames this one.
+/// The Content Security Policy, with which the browser blocks loading anything from another origin,
+/// and blocks other pages from framing this one.
 const POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
@@ -27,7 +27,7 @@ const FILES: [(&str, &str, &str); 11] = [
     ("timeline.js", SCRIPT, include_str!("../page/timeline.js")),
 ];
 
-/// Routes under `/console`. They hold no data.
+/// Returns the routes under `/console` for the static files, which contain no ledger data.
 pub fn page<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let router = Router::new().route("/console", get(Redirect::to("/console/")));
     FILES.into_iter().fold(router, |router, (name, kind, text)| {

@@ -130,7 +130,7 @@ pub fn run(cluster: &Cluster, options: &Options) -> Result<()> {
     let certificate = me.cert.clone();
     let expiry =
         move || Some(config::Certificate::load(&certificate).ok()?.expires.unix_timestamp());
-    spawn("monitor", move || telemetry::keep_watch(&data, expiry));
+    spawn("monitor", move || telemetry::record_every_second(&data, expiry));
     tracing::info!(event = "started", name = me.name, api = me.api, peer = me.peer, "started");
     // Telling systemd only now makes `systemctl start` fail on a bad configuration. It cannot wait
     // until the node is ready to serve, because the first node to start has no peers.

@@ -1,4 +1,5 @@
-//! Counts and times the calls that enter at this node. Summed over the nodes, each is counted once.
+//! Counts and times the calls that arrive at this node's API. Each call is counted on one node
+//! only, so the counts can be summed over the nodes.
 
 use std::sync::LazyLock;
 use std::time::Instant;
@@ -11,7 +12,8 @@ use service::{Call, Reply, RetryReason};
 
 use crate::hottest;
 
-/// Fine up to the contract's 20 ms, which is itself a bound, so that the share over it is exact.
+/// The latency histogram's bucket bounds. They are closely spaced up to the 20 ms latency target.
+/// That target is itself a bound, so the share of calls above it is exact.
 pub(crate) const BOUNDS_MS: [u16; 26] = [
     1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 14, 16, 18, 20, 25, 30, 50, 75, 100, 150, 200, 300, 500,
     1000, 2000,
@@ -52,12 +54,12 @@ impl Counts {
             retry,
             transfer_time: register_histogram!(
                 "meridian_transfer_duration_seconds",
-                "From a transfer's arrival at this node to its final answer.",
+                "Time from a transfer's arrival at this node to its final answer.",
                 bounds()
             )?,
             read_time: register_histogram!(
                 "meridian_read_duration_seconds",
-                "From a balance read's arrival at this node to its final answer.",
+                "Time from a balance read's arrival at this node to its final answer.",
                 bounds()
             )?,
             retries: register_int_counter_vec!(
@@ -85,7 +87,7 @@ impl Counts {
     }
 }
 
-/// Goes with one call, from its arrival to its reply.
+/// Measures one call, from its arrival to its reply.
 #[derive(Clone, Copy, Debug)]
 pub struct Timer {
     kind: Kind,
@@ -117,7 +119,8 @@ impl Timer {
         if self.kind == Kind::Transfer {
             counts.transfers(reply).inc();
         }
-        // A refusal is quick, and would flatter the times just when they are at their worst.
+        // A `retry` is not timed. Refusals are fast, so they would make the latency look best when
+        // the node is overloaded.
         match (reply, self.kind) {
             (Reply::Retry(reason), _) => counts.retries(*reason).inc(),
             (_, Kind::Transfer) => {

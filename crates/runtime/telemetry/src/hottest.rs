@@ -1,8 +1,9 @@
-//! Estimates which accounts are in the most transfers, from a sample of about 200 a second.
+//! Estimates which accounts appear in the most transfers, by sampling about 200 transfers a second.
 //!
-//! A counter for each account would cost a cache miss on every transfer. This costs a subtraction,
-//! and finds any account with a share of a few percent, which is all that "hot" means. The gaps
-//! between samples are random, so that no pattern in the traffic can hide between them.
+//! A counter for each account would cost a cache miss on every transfer. Sampling costs one
+//! subtraction, and still finds any account with a few percent of the traffic, which is what "hot"
+//! means here. The gaps between samples are random, so that a periodic pattern in the traffic
+//! cannot be missed.
 
 use std::cell::Cell;
 use std::cmp::Reverse;
@@ -15,8 +16,9 @@ use serde::Serialize;
 
 const SAMPLES_WANTED: u64 = 200;
 const SAMPLES_MAX: usize = 2_048;
-/// An account that was sampled less often was only unlucky.
-const EVIDENCE_MIN: usize = 3;
+/// An account with fewer samples than this is not listed, because it may have been sampled by
+/// chance.
+const ACCOUNT_SAMPLES_MIN: usize = 3;
 const ACCOUNTS_LISTED: usize = 16;
 
 /// One transfer in this many is sampled, on average.
@@ -24,7 +26,8 @@ static STRIDE: AtomicU64 = AtomicU64::new(1);
 static SAMPLES: Mutex<Vec<Sample>> = Mutex::new(Vec::new());
 
 thread_local! {
-    /// How many transfers the next sample stands for, and how many of those are still to come.
+    /// The number of transfers that the next sample represents, and how many of them have not
+    /// arrived yet.
     static GAP: Cell<(u64, u64)> = const { Cell::new((1, 1)) };
 }
 
@@ -35,7 +38,7 @@ pub(crate) struct Sample {
     weight: u64,
 }
 
-/// Transfers a second that name the account, whatever became of them.
+/// An account's estimated transfers a second, whatever their outcomes.
 #[derive(Debug, Serialize)]
 pub(crate) struct Hot {
     account: String,
@@ -51,8 +54,7 @@ pub(crate) fn consider(transfer: &Transfer) {
     let mut samples = SAMPLES.lock();
     samples.push(Sample { debit: transfer.debit, credit: transfer.credit, weight });
     if samples.len() == SAMPLES_MAX {
-        // The rate has leapt. Half of the samples stand for all, and half as many are taken from
-        // now on.
+        // The rate has jumped. Merge the samples in pairs, and sample half as often from now on.
         let halve = |pair: &[Sample]| Sample {
             weight: pair[0].weight + pair[1].weight,
             ..pair[rand::random_range(0..2)]
@@ -74,29 +76,29 @@ pub(crate) fn take_samples() -> Vec<Sample> {
 
 pub(crate) fn rank<'a>(samples: impl Iterator<Item = &'a Sample>, seconds: usize) -> Vec<Hot> {
     #[derive(Default)]
-    struct Tally {
+    struct Totals {
         samples: usize,
         debits: u64,
         credits: u64,
     }
-    let mut tallies = BTreeMap::<AccountId, Tally>::new();
+    let mut by_account = BTreeMap::<AccountId, Totals>::new();
     for &Sample { debit, credit, weight } in samples {
         for (account, debits, credits) in [(debit, weight, 0), (credit, 0, weight)] {
-            let tally = tallies.entry(account).or_default();
-            tally.samples += 1;
-            tally.debits += debits;
-            tally.credits += credits;
+            let totals = by_account.entry(account).or_default();
+            totals.samples += 1;
+            totals.debits += debits;
+            totals.credits += credits;
         }
     }
-    let mut tallies: Vec<_> =
-        tallies.into_iter().filter(|(_, it)| it.samples >= EVIDENCE_MIN).collect();
-    tallies.sort_by_key(|(_, tally)| Reverse(tally.debits + tally.credits));
-    let hot = |(account, tally): (AccountId, Tally)| Hot {
+    let mut by_account: Vec<_> =
+        by_account.into_iter().filter(|(_, it)| it.samples >= ACCOUNT_SAMPLES_MIN).collect();
+    by_account.sort_by_key(|(_, totals)| Reverse(totals.debits + totals.credits));
+    let hot = |(account, totals): (AccountId, Totals)| Hot {
         account: account.to_string(),
-        debits_per_s: tally.debits as f64 / seconds as f64,
-        credits_per_s: tally.credits as f64 / seconds as f64,
+        debits_per_s: totals.debits as f64 / seconds as f64,
+        credits_per_s: totals.credits as f64 / seconds as f64,
     };
-    tallies.into_iter().take(ACCOUNTS_LISTED).map(hot).collect()
+    by_account.into_iter().take(ACCOUNTS_LISTED).map(hot).collect()
 }
 
 #[cfg(test)]
@@ -108,10 +110,10 @@ mod tests {
     /// Every fourth transfer debits account 7, and no other account is named twice.
     fn second(number: u64, rate: u64) -> Vec<Sample> {
         let account = |number: u64| number.try_into().unwrap();
-        for turn in (1_000_000 * number..).take(rate as usize) {
-            let debit = if turn % 4 == 0 { 7 } else { 2 * turn + 10 };
-            let (id, amount) = (TransferId(turn.into()), 1u64.try_into().unwrap());
-            consider(&Transfer::new(id, account(debit), account(2 * turn + 11), amount).unwrap());
+        for index in (1_000_000 * number..).take(rate as usize) {
+            let debit = if index % 4 == 0 { 7 } else { 2 * index + 10 };
+            let (id, amount) = (TransferId(index.into()), 1u64.try_into().unwrap());
+            consider(&Transfer::new(id, account(debit), account(2 * index + 11), amount).unwrap());
         }
         take_samples()
     }

@@ -1,10 +1,11 @@
-//! What a node tells of itself: metrics for Prometheus, logs, and the last few minutes for the
+//! A node's telemetry: metrics for Prometheus, logs, and the last few minutes of activity for the
 //! console.
 //!
-//! It only watches. Nothing that decides an answer reads any of it, so it may use the wall clock,
-//! chance, and state that is global to the process. Invariant: its memory is bounded, and a call
-//! costs it one look at the clock and a few atomic additions. Everything else is done once a
-//! second, or when somebody asks.
+//! Nothing that decides an answer reads any of this, so it may use the wall clock, randomness and
+//! process-wide state.
+//!
+//! Invariant: its memory use is bounded, and its cost for each call is one clock read and a few
+//! atomic additions. All other work is done once a second, or on request.
 
 mod calls;
 mod hottest;
@@ -15,7 +16,7 @@ mod recent;
 pub use calls::Timer;
 pub use log::{LOG_FILTER_VARIABLE, log_to_stderr};
 pub use metrics::metrics;
-pub use recent::{Recent, keep_watch, recent};
+pub use recent::{Recent, recent, record_every_second};
 
 use std::time::{Duration, SystemTime};
 

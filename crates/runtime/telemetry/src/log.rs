@@ -1,8 +1,8 @@
-//! The process's log. A line with an `event` field is part of the cluster's story, and is also
-//! remembered.
+//! The process's log. A line with an `event` field records a change in the cluster's state, and is
+//! also kept in memory for the console.
 //!
-//! So the console's timeline and `grep event=` cannot disagree. Programs act on an event's name, so
-//! it is never changed.
+//! The console's timeline and `grep event=` therefore always agree. Programs depend on the events'
+//! names, so the names must stay stable.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
@@ -19,9 +19,9 @@ use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{EnvFilter, Layer, fmt};
 
-/// raft-engine warns of "corruption" at every restart, when it finds the unused end of its last
-/// file.
-const USUAL_FILTER: &str = "info,raft_engine=error";
+/// The default log filter. It hides raft-engine's warnings, because raft-engine reports
+/// "corruption" at every restart when it finds the unused end of its last file.
+const DEFAULT_FILTER: &str = "info,raft_engine=error";
 pub const LOG_FILTER_VARIABLE: &str = "MERIDIAN_LOG";
 const EVENTS_KEPT: usize = 256;
 
@@ -35,34 +35,35 @@ pub(crate) struct Event {
     fields: BTreeMap<&'static str, String>,
 }
 
-/// Keep the result until the process ends: dropping it writes the last lines.
+/// Starts logging to stderr. Keep the returned guard until the process ends, because dropping it
+/// flushes the last lines.
 pub fn log_to_stderr(as_json: bool) -> impl Sized {
     let filter =
-        EnvFilter::try_from_env(LOG_FILTER_VARIABLE).unwrap_or_else(|_| USUAL_FILTER.into());
-    // A slow log file must not hold up the ledger, so lines are written by a thread of their own.
+        EnvFilter::try_from_env(LOG_FILTER_VARIABLE).unwrap_or_else(|_| DEFAULT_FILTER.into());
+    // Lines are written on a separate thread, so that a slow log file cannot block the ledger.
     let (writer, flush) = tracing_appender::non_blocking(io::stderr());
     let lines = fmt::layer().with_writer(writer).with_target(false);
     let lines = match as_json {
         true => lines.json().flatten_event(true).boxed(),
         false => lines.with_ansi(io::stderr().is_terminal()).boxed(),
     };
-    let is_story =
+    let is_event =
         filter_fn(|line| line.fields().field("event").is_some()).with_max_level_hint(Level::INFO);
     tracing_subscriber::registry()
         .with(lines.with_filter(filter))
-        .with(Memory.with_filter(is_story))
+        .with(EventRecorder.with_filter(is_event))
         .init();
     flush
 }
 
-/// Oldest first.
+/// Returns the events since the Unix time `second`, oldest first.
 pub(crate) fn events_since(second: u64) -> Vec<Event> {
     EVENTS.lock().iter().filter(|event| event.at_ms / 1_000 >= second).cloned().collect()
 }
 
-struct Memory;
+struct EventRecorder;
 
-impl<S: Subscriber> Layer<S> for Memory {
+impl<S: Subscriber> Layer<S> for EventRecorder {
     fn on_event(&self, line: &tracing::Event<'_>, _: Context<'_, S>) {
         static COUNTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
             register_int_counter_vec!(

@@ -1,7 +1,8 @@
-//! The text of `/metrics`: all that is in the process's registry, and the node's status as gauges.
+//! Produces the body of `/metrics`: everything in the process's Prometheus registry, plus the
+//! node's status as gauges.
 //!
-//! The gauges are made afresh for each scrape, so that none is stale and none costs anything in
-//! between.
+//! The gauges are computed for each scrape, so they are never stale and cost nothing between
+//! scrapes.
 
 use prometheus::{GaugeVec, Opts, Registry, TextEncoder};
 use service::{Mode, NodeStatus, RetryReason, Status};
@@ -16,7 +17,8 @@ const MODES: [(&str, Mode); 4] = [
 ];
 
 pub fn metrics(status: Option<&Status>) -> String {
-    // A counter that appears with its first count hides that count from `rate`.
+    // Create this counter at zero. If it first appeared with a nonzero value, Prometheus's `rate`
+    // would miss that increase.
     COUNTS.retries(RetryReason::Overloaded);
     let gauges = Gauges::default();
     if let Some(status) = status {
@@ -42,7 +44,11 @@ impl Gauges {
             .with_label_values(&[&status.seen_by, site, env!("CARGO_PKG_VERSION")])
             .set(1.0);
         self.one("ready", "1 if /readyz succeeds.", status.is_ready().into());
-        self.one("grant_epoch", "Grows with each grant.", status.grant_epoch as f64);
+        self.one(
+            "grant_epoch",
+            "The latest grant's epoch, which increases with each grant.",
+            status.grant_epoch as f64,
+        );
         let modes = self.add("mode", "1 for the cluster's mode, as this node sees it.", &["mode"]);
         for (name, mode) in MODES {
             modes.with_label_values(&[name]).set((status.mode == mode).into());
@@ -64,7 +70,7 @@ impl Gauges {
         each("peer_up", "1 if the peer completes round trips with this node.", |node| {
             Some(node.up.into())
         });
-        each("peer_ready", "1 if the peer is up, may vote, and is level.", |node| {
+        each("peer_ready", "1 if the peer is up, may vote, and is caught up.", |node| {
             Some(node.ready.into())
         });
         each(
@@ -72,12 +78,14 @@ impl Gauges {
             "Log entries that the peer lacks, over all its partitions.",
             |node| Some(node.entries_behind as f64),
         );
-        each("peer_round_trip_seconds", "From this node to the peer and back.", |node| {
-            Some(node.round_trip_us? as f64 / 1e6)
-        });
+        each(
+            "peer_round_trip_seconds",
+            "The round-trip time from this node to the peer.",
+            |node| Some(node.round_trip_us? as f64 / 1e6),
+        );
         each(
             "peer_disk_sync_seconds",
-            "A moving average of the syncs of the peer's log.",
+            "A moving average of the time that the peer takes to fsync its log.",
             |node| Some(node.disk_sync_us? as f64 / 1e6),
         );
     }
@@ -94,10 +102,14 @@ impl Gauges {
         );
         self.one(
             "partitions_leaderless",
-            "Partitions with no leader in reach.",
+            "Partitions with no leader that this node can reach.",
             count(&|it| it.is_none()),
         );
-        let term = self.add("partition_term", "Grows with each election.", &["partition"]);
+        let term = self.add(
+            "partition_term",
+            "The partition's Raft term, which increases with each election.",
+            &["partition"],
+        );
         for partition in &status.partitions {
             term.with_label_values(&[partition.id.to_string()]).set(partition.term as f64);
         }

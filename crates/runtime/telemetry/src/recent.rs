@@ -1,7 +1,8 @@
-//! The last five minutes, second by second, so that a console that has just been opened can show
-//! them.
+//! Keeps per-second statistics for the last five minutes, so that a console that has just been
+//! opened can show them.
 //!
-//! Times are kept as counts between bounds, since those add up over nodes and percentiles do not.
+//! Latencies are kept as histogram counts, because counts can be summed over nodes and percentiles
+//! cannot.
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -35,7 +36,7 @@ pub struct Recent {
     events: Vec<Event>,
 }
 
-/// What was answered here in the second that began `at` that Unix time.
+/// The calls that this node answered in the second that began at the Unix time `at`.
 #[derive(Clone, Default, Serialize)]
 struct Second {
     at: u64,
@@ -43,7 +44,8 @@ struct Second {
     declined: u64,
     retry: u64,
     reads: u64,
-    /// For each bound, and then for infinity: the transfers that took no longer.
+    /// A cumulative histogram: for each bound, and then for infinity, the number of transfers that
+    /// took no longer than that.
     within: Vec<u64>,
 }
 
@@ -79,14 +81,15 @@ impl Second {
     }
 }
 
-/// Wakes as each second ends, and never returns. `data` is the node's data directory.
-pub fn keep_watch(data: &Path, certificate_expiry: impl Fn() -> Option<i64>) {
+/// Records the statistics at the end of every second, and never returns. `data` is the node's data
+/// directory.
+pub fn record_every_second(data: &Path, certificate_expiry: impl Fn() -> Option<i64>) {
     let gauge = |name, help| register_int_gauge!(name, help).expect("the name is unique");
-    let free = gauge("meridian_disk_free_bytes", "Room left on the disk of the data directory.");
+    let free = gauge("meridian_disk_free_bytes", "Free space on the data directory's disk.");
     let size = gauge("meridian_disk_size_bytes", "The size of the disk of the data directory.");
     let expiry = gauge(
         "meridian_certificate_expiry_seconds",
-        "When this node's certificate ends, in Unix time.",
+        "When this node's certificate expires, in Unix time.",
     );
     let mut before = Second::all_so_far();
     loop {
@@ -113,7 +116,7 @@ fn keep<T>(latest: &Mutex<VecDeque<T>>, most: usize, newest: T) {
     latest.push_back(newest);
 }
 
-/// What has happened from the Unix time `since` on.
+/// Returns this node's statistics and events since the Unix time `since`.
 pub fn recent(status: Box<Status>, since: u64) -> Recent {
     let samples = SAMPLES.lock().clone();
     Recent {

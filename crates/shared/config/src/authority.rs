@@ -1,7 +1,7 @@
-//! Signs a cluster's certificates.
+//! The cluster's certificate authority.
 //!
-//! Invariant: only a node's certificate is good for serving. So no member can pose as a node, even
-//! one that controls the network.
+//! Invariant: only a node's certificate is valid for server authentication. A member therefore
+//! cannot impersonate a node, even if it controls the network.
 
 use std::fs;
 use std::path::Path;
@@ -17,9 +17,10 @@ use crate::error::OfFile;
 use crate::{Cluster, Error, Identity, Serial};
 
 const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
-/// How long a certificate lasts, unless the operator says otherwise.
+/// The default lifetime of a certificate, in days.
 pub const CERTIFICATE_DAYS: u16 = 5 * 365;
-/// A certificate is good at once, even on a machine whose clock is behind.
+/// Certificates are backdated by this much, so that they are valid immediately even on a machine
+/// whose clock is behind.
 const BACKDATING: Duration = Duration::days(1);
 
 pub(crate) struct Authority(Issuer<'static, KeyPair>);
@@ -32,13 +33,13 @@ pub(crate) struct Issued {
 
 impl Authority {
     pub fn generate(cluster: Uuid) -> Result<(Self, Issued), Error> {
-        let mut terms =
-            terms(format!("Meridian cluster {cluster}"), Vec::new(), AUTHORITY_LIFETIME)?;
-        terms.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        terms.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let mut params =
+            base_params(format!("Meridian cluster {cluster}"), Vec::new(), AUTHORITY_LIFETIME)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = KeyPair::generate()?;
-        let issued = Issued { cert: terms.self_signed(&key)?.pem(), key: key.serialize_pem() };
-        Ok((Self(Issuer::new(terms, key)), issued))
+        let issued = Issued { cert: params.self_signed(&key)?.pem(), key: key.serialize_pem() };
+        Ok((Self(Issuer::new(params, key)), issued))
     }
 
     pub fn load(Cluster { ca, ca_key, .. }: &Cluster) -> Result<Self, Error> {
@@ -59,8 +60,9 @@ impl Authority {
         Ok((serial, Issued { cert, key: key.serialize_pem() }))
     }
 
-    /// Only the key is taken from the request. Whatever name or rights it asks for are ignored.
-    pub fn grant(
+    /// Signs a certificate signing request. Only the public key is taken from the request, and any
+    /// name or extension that it asks for is ignored.
+    pub fn sign_request(
         &self,
         identity: &Identity,
         request: &Path,
@@ -79,24 +81,28 @@ impl Authority {
         days: u16,
         key: &impl PublicKeyData,
     ) -> Result<(Serial, String), Error> {
-        let mut terms = terms(identity.to_string(), hosts, Duration::days(days.into()))?;
+        let mut params = base_params(identity.to_string(), hosts, Duration::days(days.into()))?;
         let serial = Serial::random();
-        terms.serial_number = Some(serial.0.to_be_bytes().to_vec().into());
-        terms.is_ca = IsCa::ExplicitNoCa;
-        terms.use_authority_key_identifier_extension = true;
-        terms.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        terms.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        params.serial_number = Some(serial.0.to_be_bytes().to_vec().into());
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if matches!(identity, Identity::Node(_)) {
-            terms.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        Ok((serial, terms.signed_by(key, &self.0)?.pem()))
+        Ok((serial, params.signed_by(key, &self.0)?.pem()))
     }
 }
 
-fn terms(name: String, hosts: Vec<String>, lifetime: Duration) -> Result<CertificateParams, Error> {
-    let mut terms = CertificateParams::new(hosts)?;
-    terms.distinguished_name.push(DnType::CommonName, name);
-    terms.not_before = OffsetDateTime::now_utc() - BACKDATING;
-    terms.not_after = OffsetDateTime::now_utc() + lifetime;
-    Ok(terms)
+fn base_params(
+    name: String,
+    hosts: Vec<String>,
+    lifetime: Duration,
+) -> Result<CertificateParams, Error> {
+    let mut params = CertificateParams::new(hosts)?;
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.not_before = OffsetDateTime::now_utc() - BACKDATING;
+    params.not_after = OffsetDateTime::now_utc() + lifetime;
+    Ok(params)
 }

@@ -1,4 +1,4 @@
-//! What a certificate says of itself.
+//! Parses the identity, serial number and expiry of a certificate.
 
 use std::fmt;
 use std::path::Path;
@@ -21,14 +21,15 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// The other end's. Only a finished handshake makes what it says true.
+    /// Returns the certificate that the other end of the connection presented. It is authenticated
+    /// only after the handshake has finished.
     pub fn of_peer(connection: &CommonState) -> Option<Self> {
         Self::parse(connection.peer_certificates()?.first()?)
     }
 
     pub fn load(path: &Path) -> Result<Self, Error> {
         Self::parse(&read(path)?)
-            .ok_or("no Meridian cluster issued it")
+            .ok_or("it was not issued by a Meridian cluster")
             .of_file("read the certificate", path)
     }
 
@@ -48,14 +49,15 @@ pub(crate) fn read(path: &Path) -> Result<CertificateDer<'static>, Error> {
     CertificateDer::from_pem_file(path).of_file("read the certificate", path)
 }
 
-/// Tells one certificate from every other, of the same holder too. It is written as `openssl`
-/// writes it.
+/// A certificate's serial number, which is unique even among one holder's certificates. It is
+/// formatted as `openssl` formats it.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Serial(pub(crate) u128);
 
 impl Serial {
-    /// The first bits are fixed so that every tool shows all 32 digits, and no sign.
+    /// Returns a random serial number. The top two bits are fixed, so that every tool shows it as
+    /// 32 digits with no sign.
     #[cfg(feature = "authority")]
     pub(crate) fn random() -> Self {
         Self(rand::random::<u128>() >> 2 | 1 << 126)

@@ -1,4 +1,4 @@
-//! Creates a cluster's files, in directories named for who gets them.
+//! Creates a cluster's files, in one directory for each kind of recipient.
 //!
 //! ```text
 //! cluster.json  ca.pem    everyone; no secrets
@@ -20,20 +20,22 @@ use crate::node::check_layout;
 use crate::{Cluster, Credentials, Error, Identity, NodePlan, new_ledger_id};
 
 impl Cluster {
-    /// Writes the cluster file `file`, and beside it the certificates and keys. It overwrites
-    /// nothing. The nodes' data directories are named, and left for the caller to found.
+    /// Writes the cluster file `file`, with the certificates and keys next to it. It overwrites
+    /// nothing. It chooses the paths of the nodes' data directories, but the caller must bootstrap
+    /// them.
     pub fn create(
         file: &Path,
         partitions: NonZeroU16,
         nodes: Vec<NodePlan>,
     ) -> Result<Self, Error> {
-        let cluster = Self::reserve(file, partitions, nodes)?;
-        cluster.found_authority()?;
-        cluster.complete(rand::random())
+        let cluster = Self::plan(file, partitions, nodes)?;
+        cluster.create_authority()?;
+        cluster.write_key_and_save(rand::random())
     }
 
-    /// Fails unless the layout is good and its places are free. It writes nothing.
-    pub(crate) fn reserve(
+    /// Builds the cluster's description without writing anything. Fails if the layout is invalid,
+    /// or if one of its files already exists.
+    pub(crate) fn plan(
         file: &Path,
         partitions: NonZeroU16,
         nodes: Vec<NodePlan>,
@@ -55,7 +57,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    pub(crate) fn found_authority(&self) -> Result<(), Error> {
+    pub(crate) fn create_authority(&self) -> Result<(), Error> {
         let (authority, issued) = Authority::generate(self.id)?;
         replace(&self.ca_key, &issued.key, SECRET)?;
         replace(&self.ca, &issued.cert, PUBLIC)?;
@@ -65,7 +67,7 @@ impl Cluster {
             .try_for_each(|holder| self.issue_by(&authority, &holder, CERTIFICATE_DAYS).map(drop))
     }
 
-    pub(crate) fn complete(self, placement_key: [u8; 16]) -> Result<Self, Error> {
+    pub(crate) fn write_key_and_save(self, placement_key: [u8; 16]) -> Result<Self, Error> {
         replace(
             &self.placement_key,
             &format!("{:032x}\n", u128::from_be_bytes(placement_key)),

@@ -1,4 +1,4 @@
-//! What can be wrong with a cluster's files.
+//! The errors for a cluster's configuration files and certificates.
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -8,8 +8,8 @@ use ledger::MemberId;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(
-        "{0}. This cluster file is the old ledger's. Get the new one from the operator, or adopt the new ledger \
-         with `meridian machines refresh`"
+        "{0}. This cluster file is the old ledger's. Get the new file from the operator, or adopt \
+         the new ledger with `meridian machines refresh`"
     )]
     LedgerChanged(#[from] crate::LedgerChanged),
     #[error("cannot {action} {}: {problem}", path.display())]
@@ -25,7 +25,8 @@ pub enum Error {
     )]
     UnknownMember(MemberId),
     #[error(
-        "there is no key at {0}; run this on a machine that has one, and say whose with --as NAME or --member N"
+        "there is no key at {0}; run this on a machine that has a key, and choose whose key to \
+         use with --as NAME or --member N"
     )]
     KeyElsewhere(PathBuf),
     #[cfg(feature = "authority")]
@@ -33,7 +34,7 @@ pub enum Error {
     Certificate(#[from] rcgen::Error),
 }
 
-/// Names the file in any error about it.
+/// Adds the action and the file's path to an error.
 pub(crate) trait OfFile<T> {
     fn of_file(self, action: &'static str, path: &Path) -> Result<T, Error>;
 }

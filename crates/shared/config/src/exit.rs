@@ -1,11 +1,11 @@
-//! Ending a process whose other threads may be in a TLS handshake.
+//! Exits a process whose other threads may be in a TLS handshake.
 //!
-//! An ordinary exit frees the TLS library's random generator, and the next handshake then aborts
-//! the process. Whoever watches it would see a crash in place of its exit status.
+//! A normal exit frees the TLS library's random number generator, and a handshake on another thread
+//! then aborts the process. A supervisor would see a crash instead of the exit status.
 
 use std::io::{self, Write};
 
-/// Runs no library's clean-up.
+/// Flushes stdout, and exits without running any library's exit handlers.
 pub fn exit(status: i32) -> ! {
     let _ = io::stdout().flush();
     signal_hook::low_level::exit(status)

@@ -1,12 +1,13 @@
-//! Puts a failed connection in an operator's words.
+//! Explains a failed connection in terms that an operator can act on.
 //!
-//! "Invalid peer certificate: UnknownIssuer" is true, but does not say which file to look at.
+//! For example, "Invalid peer certificate: UnknownIssuer" is accurate, but does not say which file
+//! to check.
 
 use std::io::{self, ErrorKind};
 
 use rustls::{AlertDescription as Alert, CertificateError as Fault};
 
-/// The likely cause, where there is one, and then the error itself.
+/// Returns the likely cause, if one is known, followed by the error itself.
 pub fn explain(error: &io::Error) -> String {
     let of_tls = error.get_ref().and_then(|inner| inner.downcast_ref()).and_then(tls_cause);
     match of_tls.or_else(|| network_cause(error.kind())) {
@@ -19,10 +20,10 @@ fn network_cause(kind: ErrorKind) -> Option<&'static str> {
     Some(match kind {
         ErrorKind::ConnectionRefused => "it is not running, or is still reading its disk",
         ErrorKind::TimedOut | ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable => {
-            "its machine is down, or a firewall or a cut link is in the way"
+            "its machine is down, or a firewall or a network failure is blocking the connection"
         }
         ErrorKind::WouldBlock => {
-            "it took the connection and then said nothing, so it may be frozen"
+            "it accepted the connection but did not respond, so it may be frozen"
         }
         _ => return None,
     })
@@ -38,19 +39,20 @@ fn tls_cause(error: &rustls::Error) -> Option<&'static str> {
             "another node answers at that address, so check the cluster file"
         }
         InvalidCertificate(Fault::ExpiredContext { .. } | Fault::NotValidYetContext { .. }) => {
-            "its certificate is out of date, or this machine's clock is wrong"
+            "its certificate has expired or is not valid yet, or this machine's clock is wrong"
         }
         AlertReceived(Alert::UnknownCA | Alert::DecryptError) => {
-            "it takes the certificate in use here for another cluster's; use one of this cluster's"
+            "it rejected the certificate in use here as another cluster's; use one of this \
+             cluster's certificates"
         }
         AlertReceived(Alert::CertificateExpired) => {
-            "the certificate in use here is out of date, or that machine's clock is wrong"
+            "the certificate in use here has expired, or that machine's clock is wrong"
         }
         AlertReceived(Alert::AccessDenied) => {
-            "the certificate in use here is not of a kind for that port"
+            "the certificate in use here is the wrong kind for that port"
         }
         AlertReceived(Alert::NoApplicationProtocol) | NoApplicationProtocol => {
-            "the members' port and the peers' have been mixed up"
+            "the API port and the peer port have been mixed up"
         }
         _ => return None,
     })

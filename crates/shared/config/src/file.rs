@@ -1,7 +1,7 @@
 //! Reads and writes the cluster file.
 //!
-//! In the file a path may be relative to the file, so that its directory can be copied anywhere. In
-//! memory every path is absolute, so that nobody has to remember to resolve one.
+//! In the file, a path may be relative to the file itself, so that the directory can be copied
+//! anywhere. In memory every path is absolute, so that no caller has to resolve one.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -23,29 +23,32 @@ pub struct Cluster {
     /// Where this was loaded from, and is saved to.
     #[serde(skip)]
     pub file: PathBuf,
-    /// The ledger ID. It tells this cluster's data directories, nodes and answers from any other's.
+    /// The ledger ID, which distinguishes this cluster's data directories, nodes and responses from
+    /// any other's.
     pub id: Uuid,
     /// Present if this ledger was recovered or restored from another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predecessor: Option<Predecessor>,
     pub partitions: NonZeroU16,
-    /// The certificate that signed all the others.
+    /// The certificate authority's certificate, which has signed all the others.
     pub ca: PathBuf,
-    /// Needed only to issue certificates.
+    /// The certificate authority's private key, which is needed only to issue certificates.
     pub ca_key: PathBuf,
-    /// Needed only by the nodes of the two sites.
+    /// The secret key of the hash that assigns accounts and IDs to partitions. Only the nodes of
+    /// the two sites need it.
     pub placement_key: PathBuf,
     /// The operator that the cluster was created with. Others have their files in `operator/`.
     pub operator: Credentials,
     /// See [`Self::acting_as`].
     #[serde(skip)]
     pub acting_operator: Option<Credentials>,
-    /// The version of the topology that `nodes` shows. At 0 their order gives each its number and
-    /// its replicas.
+    /// The version of the topology that `nodes` reflects. At version 0, the order of `nodes`
+    /// determines each node's number and replicas.
     #[serde(default)]
     pub topology_version: u64,
     pub nodes: Vec<Node>,
-    /// Needed only to act as a member. Nodes trust the certificate, and never read this list.
+    /// The members' certificates and keys, which are needed only to act as a member. Nodes trust
+    /// the certificate itself, and never read this list.
     #[serde(default)]
     pub members: BTreeMap<MemberId, Credentials>,
 }
@@ -62,7 +65,8 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Replaces the file in one step, so that a reader or a crash finds either the old or the new.
+    /// Replaces the file atomically, so that a reader, or a restart after a crash, finds either the
+    /// old contents or the new.
     pub fn save(&self) -> Result<(), Error> {
         let mut portable = self.clone();
         for path in portable.paths() {
@@ -79,7 +83,7 @@ impl Cluster {
         self.file.parent().unwrap_or(&self.file)
     }
 
-    /// Where a recovery keeps this file as it was under an earlier ledger ID.
+    /// Returns the path at which a recovery keeps this file's version for an earlier ledger ID.
     pub fn file_of_earlier_ledger(&self, ledger: Uuid) -> PathBuf {
         self.file.with_extension(format!("{ledger}.json"))
     }
@@ -91,7 +95,7 @@ impl Cluster {
         })
     }
 
-    /// Every node but the witness.
+    /// Returns every node except the witness.
     pub fn data_nodes(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.site != Site::Witness)
     }

@@ -1,4 +1,4 @@
-//! Writes small files whole.
+//! Replaces small files atomically.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -14,7 +14,8 @@ pub(crate) const PUBLIC: u32 = 0o644;
 #[cfg(feature = "authority")]
 pub(crate) const SECRET: u32 = 0o600;
 
-/// A reader, or a start after a power loss, finds either the old or the new.
+/// Replaces a file atomically and durably. A reader, or a restart after a power loss, finds either
+/// the old contents or the new.
 pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     let replace = || -> io::Result<()> {
         let draft = draft(path, text, mode)?;
@@ -25,7 +26,7 @@ pub(crate) fn replace(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     replace().of_file("write", path)
 }
 
-/// The same for a reader, but without the wait for the disk. For what can be made again.
+/// Replaces a file atomically, but does not sync it. Use it for files that can be created again.
 #[cfg(feature = "authority")]
 pub(crate) fn replace_unsynced(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     draft(path, text, mode)

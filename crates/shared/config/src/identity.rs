@@ -1,11 +1,12 @@
-//! Whom a certificate names.
+//! The identity of a certificate's holder.
 
 use std::fmt;
 
 use ledger::{MemberId, OperatorName};
 use service::Caller;
 
-/// Written in a certificate's common name, as `member 7`, `operator alice` or `node a1`.
+/// A certificate's holder. It is stored in the common name, as `member 7`, `operator alice` or
+/// `node a1`.
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Identity {
     Member(MemberId),
@@ -25,7 +26,7 @@ impl Identity {
         }
     }
 
-    /// Its rights on the API port. A node has none.
+    /// Returns the caller that this identity acts as on the API port. A node may not use that port.
     pub fn caller(&self) -> Option<Caller> {
         match *self {
             Self::Member(member) => Some(Caller::Member(member)),

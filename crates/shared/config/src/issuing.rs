@@ -1,7 +1,9 @@
-//! Issues certificates to a cluster's members, operators and nodes, and keeps a register of them.
+//! Issues certificates to a cluster's members, operators and nodes, and keeps a copy of each in
+//! `issued/`.
 //!
-//! A holder's files have its newest certificate. Those before it stay good until they are revoked,
-//! so that it can change over in its own time. The register is what finds them again.
+//! A holder's files contain its newest certificate. Its earlier certificates stay valid until they
+//! are revoked, so that it can switch when it is ready. The copies in `issued/` are how those
+//! earlier certificates are found for revocation.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -21,8 +23,9 @@ impl Cluster {
         &mut self,
         members: impl IntoIterator<Item = MemberId>,
     ) -> Result<(), Error> {
-        let lacking = members.into_iter().filter(|member| !self.members.contains_key(member));
-        self.issue(&lacking.map(Identity::Member).collect(), CERTIFICATE_DAYS)
+        let without_certificate =
+            members.into_iter().filter(|member| !self.members.contains_key(member));
+        self.issue(&without_certificate.map(Identity::Member).collect(), CERTIFICATE_DAYS)
     }
 
     /// Puts a new key and certificate in each holder's files, and saves the cluster file.
@@ -37,26 +40,26 @@ impl Cluster {
         self.save()
     }
 
-    /// Certifies the key in a member's own request, so that nobody else ever holds it. Saves the
-    /// cluster file.
-    pub fn grant(
+    /// Signs a member's own certificate signing request, so that no one else ever holds its private
+    /// key, and saves the cluster file.
+    pub fn sign_request(
         &mut self,
         member: MemberId,
         request: &Path,
         days: u16,
     ) -> Result<Credentials, Error> {
         let holder = Identity::Member(member);
-        let (serial, cert) = Authority::load(self)?.grant(&holder, request, days)?;
+        let (serial, cert) = Authority::load(self)?.sign_request(&holder, request, days)?;
         let files = self.files_of(&holder)?;
-        self.enrol(serial, &cert)?;
+        self.record_issued(serial, &cert)?;
         replace_unsynced(&files.cert, &cert, PUBLIC)?;
         self.members.insert(member, files.clone());
         self.save().map(|()| files)
     }
 
-    /// Fails unless this machine could join, in place of any of its name, and be given a
-    /// certificate here.
-    pub fn check_newcomer(&self, plan: &NodePlan) -> Result<(), Error> {
+    /// Checks that this machine could be added, replacing any machine with the same name, and that
+    /// the certificate authority's key is here to issue its certificate.
+    pub fn check_new_machine(&self, plan: &NodePlan) -> Result<(), Error> {
         let mut next = self.clone();
         next.nodes.retain(|node| node.name != plan.name);
         next.nodes.push(plan.clone().lay_out(&self.file));
@@ -73,7 +76,7 @@ impl Cluster {
             let why = format!("{} is not the witness; replace it after the recovery", plan.name);
             return Err(Error::Layout(why));
         }
-        self.check_newcomer(&plan)?;
+        self.check_new_machine(&plan)?;
         Self { file: self.file_of_earlier_topology(self.topology_version), ..self.clone() }
             .save()?;
         self.topology_version += 1;
@@ -88,8 +91,8 @@ impl Cluster {
         self.file.with_extension(format!("version-{version}.json"))
     }
 
-    fn enrol(&self, serial: Serial, cert: &str) -> Result<(), Error> {
-        replace_unsynced(&self.register().join(format!("{serial}.pem")), cert, PUBLIC)
+    fn record_issued(&self, serial: Serial, cert: &str) -> Result<(), Error> {
+        replace_unsynced(&self.issued_dir().join(format!("{serial}.pem")), cert, PUBLIC)
     }
 
     pub(crate) fn issue_by(
@@ -105,7 +108,7 @@ impl Cluster {
         };
         let (serial, Issued { cert, key }) = authority.issue(to, hosts, days)?;
         let files = self.files_of(to)?;
-        self.enrol(serial, &cert)?;
+        self.record_issued(serial, &cert)?;
         replace_unsynced(&files.key, &key, SECRET)?;
         replace_unsynced(&files.cert, &cert, PUBLIC)?;
         Ok(files)
@@ -119,7 +122,7 @@ impl Cluster {
         }
     }
 
-    /// Where a holder's newest certificate is, or would be.
+    /// Returns the paths of a holder's newest certificate and key, whether or not they exist.
     pub fn files_of(&self, holder: &Identity) -> Result<Credentials, Error> {
         Ok(match holder {
             Identity::Member(member) => self.members.get(member).cloned().unwrap_or_else(|| {
@@ -130,18 +133,19 @@ impl Cluster {
         })
     }
 
-    /// Makes this the operator whose certificate is used. The cluster file is not changed by it.
+    /// Selects the operator whose certificate is used. This does not change the cluster file.
     pub fn acting_as(self, name: OperatorName) -> Self {
         Self { acting_operator: Some(self.files_of_operator(name)), ..self }
     }
 
-    /// Every certificate that was issued from this directory, by holder and then by expiry.
+    /// Returns every certificate that was issued from this directory, sorted by holder and then by
+    /// expiry.
     pub fn issued(&self) -> Result<Vec<Certificate>, Error> {
-        const ACTION: &str = "read the register of certificates";
-        let register = self.register();
+        const ACTION: &str = "list the issued certificates in";
+        let issued_dir = self.issued_dir();
         let mut issued = Vec::new();
-        for entry in fs::read_dir(&register).of_file(ACTION, &register)? {
-            let path = entry.of_file(ACTION, &register)?.path();
+        for entry in fs::read_dir(&issued_dir).of_file(ACTION, &issued_dir)? {
+            let path = entry.of_file(ACTION, &issued_dir)?.path();
             if path.extension().is_some_and(|extension| extension == "pem") {
                 issued.push(Certificate::load(&path)?);
             }
@@ -157,7 +161,7 @@ impl Cluster {
         Credentials::named(&self.directory().join("operator"), &name.to_string())
     }
 
-    pub(crate) fn register(&self) -> PathBuf {
+    pub(crate) fn issued_dir(&self) -> PathBuf {
         self.directory().join("issued")
     }
 }

@@ -1,8 +1,8 @@
-//! The ledger ID, which names one history of the ledger, and the record of which history it
+//! The ledger ID, which names one history of the ledger, and the record of which ledger it
 //! replaced.
 //!
-//! A recovery or a restore may give up acknowledged transfers, so its result gets a new ID. The IDs
-//! are ordered, which lets a client that hears from both old and new machines tell which ones are
+//! A recovery or a restore may lose acknowledged transfers, so the resulting ledger gets a new ID.
+//! The IDs are ordered, so a client that reaches both old and new machines can tell which are
 //! obsolete.
 
 use std::fmt;
@@ -59,8 +59,9 @@ pub struct LedgerChanged {
 }
 
 impl LedgerChanged {
-    /// `predecessor` is that of `new`. Its loss holds only for a caller that was using that very
-    /// ledger: one that has missed an earlier recovery may have lost more.
+    /// Describes the change from `old` to `new`, where `predecessor` is the ledger that `new`
+    /// replaced. The recorded loss applies only if `old` is that predecessor. A caller that missed
+    /// an earlier recovery may have lost more, so its loss is unknown.
     pub fn between(old: Uuid, new: Uuid, predecessor: Option<Predecessor>) -> Self {
         let loss = predecessor.filter(|it| it.ledger == old).map_or(Loss::Unknown, |it| it.loss);
         Self { old, new, loss }
@@ -86,7 +87,8 @@ impl Loss {
         self.resend_since().unwrap_or_else(|| self.name().into())
     }
 
-    /// A value that cannot be read is taken for the worst case.
+    /// Parses the value of [`LOSS_HEADER`]. A value that cannot be parsed means an unknown loss,
+    /// which is the worst case.
     pub fn from_header(text: &str) -> Self {
         match text {
             "nothing" => Self::Nothing,

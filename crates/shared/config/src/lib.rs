@@ -1,19 +1,21 @@
-//! The cluster file, the certificates that say who is who, and the policy that revokes and limits
-//! them.
+//! The cluster file, the certificates that identify nodes and callers, and the policy: revocations,
+//! rate limits, drains and evictions.
 //!
-//! One JSON file describes a cluster to its nodes, its operators and its members, in production and
-//! in a lab alike. It holds no secret, only the paths of secrets, and each is read only when it is
-//! needed. So every machine gets the same file and just the keys that are its own.
+//! One JSON file describes a cluster to its nodes, operators and members, both in production and in
+//! a lab. It contains no secrets, only their paths, and each secret is read only when it is needed.
+//! Every machine therefore gets the same file, and only its own keys.
 //!
 //! Creating a cluster and issuing certificates need the `authority` feature, which a bank's client
-//! leaves off.
+//! does not enable.
 
 #[cfg(feature = "authority")]
 mod authority;
+mod cert_reload;
 mod certificate;
 #[cfg(feature = "authority")]
 mod create;
 mod credentials;
+mod drain_check;
 mod error;
 mod exit;
 mod explain;
@@ -25,12 +27,10 @@ mod issuing;
 mod ledger_id;
 mod machines;
 mod node;
-mod objection;
-mod own;
 mod policy;
 mod policy_file;
 #[cfg(feature = "authority")]
-mod succession;
+mod restore;
 mod tls;
 
 #[cfg(feature = "authority")]

@@ -1,4 +1,5 @@
-//! Keeps the cluster file's list of nodes in step with the cluster, which has the last word on it.
+//! Updates the cluster file's list of nodes from the running cluster's topology, which is the
+//! source of truth.
 
 use service::{NodeStatus, Status};
 
@@ -6,9 +7,11 @@ use crate::node::check_layout;
 use crate::{Cluster, Error, LedgerChanged, Loss, Node, NodePlan, Predecessor};
 
 impl Cluster {
-    /// Takes the machines from a status, unless that is older than this. It saves nothing.
+    /// Takes the list of machines from `status`, if its topology is newer than this file's. It does
+    /// not save the file.
     ///
-    /// A machine that is here already keeps its entry, and a replacement keeps the paths.
+    /// A machine that is already listed keeps its entry, and a replacement machine keeps the paths
+    /// of the machine that it replaced.
     pub fn follow(&mut self, status: &Status) -> Result<(), Error> {
         if status.topology_version > self.topology_version {
             *self = self.with_machines_of(status)?;
@@ -16,9 +19,9 @@ impl Cluster {
         Ok(())
     }
 
-    /// Takes the ID of the ledger that has replaced this one, and the machines from a status of
-    /// that ledger. Its topology may have a lower version, since a restore begins again at 0. It
-    /// saves nothing.
+    /// Switches to the ledger that has replaced this one, and takes the machines from a status of
+    /// that ledger. The new topology may have a lower version, because a restore starts again at 0.
+    /// It does not save the file.
     pub fn adopt(&mut self, change: LedgerChanged, status: &Status) -> Result<(), Error> {
         let LedgerChanged { old, new, loss } = change;
         let predecessor = (loss != Loss::Unknown).then_some(Predecessor { ledger: old, loss });

@@ -1,4 +1,4 @@
-//! One machine of a cluster, and the rules for a list of them.
+//! One node's entry in the cluster file, and the validation of the list of nodes.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,7 +13,8 @@ use crate::{Credentials, Error};
 
 const SITE_MACHINES_MIN: usize = 3;
 const NODES_MAX: usize = 63;
-/// Each pair of partitions has a channel, so a slip of the finger here would not be survived.
+/// Each pair of partitions has a channel, so the cost grows quadratically. This limit catches a
+/// typing mistake that would make the cluster unusable.
 const PARTITIONS_MAX: u16 = 256;
 const NAME_LENGTH_MAX: usize = 32;
 
@@ -21,8 +22,8 @@ const NAME_LENGTH_MAX: usize = 32;
 pub struct Node {
     pub name: String,
     pub site: Site,
-    /// The version of the topology that brought this machine in, which tells it from one that it
-    /// replaced.
+    /// The version of the topology in which this machine joined. It distinguishes the machine from
+    /// an earlier one with the same name.
     #[serde(default)]
     pub since: u64,
     /// Where members and operators reach it, as `HOST:PORT`.
@@ -33,7 +34,7 @@ pub struct Node {
     pub key: PathBuf,
     /// The directory that holds its whole durable state.
     pub data: PathBuf,
-    /// Its process, in a lab.
+    /// The node's process ID, which only a lab records.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid: Option<u32>,
 }
@@ -51,7 +52,7 @@ impl Node {
         Credentials { cert: self.cert.clone(), key: self.key.clone() }
     }
 
-    /// Every name that its certificate vouches for.
+    /// Returns the host names and addresses that go in the node's certificate.
     #[cfg(feature = "authority")]
     pub(crate) fn certified_names(&self) -> Vec<String> {
         let hosts = [&self.api, &self.peer].into_iter().filter_map(|address| host(address));
@@ -74,7 +75,7 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
-    /// With its files beside the cluster file.
+    /// Returns the node's entry, with its files in `nodes/NAME/` next to the cluster file.
     pub(crate) fn lay_out(self, file: &Path) -> Node {
         let Self { name, site, api, peer } = self;
         let directory = file.with_file_name("nodes").join(&name);
@@ -83,12 +84,12 @@ impl NodePlan {
     }
 }
 
-/// As [`Node::server_name`], for a node that is in no cluster file.
+/// Returns the same name as [`Node::server_name`], for a node that is not in the cluster file.
 pub fn server_name(name: &str) -> Option<ServerName<'static>> {
     dns_name(name).try_into().ok()
 }
 
-/// No real host can have a name under `.invalid`.
+/// Returns a node's TLS name. It is under `.invalid`, so it cannot be the name of a real host.
 fn dns_name(name: &str) -> String {
     format!("{name}.node.meridian.invalid")
 }
@@ -166,7 +167,8 @@ pub fn check_name(name: &str) -> Result<(), String> {
     let plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
     if !plain || !(1..=NAME_LENGTH_MAX).contains(&name.len()) || name.trim_matches('-') != name {
         return Err(format!(
-            "{name:?} cannot name a node; use up to {NAME_LENGTH_MAX} small letters, digits and inner hyphens"
+            "{name:?} cannot name a node; use up to {NAME_LENGTH_MAX} lower-case letters, digits \
+             and hyphens, with no hyphen at either end"
         ));
     }
     Ok(())

@@ -1,12 +1,13 @@
-//! What operators have decreed outside the ledger: which certificates are revoked, each member's
-//! limits, which nodes are drained, and which site is evicted.
+//! The policy, which operators set outside the ledger: the revoked certificates, the members' rate
+//! limits, the drained nodes and the evicted site.
 //!
-//! It is kept out of the ledger's log on purpose. A stolen key must be shut out even while the
-//! cluster has no quorum, and by the witness, which is sent no entries. It needs no order either: a
-//! revocation is never undone, and of two decrees on anything else the later wins.
+//! The policy is deliberately not in the Raft log. A stolen key must be rejected even while the
+//! cluster has no quorum, and also by the witness, which receives no log entries. The policy needs
+//! no total order either, because it is a CRDT: a revocation is never undone, and for every other
+//! setting the last writer wins.
 //!
-//! Invariant: `merge` loses no revocation, and copies that have merged the same things are equal,
-//! in whatever order they did.
+//! Invariant: `merge` never loses a revocation, and two copies that have merged the same changes
+//! are equal, whatever the order of the merges.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -22,9 +23,9 @@ use crate::{Serial, Site};
 pub struct Policy {
     pub revoked: BTreeMap<Serial, Stamp>,
     pub limits: BTreeMap<Limited, LimitSet>,
-    /// By the node's name.
+    /// Whether each node is drained, by the node's name.
     pub drained: BTreeMap<String, Versioned<bool>>,
-    /// One decree for both sites, so that no merge can evict the two.
+    /// The evicted site. It is a single setting, so that no merge can evict both sites.
     pub evicted: Option<Versioned<Eviction>>,
 }
 
@@ -34,13 +35,13 @@ pub struct Policy {
 pub struct Amendment {
     pub revoke: Vec<Serial>,
     pub limits: BTreeMap<Limited, Limit>,
-    /// By the node's name. `false` undoes it.
+    /// The nodes to drain, by name. `false` undoes a drain.
     pub drain: BTreeMap<String, bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub evict: Option<Eviction>,
 }
 
-/// The greater is the later.
+/// A value with the stamp of the change that set it. A later change compares as greater.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Versioned<T> {
     pub set: Stamp,
@@ -55,31 +56,31 @@ pub enum Eviction {
     None,
 }
 
-/// When something was decreed, in milliseconds since 1970 by some node's clock, and by whom.
+/// When a change was made, in Unix milliseconds by some node's clock, and by which operator.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Stamp {
     pub at_ms: u64,
     pub by: OperatorName,
 }
 
-/// Calls a second, at each node. A member that has no rate of its own has the default's, if there
-/// is one.
+/// Rate limits, in calls a second at each node. If a member has no rate of its own, the default
+/// rate applies, if one is set.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct Limit {
     pub transfers_per_s: Option<NonZeroU32>,
-    /// Every call that is not a transfer.
+    /// The limit for every call that is not a transfer.
     pub reads_per_s: Option<NonZeroU32>,
 }
 
-/// The greater is the later.
+/// A limit with the stamp of the change that set it. A later change compares as greater.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct LimitSet {
     pub set: Stamp,
     pub limit: Limit,
 }
 
-/// Whom a limit is for. It is written as `default` or as a member's number.
+/// The member that a limit applies to. It is written as `default` or as a member's number.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(into = "String", try_from = "String")]
 pub enum Limited {
@@ -93,7 +94,7 @@ impl Policy {
     }
 
     pub fn limit_of(&self, member: MemberId) -> Limit {
-        let of = |whom| self.limits.get(&whom).map(|set| set.limit).unwrap_or_default();
+        let of = |target| self.limits.get(&target).map(|set| set.limit).unwrap_or_default();
         let (own, default) = (of(Limited::Member(member)), of(Limited::Default));
         Limit {
             transfers_per_s: own.transfers_per_s.or(default.transfers_per_s),
@@ -105,9 +106,9 @@ impl Policy {
         for serial in revoke {
             self.revoked.entry(serial).or_insert(stamp);
         }
-        for (whom, limit) in limits {
-            let set = stamp.after(self.limits.get(&whom).map(|old| old.set));
-            self.limits.insert(whom, LimitSet { set, limit });
+        for (target, limit) in limits {
+            let set = stamp.after(self.limits.get(&target).map(|old| old.set));
+            self.limits.insert(target, LimitSet { set, limit });
         }
         for (name, value) in drain {
             let set = stamp.after(self.drained.get(&name).map(|old| old.set));
@@ -123,19 +124,19 @@ impl Policy {
         for (serial, stamp) in other.revoked {
             self.revoked.entry(serial).and_modify(|ours| *ours = stamp.min(*ours)).or_insert(stamp);
         }
-        for (whom, set) in other.limits {
-            self.limits.entry(whom).and_modify(|ours| *ours = set.max(*ours)).or_insert(set);
+        for (target, set) in other.limits {
+            self.limits.entry(target).and_modify(|ours| *ours = set.max(*ours)).or_insert(set);
         }
-        for (name, decree) in other.drained {
-            self.drained.entry(name).and_modify(|ours| *ours = decree.max(*ours)).or_insert(decree);
+        for (name, theirs) in other.drained {
+            self.drained.entry(name).and_modify(|ours| *ours = theirs.max(*ours)).or_insert(theirs);
         }
         self.evicted = self.evicted.max(other.evicted);
     }
 }
 
 impl Stamp {
-    /// A decree must outrank the one that it replaces, even if that was stamped by a clock that is
-    /// ahead.
+    /// Returns this stamp, moved later than `old` if necessary. A change must win over the one that
+    /// it replaces, even if that was stamped by a clock that is ahead.
     fn after(self, old: Option<Self>) -> Self {
         Self { at_ms: self.at_ms.max(old.map_or(0, |old| old.at_ms.saturating_add(1))), ..self }
     }
@@ -160,16 +161,16 @@ impl TryFrom<String> for Limited {
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let member = text.parse::<u64>().ok().and_then(|number| number.try_into().ok());
-        let whom = member.map_or(Self::Default, Self::Member);
-        (whom.to_string() == text)
-            .then_some(whom)
-            .ok_or("a limit is for a member's number, or the default")
+        let target = member.map_or(Self::Default, Self::Member);
+        (target.to_string() == text)
+            .then_some(target)
+            .ok_or("expected a member's number, or `default`")
     }
 }
 
 impl From<Limited> for String {
-    fn from(whom: Limited) -> Self {
-        whom.to_string()
+    fn from(target: Limited) -> Self {
+        target.to_string()
     }
 }
 

@@ -1,7 +1,8 @@
-//! One node's copy of the policy: on its disk, and in view of all that enforces it.
+//! One node's copy of the policy, which is stored on disk and published to the code that enforces
+//! it.
 //!
-//! The file is a line with a checksum, and then JSON. Every peer has a copy, and hands it over
-//! before anything else, so a file that is old, damaged or gone is soon made good.
+//! The file is one line with a checksum, followed by JSON. Every peer has a copy, and sends it
+//! first on each new connection, so a file that is stale, damaged or missing is soon repaired.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -16,12 +17,12 @@ use crate::{Error, Policy, Serial};
 pub struct PolicyFile {
     path: PathBuf,
     current: watch::Sender<Arc<Policy>>,
-    /// What the disk is known to hold. Whoever changes the policy holds this lock.
+    /// The policy that is known to be on disk. This lock is held throughout a change.
     saved: Mutex<Arc<Policy>>,
 }
 
 impl PolicyFile {
-    /// Reads it from a node's data directory, which need not exist until the first change.
+    /// Reads the policy from a node's data directory, which need not exist until the first change.
     pub fn open(directory: &Path) -> Result<Self, Error> {
         let path = directory.join("policy");
         let policy = Arc::new(match fs::read(&path) {
@@ -42,12 +43,13 @@ impl PolicyFile {
         self.current.subscribe()
     }
 
-    /// Returns once the certificate is revoked, which may be at once or never.
+    /// Waits until the certificate is revoked. It returns immediately if it already is.
     pub async fn revocation_of(&self, serial: Serial) {
         let _ = self.watch().wait_for(|policy| policy.is_revoked(serial)).await;
     }
 
-    /// Blocks until the change is on disk. It is in force before that, and even if the disk fails.
+    /// Applies a change, and blocks until it is on disk. The change takes effect before it is
+    /// written, and stays in effect even if the write fails.
     pub fn change(&self, change: impl FnOnce(&mut Policy)) -> Result<Arc<Policy>, Error> {
         let mut saved = self.saved.lock().unwrap_or_else(PoisonError::into_inner);
         let mut policy = self.current();

@@ -1,8 +1,10 @@
-//! The mutual-TLS settings of both ends of both ports. TLS 1.3 only.
+//! The mutual-TLS settings for clients and servers of the API port and the peer port. Only TLS 1.3
+//! is used.
 //!
-//! Invariant: the handshake itself keeps the two ports apart. Only nodes get into the peer port,
-//! and only members and operators into the API port, so no later check can be forgotten. Revocation
-//! is not checked here: it must end open connections too, so whoever holds one watches for it.
+//! Invariant: the handshake itself enforces who may use each port. Only nodes can connect to the
+//! peer port, and only members and operators to the API port, so there is no later check that could
+//! be forgotten. Revocation is not checked here. It must also close connections that are already
+//! open, so the owner of each connection watches for it.
 
 use std::sync::Arc;
 
@@ -16,8 +18,8 @@ use rustls::{
 };
 use service::Caller;
 
+use crate::cert_reload::{OwnCertificate, provider};
 use crate::error::OfFile;
-use crate::own::{OwnCertificate, provider};
 use crate::{Certificate, Cluster, Credentials, Error, Identity, Node, certificate};
 
 impl Cluster {
@@ -25,7 +27,8 @@ impl Cluster {
         self.server_tls(node, Port::Api)
     }
 
-    /// Connect with [`Node::server_name`], or with the host of the node's address.
+    /// Returns the settings for calling the API as `caller`. Connect with [`Node::server_name`], or
+    /// with the host of the node's address.
     pub fn api_client_tls(&self, caller: Caller) -> Result<Arc<ClientConfig>, Error> {
         let files = self.credentials(caller)?;
         if files.key.try_exists().is_ok_and(|exists| !exists) {
@@ -34,28 +37,30 @@ impl Cluster {
         self.client_tls(files.clone(), Port::Api)
     }
 
-    /// After the handshake, [`Certificate::of_peer`] says which node it is.
+    /// Returns the settings for `node`'s peer port. After the handshake, [`Certificate::of_peer`]
+    /// says which node has connected.
     pub fn peer_server_tls(&self, node: &Node) -> Result<Arc<ServerConfig>, Error> {
         self.server_tls(node, Port::Peer)
     }
 
-    /// For the connections that `node` makes. Connect with the other's [`Node::server_name`].
+    /// Returns the settings for the connections that `node` makes to its peers. Connect with the
+    /// peer's [`Node::server_name`].
     pub fn peer_client_tls(&self, node: &Node) -> Result<Arc<ClientConfig>, Error> {
         self.client_tls(node.credentials(), Port::Peer)
     }
 
     fn server_tls(&self, node: &Node, port: Port) -> Result<Arc<ServerConfig>, Error> {
-        let (holder, signed) = (Identity::Node(node.name.clone()), self.signed()?);
-        let own = OwnCertificate::load(node.credentials(), signed.clone())?;
+        let (holder, ca_verifier) = (Identity::Node(node.name.clone()), self.ca_verifier()?);
+        let own = OwnCertificate::load(node.credentials(), ca_verifier.clone())?;
         own.check_is_of(&holder)?;
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .expect("the provider has TLS 1.3")
-            .with_client_cert_verifier(Arc::new(Doorkeeper { port, signed }))
+            .with_client_cert_verifier(Arc::new(PortVerifier { port, ca_verifier }))
             .with_cert_resolver(Arc::new(own));
         config.alpn_protocols = port.protocols();
-        // A resumed session would go on under the certificates of the first, rotated or expired
-        // since.
+        // Session resumption is disabled, because a resumed session would keep using the original
+        // certificates even if they had since been rotated or had expired.
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))
     }
@@ -65,13 +70,13 @@ impl Cluster {
             .with_safe_default_protocol_versions()
             .expect("the provider has TLS 1.3")
             .with_root_certificates(self.roots()?)
-            .with_client_cert_resolver(Arc::new(OwnCertificate::load(files, self.signed()?)?));
+            .with_client_cert_resolver(Arc::new(OwnCertificate::load(files, self.ca_verifier()?)?));
         config.alpn_protocols = port.protocols();
         Ok(Arc::new(config))
     }
 
-    /// Passes a certificate that this cluster signed, and that is in date.
-    fn signed(&self) -> Result<Arc<dyn ClientCertVerifier>, Error> {
+    /// Returns a verifier that accepts any unexpired certificate that this cluster signed.
+    fn ca_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, Error> {
         let verifier = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
         verifier.build().of_file("trust", &self.ca)
     }
@@ -97,7 +102,8 @@ impl Port {
         }
     }
 
-    /// The ports share none, so that a mistaken address fails in the handshake.
+    /// Returns the port's ALPN protocols. The two ports have none in common, so connecting to the
+    /// wrong one fails in the handshake.
     fn protocols(self) -> Vec<Vec<u8>> {
         match self {
             Self::Api => vec![b"h2".to_vec(), b"http/1.1".to_vec()],
@@ -106,32 +112,32 @@ impl Port {
     }
 }
 
-/// Admits a certificate that this cluster signed, if it is of the kind that the port is for.
+/// Accepts a certificate that this cluster signed, if its holder may use the port.
 #[derive(Debug)]
-struct Doorkeeper {
+struct PortVerifier {
     port: Port,
-    signed: Arc<dyn ClientCertVerifier>,
+    ca_verifier: Arc<dyn ClientCertVerifier>,
 }
 
-impl ClientCertVerifier for Doorkeeper {
+impl ClientCertVerifier for PortVerifier {
     fn verify_client_cert(
         &self,
         certificate: &CertificateDer,
         intermediates: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        let verified = self.signed.verify_client_cert(certificate, intermediates, now)?;
+        let verified = self.ca_verifier.verify_client_cert(certificate, intermediates, now)?;
         let admitted =
             Certificate::parse(certificate).is_some_and(|it| self.port.admits(&it.identity));
         admitted.then_some(verified).ok_or(CertificateError::ApplicationVerificationFailure.into())
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        self.signed.root_hint_subjects()
+        self.ca_verifier.root_hint_subjects()
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.signed.supported_verify_schemes()
+        self.ca_verifier.supported_verify_schemes()
     }
 
     fn verify_tls12_signature(
@@ -140,7 +146,7 @@ impl ClientCertVerifier for Doorkeeper {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.signed.verify_tls12_signature(message, certificate, signature)
+        self.ca_verifier.verify_tls12_signature(message, certificate, signature)
     }
 
     fn verify_tls13_signature(
@@ -149,6 +155,6 @@ impl ClientCertVerifier for Doorkeeper {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.signed.verify_tls13_signature(message, certificate, signature)
+        self.ca_verifier.verify_tls13_signature(message, certificate, signature)
     }
 }

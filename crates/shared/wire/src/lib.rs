@@ -29,11 +29,13 @@ pub const BATCH_MAX: usize = 1_000;
 /// The most calls that one connection may have unanswered, or answered and not yet collected.
 pub const IN_FLIGHT_MAX: usize = 16_384;
 
-/// HTTP/2's window for a whole connection, at both ends. `h2` hangs up once its unread small
-/// frames, at up to 256 bytes each, fill half of it. This leaves room for a frame for each call
-/// that may be in flight, so that the backlog after a stall is not taken for an attack.
+/// The HTTP/2 flow-control window for a whole connection, at both ends.
+///
+/// The `h2` crate closes a connection once its unread small frames, counted at up to 256 bytes
+/// each, fill half of the window. This size allows one frame for each call that may be in flight,
+/// so that the backlog after a stall is not mistaken for an attack.
 pub const CONNECTION_WINDOW: u32 = 2 * 256 * IN_FLIGHT_MAX as u32;
 
 /// A live feed sends an empty page this often, so that a client can tell a quiet feed from a failed
 /// node.
-pub const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);

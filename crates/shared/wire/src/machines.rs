@@ -1,5 +1,5 @@
-//! Reads a change of machines. What the cluster logs ends up in every cluster file, so it must be
-//! fit for one.
+//! Parses and validates a change of machines. The names and addresses end up in every cluster file,
+//! so they must pass the same checks as that file.
 
 use config::{check_address, check_name};
 use service::{Call, MachineChange};
@@ -18,7 +18,9 @@ pub fn machine_change(json: &[u8]) -> Result<Call, Problem> {
             .and(check_address(name, peer))
             .map_err(invalid)?;
         if api == peer {
-            return Err(invalid(format!("{name} needs two addresses, and has {api} twice")));
+            return Err(invalid(format!(
+                "{name} needs two different addresses, but has {api} twice"
+            )));
         }
     }
     Ok(Call::ChangeMachines(change.into()))

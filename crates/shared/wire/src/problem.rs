@@ -1,11 +1,12 @@
-//! Why a request came to nothing, in the same words on both protocols.
+//! The errors that the API returns, which are the same over gRPC and HTTP.
 //!
-//! Programs act on `reason`, so a reason is never renamed.
+//! Programs depend on `reason`, so a reason must never be renamed.
 
 use ledger::Invalid;
 use serde::Serialize;
 use service::{BadCursor, RetryReason};
 
+/// An error with a stable `reason` for programs, and a `message` for people.
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Problem {
@@ -15,6 +16,7 @@ pub struct Problem {
     pub message: String,
 }
 
+/// The category of a [`Problem`], which determines its HTTP status.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Class {
     Invalid,
@@ -41,12 +43,13 @@ impl Problem {
     }
 
     pub fn conflict() -> Self {
-        let message = "this ID was used with other content; nothing was done for this request";
+        let message =
+            "this ID was already used for a different request; nothing was done for this request";
         Self::new(Class::Conflict, "id_already_used", message)
     }
 
     pub fn forbidden() -> Self {
-        let message = "a member may debit and read its own accounts, and nothing else";
+        let message = "a member may only debit and read its own accounts";
         Self::new(Class::Forbidden, "forbidden", message)
     }
 
@@ -66,7 +69,7 @@ impl Problem {
         Self::new(Class::Conflict, "machines_refused", why)
     }
 
-    /// Says which part of the request is meant.
+    /// Prefixes the message with the part of the request that it is about.
     pub fn within(self, part: impl std::fmt::Display) -> Self {
         Self { message: format!("{part}: {}", self.message), ..self }
     }
@@ -91,11 +94,12 @@ impl From<BadCursor> for Problem {
         match why {
             BadCursor::Invalid => Self::invalid(
                 "invalid_cursor",
-                "this cursor was not given out for this query; use a page's `next` unchanged",
+                "this cursor was not issued for this query; pass an earlier page's `next` \
+                 unchanged",
             ),
             BadCursor::Lost => {
-                let message = "a recovery, or a restore from a backup, has given up this cursor's place; go \
-                               back to an earlier cursor, and reconcile";
+                let message = "a recovery or a restore has lost the postings at this cursor's \
+                    position; go back to an earlier cursor, and reconcile";
                 Self::new(Class::Conflict, "cursor_lost", message)
             }
         }

@@ -1,7 +1,7 @@
-//! Calls and replies as protocol buffers, in both directions, so that node and client cannot
-//! disagree.
+//! Converts calls and replies to and from protocol buffers. Nodes and the Rust client share this
+//! code.
 
-mod office;
+mod admin;
 mod pages;
 
 use bytes::Bytes;
@@ -32,7 +32,7 @@ pub fn encode_call(call: &Call) -> call::Kind {
         Call::ChangeMachines(change) => call::Kind::MachineChange(proto::MachineChange {
             json: serde_json::to_string(change).expect("a change is plain data"),
         }),
-        Call::AdminOp(order) => office::encode_order(order),
+        Call::AdminOp(operation) => admin::encode_admin_op(operation),
         Call::Cutoff(number) => {
             call::Kind::Cutoff(proto::CutoffQuery { cutoff: number.unwrap_or_default().0 })
         }
@@ -43,7 +43,7 @@ pub fn encode_call(call: &Call) -> call::Kind {
 pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
     Ok(
         match call.ok_or_else(|| {
-            Problem::invalid("unknown_call", "this node knows no such kind of call")
+            Problem::invalid("unknown_call", "this node does not support that kind of call")
         })? {
             call::Kind::Transfer(transfer) => Call::Transfer(decode_transfer(transfer)?),
             call::Kind::Account(query) => Call::Balance(query.account.try_into()?),
@@ -55,14 +55,14 @@ pub fn decode_call(call: Option<call::Kind>) -> Result<Call, Problem> {
             call::Kind::Statement(query) => pages::decode_statement_query(query)?,
             call::Kind::Status(_) => Call::Status,
             call::Kind::MachineChange(change) => machine_change(change.json.as_bytes())?,
-            call::Kind::TakeCutoff(order) => {
-                Call::AdminOp(AdminOp::new(decode_id(&order.id)?, AdminAction::CutOff).into())
+            call::Kind::TakeCutoff(operation) => {
+                Call::AdminOp(AdminOp::new(decode_id(&operation.id)?, AdminAction::CutOff).into())
             }
             call::Kind::Cutoff(query) => {
                 Call::Cutoff((query.cutoff > 0).then_some(CutoffNumber(query.cutoff)))
             }
             call::Kind::Change(change) => {
-                let (id, change) = office::decode_change(change)?;
+                let (id, change) = admin::decode_change(change)?;
                 Call::AdminOp(AdminOp::new(id, AdminAction::Change(change)).into())
             }
             call::Kind::Audit(proto::AuditQuery { after, limit }) => Call::Audit { after, limit },
@@ -94,7 +94,8 @@ fn decode_id(id: &[u8]) -> Result<TransferId, Problem> {
     Ok(TransferId(u128::from_be_bytes(id)))
 }
 
-/// One bad opening spoils the call, which then says which it was.
+/// Builds a call that opens accounts. One invalid opening fails the whole call, and the error gives
+/// its number in the list.
 pub fn open_accounts<T, E: Into<Problem>>(
     openings: Vec<T>,
     read: impl Fn(T) -> Result<Opening, E>,
@@ -102,8 +103,8 @@ pub fn open_accounts<T, E: Into<Problem>>(
     if openings.len() > OPENINGS_MAX {
         return Err(Problem::too_many("accounts", OPENINGS_MAX));
     }
-    let read = |(place, opening)| {
-        read(opening).map_err(|error| error.into().within(format!("item {place}")))
+    let read = |(number, opening)| {
+        read(opening).map_err(|error| error.into().within(format!("item {number}")))
     };
     (1..).zip(openings).map(read).collect::<Result<_, _>>().map(Call::open_accounts)
 }
@@ -164,10 +165,10 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
             replayed,
             refusal: refusal.map(Numbered::number),
         }),
-        Reply::Cutoff(cutoff) => reply::Kind::Cutoff(office::encode_cutoff(&cutoff)),
+        Reply::Cutoff(cutoff) => reply::Kind::Cutoff(admin::encode_cutoff(&cutoff)),
         Reply::UnknownCutoff => reply::Kind::UnknownCutoff(Problem::unknown_cutoff().into()),
         Reply::Audit(entries) => reply::Kind::Audit(proto::AuditPage {
-            entries: entries.into_iter().map(office::encode_entry).collect(),
+            entries: entries.into_iter().map(admin::encode_entry).collect(),
         }),
         Reply::Forbidden => reply::Kind::Forbidden(Problem::forbidden().into()),
         Reply::Retry(reason) => reply::Kind::Retry(proto::Retry {
@@ -181,7 +182,8 @@ pub fn encode_reply(reply: Reply) -> reply::Kind {
     }
 }
 
-/// `None` for a reply that this version cannot read, or that no well-formed call can get.
+/// Decodes a reply. Returns `None` if this version cannot read it, or if no well-formed call can
+/// get it.
 pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
     Some(match reply? {
         reply::Kind::Settled(proto::Settled { replayed }) => {
@@ -208,12 +210,12 @@ pub fn decode_reply(reply: Option<reply::Kind>) -> Option<Reply> {
         }
         reply::Kind::MachinesRefused(why) => Reply::MachinesRefused(why.message.into()),
         reply::Kind::Changed(proto::Changed { replayed, refusal }) => {
-            Reply::Changed { refusal: office::decode_refusal(refusal)?, replayed }
+            Reply::Changed { refusal: admin::decode_refusal(refusal)?, replayed }
         }
-        reply::Kind::Cutoff(cutoff) => Reply::Cutoff(office::decode_cutoff(cutoff)?.into()),
+        reply::Kind::Cutoff(cutoff) => Reply::Cutoff(admin::decode_cutoff(cutoff)?.into()),
         reply::Kind::UnknownCutoff(_) => Reply::UnknownCutoff,
         reply::Kind::Audit(page) => {
-            Reply::Audit(page.entries.into_iter().map(office::decode_entry).collect::<Option<_>>()?)
+            Reply::Audit(page.entries.into_iter().map(admin::decode_entry).collect::<Option<_>>()?)
         }
         reply::Kind::Forbidden(_) => Reply::Forbidden,
         // A reason from a newer version still means "send it again".
@@ -235,7 +237,7 @@ impl From<Problem> for proto::Problem {
     }
 }
 
-/// An enum of ours that the protocol has too, with variants of the same names.
+/// Converts between one of our enums and the protocol's enum whose variants have the same names.
 trait Numbered: Sized {
     fn number(self) -> i32;
     fn of(number: i32) -> Option<Self>;

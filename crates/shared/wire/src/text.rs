@@ -1,7 +1,8 @@
-//! IDs, accounts and money as text: one strict reading for JSON, CSV and the command line.
+//! Parses IDs, accounts and amounts from text. JSON, CSV and the command line all use these strict
+//! rules.
 //!
-//! A number is ASCII digits and nothing else, after a minus sign if it is a balance. Whatever two
-//! programs might read differently ("+5", "5.0", "1e3", " 5") is refused.
+//! A number consists only of ASCII digits, and a balance may also have a leading minus sign. Forms
+//! that two programs might read differently, such as "+5", "5.0", "1e3" and " 5", are refused.
 
 use ledger::{
     AccountId, Amount, Balance, CutoffNumber, Invalid, MemberId, OverdraftLimit, TransferId,
@@ -39,11 +40,11 @@ pub fn member(text: &str) -> Result<MemberId, Problem> {
 }
 
 pub fn balance(text: &str) -> Result<Balance, Problem> {
-    let message = "a balance is a whole number of minor units that fits in 64 bits with its sign";
+    let message = "a balance is a whole number of minor units that fits in a signed 64-bit integer";
     number(text).map(Balance).ok_or_else(|| Problem::invalid("invalid_balance", message))
 }
 
-/// `None` stands for the latest.
+/// Parses a cut-off's number. Returns `None` for `latest`.
 pub fn cutoff_or_latest(text: &str) -> Result<Option<CutoffNumber>, Problem> {
     match number(text) {
         Some(number @ 1..) => Ok(Some(CutoffNumber(number))),
@@ -58,7 +59,8 @@ fn whole<T: TryFrom<u64, Error = Invalid>>(text: &str, otherwise: Invalid) -> Re
     Ok(number::<u64>(text).ok_or(otherwise)?.try_into()?)
 }
 
-/// The standard library is as strict as we are, but for the plus sign.
+/// Parses a number. The standard parser is strict enough, except that it accepts a leading plus
+/// sign.
 pub fn number<T: std::str::FromStr>(text: &str) -> Option<T> {
     text.parse().ok().filter(|_| !text.starts_with('+'))
 }

@@ -95,12 +95,18 @@ impl Finding {
             .naming(&suspects)
         });
         let archive = ours.archive.first_difference(&theirs.archive).map(|range| {
-            let (file, offset) = store::place_in_archive(ours.partition, ArchiveOffset(range.start));
+            let (file, offset) =
+                store::place_in_archive(ours.partition, ArchiveOffset(range.start));
             let len = range.end - range.start;
             let message = format!(
-                "its checksums are valid, but it differs from {others} within {len} bytes of byte {offset} of {file}"
+                "its checksums are valid, but it differs from {others} within {len} bytes of byte \
+                 {offset} of {file}"
             );
-            Self { file: Some(file), offset: Some(offset), ..Self::new(Kind::ArchivesDiffer, message, advice) }
+            Self {
+                file: Some(file),
+                offset: Some(offset),
+                ..Self::new(Kind::ArchivesDiffer, message, advice)
+            }
         });
         let mut findings: Vec<_> = accounts.into_iter().chain(archive).collect();
         if ours.state != theirs.state || findings.is_empty() {

@@ -11,14 +11,20 @@ impl Display for Verdict {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         out.write_str(match (self.verdict, &self.total) {
             (Conclusion::Sound, Some(_)) => {
-                "Sound. The replicas agree, every checksum is valid, and every balance follows from its postings.\n"
+                "Sound. The replicas agree, every checksum is valid, and every balance follows \
+                 from its postings.\n"
             }
             (Conclusion::Sound, None) => {
-                "Sound, up to the directory's checkpoints. Every checksum is valid, and every balance follows from its postings.\n"
+                "Sound, up to the directory's checkpoints. Every checksum is valid, and every \
+                 balance follows from its postings.\n"
             }
             (Conclusion::Unsound, _) => "NOT SOUND.\n",
-            (Conclusion::Incomplete, _) if self.partitions.is_empty() => "nothing could be checked.\n",
-            (Conclusion::Incomplete, _) => "not everything could be checked. No problem was found in the rest.\n",
+            (Conclusion::Incomplete, _) if self.partitions.is_empty() => {
+                "nothing could be checked.\n"
+            }
+            (Conclusion::Incomplete, _) => {
+                "not everything could be checked. No problem was found in the rest.\n"
+            }
         })?;
         for alike in self.findings.chunk_by(|one, next| one.advice == next.advice) {
             writeln!(out)?;

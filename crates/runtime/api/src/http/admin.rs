@@ -1,4 +1,4 @@
-//! Cut-offs, operators' changes and the audit log, over HTTP.
+//! The HTTP routes for cut-offs, operators' changes and the audit log.
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, Request};
@@ -93,15 +93,16 @@ fn change(json: &[u8]) -> Result<(AdminOpId, Change), Problem> {
         "reinstate" => Change::Reinstate(the_member()?),
         _ => {
             let message =
-                "an action is block, unblock, close, set_limit, fund, suspend or reinstate";
+                "action must be block, unblock, close, set_limit, fund, suspend or reinstate";
             return Err(Problem::invalid("unknown_action", message));
         }
     };
-    // Whoever suspends a member and names an account too may mean only that account.
+    // Refuse fields that the action does not use. For example, an operator who suspends a member
+    // and also names an account may have meant to affect only that account.
     if [account, member, overdraft_limit, amount].iter().any(Option::is_some) {
         return Err(Problem::invalid(
             "unexpected_field",
-            "there is a field that this action does not take",
+            "the request has a field that this action does not take",
         ));
     }
     Ok((string("id", id, text::id)?, change))

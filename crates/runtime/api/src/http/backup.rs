@@ -1,7 +1,8 @@
-//! What `meridian backup take` asks of a node: a cut, its replicas' snapshots, and their records.
+//! The routes that `meridian backup take` uses: start a backup cut, read a partition's state at the
+//! cut, and read its archive records.
 //!
-//! Invariant: however many backups run, a node does one step for them at a time, off the network's
-//! threads, and no faster than it would serve a peer's copy.
+//! Invariant: however many backups are running, a node performs one read for them at a time, on a
+//! blocking thread, and at a limited rate. This keeps backups from slowing transfers down.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,8 +25,8 @@ use crate::Backend;
 
 const BYTES_PER_SECOND: f64 = 64e6;
 
-/// When the next step may begin.
-type Turn = Extension<Arc<Mutex<Instant>>>;
+/// The earliest time at which the next read may begin. Its lock makes the reads run one at a time.
+type Throttle = Extension<Arc<Mutex<Instant>>>;
 type Partition = Result<Path<u16>, PathRejection>;
 
 pub(super) fn routes() -> Router {
@@ -39,30 +40,30 @@ pub(super) fn routes() -> Router {
 async fn begin_cut(session: Caller, request: Request) -> Result<Json<Value>, ErrorResponse> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
-    struct Order {
+    struct Fields {
         tag: String,
     }
     let body = request::body(request, SMALL_BYTES_MAX).await;
     let backend = session.operators_backend().ok_or_else(Problem::forbidden)?;
-    let tag = request::object::<Order>(&body?)?.tag.parse();
+    let tag = request::object::<Fields>(&body?)?.tag.parse();
     backend.begin_cut(CutTag(
-        tag.map_err(|_| Problem::invalid("invalid_tag", "a tag is a 64-bit number"))?,
+        tag.map_err(|_| Problem::invalid("invalid_tag", "the tag must be a 64-bit number"))?,
     ));
     Ok(Json(json!({})))
 }
 
 async fn snapshot(
     session: Caller,
-    turn: Turn,
+    next_read: Throttle,
     partition: Partition,
 ) -> Result<Vec<u8>, ErrorResponse> {
     let read = |backend: &dyn Backend, partition| Some(backend.snapshot(partition)?.to_bytes());
-    step(session, turn, partition, "snapshot", read).await
+    throttled_read(session, next_read, partition, "snapshot", read).await
 }
 
 async fn records(
     session: Caller,
-    turn: Turn,
+    next_read: Throttle,
     partition: Partition,
     uri: Uri,
 ) -> Result<Vec<u8>, ErrorResponse> {
@@ -73,33 +74,35 @@ async fn records(
         to: ArchiveOffset,
     }
     let Parameters { from, to } = parameters(&uri)?;
-    step(session, turn, partition, "such records", move |backend, it| backend.records(it, from..to))
-        .await
+    throttled_read(session, next_read, partition, "such records", move |backend, it| {
+        backend.records(it, from..to)
+    })
+    .await
 }
 
-async fn step(
+async fn throttled_read(
     Extension(session): Caller,
-    Extension(turn): Turn,
+    Extension(next_read): Throttle,
     partition: Partition,
     what: &str,
     read: impl FnOnce(&dyn Backend, PartitionId) -> Option<Vec<u8>> + Send + 'static,
 ) -> Result<Vec<u8>, ErrorResponse> {
     session.operator().ok_or_else(Problem::forbidden)?;
-    let Path(partition) =
-        partition.map_err(|_| Problem::invalid("invalid_partition", "a partition is a number"))?;
-    let mut turn = turn.lock_owned().await;
-    sleep_until(*turn).await;
+    let Path(partition) = partition
+        .map_err(|_| Problem::invalid("invalid_partition", "the partition must be a number"))?;
+    let mut next_read = next_read.lock_owned().await;
+    sleep_until(*next_read).await;
     let read = move || {
         let (began, bytes) =
             (Instant::now(), read(session.operators_backend()?, PartitionId(partition))?);
-        *turn = began + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
+        *next_read = began + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
         Some(bytes)
     };
     let missing = || {
         Problem::new(
             Class::Retry,
             "not_here",
-            format!("it has no {what} of partition {partition} now"),
+            format!("the node has no {what} of partition {partition} at the moment"),
         )
     };
     Ok(tokio::task::spawn_blocking(read).await.ok().flatten().ok_or_else(missing)?)

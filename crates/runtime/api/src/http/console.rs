@@ -1,5 +1,5 @@
-//! The console's page and this node's view, for operators alone: the view names the busiest
-//! accounts.
+//! The routes for the console's page and for this node's view. Only operators may use them, because
+//! the view names the busiest accounts.
 
 use axum::extract::Request;
 use axum::http::Uri;
@@ -30,7 +30,8 @@ async fn operators_only(
     Ok(next.run(request).await)
 }
 
-/// A list of one, so that the page reads a node and the door alike.
+/// Returns this node's view as a list of one, which is the format in which the console's proxy
+/// returns all nodes' views.
 async fn views(session: Caller, uri: Uri) -> Result<Json<Value>, ErrorResponse> {
     let since =
         uri.query().and_then(|query| query.strip_prefix("since=")?.parse().ok()).unwrap_or(0);

@@ -1,4 +1,5 @@
-//! What supervisors, load balancers and Prometheus ask. Any caller may: none of it names a member.
+//! The liveness, readiness and metrics routes, for supervisors, load balancers and Prometheus. Any
+//! caller may use them, because they reveal nothing about individual members.
 
 use axum::Json;
 use axum::http::header::CONTENT_TYPE;
@@ -9,20 +10,21 @@ use wire::{Class, Problem};
 
 use super::{Caller, ErrorResponse, status};
 
-/// False only where a restart would help. A node that is busy, behind or cut off is live.
+/// The liveness probe. It fails only when a restart would help, so a node that is busy, behind or
+/// cut off is still live.
 pub(super) async fn live(session: Caller) -> Result<Json<Value>, ErrorResponse> {
     if session.call(Call::Status).await == Reply::Retry(RetryReason::OutcomeUnknown) {
         return Err(Problem::new(
             Class::Retry,
             "not_live",
-            "the node's deciding thread does not answer",
+            "the node's event loop is not responding",
         )
         .into());
     }
     Ok(Json(json!({ "live": true })))
 }
 
-/// Whether a load balancer should send transfers here.
+/// The readiness probe, which says whether a load balancer should send transfers to this node.
 pub(super) async fn ready(session: Caller) -> Result<Json<Value>, ErrorResponse> {
     let status = status(session).await?;
     if status.is_ready() {
@@ -38,7 +40,8 @@ pub(super) async fn ready(session: Caller) -> Result<Json<Value>, ErrorResponse>
     Err(Problem::new(Class::Retry, "not_ready", why.join("; ")).into())
 }
 
-/// A node that is too busy to give its status still gives its counts, which then matter most.
+/// Returns the Prometheus metrics. A node that is too busy to report its status still returns its
+/// counters, which are most useful at such a time.
 pub(super) async fn metrics(session: Caller) -> impl IntoResponse {
     let status = status(session).await.ok();
     (

@@ -1,7 +1,7 @@
 //! The HTTP routes. `proto/openapi.json` describes them.
 //!
 //! Invariant: every error is JSON with a `reason` and a `message`. No handler uses an extractor
-//! that would refuse a request in words of its own.
+//! that would reject a request with axum's own plain-text error.
 
 mod admin;
 mod backup;
@@ -31,11 +31,11 @@ use serde_json::Value;
 use service::{Call, Reply, Status};
 use wire::{Class, Problem, machine_change, text};
 
-use self::request::Order;
+use self::request::ParsedTransfer;
 pub(crate) use self::response::ErrorResponse;
 pub use self::response::{AccountJson, TransferResult};
 use self::response::{BatchResults, refusal};
-pub(crate) use self::unparsed::{Explaining, head_too_large, last_words};
+pub(crate) use self::unparsed::{JsonErrorStream, closing_response, head_too_large};
 use crate::backend::Session;
 use crate::served_ledger::Mismatch;
 
@@ -78,13 +78,15 @@ pub(crate) fn router(policy: Arc<PolicyFile>) -> Router {
         .with_state(())
 }
 
-/// HTTP/1.1 can keep its connection only if the body is read.
+/// Reads and discards the request's body before refusing it, because an HTTP/1.1 connection cannot
+/// be reused otherwise.
 async fn refuse<T>(request: Request, refusal: T) -> T {
     let _ = request::body(request, 0).await;
     refusal
 }
 
-/// A 400 for a transfer or a batch always has an `outcome`, whatever was wrong with it.
+/// Refuses a request whose ledger header is malformed or names another ledger. A 400 response to a
+/// transfer or a batch always has an `outcome`, so this one gets one too.
 pub(crate) async fn refuse_mismatch(request: Request, mismatch: Mismatch) -> Response {
     let is_transfer =
         request.method() == Method::POST && request.uri().path().starts_with("/v1/transfers");
@@ -97,9 +99,9 @@ pub(crate) async fn refuse_mismatch(request: Request, mismatch: Mismatch) -> Res
 }
 
 async fn transfer(session: Caller, request: Request) -> TransferResult {
-    let Order { id, transfer } = match request::body(request, SMALL_BYTES_MAX).await {
-        Ok(body) => request::order(&body),
-        Err(problem) => Order::unreadable(problem),
+    let ParsedTransfer { id, transfer } = match request::body(request, SMALL_BYTES_MAX).await {
+        Ok(body) => request::transfer(&body),
+        Err(problem) => ParsedTransfer::unreadable(problem),
     };
     match transfer {
         Ok(transfer) => TransferResult::new(id, session.call(Call::Transfer(transfer)).await),

@@ -1,7 +1,7 @@
 //! The routes for lookups, feeds and statements.
 //!
-//! A parameter that we do not know, or get twice, is refused: a misspelt `after` would otherwise
-//! send a bank its whole feed again.
+//! An unknown or repeated query parameter is refused. Otherwise a misspelt `after` would send a
+//! bank its whole feed again.
 
 use std::convert::Infallible;
 
@@ -26,7 +26,7 @@ use super::{Caller, ErrorResponse};
 use crate::backend::Session;
 use crate::follow::follow;
 
-type Part = Result<Path<String>, PathRejection>;
+type Segment = Result<Path<String>, PathRejection>;
 
 pub(super) fn routes() -> Router {
     Router::new()
@@ -35,8 +35,8 @@ pub(super) fn routes() -> Router {
         .route("/v1/accounts/{account}/statement", get(statement))
 }
 
-async fn look_up(session: Caller, id: Part) -> Result<Json<DecisionJson>, ErrorResponse> {
-    match session.call(Call::Lookup(text::id(&part(id))?)).await {
+async fn look_up(session: Caller, id: Segment) -> Result<Json<DecisionJson>, ErrorResponse> {
+    match session.call(Call::Lookup(text::id(&segment(id))?)).await {
         Reply::Decision(decision) => Ok(Json(DecisionJson::from(*decision))),
         other => Err(refusal(other).into()),
     }
@@ -44,7 +44,7 @@ async fn look_up(session: Caller, id: Part) -> Result<Json<DecisionJson>, ErrorR
 
 async fn feed(
     session: Caller,
-    member: Part,
+    member: Segment,
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, ErrorResponse> {
@@ -56,10 +56,11 @@ async fn feed(
     }
     let Parameters { after, limit } = parameters(&uri)?;
     let is_live = accepts(&headers, "text/event-stream");
-    // A reader of events that reconnects repeats its first address, and adds how far it has come.
+    // When a Server-Sent Events client reconnects, it repeats the original URL and sends its latest
+    // cursor in `Last-Event-ID`.
     let resumed = headers.get("last-event-id").filter(|_| is_live);
     let after = resumed.map_or(after, |cursor| String::from_utf8_lossy(cursor.as_bytes()).into());
-    let query = wire::feed_query(text::member(&part(member))?, after, limit)?;
+    let query = wire::feed_query(text::member(&segment(member))?, after, limit)?;
     if is_live {
         return events(session.0, query).await;
     }
@@ -69,7 +70,8 @@ async fn feed(
     }
 }
 
-/// A refusal at the start has its own status. A later one is the stream's last event.
+/// Serves a live feed as Server-Sent Events. A refusal before the first page is an ordinary HTTP
+/// error. A later refusal is sent as the stream's last event.
 async fn events(session: Session, query: FeedQuery) -> Result<Response, ErrorResponse> {
     let (first, rest) = follow(session, query).boxed().into_future().await;
     let first = first.expect("a feed begins with a reply");
@@ -90,7 +92,7 @@ async fn events(session: Session, query: FeedQuery) -> Result<Response, ErrorRes
 
 async fn statement(
     session: Caller,
-    account: Part,
+    account: Segment,
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, ErrorResponse> {
@@ -110,7 +112,7 @@ async fn statement(
         format: Option<Format>,
     }
     let Parameters { after_cutoff, through_cutoff, cursor, limit, format } = parameters(&uri)?;
-    let account = text::account(&part(account))?;
+    let account = text::account(&segment(account))?;
     let query = wire::statement_query(account, [after_cutoff, through_cutoff], cursor, limit)?;
     let is_csv = format
         .map_or_else(|| accepts(&headers, "text/csv"), |format| matches!(format, Format::Csv));
@@ -131,8 +133,9 @@ fn csv(StatementPage { postings, rest }: StatementPage) -> Response {
         .into_response()
 }
 
-/// What is not text becomes empty, and is then refused in the words for its kind.
-fn part(path: Part) -> String {
+/// Returns a path segment. A segment that is not valid text becomes empty, so that the caller's
+/// parser rejects it with its own error.
+fn segment(path: Segment) -> String {
     path.map(|path| path.0).unwrap_or_default()
 }
 

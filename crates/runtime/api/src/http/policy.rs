@@ -1,4 +1,5 @@
-//! Operators read and amend this node's copy of the policy. It passes a change on to its peers.
+//! The route with which operators read and amend this node's copy of the policy. The node spreads
+//! an amendment to its peers.
 
 use std::sync::Arc;
 
@@ -10,7 +11,8 @@ use wire::{Class, Problem};
 
 use super::{BATCH_BYTES_MAX, Caller, ErrorResponse, request, status};
 
-/// Every link between two nodes begins with the whole list.
+/// The limit on revoked certificates. It is needed because two nodes exchange the whole list
+/// whenever they connect.
 const REVOKED_MAX: usize = 50_000;
 
 pub(super) fn route(file: Arc<PolicyFile>) -> MethodRouter {
@@ -42,8 +44,8 @@ async fn amend(
         let message = format!("at most {REVOKED_MAX} certificates can be revoked");
         return Err(Problem::invalid("too_many_revocations", message).into());
     }
-    if amendment.concerns_duties()
-        && let Some(why) = amendment.objection(&*status(session).await?)
+    if amendment.changes_drain_or_eviction()
+        && let Some(why) = amendment.reason_to_refuse(&*status(session).await?)
     {
         return Err(Problem::new(Class::Conflict, "order_refused", why).into());
     }

@@ -1,4 +1,4 @@
-//! Decisions and postings as JSON and CSV. The command line prints the same.
+//! The JSON and CSV forms of decisions and postings, which the HTTP API and the command line share.
 
 use ledger::{Decision, Movement, Rest, Transfer};
 use serde::Serialize;
@@ -56,7 +56,8 @@ impl From<&Movement> for PostingJson {
 
 pub const CSV_HEADER: &str = "transfer,account,amount,balance,cutoff,funding,counterparty\n";
 
-/// No field can hold a comma or a quote.
+/// Formats a posting as a CSV row. No field can contain a comma or a quote, so nothing needs
+/// escaping.
 pub fn csv_row(posting: &Movement) -> String {
     let PostingJson { transfer, account, amount, balance, cutoff, funding, counterparty } =
         posting.into();

@@ -1,7 +1,7 @@
-//! Reads request bodies, trusting nothing in them.
+//! Parses and validates request bodies.
 //!
-//! A field that we do not know, or get twice, is refused: the sender meant something by it, and
-//! money must not move on a guess.
+//! An unknown or repeated field is refused. The sender meant something by it, and ignoring it could
+//! move money in a way that the sender did not intend.
 
 use std::time::Duration;
 
@@ -16,20 +16,20 @@ use wire::{BATCH_MAX, Class, Problem, text};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// One transfer, as it was submitted.
-pub(super) struct Order {
-    /// In the sender's own spelling, if it is an ID at all.
+/// The result of parsing one submitted transfer.
+pub(super) struct ParsedTransfer {
+    /// The ID exactly as the sender wrote it, or `None` if it is not a valid ID.
     pub id: Option<String>,
     pub transfer: Result<Transfer, Problem>,
 }
 
 pub(super) struct Batch {
-    pub orders: Vec<Order>,
-    /// The sender does not mind in which order transfers that share an account take effect.
+    pub transfers: Vec<ParsedTransfer>,
+    /// Whether transfers that share an account may take effect in any order.
     pub any_order: bool,
 }
 
-impl Order {
+impl ParsedTransfer {
     pub fn unreadable(problem: Problem) -> Self {
         Self { id: None, transfer: Err(problem) }
     }
@@ -39,8 +39,8 @@ pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, 
     check_content_type(&request)?;
     let mut chunks = request.into_body().into_data_stream();
     let (mut body, mut length) = (Vec::new(), 0_usize);
-    // What is too much is read and dropped, since most clients hear no answer until they have sent
-    // all.
+    // An oversized body is still read to the end and discarded, because most clients do not read
+    // the response until they have sent the whole request.
     let read = async {
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.ok()?;
@@ -60,9 +60,9 @@ pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, 
     }
     match whole {
         Ok(Some(())) => Ok(body),
-        Ok(None) => Err(Problem::invalid("incomplete_body", "the body did not arrive whole")),
-        // A slow network is no fault in the request, and a final answer could make a bank give up
-        // on it.
+        Ok(None) => Err(Problem::invalid("incomplete_body", "the request body was incomplete")),
+        // The answer is `retry`, because a slow network does not make the request invalid, and a
+        // final answer could make a bank abandon the transfer.
         Err(_) => Err(Problem::new(
             Class::Retry,
             "body_too_slow",
@@ -71,9 +71,12 @@ pub(super) async fn body(request: Request, bytes_max: usize) -> Result<Vec<u8>, 
     }
 }
 
-/// Any content type will do, as plain `curl -d` calls its body a form. But a web page can make a
-/// browser post a form anywhere, with its user's certificate. Only JSON needs our consent, which we
-/// never give.
+/// Prevents cross-site request forgery.
+///
+/// Any content type is normally accepted, because plain `curl -d` labels its body as a form.
+/// However, a web page can make a browser post a form to any site, with its user's client
+/// certificate. A request from a browser must therefore be JSON, which a browser sends across
+/// origins only after a CORS preflight that this API never allows.
 fn check_content_type(request: &Request) -> Result<(), Problem> {
     let content_type = request.headers().get(CONTENT_TYPE);
     let is_json = content_type.is_some_and(|name| name.as_bytes().starts_with(b"application/json"));
@@ -85,7 +88,7 @@ fn check_content_type(request: &Request) -> Result<(), Problem> {
 
 pub(super) type Field<'a> = Option<&'a RawValue>;
 
-pub(super) fn order(json: &[u8]) -> Order {
+pub(super) fn transfer(json: &[u8]) -> ParsedTransfer {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Fields<'a> {
@@ -95,7 +98,7 @@ pub(super) fn order(json: &[u8]) -> Order {
         credit: Field<'a>,
         amount: Field<'a>,
     }
-    let read = |fields: Fields| Order {
+    let read = |fields: Fields| ParsedTransfer {
         id: string("id", fields.id, |id| text::id(id).map(|_| id.to_owned())).ok(),
         transfer: (|| {
             Ok(Transfer::new(
@@ -106,7 +109,7 @@ pub(super) fn order(json: &[u8]) -> Order {
             )?)
         })(),
     };
-    object(json).map_or_else(Order::unreadable, read)
+    object(json).map_or_else(ParsedTransfer::unreadable, read)
 }
 
 pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
@@ -123,7 +126,7 @@ pub(super) fn batch(json: &[u8]) -> Result<Batch, Problem> {
         return Err(Problem::too_many("transfers", BATCH_MAX));
     }
     Ok(Batch {
-        orders: transfers.iter().map(|item| order(item.get().as_bytes())).collect(),
+        transfers: transfers.iter().map(|item| transfer(item.get().as_bytes())).collect(),
         any_order,
     })
 }

@@ -1,4 +1,4 @@
-//! The JSON that comes back. The command line prints the same.
+//! The JSON responses, which the HTTP API and the command line share.
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -12,7 +12,7 @@ use wire::{Class, Problem};
 
 use crate::served_ledger::{LEDGER_CHANGED, Mismatch, with_loss};
 
-/// How one transfer ended, or why it has not.
+/// A transfer's outcome, or the reason why it has none.
 #[derive(Clone, Debug, Serialize)]
 pub struct TransferResult {
     #[serde(skip)]
@@ -43,7 +43,8 @@ impl TransferResult {
             Class::Forbidden => "forbidden",
             Class::Conflict => "conflict",
             Class::RateLimited | Class::Revoked => "retry",
-            // Only a bug gives a transfer the others, and `retry` is never wrong.
+            // A transfer can get `NotFound` or `WrongMethod` only through a bug, and `retry` is
+            // always a safe answer.
             Class::Retry | Class::NotFound | Class::WrongMethod => "retry",
         };
         Self {
@@ -102,7 +103,7 @@ pub(super) fn opened(results: Vec<OpeningResult>) -> Value {
     json!({ "results": results.into_iter().map(name).collect::<Vec<_>>() })
 }
 
-/// The problem with a reply that is not the one that the call hoped for.
+/// Converts a reply that is not a success into the problem to report.
 pub(super) fn refusal(reply: Reply) -> Problem {
     match reply {
         Reply::Conflict => Problem::conflict(),
@@ -113,7 +114,7 @@ pub(super) fn refusal(reply: Reply) -> Problem {
         Reply::BadCursor(why) => why.into(),
         Reply::UnknownCutoff => Problem::unknown_cutoff(),
         Reply::MachinesRefused(why) => Problem::machines_refused(why),
-        // Some other call's reply.
+        // A reply that belongs to another kind of call.
         _ => RetryReason::OutcomeUnknown.into(),
     }
 }

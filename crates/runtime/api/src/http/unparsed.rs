@@ -1,8 +1,8 @@
-//! JSON errors for what never became a request.
+//! JSON errors for input that could not be parsed as an HTTP request.
 //!
-//! hyper answers an HTTP/1.1 request that it cannot parse by itself, with a status and no body, and
-//! has no hook for it. No error of ours is without a body, so its answer is easy to know on the way
-//! out.
+//! hyper answers an unparsable HTTP/1.1 request itself, with a status and no body, and has no hook
+//! to change that. All of our own errors have a body, so hyper's response can be recognised in the
+//! outgoing bytes and replaced.
 
 use std::io;
 use std::pin::Pin;
@@ -15,8 +15,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use uuid::Uuid;
 use wire::Problem;
 
-/// A whole HTTP/1.1 response, after which the connection is closed.
-pub(crate) fn last_words(status: u16, problem: &Problem, ledger: Uuid) -> Bytes {
+/// Builds a complete HTTP/1.1 error response, after which the connection is closed.
+pub(crate) fn closing_response(status: u16, problem: &Problem, ledger: Uuid) -> Bytes {
     let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST);
     let json = serde_json::to_string(problem).expect("a problem is plain data");
     let headers = format!("content-type: application/json\r\ncontent-length: {}", json.len());
@@ -28,41 +28,41 @@ pub(crate) fn head_too_large() -> Problem {
     Problem::invalid("head_too_large", "the URL or the headers are too long, or too many")
 }
 
-/// A stream that sends our words in place of hyper's bare refusal.
-pub(crate) struct Explaining<S> {
+/// A stream wrapper that replaces hyper's bodyless error response with a JSON one.
+pub(crate) struct JsonErrorStream<S> {
     stream: S,
     ledger: Uuid,
     unsent: Bytes,
 }
 
-impl<S> Explaining<S> {
+impl<S> JsonErrorStream<S> {
     pub fn new(stream: S, ledger: Uuid) -> Self {
         Self { stream, ledger, unsent: Bytes::new() }
     }
 }
 
-fn explain(written: &[u8], ledger: Uuid) -> Option<Bytes> {
+fn replacement_for(written: &[u8], ledger: Uuid) -> Option<Bytes> {
     let head = written.strip_prefix(b"HTTP/1.1 ").filter(|head| head.starts_with(b"4"))?;
     let head =
         str::from_utf8(head).ok().filter(|head| head.contains("\r\ncontent-length: 0\r\n"))?;
     let malformed =
         Problem::invalid("malformed_request", "that is not a well-formed HTTP/1.1 request");
     Some(match head.get(..3)?.parse().ok()? {
-        414 | 431 => last_words(431, &head_too_large(), ledger),
-        status => last_words(status, &malformed, ledger),
+        414 | 431 => closing_response(431, &head_too_large(), ledger),
+        status => closing_response(status, &malformed, ledger),
     })
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Explaining<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for JsonErrorStream<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let Some(words) = explain(bytes, self.ledger) else {
+        let Some(response) = replacement_for(bytes, self.ledger) else {
             return Pin::new(&mut self.stream).poll_write(context, bytes);
         };
-        self.unsent = words;
+        self.unsent = response;
         Poll::Ready(Ok(bytes.len()))
     }
 
@@ -83,7 +83,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Explaining<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Explaining<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for JsonErrorStream<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,

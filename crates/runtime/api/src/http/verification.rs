@@ -1,4 +1,5 @@
-//! An operator has this node check its replicas. `meridian verify` compares what all the nodes say.
+//! The route with which an operator asks this node to verify its replicas. `meridian verify`
+//! compares the results of all nodes.
 
 use axum::Json;
 use axum::extract::Request;

@@ -12,15 +12,17 @@ use super::{Numbered, decode_id, decode_transfer, encode_transfer};
 use crate::Problem;
 use crate::proto::{self, decision};
 
-/// Twice what a feed of the most partitions can need.
+/// The longest cursor that is accepted. It is twice what a feed needs with the maximum number of
+/// partitions.
 const CURSOR_LEN_MAX: usize = 10_000;
 
-/// Both protocols come through here. A limit of 0, or one too large, gets the largest page.
+/// Validates a feed query from gRPC or HTTP. A limit that is 0 or too large means the largest page.
 pub fn feed_query(member: MemberId, after: String, limit: u64) -> Result<FeedQuery, Problem> {
     Ok(FeedQuery { member, after: cursor(after)?, limit: page_limit(limit) })
 }
 
-/// Likewise. A cut-off of 0 leaves out nothing.
+/// Validates a statement query, in the same way as [`feed_query`]. A cut-off of 0 leaves that end
+/// of the period open.
 pub fn statement_query(
     account: AccountId,
     [after, through]: [u64; 2],
@@ -30,7 +32,7 @@ pub fn statement_query(
     if (1..after).contains(&through) {
         return Err(Problem::invalid(
             "invalid_period",
-            "the period ends with an earlier cut-off than it begins",
+            "through_cutoff must not be earlier than after_cutoff",
         ));
     }
     let period = Period {

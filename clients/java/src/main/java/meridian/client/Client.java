@@ -24,8 +24,8 @@ import meridian.v1.Wire.Reply.KindCase;
 /**
  * A member bank's client, which retries calls and fails over between nodes and sites.
  *
- * <p>One client is enough for a whole program. It is thread-safe, and any number of calls may be in flight at
- * once. A read that fails does so with a {@link MeridianException}.
+ * <p>One client is enough for a whole program. It is thread-safe, and any number of calls may be in
+ * flight at once. A read that fails does so with a {@link MeridianException}.
  */
 public final class Client implements AutoCloseable {
   private static final int WINDOW = 256;
@@ -84,24 +84,26 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Returns the ID of the ledger in use, once one is known. Store it, and pass it to {@code create} after a
-   * restart.
+   * Returns the ID of the ledger in use, once one is known. Store it, and pass it to {@code create}
+   * after a restart.
    */
   public Optional<UUID> ledger() {
     return router.ledger().id();
   }
 
   /**
-   * Accepts the new ledger that a {@link LedgerChanged} reported, so that later calls are sent to it. An
-   * older ID is ignored. Calls, feeds and batches of transfers that began earlier still fail.
+   * Accepts the new ledger that a {@link LedgerChanged} reported, so that later calls are sent to
+   * it. An older ID is ignored. Calls, feeds and batches of transfers that began earlier still
+   * fail.
    */
   public void acceptLedger(UUID id) {
     router.acceptLedger(Objects.requireNonNull(id, "id"));
   }
 
   /**
-   * Submits a transfer, and retries it under the same ID until it has a final answer or the timeout passes.
-   * Cancelling the future does not cancel the transfer. The future fails only with {@link LedgerChanged}.
+   * Submits a transfer, and retries it under the same ID until it has a final answer or the timeout
+   * passes. Cancelling the future does not cancel the transfer. The future fails only with {@link
+   * LedgerChanged}.
    */
   public CompletableFuture<Outcome> transfer(Transfer transfer) {
     return call(Wire.Call.newBuilder().setTransfer(Codec.encode(transfer)))
@@ -116,10 +118,10 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Submits many transfers, keeping up to 256 in flight. They may take effect in any order, but {@code
-   * report} is called in the order of {@code transfers}, on this thread. If your code throws, or this method
-   * throws {@link LedgerChanged}, the outcome is unknown for every transfer that has been read from {@code
-   * transfers} but not yet reported.
+   * Submits many transfers, keeping up to 256 in flight. They may take effect in any order, but
+   * {@code report} is called in the order of {@code transfers}, on this thread. If your code
+   * throws, or this method throws {@link LedgerChanged}, the outcome is unknown for every transfer
+   * that has been read from {@code transfers} but not yet reported.
    */
   public void transferAll(Iterable<Transfer> transfers, BiConsumer<Transfer, Outcome> report) {
     var inFlight = new ArrayDeque<Runnable>();
@@ -134,15 +136,17 @@ public final class Client implements AutoCloseable {
     inFlight.forEach(Runnable::run);
   }
 
-  /** Reads an account. The balance includes every transfer that was acknowledged before this call. */
+  /**
+   * Reads an account. The balance includes every transfer that was acknowledged before this call.
+   */
   public CompletableFuture<Account> account(long number) {
     var call = Wire.Call.newBuilder().setAccount(Wire.AccountQuery.newBuilder().setAccount(number));
     return read(call, KindCase.ACCOUNT).thenApply(reply -> Codec.account(reply.getAccount()));
   }
 
   /**
-   * Looks up a transfer's outcome, without executing the transfer. An empty result is not final, because a
-   * transfer that is still in flight may yet use the ID.
+   * Looks up a transfer's outcome, without executing the transfer. An empty result is not final,
+   * because a transfer that is still in flight may yet use the ID.
    */
   public CompletableFuture<Optional<Decision>> lookUp(UUID id) {
     var call =
@@ -156,25 +160,25 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Reads a member's feed from the cursor {@code after} up to the present. Pass an empty cursor to start from
-   * the beginning. Each posting appears exactly once. The stream blocks while it fetches a page. A page
-   * without postings is returned only if it completes another cut-off.
+   * Reads a member's feed from the cursor {@code after} up to the present. Pass an empty cursor to
+   * start from the beginning. Each posting appears exactly once. The stream blocks while it fetches
+   * a page. A page without postings is returned only if it completes another cut-off.
    */
   public Stream<FeedPage> feed(int member, String after) {
     return feed(member, after, false);
   }
 
   /**
-   * Reads a member's feed as {@link #feed} does, but then keeps waiting for new postings until the thread is
-   * interrupted.
+   * Reads a member's feed as {@link #feed} does, but then keeps waiting for new postings until the
+   * thread is interrupted.
    */
   public Stream<FeedPage> follow(int member, String after) {
     return feed(member, after, true);
   }
 
   /**
-   * Reads one account's postings between two cut-offs, newest first. A cut-off of 0 leaves that end of the
-   * range open. This blocks while it fetches a page.
+   * Reads one account's postings between two cut-offs, newest first. A cut-off of 0 leaves that end
+   * of the range open. This blocks while it fetches a page.
    */
   public Stream<StatementPage> statement(long account, long afterCutoff, long throughCutoff) {
     var query = Wire.StatementQuery.newBuilder().setAccount(account);
@@ -193,8 +197,8 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Fetches a cut-off by its number, or the latest if the number is 0. The result is empty if that cut-off
-   * has not been taken yet.
+   * Fetches a cut-off by its number, or the latest if the number is 0. The result is empty if that
+   * cut-off has not been taken yet.
    */
   public CompletableFuture<Optional<Cutoff>> cutoff(long number) {
     var call = Wire.Call.newBuilder().setCutoff(Wire.CutoffQuery.newBuilder().setCutoff(number));
@@ -224,8 +228,8 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Returns a client that is bound to the current ledger, for a series of calls that must not span two
-   * ledgers.
+   * Returns a client that is bound to the current ledger, for a series of calls that must not span
+   * two ledgers.
    */
   private Client pinned() {
     return new Client(router, timeout, router.ledger());

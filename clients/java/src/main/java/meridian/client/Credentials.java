@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /**
- * The paths of three PEM files: the cluster's CA certificate, and the member's certificate and private key.
- * They are read again for each new connection, so a certificate can be rotated without restarting the
- * program.
+ * The paths of three PEM files: the cluster's CA certificate, and the member's certificate and
+ * private key. They are read again for each new connection, so a certificate can be rotated without
+ * restarting the program.
  */
 public record Credentials(Path ca, Path cert, Path key) {
   ChannelCredentials load() throws IOException {

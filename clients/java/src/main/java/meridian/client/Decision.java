@@ -1,4 +1,6 @@
 package meridian.client;
 
-/** A transfer with its final outcome, which is {@link Outcome.Settled} or {@link Outcome.Declined}. */
+/**
+ * A transfer with its final outcome, which is {@link Outcome.Settled} or {@link Outcome.Declined}.
+ */
 public record Decision(Transfer transfer, Outcome outcome) {}

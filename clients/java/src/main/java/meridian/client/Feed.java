@@ -8,7 +8,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.v1.Wire;
 
-/** Iterates over a feed from a cursor. It fetches a page only after the previous one has been consumed. */
+/**
+ * Iterates over a feed from a cursor. It fetches a page only after the previous one has been
+ * consumed.
+ */
 final class Feed extends Spliterators.AbstractSpliterator<FeedPage> {
   private static final long FOLLOW_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 

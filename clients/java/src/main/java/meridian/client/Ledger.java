@@ -11,10 +11,10 @@ import meridian.client.MeridianException.Loss;
 /**
  * Tracks which ledger the caller is using, and whether a node has reported a newer one.
  *
- * <p>Each call, feed and stream keeps the {@code Ledger} that was current when it began. Accepting a new
- * ledger creates a new object, and leaves the old one marked as replaced. A call that began in one ledger is
- * therefore never retried in another, and no reply is accepted from a machine of the old ledger, even on a
- * stream that was already open.
+ * <p>Each call, feed and stream keeps the {@code Ledger} that was current when it began. Accepting
+ * a new ledger creates a new object, and leaves the old one marked as replaced. A call that began
+ * in one ledger is therefore never retried in another, and no reply is accepted from a machine of
+ * the old ledger, even on a stream that was already open.
  */
 final class Ledger {
   static final Metadata.Key<String> HEADER =
@@ -66,8 +66,8 @@ final class Ledger {
   }
 
   /**
-   * Returns the ledger to use after {@code accepted} is accepted, which is this one unless {@code accepted}
-   * is newer.
+   * Returns the ledger to use after {@code accepted} is accepted, which is this one unless {@code
+   * accepted} is newer.
    */
   synchronized Ledger successor(UUID accepted) {
     learn(accepted, null);
@@ -91,8 +91,8 @@ final class Ledger {
   }
 
   /**
-   * Compares the IDs as text, because {@link UUID#compareTo} is signed and would put some newer IDs before
-   * older ones.
+   * Compares the IDs as text, because {@link UUID#compareTo} is signed and would put some newer IDs
+   * before older ones.
    */
   private static boolean isNewer(UUID one, UUID other) {
     return one.toString().compareTo(other.toString()) > 0;

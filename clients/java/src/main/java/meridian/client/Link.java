@@ -21,10 +21,10 @@ import meridian.v1.Wire;
 /**
  * Keeps a stream to one node open, and detects when the node stops responding.
  *
- * <p>A node that is paused or cut off does not close its connections, so silence is the only sign of the
- * failure. A node that is merely slow still answers pings, and is not treated as down. Attempts that wait on
- * a silent node are told to try another, but they stay registered here, so that a late reply is still used if
- * the node was alive after all.
+ * <p>A node that is paused or cut off does not close its connections, so silence is the only sign
+ * of the failure. A node that is merely slow still answers pings, and is not treated as down.
+ * Attempts that wait on a silent node are told to try another, but they stay registered here, so
+ * that a late reply is still used if the node was alive after all.
  *
  * <p>Everything in this class runs on the router's thread.
  */
@@ -44,8 +44,8 @@ final class Link {
       CompletableFuture<RetryCause> cause) {}
 
   /**
-   * Silence is measured in ticks instead of elapsed time, so that a pause of this process is not mistaken for
-   * a failure of the node.
+   * Silence is measured in ticks instead of elapsed time, so that a pause of this process is not
+   * mistaken for a failure of the node.
    */
   static final long TICK_MILLIS = 25;
 
@@ -185,8 +185,8 @@ final class Link {
     final ClientCall<Wire.Calls, Wire.Replies> calls;
 
     /**
-     * Whether the node has reported the right ledger. No call is sent before then, because a client that
-     * knows no ledger ID yet could have its first calls executed by two different ledgers.
+     * Whether the node has reported the right ledger. No call is sent before then, because a client
+     * that knows no ledger ID yet could have its first calls executed by two different ledgers.
      */
     boolean isLedgerConfirmed;
 

@@ -5,8 +5,8 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * The reason why a call failed. A transfer fails only with {@link LedgerChanged}, and reports everything else
- * as an {@link Outcome}.
+ * The reason why a call failed. A transfer fails only with {@link LedgerChanged}, and reports
+ * everything else as an {@link Outcome}.
  */
 public abstract sealed class MeridianException extends RuntimeException {
   private MeridianException(String message) {
@@ -31,9 +31,9 @@ public abstract sealed class MeridianException extends RuntimeException {
   }
 
   /**
-   * The ledger has been recovered or restored. Every call fails with this exception until you call {@link
-   * Client#acceptLedger}. A transfer that fails with it has no outcome yet: an earlier attempt may have
-   * settled in the old ledger, and the new ledger may have kept it.
+   * The ledger has been recovered or restored. Every call fails with this exception until you call
+   * {@link Client#acceptLedger}. A transfer that fails with it has no outcome yet: an earlier
+   * attempt may have settled in the old ledger, and the new ledger may have kept it.
    */
   public static final class LedgerChanged extends MeridianException {
     private final UUID oldLedger;
@@ -66,7 +66,9 @@ public abstract sealed class MeridianException extends RuntimeException {
       return loss;
     }
 
-    /** Returns the time from which to resend transfers. It is present only for {@link Loss#SINCE}. */
+    /**
+     * Returns the time from which to resend transfers. It is present only for {@link Loss#SINCE}.
+     */
     public Optional<Instant> resendSince() {
       return Optional.ofNullable(resendSince);
     }

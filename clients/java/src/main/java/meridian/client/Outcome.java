@@ -3,8 +3,8 @@ package meridian.client;
 /** The outcome of a transfer. Every outcome except {@link Unknown} is final. */
 public sealed interface Outcome {
   /**
-   * The money has moved. {@code replayed} is true if the ID had already been decided and this is the stored
-   * outcome, which can also happen when the client retries after a lost reply.
+   * The money has moved. {@code replayed} is true if the ID had already been decided and this is
+   * the stored outcome, which can also happen when the client retries after a lost reply.
    */
   record Settled(boolean replayed) implements Outcome {}
 
@@ -15,13 +15,14 @@ public sealed interface Outcome {
   record Conflict() implements Outcome {}
 
   /**
-   * The transfer is malformed, or the debit account does not belong to the caller. This call did not use up
-   * the ID.
+   * The transfer is malformed, or the debit account does not belong to the caller. This call did
+   * not use up the ID.
    */
   record Rejected(String reason, String message) implements Outcome {}
 
   /**
-   * There is no final answer yet: the money may have moved, or may still move. Send the same transfer again.
+   * There is no final answer yet: the money may have moved, or may still move. Send the same
+   * transfer again.
    */
   record Unknown(String message) implements Outcome {}
 

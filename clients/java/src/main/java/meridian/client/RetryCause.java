@@ -5,8 +5,8 @@ import java.util.Locale;
 import meridian.v1.Wire;
 
 /**
- * The reason why an attempt has no final reply yet. {@code retryAfter} is zero unless the node asked the
- * client to wait.
+ * The reason why an attempt has no final reply yet. {@code retryAfter} is zero unless the node
+ * asked the client to wait.
  */
 record RetryCause(String why, boolean wholeSite, Duration retryAfter) {
   static final RetryCause SILENCE = of("it does not answer");

@@ -22,12 +22,12 @@ import meridian.v1.Wire;
 /**
  * Retries a call until it has a final reply, and chooses the node for each attempt.
  *
- * <p>Every call is idempotent, so choosing the wrong node can only cost time. A node that fails a call is
- * avoided for a short while, not permanently, so the client returns to its preferred site once that site
- * recovers.
+ * <p>Every call is idempotent, so choosing the wrong node can only cost time. A node that fails a
+ * call is avoided for a short while, not permanently, so the client returns to its preferred site
+ * once that site recovers.
  *
- * <p>One thread owns the routes and their links, so they need no locks. That thread never runs a caller's
- * code.
+ * <p>One thread owns the routes and their links, so they need no locks. That thread never runs a
+ * caller's code.
  */
 final class Router {
   /** How long to wait for a node that answers pings but not the call, as when its disk hangs. */
@@ -68,8 +68,8 @@ final class Router {
   }
 
   /**
-   * Starts a call. It fails with {@code LedgerChanged} if {@code ledger} is replaced before the reply
-   * arrives.
+   * Starts a call. It fails with {@code LedgerChanged} if {@code ledger} is replaced before the
+   * reply arrives.
    */
   synchronized CompletableFuture<Wire.Reply> call(Wire.Call call, Duration timeout, Ledger ledger) {
     if (closed) {
@@ -92,8 +92,8 @@ final class Router {
   }
 
   /**
-   * Chooses the node for the next attempt. After a failure it prefers the other site, since the whole site
-   * may have failed.
+   * Chooses the node for the next attempt. After a failure it prefers the other site, since the
+   * whole site may have failed.
    */
   private Route choose(Route failed) {
     long now = System.nanoTime();
@@ -114,7 +114,8 @@ final class Router {
   }
 
   /**
-   * Returns an exponential backoff with jitter, so that clients that failed together do not retry together.
+   * Returns an exponential backoff with jitter, so that clients that failed together do not retry
+   * together.
    */
   private static long backOffNanos(int attempts) {
     long most =

@@ -4,10 +4,11 @@ import java.util.Objects;
 import java.util.UUID;
 
 /**
- * A request to move money. It takes effect at most once, however often it is sent, because its ID is an
- * idempotency key. Store the ID before you send the transfer.
+ * A request to move money. It takes effect at most once, however often it is sent, because its ID
+ * is an idempotency key. Store the ID before you send the transfer.
  *
- * <p>Account numbers are unsigned (see {@link Long#parseUnsignedLong}). The amount is in minor units.
+ * <p>Account numbers are unsigned (see {@link Long#parseUnsignedLong}). The amount is in minor
+ * units.
  */
 public record Transfer(UUID id, long debit, long credit, long amount) {
   public Transfer {

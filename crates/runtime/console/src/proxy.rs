@@ -1,10 +1,12 @@
-//! Lets one operator's browser in, from this machine only.
+//! A local HTTP proxy that gives one operator's browser read-only access to the cluster.
 //!
-//! The login is a random key, which the link carries after its `#`, where no server or log sees it.
-//! The page sends it in a header. There is no cookie, so a request that another site provokes
-//! proves nothing, and other programs on other ports of this machine are never sent the key.
-//! Invariant: without the key there is only the empty page; with it, only reads, and a lab's
-//! switches.
+//! The browser authenticates with a random key. The link carries the key in its fragment, which is
+//! never sent to a server or logged, and the page then sends it in a header. No cookie is used. A
+//! request that another site triggers therefore carries no credentials, and programs on other ports
+//! of this machine never receive the key.
+//!
+//! Invariant: without the key, only the static page can be fetched. With the key, only reads and a
+//! lab's fault switches are possible.
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
@@ -30,44 +32,45 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::spawn_blocking;
 
-use crate::line::Line;
+use crate::upstream::Upstream;
 
-/// The picture waits this long for a node that is frozen or out of reach.
-const VIEW_PATIENCE: Duration = Duration::from_secs(1);
-const READ_PATIENCE: Duration = Duration::from_secs(3);
-/// Names the node that is to answer a read.
+/// How long a refresh of the page waits for a node that is frozen or unreachable.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// The request header that names the node to send a read to.
 const NODE_HEADER: &str = "meridian-node";
 
-/// The parts of a lab that can be broken and mended. A real cluster has none, and no route to any.
+/// The faults that can be injected into a lab. A real cluster has none, and its proxy has no route
+/// for them.
 pub trait Switches: Send + Sync + 'static {
-    /// Whether each part is broken.
+    /// Returns whether each part is currently broken.
     fn broken(&self) -> Result<BTreeMap<&'static str, bool>>;
-    /// May block.
+    /// Breaks or repairs a part. This may block.
     fn set(&self, part: &str, broken: bool) -> Result<()>;
 }
 
-/// Open until it is dropped. The key dies with it.
+/// A running proxy. Dropping it stops the proxy, and its key is then no longer valid.
 pub struct Proxy {
     link: String,
     _runtime: Runtime,
 }
 
-struct Hall {
+struct Shared {
     key: String,
     ledger: HeaderValue,
-    lines: Vec<Line>,
+    upstreams: Vec<Upstream>,
     switches: Option<Arc<dyn Switches>>,
 }
 
 impl Proxy {
-    /// With port 0, any free one is taken.
+    /// Starts the proxy on 127.0.0.1. Port 0 means any free port.
     pub fn open(cluster: &Cluster, port: u16, switches: Option<Arc<dyn Switches>>) -> Result<Self> {
         let tls = cluster.api_client_tls(Caller::Operator)?;
         let ledger = HeaderValue::try_from(cluster.id.to_string())?;
-        let lines = cluster
+        let upstreams = cluster
             .nodes
             .iter()
-            .map(|node| Line::new(node.clone(), ledger.clone(), tls.clone()))
+            .map(|node| Upstream::new(node.clone(), ledger.clone(), tls.clone()))
             .collect();
         let key = format!("{:032x}", rand::random::<u128>());
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
@@ -76,45 +79,48 @@ impl Proxy {
             listener.with_context(|| format!("cannot listen on port {port}; choose another"))?;
         let link = format!("http://{}/console/#{key}", listener.local_addr()?);
         runtime.spawn(
-            axum::serve(listener, router(Arc::new(Hall { key, ledger, lines, switches })))
+            axum::serve(listener, router(Arc::new(Shared { key, ledger, upstreams, switches })))
                 .into_future(),
         );
         Ok(Self { link, _runtime: runtime })
     }
 
-    /// Whoever has this, and can reach this machine's loopback, can read every account.
+    /// Returns the console's URL, including the key. Anyone who has it and can reach this machine's
+    /// loopback interface can read every account.
     pub fn link(&self) -> &str {
         &self.link
     }
 }
 
-fn router(hall: Arc<Hall>) -> Router {
-    let mut locked = Router::new()
+fn router(shared: Arc<Shared>) -> Router {
+    let mut authenticated = Router::new()
         .route("/console/views", get(views))
         .route("/v1/accounts/{account}", get(read))
         .route("/v1/transfers/{id}", get(read))
         .route("/v1/cutoffs/latest", get(read));
-    if let Some(switches) = &hall.switches {
-        locked = locked.route("/console/lab/{part}", put(switch).with_state(switches.clone()));
+    if let Some(switches) = &shared.switches {
+        authenticated =
+            authenticated.route("/console/lab/{part}", put(switch).with_state(switches.clone()));
     }
-    locked
-        .route_layer(middleware::from_fn_with_state(hall.clone(), check_key))
+    authenticated
+        .route_layer(middleware::from_fn_with_state(shared.clone(), check_key))
         .merge(crate::page())
         .route("/", get(Redirect::to("/console/")))
-        .layer(middleware::map_response_with_state(hall.clone(), name_ledger))
-        .with_state(hall)
+        .layer(middleware::map_response_with_state(shared.clone(), name_ledger))
+        .with_state(shared)
 }
 
-/// An answer that is relayed from a node keeps the ledger that the node named.
-async fn name_ledger(State(hall): State<Arc<Hall>>, mut response: Response) -> Response {
-    response.headers_mut().entry(LEDGER_HEADER).or_insert(hall.ledger.clone());
+/// Adds the ledger ID header, unless the response was relayed from a node and already has the
+/// node's own.
+async fn name_ledger(State(shared): State<Arc<Shared>>, mut response: Response) -> Response {
+    response.headers_mut().entry(LEDGER_HEADER).or_insert(shared.ledger.clone());
     response
 }
 
-async fn check_key(State(hall): State<Arc<Hall>>, request: Request, next: Next) -> Response {
+async fn check_key(State(shared): State<Arc<Shared>>, request: Request, next: Next) -> Response {
     let offered =
         request.headers().get(AUTHORIZATION).and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
-    if !offered.is_some_and(|key| key.ct_eq(hall.key.as_bytes()).into()) {
+    if !offered.is_some_and(|key| key.ct_eq(shared.key.as_bytes()).into()) {
         return problem(
             StatusCode::UNAUTHORIZED,
             "no_key",
@@ -127,58 +133,67 @@ async fn check_key(State(hall): State<Arc<Hall>>, request: Request, next: Next) 
 #[derive(Serialize)]
 struct Gathered {
     views: Vec<Box<RawValue>>,
-    /// Why each of the other nodes gave none.
+    /// The error for each node that returned no view.
     silent: BTreeMap<String, String>,
     lab: Option<BTreeMap<&'static str, bool>>,
 }
 
-async fn views(State(hall): State<Arc<Hall>>, uri: Uri) -> Json<Gathered> {
+async fn views(State(shared): State<Arc<Shared>>, uri: Uri) -> Json<Gathered> {
     let path = format!("{}?{}", uri.path(), uri.query().unwrap_or_default());
-    let answers = join_all(hall.lines.iter().map(|line| view(line, &path))).await;
-    let lab = hall.switches.as_ref().and_then(|switches| switches.broken().ok());
+    let answers = join_all(shared.upstreams.iter().map(|upstream| view(upstream, &path))).await;
+    let lab = shared.switches.as_ref().and_then(|switches| switches.broken().ok());
     let mut gathered = Gathered { views: Vec::new(), silent: BTreeMap::new(), lab };
-    for (line, answer) in hall.lines.iter().zip(answers) {
+    for (upstream, answer) in shared.upstreams.iter().zip(answers) {
         match answer {
             Ok(view) => gathered.views.push(view),
             Err(error) => {
-                drop(gathered.silent.insert(line.node.name.clone(), format!("{error:#}")))
+                drop(gathered.silent.insert(upstream.node.name.clone(), format!("{error:#}")))
             }
         }
     }
     Json(gathered)
 }
 
-async fn view(line: &Line, path: &str) -> Result<Box<RawValue>> {
+async fn view(upstream: &Upstream, path: &str) -> Result<Box<RawValue>> {
     #[derive(Deserialize)]
     struct Own {
         views: (Box<RawValue>,),
     }
-    let (head, body) = line.get(path, VIEW_PATIENCE).await?.into_parts();
+    let (head, body) = upstream.get(path, VIEW_TIMEOUT).await?.into_parts();
     if !head.status.is_success() {
         bail!(
             "{}",
-            serde_json::from_slice::<Value>(&body)?["message"].as_str().unwrap_or("it refuses")
+            serde_json::from_slice::<Value>(&body)?["message"]
+                .as_str()
+                .unwrap_or("it refused the request")
         );
     }
     Ok(serde_json::from_slice::<Own>(&body)?.views.0)
 }
 
-async fn read(State(hall): State<Arc<Hall>>, headers: HeaderMap, uri: Uri) -> Response {
-    let is_chosen =
-        |line: &&Line| headers.get(NODE_HEADER).is_some_and(|name| *name == line.node.name);
-    let Some(line) = hall.lines.iter().find(is_chosen) else {
-        return problem(StatusCode::BAD_REQUEST, "unknown_node", "there is no node to ask");
+async fn read(State(shared): State<Arc<Shared>>, headers: HeaderMap, uri: Uri) -> Response {
+    let is_chosen = |upstream: &&Upstream| {
+        headers.get(NODE_HEADER).is_some_and(|name| *name == upstream.node.name)
     };
-    match line.get(uri.path(), READ_PATIENCE).await {
+    let Some(upstream) = shared.upstreams.iter().find(is_chosen) else {
+        return problem(
+            StatusCode::BAD_REQUEST,
+            "unknown_node",
+            "the request does not name a known node",
+        );
+    };
+    match upstream.get(uri.path(), READ_TIMEOUT).await {
         Ok(answer) => {
             let ledger =
                 answer.headers().get(LEDGER_HEADER).map(|id| [(LEDGER_HEADER, id.clone())]);
             (answer.status(), ledger, [(CONTENT_TYPE, "application/json")], answer.into_body())
                 .into_response()
         }
-        Err(error) => {
-            problem(StatusCode::BAD_GATEWAY, "no_answer", &format!("{}: {error:#}", line.node.name))
-        }
+        Err(error) => problem(
+            StatusCode::BAD_GATEWAY,
+            "no_answer",
+            &format!("{}: {error:#}", upstream.node.name),
+        ),
     }
 }
 

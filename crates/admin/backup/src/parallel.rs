@@ -1,4 +1,4 @@
-//! Works on several partitions at once, and tells how far that has come.
+//! Processes several partitions in parallel, and reports the progress.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
@@ -10,28 +10,28 @@ use anyhow::{Result, ensure};
 use crate::Progress;
 
 const WORKERS_MAX: usize = 8;
-const GLANCE: Duration = Duration::from_millis(20);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(crate) struct Crew {
+pub(crate) struct WorkerPool {
     task: &'static str,
     bytes_total: u64,
     bytes_done: AtomicU64,
     failure: OnceLock<anyhow::Error>,
 }
 
-impl Crew {
+impl WorkerPool {
     pub fn new(task: &'static str, bytes_total: u64) -> Self {
         Self { task, bytes_total, bytes_done: 0.into(), failure: OnceLock::new() }
     }
 
-    /// Fails once another worker has, so that all stop.
+    /// Records progress. Fails if another worker has failed, so that all workers stop.
     pub fn advance(&self, bytes: usize) -> Result<()> {
         self.bytes_done.fetch_add(bytes as u64, Relaxed);
         ensure!(self.failure.get().is_none(), "another partition has failed");
         Ok(())
     }
 
-    /// Returns the results in order, or the first failure.
+    /// Runs `work` on every job. Returns the results in the order of the jobs, or the first error.
     pub fn run<Job: Send, Done: Send>(
         self,
         jobs: impl IntoIterator<Item = Job, IntoIter: Send>,
@@ -41,7 +41,7 @@ impl Crew {
         let jobs = Mutex::new(jobs.into_iter().enumerate());
         let next = || jobs.lock().ok()?.next().filter(|_| self.failure.get().is_none());
         let attempt =
-            |(place, job)| Some((place, work(job, &self).map_err(|it| self.failure.set(it)).ok()?));
+            |(index, job)| Some((index, work(job, &self).map_err(|it| self.failure.set(it)).ok()?));
         let worker = || std::iter::from_fn(next).map_while(attempt).collect::<Vec<_>>();
         let mut done: Vec<_> = thread::scope(|scope| {
             let workers: Vec<_> = (0..WORKERS_MAX).map(|_| scope.spawn(worker)).collect();
@@ -49,14 +49,14 @@ impl Crew {
                 let [done, total] =
                     [self.bytes_done.load(Relaxed), self.bytes_total].map(|it| it / 1_000_000);
                 progress(&format!("{}: {done} of {total} MB", self.task));
-                thread::sleep(GLANCE);
+                thread::sleep(PROGRESS_INTERVAL);
             }
             workers
                 .into_iter()
                 .flat_map(|worker| worker.join().expect("no worker panics"))
                 .collect()
         });
-        done.sort_by_key(|&(place, _)| place);
+        done.sort_by_key(|&(index, _)| index);
         self.failure.into_inner().map_or(Ok(done.into_iter().map(|(_, it)| it).collect()), Err)
     }
 }

@@ -1,4 +1,4 @@
-//! Creates the files of a cluster that takes over another's ledger, from a backup.
+//! Creates the files of a new cluster that is restored from another cluster's backup.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -12,12 +12,13 @@ use crate::files::{PUBLIC, SECRET, replace};
 use crate::{Cluster, Credentials, Error, Identity, NodePlan, Predecessor, new_ledger_id};
 
 impl Cluster {
-    /// Like [`Self::create`], with a given placement key. With a `predecessor` it has a copy of
-    /// that one's authority, operators and members, so only the nodes' certificates are new.
+    /// Creates a cluster as [`Self::create`] does, but with the given placement key. If
+    /// `predecessor` is given, its certificate authority, operators and members are copied, so only
+    /// the nodes' certificates are new.
     ///
-    /// `origin` is the ledger that was backed up. The `predecessor` may be a later one, if there
-    /// has been a recovery since the backup. Clients may know either ID, so the new ID is greater
-    /// than both.
+    /// `origin` is the ledger that was backed up. `predecessor` may be a later ledger, if there has
+    /// been a recovery since the backup. Clients may know either ID, so the new ID is greater than
+    /// both.
     pub fn create_successor(
         file: &Path,
         placement: Placement,
@@ -28,7 +29,7 @@ impl Cluster {
         let inherited = predecessor
             .map(|it| Authority::load(it).map(|authority| (it, authority)))
             .transpose()?;
-        let mut cluster = Self::reserve(file, placement.partitions, nodes)?;
+        let mut cluster = Self::plan(file, placement.partitions, nodes)?;
         cluster.id = new_ledger_id(predecessor.map(|it| it.id).max(Some(origin.ledger)));
         cluster.predecessor = Some(origin);
         match inherited {
@@ -45,16 +46,18 @@ impl Cluster {
                     cluster.issue_by(&authority, &holder, CERTIFICATE_DAYS)?;
                 }
             }
-            None => cluster.found_authority()?,
+            None => cluster.create_authority()?,
         }
-        cluster.complete(placement.key)
+        cluster.write_key_and_save(placement.key)
     }
 
-    /// Keys that have been handed to their holders are not there to copy, and after a disaster more
-    /// may not be.
+    /// Copies the predecessor's certificate authority, and its operators' and members' files. A
+    /// missing certificate or key is skipped, since it may have been given to its holder or lost in
+    /// the disaster.
     fn inherit(&mut self, predecessor: &Self) -> Result<(), Error> {
         copy(&predecessor.ca, &self.ca, PUBLIC)?;
-        // A key that is kept in a vault stays there.
+        // If the authority's directory is a symlink, for example into a vault, link to the same
+        // place instead of copying the key out.
         match predecessor.ca_key.parent().filter(|it| it.is_symlink()).zip(self.ca_key.parent()) {
             Some((theirs, ours)) => {
                 theirs.canonicalize().and_then(|it| symlink(it, ours)).of_file("link", ours)?
@@ -62,10 +65,10 @@ impl Cluster {
             None => copy(&predecessor.ca_key, &self.ca_key, SECRET)?,
         }
         let issued =
-            if predecessor.register().exists() { predecessor.issued()? } else { Vec::new() };
+            if predecessor.issued_dir().exists() { predecessor.issued()? } else { Vec::new() };
         for certificate in issued {
             let name = format!("{}.pem", certificate.serial);
-            copy(&predecessor.register().join(&name), &self.register().join(name), PUBLIC)?;
+            copy(&predecessor.issued_dir().join(&name), &self.issued_dir().join(name), PUBLIC)?;
             if matches!(certificate.identity, Identity::Node(_)) {
                 continue;
             }

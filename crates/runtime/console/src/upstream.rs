@@ -1,4 +1,4 @@
-//! The door's connection to one node. It is made when needed, and dropped at the first trouble.
+//! The proxy's connection to one node. It is opened on demand, and dropped after any error.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,22 +17,24 @@ use tokio_rustls::TlsConnector;
 
 const ANSWER_BYTES_MAX: usize = 8 << 20;
 
-pub(crate) struct Line {
+pub(crate) struct Upstream {
     pub node: Node,
-    /// Every request names it, so that a machine of another ledger refuses.
+    /// The ledger ID that is sent with every request, so that a machine of another ledger refuses
+    /// it.
     ledger: HeaderValue,
     tls: TlsConnector,
     idle: Mutex<Option<SendRequest<Body>>>,
 }
 
-impl Line {
+impl Upstream {
     pub fn new(node: Node, ledger: HeaderValue, tls: Arc<ClientConfig>) -> Self {
         Self { node, ledger, tls: tls.into(), idle: Mutex::new(None) }
     }
 
-    /// There is no other method, so nothing that comes through the door can change the ledger.
-    pub async fn get(&self, path: &str, patience: Duration) -> Result<Response<Bytes>> {
-        timeout(patience, self.exchange(path)).await.map_err(|_| anyhow!("it does not answer"))?
+    /// Sends a GET request. No other method is offered, so nothing that passes through the proxy
+    /// can change the ledger.
+    pub async fn get(&self, path: &str, limit: Duration) -> Result<Response<Bytes>> {
+        timeout(limit, self.exchange(path)).await.map_err(|_| anyhow!("it does not answer"))?
     }
 
     async fn exchange(&self, path: &str) -> Result<Response<Bytes>> {

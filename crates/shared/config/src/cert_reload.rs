@@ -1,7 +1,10 @@
-//! The certificate that this end presents, which is whatever its files hold at each handshake.
+//! The certificate that this process presents, which is reloaded from its files when they change.
 //!
-//! So replacing the two files is all that a rotation takes, for a node and for a client alike.
-//! Invariant: a pair that is half copied, or somebody else's, never displaces one that works.
+//! The files are checked at each handshake, so a node or a client rotates its certificate just by
+//! replacing the two files.
+//!
+//! Invariant: a working certificate and key are never replaced by a pair that is half copied, or
+//! that belongs to another holder.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -22,20 +25,23 @@ use crate::{Certificate, Credentials, Error, Identity, certificate};
 #[derive(Debug)]
 pub(crate) struct OwnCertificate {
     files: Credentials,
-    signed: Arc<dyn ClientCertVerifier>,
-    /// The files as they were last seen, and the last good pair.
+    verifier: Arc<dyn ClientCertVerifier>,
+    /// The versions of the files when they were last checked, and the last valid certificate and
+    /// key.
     latest: Mutex<(Versions, Arc<CertifiedKey>)>,
 }
 
-/// Each file's inode, and when that last changed.
+/// Each file's inode number and change time.
 type Versions = [Option<(u64, i64, i64)>; 2];
 
 impl OwnCertificate {
-    pub fn load(files: Credentials, signed: Arc<dyn ClientCertVerifier>) -> Result<Self, Error> {
-        Ok(Self { latest: Mutex::new((versions(&files), read(&files)?)), files, signed })
+    pub fn load(files: Credentials, verifier: Arc<dyn ClientCertVerifier>) -> Result<Self, Error> {
+        Ok(Self { latest: Mutex::new((versions(&files), read(&files)?)), files, verifier })
     }
 
-    /// A node with a wrong certificate should say so as it starts, not leave its peers to wonder.
+    /// Checks that the certificate is valid and was issued to `holder`. A node calls this at
+    /// startup, so that it reports a wrong certificate itself instead of only being rejected by its
+    /// peers.
     pub fn check_is_of(&self, holder: &Identity) -> Result<(), Error> {
         self.check(&self.current(), Some(holder))
     }
@@ -55,15 +61,15 @@ impl OwnCertificate {
     }
 
     fn check(&self, pair: &CertifiedKey, holder: Option<&Identity>) -> Result<(), Error> {
-        let complaint =
-            match (self.signed.verify_client_cert(&pair.cert[0], &[], UnixTime::now()), holder) {
+        let problem =
+            match (self.verifier.verify_client_cert(&pair.cert[0], &[], UnixTime::now()), holder) {
                 (Err(error), _) => format!("it has expired or is another cluster's ({error})"),
                 (_, Some(holder)) if holder_of(pair).as_ref() != Some(holder) => {
                     format!("it was not issued to the {holder}")
                 }
                 _ => return Ok(()),
             };
-        Err(complaint).of_file("use the certificate", &self.files.cert)
+        Err(problem).of_file("use the certificate", &self.files.cert)
     }
 }
 

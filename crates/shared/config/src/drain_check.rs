@@ -1,49 +1,49 @@
-//! Why an order to drain or evict should be refused: it would leave too little to serve with.
+//! Checks whether a drain or an eviction would leave too few nodes to serve.
 //!
-//! This judges by one node's view, which may be stale, and two operators may race. So it is only
-//! the first guard. The second is that nodes disobey an order for as long as obeying it would stop
-//! the service.
+//! The check uses one node's view, which may be stale, and two operators may race. It is therefore
+//! only the first safeguard. The second is that nodes ignore a drain or an eviction for as long as
+//! following it would stop the service.
 
 use service::{DrainState, NodeStatus, Status};
 
 use crate::{Amendment, Eviction, Site};
 
-/// A commit under the grant needs so many.
+/// The number of a site's nodes that are needed to commit under the grant.
 const NODES_FOR_A_SITE: usize = 2;
 
 impl Amendment {
-    pub fn concerns_duties(&self) -> bool {
+    /// Returns true if the amendment drains or evicts anything, or undoes that.
+    pub fn changes_drain_or_eviction(&self) -> bool {
         !self.drain.is_empty() || self.evict.is_some()
     }
 
-    /// In words for the operator. Undoing an order never meets one, unless it names no node.
-    pub fn objection(&self, status: &Status) -> Option<String> {
+    /// Returns the reason to refuse the amendment, if there is one, in words for the operator.
+    /// Undoing a drain or an eviction is refused only if it names an unknown node or the witness.
+    pub fn reason_to_refuse(&self, status: &Status) -> Option<String> {
         let holds_data = |name: &String| {
             status.nodes.iter().any(|node| node.name == *name && node.site != Site::Witness.name())
         };
         if let Some(name) = self.drain.keys().find(|name| !holds_data(name)) {
-            return Some(format!(
-                "{name} is not a node of site a or b, so it has no work to give up"
-            ));
+            return Some(format!("{name} is not a node of site a or b, so it cannot be drained"));
         }
         if let Some(site) = self.evict.and_then(Eviction::site) {
-            return self.objection_to_evicting(site, status);
+            return self.reason_not_to_evict(site, status);
         }
         let may_serve = |site: &Site| {
             status.evicted.as_deref() != Some(site.name())
                 && status.grant.as_deref().is_none_or(|holder| holder == site.name())
         };
         let is_enough = |site| self.left_in(site, status) >= NODES_FOR_A_SITE;
-        let harms = self.drain.values().any(|&drains| drains)
+        let stops_service = self.drain.values().any(|&drains| drains)
             && ![Site::A, Site::B].into_iter().filter(may_serve).any(is_enough);
-        harms.then(|| {
-            "that would leave no site with two nodes in service; first undo a drain or an eviction, or bring \
-             back the nodes that are down"
+        stops_service.then(|| {
+            "that would leave no site with two nodes in service; first undo a drain or an \
+             eviction, or bring back the nodes that are down"
                 .to_owned()
         })
     }
 
-    fn objection_to_evicting(&self, site: Site, status: &Status) -> Option<String> {
+    fn reason_not_to_evict(&self, site: Site, status: &Status) -> Option<String> {
         let other = if site == Site::A { Site::B } else { Site::A };
         let witness_is_up =
             status.nodes.iter().any(|node| node.site == Site::Witness.name() && node.up);
@@ -51,12 +51,13 @@ impl Amendment {
             format!("site {other} is evicted, and one site must serve; undo that first")
         } else if status.grant.as_deref() == Some(site.name()) {
             format!(
-                "site {site} holds the grant, so it may have transfers that site {other} lacks; wait until \
-                 site {other} has caught up"
+                "site {site} holds the grant, so it may have transfers that site {other} lacks; \
+                 wait until site {other} has caught up"
             )
         } else if self.left_in(other, status) < NODES_FOR_A_SITE {
             format!(
-                "site {other} could not serve alone: fewer than two of its nodes are up and not drained"
+                "site {other} could not serve alone: fewer than two of its nodes are up and not \
+                 drained"
             )
         } else if status.grant.is_none() && !witness_is_up {
             format!("only the witness can let site {other} serve alone, and it cannot be reached")
@@ -65,7 +66,7 @@ impl Amendment {
         })
     }
 
-    /// How many of the site's nodes would be in service.
+    /// Returns how many of the site's nodes would be in service after this amendment.
     fn left_in(&self, site: Site, status: &Status) -> usize {
         let stays = |node: &NodeStatus| match (node.drain_state, self.drain.get(&node.name)) {
             (DrainState::Serving, None)

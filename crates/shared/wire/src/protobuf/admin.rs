@@ -1,4 +1,4 @@
-//! Operators' orders, cut-offs and the audit log as protocol buffers.
+//! Converts admin operations, cut-offs and audit entries to and from protocol buffers.
 
 use ledger::{
     AdminAction, AdminOp, AdminOpId, Attribution, AuditAction, AuditEntry, Change, Cutoff,
@@ -9,12 +9,12 @@ use super::{Numbered, decode_id, encode_id};
 use crate::Problem;
 use crate::proto::{self, audit_entry, call, change};
 
-pub(super) fn encode_order(order: &AdminOp) -> call::Kind {
-    match order.action {
+pub(super) fn encode_admin_op(operation: &AdminOp) -> call::Kind {
+    match operation.action {
         AdminAction::CutOff => {
-            call::Kind::TakeCutoff(proto::CutoffRequest { id: encode_id(order.id) })
+            call::Kind::TakeCutoff(proto::CutoffRequest { id: encode_id(operation.id) })
         }
-        AdminAction::Change(change) => call::Kind::Change(encode_change(order.id, change)),
+        AdminAction::Change(change) => call::Kind::Change(encode_change(operation.id, change)),
     }
 }
 
@@ -39,8 +39,9 @@ fn encode_change(id: AdminOpId, change: Change) -> proto::Change {
 pub(super) fn decode_change(
     proto::Change { id, action }: proto::Change,
 ) -> Result<(AdminOpId, Change), Problem> {
-    let action = action
-        .ok_or_else(|| Problem::invalid("unknown_action", "this node knows no such change"))?;
+    let action = action.ok_or_else(|| {
+        Problem::invalid("unknown_action", "this node does not support that kind of change")
+    })?;
     let change = match action {
         change::Action::Block(account) => Change::Block(account.try_into()?),
         change::Action::Unblock(account) => Change::Unblock(account.try_into()?),
@@ -57,7 +58,8 @@ pub(super) fn decode_change(
     Ok((decode_id(&id)?, change))
 }
 
-/// `None` for a refusal that this version does not know, which must not pass for no refusal.
+/// Decodes an optional refusal. The outer `None` means a refusal that this version does not know,
+/// which must not be mistaken for success.
 pub(super) fn decode_refusal(refusal: Option<i32>) -> Option<Option<Refusal>> {
     refusal.map_or(Some(None), |number| Numbered::of(number).map(Some))
 }
